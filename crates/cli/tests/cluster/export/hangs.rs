@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 
 use rustix::net::sockopt::set_socket_recv_buffer_size;
 
-use super::load::{block_on, client, expected, save};
+use super::load::{client, expected, save};
 use super::postgres::Postgres;
 use super::{Exporter, assert_rows, export};
 use crate::harness::{Cluster, TIMEOUT, until};
+use crate::signing::block_on;
 
 /// A proxy that loses one connection: the first on which a client says `word`. Both of its ends stay
 /// open, and hear nothing more.

@@ -10,6 +10,7 @@ use tidelog_client::{Client, Options, Read};
 use tidelog_core::{Payment, Slot, ValidatorId, Validity};
 
 use crate::harness::Cluster;
+use crate::signing::block_on;
 
 /// Only turns a test that hangs into one that ends.
 const MOST_ROUNDS: u32 = 20_000;
@@ -146,8 +147,4 @@ pub fn client(cluster: &Cluster, node: u16) -> impl FnOnce() -> Client + use<> {
     let addresses = file.addresses.iter().map(|it| it.client.clone()).collect();
     let options = Options { home: ValidatorId(node), failover: false, ..Options::default() };
     move || Client::new(file.committee, addresses, options).unwrap()
-}
-
-pub fn block_on<T>(future: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
 }

@@ -3,6 +3,7 @@
 mod access;
 mod hangs;
 mod load;
+mod payers;
 mod postgres;
 mod settings;
 
@@ -14,7 +15,8 @@ use rustix::process::Signal;
 use tidelog_core::{Payment, Slot, Validity};
 
 use crate::harness::{Cluster, Process, until};
-use load::{Load, ROWS, block_on, client, expected, save};
+use crate::signing::{before_the_cut_over, block_on};
+use load::{Load, ROWS, client, expected, save};
 use postgres::Postgres;
 
 /// An exporter in the background. Unless it is made [`with`](Self::with) other arguments, it follows.
@@ -74,7 +76,7 @@ fn assert_rows(postgres: &Postgres, table: &str, expected: &[String]) {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_killed() {
-    let mut cluster = Cluster::running(4);
+    let mut cluster = before_the_cut_over();
     let mut postgres = Postgres::created(cluster.spare_port());
     // So a crash also loses writes that were confirmed, as a failover to a standby does.
     postgres.configure("synchronous_commit = off\nwal_writer_delay = 10s");
@@ -92,7 +94,7 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
     let roles: [(&str, &[&str]); 3] = [
         ("tidelog", &[]),
         ("tidelog", &["--node", "3"]),
-        ("alice", &["--table", "alice", "--topic", "alice", "--from", "20"]),
+        ("alice", &["--table", "alice", "--topic", "alice", "--from", "20", "--unsigned"]),
     ];
     let mut exporters = roles.map(|(_, args)| Exporter::start(&cluster, &postgres, args));
     for round in 0..40 {
@@ -139,7 +141,7 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_copy_of_a_payment_that_an_earlier_run_exported_gets_no_row() {
-    let cluster = Cluster::running(4);
+    let cluster = before_the_cut_over();
     let postgres = Postgres::running(cluster.spare_port());
     let from_the_start = Validity { expiry: Slot(999), lifetime: 1000 };
     let payment = Payment::new(from_the_start, b"key", ["bob"], b"\0'\\\xff").unwrap();
@@ -182,7 +184,7 @@ fn it_waits_for_a_database_that_is_not_up_and_refills_one_that_is_restored() {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn it_leaves_a_frozen_validator_and_waits_for_its_only_one() {
-    let mut cluster = Cluster::running(4);
+    let mut cluster = before_the_cut_over();
     let postgres = Postgres::running(cluster.spare_port());
     let mut pinned = cluster.command(&["export", "--follow", "--node", "0", "--table", "pinned"]);
     let _pinned = Process(pinned.env("TIDELOG_DATABASE", postgres.address()).spawn().unwrap());

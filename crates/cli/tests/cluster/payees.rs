@@ -1,0 +1,183 @@
+//! A payee learns the payer and the key of each payment, in every interface (rule X14).
+
+use std::fs;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde_json::{Value, json};
+use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_core::Slot;
+use tidelog_gateway::api;
+use tidelog_node::port::Tamper;
+
+use crate::gateway::harness::{App, insist, start, tampered};
+use crate::harness::Cluster;
+use crate::signing::{Writer, block_on, cancellation, payment};
+
+const KEY: &str = "invoice 1/é";
+
+/// Two payers pay the very same envelope. The first also cancels a key, and an outdated copy of it pays again.
+struct Story {
+    paid: [Slot; 2],
+    stale: Slot,
+}
+
+impl Story {
+    fn told(cluster: &Cluster) -> Self {
+        let [mut acme, mut rival] = [0, 1].map(|number| Writer::new(cluster, number));
+        let invoice = [payment(KEY, "bravo", "1000")];
+        let first = acme.extend(&[invoice[0].clone(), cancellation("invoice-2")]);
+        let stale = acme.fork(&invoice);
+        Self { paid: [first, rival.extend(&invoice)], stale }
+    }
+
+    /// What a read has in JSON.
+    fn entries(&self) -> Vec<Value> {
+        let entry = |(payer, slot)| {
+            let (payer, data) = (format!("payer-{payer}"), STANDARD.encode("1000"));
+            json!({"slot": slot, "index": 0, "payer": payer, "key": KEY, "topics": ["bravo"], "data": data})
+        };
+        self.paid.iter().enumerate().map(entry).collect()
+    }
+}
+
+fn read(cluster: &Cluster, more: &[&str]) -> Vec<Value> {
+    let read = cluster.ok(&[&["read", "--current", "--json"], more].concat());
+    read.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// The status and the body of the answer to a GET, at a validator or a gateway.
+fn get(app: &App, path: &str) -> (u16, Value) {
+    // A connection does not outlive its runtime.
+    block_on(insist(App::at(app.address.clone()).get(path)))
+}
+
+fn over_http(app: &App, query: &str) -> Vec<Value> {
+    let (status, mut page) = get(app, &format!("/v1/log?current=true&{query}"));
+    assert_eq!(status, 200, "{page}");
+    serde_json::from_value(page["entries"].take()).unwrap()
+}
+
+fn over_grpc(app: &App, request: api::ReadRequest) -> tonic::Result<Vec<api::Entry>> {
+    block_on(async {
+        let mut pages = app.grpc().read(api::ReadRequest { current: true, ..request }).await?;
+        let mut entries = Vec::new();
+        while let Some(page) = pages.get_mut().message().await? {
+            entries.extend(page.entries);
+        }
+        Ok(entries)
+    })
+}
+
+fn validator(cluster: &Cluster) -> App {
+    App::at(format!("http://127.0.0.1:{}", cluster.client_port(1)))
+}
+
+#[test]
+fn every_read_names_the_payer_and_the_key_and_passes_over_cancellations_and_stale_batches() {
+    let cluster = Cluster::running(4);
+    let story = Story::told(&cluster);
+    let (_gateway, app) = start(&cluster, &[]);
+    assert_eq!(read(&cluster, &[]), story.entries());
+    assert_eq!(read(&cluster, &["--topic", "bravo"]), story.entries());
+    for app in [&app, &validator(&cluster)] {
+        assert_eq!(over_http(app, "from=0"), story.entries());
+        assert_eq!(over_http(app, "topic=bravo"), story.entries());
+    }
+    let entries = over_grpc(&app, api::ReadRequest::default()).unwrap();
+    let named = Vec::from_iter(entries.iter().map(|it| (&*it.payer, &*it.key, &it.data[..])));
+    assert_eq!(named, [("payer-0", KEY, &b"1000"[..]), ("payer-1", KEY, b"1000")]);
+
+    let copies = read(&cluster, &["--copies"]);
+    let kinds = Vec::from_iter(copies.into_iter().map(|mut it| it["kind"].take()));
+    assert_eq!(json!(kinds), json!([{"counted": 0}, {"counted": 0}, "stale", {"counted": 1}]));
+}
+
+#[test]
+fn a_plain_transaction_is_printed_too_and_cannot_pass_for_a_payment() {
+    let cluster = Cluster::running(4);
+    let slot = Writer::new(&cluster, 0).extend(&[payment(KEY, "bravo", "1000")]);
+    let plain = cluster.submit(1, "@payer-0/invoice-2 1000");
+    assert_eq!(cluster.log(2), [format!("{slot}.0@payer-0/invoice%201/%C3%A9 1000"), plain]);
+    let imitation = cluster.run(&["submit", "-"], &payment(KEY, "bravo", "1000"));
+    assert!(String::from_utf8_lossy(&imitation.stderr).contains("pay through a gateway"));
+}
+
+#[test]
+fn verify_names_the_payer_and_says_what_a_cancellation_is_and_a_stale_batch_has_no_receipt() {
+    let cluster = Cluster::running(4);
+    let (story, port) = (Story::told(&cluster), validator(&cluster));
+    let verify = |slot, index, flags: &[&str]| {
+        let (status, receipt) = get(&port, &format!("/v1/receipts/{slot}/{index}"));
+        assert_eq!(status, 200, "{receipt}");
+        cluster.piped(&[&["verify", "-"], flags].concat(), receipt.to_string().as_bytes())
+    };
+    for (payer, slot) in story.paid.into_iter().enumerate() {
+        let said = verify(slot, 0, &[]);
+        let start = format!("valid: paid by payer-{payer} under the key invoice%201/%C3%A9, saved");
+        assert!(said.starts_with(&start) && said.ends_with(": 1000\n"), "{said}");
+        let said: Value = serde_json::from_str(&verify(slot, 0, &["--json"])).unwrap();
+        assert_eq!(json!([said["payer"], said["key"]]), json!([format!("payer-{payer}"), KEY]));
+    }
+    let said = verify(story.paid[0], 1, &[]);
+    assert!(said.starts_with("cancelled: payer-0 pays nothing under the key invoice-2"), "{said}");
+    assert!(verify(story.paid[0], 1, &["--json"]).contains(r#""cancelled":true"#));
+
+    let (status, problem) = get(&port, &format!("/v1/receipts/{}/0", story.stale));
+    assert!(status == 404 && problem.to_string().contains("stale"), "{problem}");
+    let (_, mut unmarked) = get(&port, &format!("/v1/receipts/{}/0", story.paid[0]));
+    unmarked["proof"]["pages"]["order"].as_object_mut().unwrap().remove("before").unwrap();
+    fs::write(cluster.path("unmarked.json"), unmarked.to_string()).unwrap();
+    assert!(cluster.refusal(&["verify", "unmarked.json"]).contains("does not prove"));
+}
+
+#[test]
+fn a_cluster_file_that_lacks_a_payer_ends_a_read_or_a_check_with_the_remedy() {
+    let cluster = Cluster::running(4);
+    let rival = Story::told(&cluster).paid[1];
+    let (_, receipt) = get(&validator(&cluster), &format!("/v1/receipts/{rival}/0"));
+    fs::write(cluster.path("r.json"), receipt.to_string()).unwrap();
+    let file = fs::read_to_string(cluster.path(".tidelog/cluster.toml")).unwrap();
+    fs::write(cluster.path("outdated.toml"), file.rsplit_once("[[payer]]").unwrap().0).unwrap();
+    for command in [&["read", "--current"][..], &["verify", "r.json"]] {
+        let refusal = cluster.refusal(&[command, &["--cluster", "outdated.toml"]].concat());
+        assert!(refusal.contains("account 1") && refusal.contains("current file"), "{refusal}");
+    }
+}
+
+/// Gives each payment to the other payer.
+struct SwapsPayers;
+
+impl Tamper for SwapsPayers {
+    fn submission(&self, _: &mut SubmitRequest) {}
+
+    fn answer(&self, _: &mut SubmitResponse) {}
+
+    fn read(&self, _: &mut ReadRequest) {}
+
+    fn page(&self, _: &ReadRequest, page: &mut Page) {
+        for slot in page.topic.iter_mut().flat_map(|it| &mut it.slots) {
+            slot.kind = match slot.kind {
+                3 | 4 => 7 - slot.kind,
+                other => other,
+            };
+        }
+        let chains =
+            page.slots.iter_mut().flat_map(|it| &mut it.proof).flat_map(|it| &mut it.chain);
+        let marks = chains.flat_map(|it| &mut it.links).flat_map(|it| &mut it.marks);
+        marks.for_each(|mark| mark.account ^= 1);
+    }
+}
+
+#[test]
+fn a_home_that_lies_about_payers_is_found_out_and_left() {
+    let (cluster, _liar) = tampered(SwapsPayers);
+    let story = Story::told(&cluster);
+    let (_gateway, app) = start(&cluster, &[]);
+    for (flags, query) in [(&[][..], "from=0"), (&["--topic", "bravo"], "topic=bravo")] {
+        let refusal = cluster.refusal(&[&["read", "--current", "--node", "0"], flags].concat());
+        assert!(refusal.contains("does not verify"), "{refusal}");
+        assert_eq!(read(&cluster, flags), story.entries());
+        assert_eq!(over_http(&app, query), story.entries());
+    }
+}

@@ -1,0 +1,113 @@
+//! Logs that no gateway would write: signed batches made by hand, and history from before the cut-over.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use tidelog_client::{Client, Options};
+use tidelog_core::{
+    Account, Addresses, Batch, CarryEvent, Counting, Digest, Envelope, OrderProof, PayerSigner,
+    Payment, Protocol, Rules, Slot, ValidatorId, Validity, read_toml,
+};
+use tidelog_node::config::{Listen, NodeFile};
+use tidelog_node::found::{Dealt, DealtPayers};
+
+use crate::harness::{Cluster, TIMEOUT};
+
+/// Four running validators that are before their cut-over, like those that an earlier release has founded.
+pub fn before_the_cut_over() -> Cluster {
+    let mut cluster = Cluster::empty(4);
+    let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
+    let listen =
+        |id| Listen { clients: at(cluster.client_port(id)), peers: at(cluster.peer_port(id)) };
+    let addresses = (0..4).map(listen).map(|Listen { clients, peers }| Addresses {
+        peer: peers.to_string(),
+        client: format!("http://{clients}"),
+    });
+    let payers = DealtPayers::new(2, rand::random()).unwrap();
+    let rules = Rules { protocol: Protocol::UNSIGNED, payers: payers.list(), ..Rules::for_size(4) };
+    let dealt = Dealt::new(addresses.collect(), rules, rand::random()).unwrap();
+    for id in 0..4 {
+        let (folder, file) =
+            (cluster.path(&format!(".tidelog/node-{id}")), NodeFile::new(listen(id)));
+        dealt.create_node(ValidatorId(id as u16), &folder, &file).unwrap();
+    }
+    for account in 0..2 {
+        payers
+            .write(Account(account), &cluster.path(&format!(".tidelog/payer-{account}")))
+            .unwrap();
+    }
+    dealt.write_cluster_file(&cluster.path(".tidelog/cluster.toml")).unwrap();
+    cluster.start_all();
+    cluster
+}
+
+/// An unsigned payment that is valid in the first thousand slots.
+pub fn unsigned(key: &str, topic: &str, data: &str) -> Bytes {
+    let validity = Validity { expiry: Slot(999), lifetime: 1000 };
+    Payment::new(validity, key.as_bytes(), [topic], data.as_bytes()).unwrap().bytes().clone()
+}
+
+pub fn payment(key: &str, topic: &str, data: &str) -> Bytes {
+    Envelope::payment(key.as_bytes(), [topic], data.as_bytes()).unwrap().bytes().clone()
+}
+
+pub fn cancellation(key: &str) -> Bytes {
+    Envelope::cancellation(key.as_bytes()).unwrap().bytes().clone()
+}
+
+/// The only writer of one account's chain. It sends through validator 1.
+pub struct Writer {
+    file: tidelog_core::Cluster,
+    signer: PayerSigner,
+    chain: Digest,
+}
+
+impl Writer {
+    /// Takes over the account of `payer-NUMBER`, which must be unused.
+    pub fn new(cluster: &Cluster, number: u16) -> Self {
+        let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
+        let key = read_toml(&cluster.path(&format!(".tidelog/payer-{number}/payer.key")), "");
+        let signer = PayerSigner::new(&Counting::of(&*file.committee), &key.unwrap()).unwrap();
+        let mut writer = Self { file, signer, chain: Digest::ZERO };
+        writer.extend(&[]);
+        writer
+    }
+
+    /// Has a batch of `transactions` count, and returns its slot.
+    pub fn extend(&mut self, transactions: &[Bytes]) -> Slot {
+        let OrderProof { header, before, slot, .. } = self.order(self.chain, transactions);
+        let counting = Counting::of(&*self.file.committee);
+        self.chain = header.payer().unwrap().chain_after(&counting, &before.expect("it counts"));
+        slot
+    }
+
+    /// Has a batch ordered that does not extend the chain, as that of an outdated gateway.
+    pub fn fork(&self, transactions: &[Bytes]) -> Slot {
+        let order = self.order(Digest(rand::random()), transactions);
+        assert_eq!(order.before, None);
+        order.slot
+    }
+
+    fn order(&self, previous: Digest, transactions: &[Bytes]) -> OrderProof {
+        let (committee, batch) = (&self.file.committee, Batch::of(transactions).unwrap());
+        let signed = self.signer.sign(&Counting::of(&**committee), 1, previous, 0, &batch);
+        let addresses = self.file.addresses.iter().map(|it| it.client.clone()).collect();
+        let carry = async {
+            let client = Client::new(committee.clone(), addresses, Options::default()).unwrap();
+            let mut carrier = client.chains().carry(ValidatorId(1)).unwrap();
+            carrier.send(signed.clone());
+            loop {
+                match carrier.next().await.unwrap() {
+                    CarryEvent::Ordered(_, order) => return *order,
+                    CarryEvent::Dropped(..) => carrier.send(signed.clone()),
+                    _ => {}
+                }
+            }
+        };
+        block_on(async { tokio::time::timeout(TIMEOUT, carry).await.unwrap() })
+    }
+}
+
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
