@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use tidelog_api::{Page, ReadRequest, SlotContent};
 use tidelog_client::{Client, Error, Options, Read, Select};
-use tidelog_core::{Payment, Position, Slot, ValidatorId, Validity};
+use tidelog_core::{Position, Slot, ValidatorId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -256,10 +256,7 @@ async fn a_slow_stranger_does_not_hold_a_reader_whom_all_others_deny() {
     let mut addresses = vec![locked_port(); 4];
     addresses[1] = slow_port(Log::new(&[]).page(0), 20).await;
     let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
-    // With no topic in common, it reads whole slots.
-    let validity = Validity { expiry: Slot(1), lifetime: 2 };
-    let payments = ["alice", "bob"].map(|to| Payment::new(validity, b"rent", [to], b"10").unwrap());
-    let mut search = client.search(&payments, Slot(1), ValidatorId(1));
+    let mut search = client.scan(b"alice", Slot(0)..Slot(2));
     let answer = timeout(DEADLINE, search.next()).await.unwrap().map(drop);
     assert!(matches!(answer, Err(Error::Denied { .. })), "{answer:?}");
 }
@@ -273,9 +270,7 @@ async fn a_search_reads_whole_slots_at_home_though_a_stranger_has_denied_it_the_
     let mut addresses = vec![locked_port(); 4];
     addresses[0] = Script::Read(Box::new(home)).serve();
     let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
-    let validity = Validity { expiry: Slot(1), lifetime: 2 };
-    let payment = Payment::new(validity, b"rent", ["alice"], b"10").unwrap();
-    let mut search = client.search(&[payment], Slot(1), ValidatorId(0));
+    let mut search = client.scan(b"alice", Slot(0)..Slot(2));
     assert!(timeout(DEADLINE, search.next()).await.unwrap().unwrap().is_some());
 }
 
@@ -285,9 +280,7 @@ async fn a_search_waits_for_a_page_that_is_arriving() {
         let addresses = vec![slow_port(Log::new(&[]).page(0), 12).await; 4];
         let options = Options { failover, timeout: Duration::from_secs(10), ..Options::default() };
         let client = Client::new(COMMITTEE.clone(), addresses, options).unwrap();
-        let validity = Validity { expiry: Slot(1), lifetime: 2 };
-        let payment = Payment::new(validity, b"rent", [b""; 0], b"10").unwrap();
-        let mut search = client.search(&[payment], Slot(1), ValidatorId(0));
+        let mut search = client.scan(b"alice", Slot(0)..Slot(2));
         assert!(search.next().await.unwrap().is_some());
     };
     timeout(DEADLINE, async { tokio::join!(search(false), search(true)) }).await.unwrap();

@@ -8,14 +8,10 @@ use parking_lot::Mutex;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{self as api, Numbers, Placement, SavedCompact, SavedPages};
 use tidelog_client::{Client, Entry, Error, Options, Select};
-use tidelog_core::{
-    Account, Pages, Position, Proof, Receipt, Slot, SlotKind, ValidatorId, Verifier,
-};
+use tidelog_core::{Account, Pages, Position, Proof, Receipt, Slot, SlotKind, Verifier};
 
 use crate::assert_false;
-use crate::signed_log::{
-    CUT_OVER, LOG, PAID, PLAIN, REPLAYED, TOPIC, committee, envelope, unsigned,
-};
+use crate::signed_log::{CUT_OVER, LOG, PAID, PLAIN, REPLAYED, TOPIC, committee, envelope};
 use crate::validator::Script;
 
 const ACME: &str = "3.0 acme invoice-1 1000";
@@ -107,22 +103,6 @@ async fn a_payment_of_an_account_that_the_file_does_not_list_ends_the_read() {
         let outdated = client_of(serving(|_| ()), 1, false);
         let error = read(&outdated, select(CUT_OVER, topic, false)).await.unwrap_err();
         assert!(matches!(error, Error::UnknownPayer(Account(1))), "{error}");
-    }
-}
-
-#[tokio::test]
-async fn a_search_finds_unsigned_payments_only_where_they_count() {
-    let payments = ["early", "late", "in a chain"].map(unsigned);
-    // With topics that have nothing in common, it reads whole slots.
-    let validity = payments[0].validity();
-    let stranger = tidelog_core::Payment::new(validity, b"k", ["other"], b"").unwrap();
-    for payments in [payments.to_vec(), [&payments[..], &[stranger]].concat()] {
-        let mut search = honest().search(&payments, Slot(7), ValidatorId(0));
-        let mut found = Vec::new();
-        while let Some(firsts) = search.next().await.unwrap() {
-            found.extend(firsts.copies);
-        }
-        assert_eq!(found, [("1.0".parse().unwrap(), payments[0].bytes().clone())]);
     }
 }
 

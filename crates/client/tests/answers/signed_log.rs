@@ -42,7 +42,7 @@ pub fn envelope(key: &str, topic: &str, data: &str) -> Bytes {
 }
 
 /// It is valid in every slot of the log.
-pub fn unsigned(key: &str) -> Payment {
+fn unsigned(key: &str) -> Payment {
     let validity = Validity { expiry: Slot(99), lifetime: 100 };
     Payment::new(validity, key.as_bytes(), [TOPIC], b"old").unwrap()
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tempfile::TempDir;
 use tidelog_client::{Client, Error, Options, Read, Saved, State, Status};
-use tidelog_core::{Addresses, Committee, Position, Rules, ValidatorId};
+use tidelog_core::{Addresses, Committee, Position, Protocol, Rules, ValidatorId};
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::Dealt;
 use tidelog_node::port::{PortConfig, Tamper};
@@ -44,6 +44,12 @@ impl Cluster {
 
     pub fn start_at(ip: Ipv4Addr, port: PortConfig, tamper: Option<Arc<dyn Tamper>>) -> Self {
         Self::start_with(Rules::for_size(4), ip, port, tamper)
+    }
+
+    /// A cluster that takes unsigned payments, as one does that an earlier release has founded.
+    pub fn before_cut_over(tamper: Option<Arc<dyn Tamper>>) -> Self {
+        let rules = Rules { protocol: Protocol::UNSIGNED, ..Rules::for_size(4) };
+        Self::start_with(rules, own_address(), PortConfig::default(), tamper)
     }
 
     pub fn start_with(

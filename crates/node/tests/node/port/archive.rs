@@ -24,7 +24,7 @@ const READERS: usize = 24;
 
 /// Validator 0 has thinned the first of these payments, whose positions are returned too.
 async fn thinned() -> (Cluster, Vec<Position>) {
-    thinned_in(Cluster::start(), 0).await
+    thinned_in(Cluster::before_cut_over(None), 0).await
 }
 
 /// The same in that cluster, with payments through validator `home`.
@@ -129,7 +129,7 @@ async fn readers_of_topics_do_not_wait_for_as_long_again_once_the_archive_answer
 /// The store then no longer knows below which slot all is in the archive.
 #[tokio::test]
 async fn a_topic_is_read_from_an_archive_of_whole_batches_after_the_loss_of_the_manifest() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::before_cut_over(None);
     cluster.stop(0);
     let config = cluster.data_folder(0).with_file_name("node.toml");
     let text = fs::read_to_string(&config).unwrap();
@@ -148,7 +148,7 @@ async fn a_topic_is_read_from_an_archive_of_whole_batches_after_the_loss_of_the_
 #[tokio::test]
 async fn a_read_of_a_thinned_slot_ends_while_the_peers_are_gone_and_works_once_they_are_back() {
     // It would still have the batches of its own lane.
-    let (mut cluster, old) = thinned_in(Cluster::start(), 1).await;
+    let (mut cluster, old) = thinned_in(Cluster::before_cut_over(None), 1).await;
     (0..4).for_each(|id| cluster.stop(id));
     cluster.run(0);
     let client = cluster.pinned(0);
@@ -177,7 +177,7 @@ async fn a_read_of_a_thinned_slot_ends_while_the_peers_are_gone_and_works_once_t
 
 #[tokio::test]
 async fn status_says_that_the_download_waits_for_an_archive_that_is_slow_and_never_fails() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::before_cut_over(None);
     cluster.restart_with_log_budget(0, 16);
     cluster.stop(0);
     let gate = Arc::<RwLock<()>>::default();

@@ -10,7 +10,7 @@ use tidelog_api::{
     Ack, BarrierProof, Page, Placement, ReadRequest, SlotProof, SubmitRequest, SubmitResponse,
     TopicSlot,
 };
-use tidelog_client::{Error, Options, Outcome as Fate, Read, Receipts};
+use tidelog_client::{Client, Error, Options, Read, Receipts};
 use tidelog_core::{Batch, Slot, ValidatorId, Validity};
 use tidelog_node::port::{PortConfig, Tamper};
 
@@ -187,7 +187,9 @@ async fn a_current_read_with_a_true_but_old_barrier() {
 
 /// A reader of a topic that must keep to the cheater is told so, and any other finds every payment.
 async fn topic_reads_survive(cheat: fn(&mut Page)) {
-    let (cluster, _) = cheating(Cheat::Page(cheat)).await;
+    let cheater = Cheater { cheat: Cheat::Page(cheat), told: AtomicUsize::new(0) };
+    let cluster = Cluster::before_cut_over(Some(Arc::new(cheater)));
+    cluster.wait_until_ready().await;
     let payer = cluster.pinned(1);
     let paid = make(&payer, Validity::LONGEST, &[&["alice"], &["bob"], &["alice"]]).await;
     let saved = copy(&payer, &paid).await;
@@ -195,13 +197,21 @@ async fn topic_reads_survive(cheat: fn(&mut Page)) {
     let told = counted(&cluster.pinned(0), Slot(0), Some("alice")).await;
     assert!(matches!(told, Err(Error::FalseAnswer { .. })), "{told:?}");
     // If the topic's proof only fails to come, the whole slots are read, about which this cheater is honest.
-    match cluster.pinned(0).outcomes(&paid[2..]).await {
-        Ok(fates) => assert_eq!(fates, [Fate::Counted(saved[2])], "it is not called unpaid"),
+    let scanned = async |client: Client| {
+        let (mut scan, mut found) =
+            (client.scan(b"alice", Slot(0)..saved[2].slot.next()), Vec::new());
+        while let Some(page) = scan.next().await? {
+            found.extend(page.entries().map(|(position, _)| position));
+        }
+        Ok::<_, Error>(found)
+    };
+    match scanned(cluster.pinned(0)).await {
+        Ok(found) => assert!(found.contains(&saved[2]), "it is not called unpaid"),
         Err(error) => assert!(matches!(error, Error::FalseAnswer { .. }), "{error:?}"),
     }
     let roaming = cluster.roaming();
     assert_eq!(counted(&roaming, Slot(0), Some("alice")).await.unwrap(), [saved[0], saved[2]]);
-    assert_eq!(roaming.outcomes(&paid[2..]).await.unwrap(), [Fate::Counted(saved[2])]);
+    assert!(scanned(roaming).await.unwrap().contains(&saved[2]));
 }
 
 fn topic_slots(page: &mut Page) -> impl Iterator<Item = &mut TopicSlot> {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_client::{Client, EntryReader, Options, Outcome, Select};
-use tidelog_core::{Payment, Position, Validity};
-use tidelog_node::port::{PortConfig, Tamper};
+use tidelog_client::{Client, EntryReader, Options, Select};
+use tidelog_core::{Position, Validity};
+use tidelog_node::port::Tamper;
 use tokio::sync::Mutex;
 
 use super::payments::{copy, make};
-use crate::cluster::{Cluster, LONG, eventually, own_address};
+use crate::cluster::{Cluster, LONG, eventually};
 
 #[derive(Default)]
 struct Reads(AtomicUsize);
@@ -37,9 +37,8 @@ struct Parted {
 impl Parted {
     async fn start() -> Self {
         let reads_at_home = Arc::new(Reads::default());
-        let mut home =
-            Cluster::start_at(own_address(), PortConfig::default(), Some(reads_at_home.clone()));
-        let mut rest = Cluster::start();
+        let mut home = Cluster::before_cut_over(Some(reads_at_home.clone()));
+        let mut rest = Cluster::before_cut_over(None);
         home.wait_until_ready().await;
         rest.wait_until_ready().await;
         (1..4).for_each(|id| home.stop(id));
@@ -53,11 +52,9 @@ impl Parted {
         Client::new(self.rest.committee.clone(), addresses, options).unwrap()
     }
 
-    async fn pay(&self) -> (Payment, Position) {
+    async fn pay(&self) -> Position {
         let payer = self.rest.pinned(1);
-        let mut payments = make(&payer, Validity::LONGEST, &[&["alice"]]).await;
-        let position = copy(&payer, &payments).await[0];
-        (payments.remove(0), position)
+        copy(&payer, &make(&payer, Validity::LONGEST, &[&["alice"]]).await).await[0]
     }
 }
 
@@ -75,9 +72,13 @@ async fn poll(reader: &Mutex<EntryReader>) -> Option<Position> {
 async fn a_payee_that_polls_is_paid_all_the_same() {
     let parted = Parted::start().await;
     for topic in [None, Some("alice".into())] {
-        let reader = Mutex::new(parted.client().entries(Select { topic, ..Select::default() }));
+        let reader = Mutex::new(parted.client().entries(Select {
+            topic,
+            unsigned: true,
+            ..Select::default()
+        }));
         for _ in 0..2 {
-            let (_, paid) = parted.pay().await;
+            let paid = parted.pay().await;
             eventually(async || poll(&reader).await.filter(|last| *last == paid)).await;
         }
         // Home is still asked first, so the payee returns there as soon as it has news.
@@ -89,17 +90,11 @@ async fn a_payee_that_polls_is_paid_all_the_same() {
 
 /// A gateway keeps only so many readers, so with more payees than that each poll has a new one.
 #[tokio::test]
-async fn so_is_a_payee_whose_reader_is_never_kept() {
+async fn a_payee_whose_reader_is_never_kept_is_paid_too() {
     let parted = Parted::start().await;
-    let (client, (_, paid)) = (parted.client(), parted.pay().await);
-    let reader = || Mutex::new(client.entries(Select { from: paid.slot, ..Select::default() }));
+    let (client, paid) = (parted.client(), parted.pay().await);
+    let reader = || {
+        Mutex::new(client.entries(Select { from: paid.slot, unsigned: true, ..Select::default() }))
+    };
     eventually(async || poll(&reader()).await.filter(|last| *last == paid)).await;
-}
-
-#[tokio::test]
-async fn outcomes_are_read_where_the_head_came_from() {
-    let parted = Parted::start().await;
-    let (payment, paid) = parted.pay().await;
-    assert_eq!(parted.client().outcomes(&[payment]).await.unwrap(), [Outcome::Counted(paid)]);
-    assert_eq!(parted.reads_at_home.0.load(Ordering::Relaxed), 0);
 }

@@ -1,4 +1,4 @@
-//! Payments count once, whoever repeats them (rules E3 and E4).
+//! Before the cut-over, unsigned payments count once, whoever repeats them (rules E3 and E4).
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,11 +7,11 @@ use bytes::Bytes;
 use serde_json::Value;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Numbers, Page, ReadRequest, SubmitRequest, SubmitResponse, submit_response};
-use tidelog_client::{Client, Entry, Error, Options, Outcome, Select};
+use tidelog_client::{Client, Entry, Error, Options, Select};
 use tidelog_core::{Payment, Position, Slot, Validity};
-use tidelog_node::port::{PortConfig, Tamper};
+use tidelog_node::port::Tamper;
 
-use crate::cluster::{Cluster, LONG, own_address, pinned, positions, save};
+use crate::cluster::{Cluster, LONG, pinned, positions, save};
 
 /// One payment for each of `topics`, valid for `lifetime` slots from now.
 pub async fn make(client: &Client, lifetime: u16, topics: &[&[&str]]) -> Vec<Payment> {
@@ -32,12 +32,25 @@ pub async fn counted(
     from: Slot,
     topic: Option<&'static str>,
 ) -> Result<Vec<Position>, Error> {
-    let select = Select { from, topic: topic.map(Bytes::from), current: true, ..Select::default() };
+    let select = Select {
+        from,
+        topic: topic.map(Bytes::from),
+        current: true,
+        unsigned: true,
+        ..Select::default()
+    };
     let (mut reader, mut entries) = (client.entries(select), Vec::new());
     while let Some(page) = reader.next().await {
         entries.extend(page?.entries.into_iter().map(|Entry { position, .. }| position));
     }
     Ok(entries)
+}
+
+/// Saves a copy of `payment`, which must be valid where it lands.
+pub async fn valid_copy(client: &Client, payment: &Payment) -> Position {
+    let position = client.submit(payment.bytes().clone()).await.unwrap().position;
+    assert!(payment.validity().contains(position.slot), "{position}");
+    position
 }
 
 async fn pass(client: &Client, slot: Slot) {
@@ -47,7 +60,7 @@ async fn pass(client: &Client, slot: Slot) {
 
 #[tokio::test]
 async fn every_reader_counts_the_first_copy_wherever_it_starts() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     let client = cluster.pinned(0);
     let payments = make(&client, Validity::LONGEST, &[&["alice"], &["alice", "bob"], &[]]).await;
     let first = copy(&cluster.pinned(0), &payments[..2]).await;
@@ -63,27 +76,17 @@ async fn every_reader_counts_the_first_copy_wherever_it_starts() {
         assert_eq!(counted(&client, from, Some("alice")).await.unwrap(), rest(&first));
         assert_eq!(counted(&client, from, Some("bob")).await.unwrap(), rest(&first[1..]));
     }
-    let outcomes = [first[0], first[1], second[2]].map(Outcome::Counted);
-    assert_eq!(cluster.pinned(3).outcomes(&payments).await.unwrap(), outcomes);
 }
 
 #[tokio::test]
-async fn after_its_expiry_a_payment_has_counted_or_never_will() {
-    let cluster = Cluster::start();
+async fn a_copy_after_its_expiry_does_not_count() {
+    let cluster = Cluster::before_cut_over(None);
     let client = cluster.pinned(0);
     let payments = make(&client, 20, &[&["alice"], &["alice"]]).await;
-    let receipt = client.pay(&payments[0]).await.unwrap();
-    let paid = Outcome::Counted(receipt.position());
-    assert_eq!(client.outcomes(&payments).await.unwrap(), [paid, Outcome::Open]);
-
-    let expiry = payments[0].validity().expiry;
-    pass(&client, expiry).await;
-    let elsewhere = cluster.pinned(1);
-    assert_eq!(elsewhere.pay(&payments[0]).await.unwrap().position(), receipt.position());
-    let late = elsewhere.pay(&payments[1]).await;
-    assert!(matches!(late, Err(Error::Expired(slot)) if slot == expiry), "{late:?}");
-    assert_eq!(client.outcomes(&payments).await.unwrap(), [paid, Outcome::Never]);
-    assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [receipt.position()]);
+    let paid = valid_copy(&client, &payments[0]).await;
+    pass(&client, payments[0].validity().expiry).await;
+    copy(&cluster.pinned(1), &payments).await;
+    assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [paid]);
 }
 
 /// Orders payments before their validity, as only a liar does.
@@ -105,21 +108,15 @@ impl Tamper for TooEarly {
 
 #[tokio::test]
 async fn a_copy_that_comes_too_early_voids_nothing() {
-    let cluster = Cluster::start_at(own_address(), PortConfig::default(), Some(Arc::new(TooEarly)));
+    let cluster = Cluster::before_cut_over(Some(Arc::new(TooEarly)));
     let client = cluster.pinned(0);
     let validity = Validity::after(client.head().await.unwrap().plus(20), 1000);
     let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();
-    let early = client.pay(&payment).await;
-    assert!(matches!(early, Err(Error::Early(slot)) if slot == validity.first()), "{early:?}");
+    let early = copy(&client, std::slice::from_ref(&payment)).await[0];
+    assert!(early.slot < validity.first());
     pass(&client, validity.first()).await;
-    let retried = client.submit(payment.bytes().clone()).await.unwrap().position;
-    assert!(retried.slot < validity.first(), "a retry keeps its position (G8)");
-    let unpaid = client.pay(&payment).await;
-    assert!(matches!(unpaid, Err(Error::Unpaid { .. })), "{unpaid:?}");
-    let position = cluster.pinned(1).pay(&payment).await.unwrap().position();
-    assert_eq!(client.pay(&payment).await.unwrap().position(), position);
+    let position = valid_copy(&cluster.pinned(1), &payment).await;
     assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [position]);
-    assert_eq!(client.outcomes(&[payment]).await.unwrap(), [Outcome::Counted(position)]);
 }
 
 /// Sends `transactions` to `validator` once, and returns the numbers of those that it refuses.
@@ -140,8 +137,8 @@ async fn refused(cluster: &Cluster, validator: usize, transactions: Vec<Bytes>) 
 
 /// Had they been ordered, each validator would take the payer's sending for a retry (G8).
 #[tokio::test]
-async fn nor_do_early_copies_at_every_validator() {
-    let cluster = Cluster::start();
+async fn every_validator_refuses_a_copy_that_comes_too_early() {
+    let cluster = Cluster::before_cut_over(None);
     cluster.wait_until_ready().await;
     let client = cluster.roaming();
     let validity = Validity::after(client.head().await.unwrap().plus(40), 10);
@@ -155,12 +152,12 @@ async fn nor_do_early_copies_at_every_validator() {
         assert_eq!(posted.unwrap().status(), 503);
     }
     pass(&client, validity.first()).await;
-    client.pay(&payment).await.unwrap();
+    valid_copy(&client, &payment).await;
 }
 
 #[tokio::test]
 async fn a_payment_that_is_not_valid_yet_holds_up_no_other_and_is_saved_once_it_is() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     let client = cluster.pinned(0);
     let validity = Validity::after(client.head().await.unwrap().plus(20), Validity::LONGEST);
     let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();
@@ -173,20 +170,20 @@ async fn a_payment_that_is_not_valid_yet_holds_up_no_other_and_is_saved_once_it_
 
 #[tokio::test]
 async fn a_validator_that_restarts_in_an_idle_log_takes_a_payment_that_is_valid() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::before_cut_over(None);
     let payments = make(&cluster.pinned(0), Validity::LONGEST, &[&[]]).await;
     cluster.restart_as(0, false);
-    cluster.pinned(0).pay(&payments[0]).await.unwrap();
+    valid_copy(&cluster.pinned(0), &payments[0]).await;
 }
 
 /// A large retry cache takes a while to read, and clients send again as soon as the port is back.
 #[tokio::test]
 async fn a_retry_at_a_validator_that_is_starting_is_not_taken_for_too_early() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::before_cut_over(None);
     let client = cluster.pinned(0);
     save(&client, &Vec::from_iter((0..8).map(|it| vec![it; 900_000].into()))).await;
     let payment = make(&client, Validity::LONGEST, &[&[]]).await.remove(0);
-    let slot = client.pay(&payment).await.unwrap().slot;
+    let slot = valid_copy(&client, &payment).await.slot;
 
     let url = format!("http://{}/v1/transactions", cluster.addresses[0]);
     let http = reqwest::Client::builder().no_proxy().timeout(LONG).build().unwrap();
@@ -207,19 +204,8 @@ async fn a_retry_at_a_validator_that_is_starting_is_not_taken_for_too_early() {
 }
 
 #[tokio::test]
-async fn outcomes_are_found_for_payments_with_no_topic_in_common() {
-    let cluster = Cluster::start();
-    let client = cluster.pinned(0);
-    let topics = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"].map(|topic| [topic]);
-    let payments = make(&client, Validity::LONGEST, &topics.each_ref().map(|it| &it[..])).await;
-    let mut expected = vec![Outcome::Open];
-    expected.extend(copy(&client, &payments[1..]).await.into_iter().map(Outcome::Counted));
-    assert_eq!(client.outcomes(&payments).await.unwrap(), expected);
-}
-
-#[tokio::test]
 async fn a_head_needs_no_download_and_no_particular_validator() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::before_cut_over(None);
     (1..4).for_each(|id| cluster.restart_as(id, true));
     let saved = cluster.pinned(1).submit("before".into()).await.unwrap().position;
     cluster.stop(0);
@@ -228,7 +214,7 @@ async fn a_head_needs_no_download_and_no_particular_validator() {
 
 #[tokio::test]
 async fn junk_does_not_stop_a_reader_or_make_it_forget_and_costs_nothing_if_it_is_passed_over() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     let client = cluster.client(Options { remembered_payments: 10, ..pinned(0) });
     let mine = make(&client, Validity::LONGEST, &[&["alice"]]).await;
     let first = copy(&client, &mine).await;
@@ -238,7 +224,8 @@ async fn junk_does_not_stop_a_reader_or_make_it_forget_and_costs_nothing_if_it_i
     assert_eq!(counted(&client, from, None).await.unwrap(), []);
     assert_eq!(counted(&client, Slot(0), None).await.unwrap(), [&first[..], &junk].concat());
     assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), first);
-    let reader = client.entries(Select { from, current: true, ..Select::default() });
+    let reader =
+        client.entries(Select { from, current: true, unsigned: true, ..Select::default() });
     let mut reader = reader.keep_only(|payment| payment.topics().all(|it| it != b"junk"));
     while let Some(page) = reader.next().await {
         assert_eq!(page.unwrap().entries, []);

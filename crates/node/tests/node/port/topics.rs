@@ -11,7 +11,7 @@ use tidelog_core::{
 
 use super::http::{get, json};
 use super::metrics::scrape;
-use super::payments::{copy, counted, make};
+use super::payments::{copy, counted, make, valid_copy};
 use crate::cluster::Cluster;
 
 /// Saves `count` payments of about `bytes`, which go round the topics 0 to 99.
@@ -43,7 +43,7 @@ pub fn of_topic(saved: &[Position], topic: usize) -> Vec<Position> {
 
 #[tokio::test]
 async fn a_hundredth_of_the_log_costs_little_more_than_its_bytes_and_a_bounded_proof_a_slot() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     let saved = pay(&cluster.pinned(0), 40_000, 250).await;
     let reader = cluster.pinned(1);
     assert_eq!(counted(&reader, Slot(0), Some("17")).await.unwrap(), of_topic(&saved, 17));
@@ -54,7 +54,7 @@ async fn a_hundredth_of_the_log_costs_little_more_than_its_bytes_and_a_bounded_p
 
 #[tokio::test]
 async fn many_readers_share_one_pass_over_the_log_and_a_reader_of_old_slots_does_not_spoil_it() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     let client = cluster.pinned(0);
     let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
     // This is more than the validator keeps indexes for.
@@ -63,7 +63,13 @@ async fn many_readers_share_one_pass_over_the_log_and_a_reader_of_old_slots_does
     let from = new.iter().min().unwrap().slot;
     let read_new = async |topic: usize| {
         let topic = Some(format!("unused {topic}").into());
-        let mut reader = client.entries(Select { from, topic, current: true, ..Select::default() });
+        let mut reader = client.entries(Select {
+            from,
+            topic,
+            current: true,
+            unsigned: true,
+            ..Select::default()
+        });
         while reader.next().await.transpose().unwrap().is_some() {}
     };
     join_all((0..50).map(read_new)).await;
@@ -83,7 +89,7 @@ async fn many_readers_share_one_pass_over_the_log_and_a_reader_of_old_slots_does
 /// Readers of old slots share a few threads, so they would never catch up if each needed the whole log indexed.
 #[tokio::test]
 async fn a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more_than_that() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     let client = cluster.pinned(0);
     let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
     // 100 MB, which is more than the validator keeps indexes for.
@@ -101,7 +107,7 @@ async fn a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn a_late_reader_of_slots_without_outlines_costs_little_more_than_its_payments() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     let client = cluster.pinned(0);
     let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
     // The indexes of 64 MiB are kept, so over 30 MB become old.
@@ -117,7 +123,7 @@ async fn a_late_reader_of_slots_without_outlines_costs_little_more_than_its_paym
 
 #[tokio::test]
 async fn sixteen_late_readers_get_all_their_payments_for_less_than_one_pass_over_the_old_slots() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     let client = cluster.pinned(0);
     let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
     // The indexes of 64 MiB are kept, so over 30 MB become old. Slots without outlines lie among them.
@@ -139,8 +145,9 @@ async fn sixteen_late_readers_get_all_their_payments_for_less_than_one_pass_over
 
 #[tokio::test]
 async fn a_follower_of_a_topic_misses_and_repeats_nothing_across_restarts() {
-    let mut cluster = Cluster::start();
-    let select = Select { topic: Some("5".into()), follow: true, ..Select::default() };
+    let mut cluster = Cluster::before_cut_over(None);
+    let select =
+        Select { topic: Some("5".into()), follow: true, unsigned: true, ..Select::default() };
     let mut reader = cluster.pinned(0).entries(select);
     for _ in 0..3 {
         let (due, mut seen) = (of_topic(&pay(&cluster.pinned(2), 300, 100).await, 5), Vec::new());
@@ -156,11 +163,16 @@ async fn a_follower_of_a_topic_misses_and_repeats_nothing_across_restarts() {
 
 #[tokio::test]
 async fn a_raw_read_by_topic_needs_no_download_but_that_of_its_validator() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::before_cut_over(None);
     (1..4).for_each(|id| cluster.restart_as(id, true));
     let due = of_topic(&pay(&cluster.pinned(0), 100, 100).await, 5);
-    let select =
-        Select { topic: Some("5".into()), follow: true, verify: false, ..Select::default() };
+    let select = Select {
+        topic: Some("5".into()),
+        follow: true,
+        verify: false,
+        unsigned: true,
+        ..Select::default()
+    };
     let mut reader = cluster.pinned(0).entries(select);
     let entry = loop {
         if let Some(entry) = reader.next().await.unwrap().unwrap().entries.pop() {
@@ -172,7 +184,7 @@ async fn a_raw_read_by_topic_needs_no_download_but_that_of_its_validator() {
 
 #[tokio::test]
 async fn over_http_a_head_and_a_topic_come_with_their_proofs() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     cluster.wait_until_ready().await;
     let client = cluster.pinned(0);
     let paid = make(&client, Validity::LONGEST, &[&["alice"], &["bob"]]).await;
@@ -187,7 +199,7 @@ async fn over_http_a_head_and_a_topic_come_with_their_proofs() {
     assert_eq!((order.verify(&*cluster.committee), nonce), (Ok(()), Some(order.header.nonce)));
     assert!(order.slot > saved[1].slot);
 
-    let plain = json(get(&cluster, "/v1/log?topic=bob&current=true").await).await;
+    let plain = json(get(&cluster, "/v1/log?topic=bob&current=true&unsigned=true").await).await;
     let [entry] = &plain["entries"].as_array().unwrap()[..] else { panic!("{plain}") };
     assert_eq!(entry["data"], STANDARD.encode(paid[1].bytes()));
     assert_eq!(plain["next"], plain["retrieved"]);
@@ -205,12 +217,12 @@ async fn over_http_a_head_and_a_topic_come_with_their_proofs() {
 
 #[tokio::test]
 async fn over_http_a_topic_need_not_be_text() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::before_cut_over(None);
     cluster.wait_until_ready().await;
     let client = cluster.pinned(0);
     let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
     let payment = Payment::new(validity, b"17", [b"\xff a+"], b"10").unwrap();
-    client.pay(&payment).await.unwrap();
-    let page = json(get(&cluster, "/v1/log?topic=%FF+a%2B&current=true").await).await;
+    valid_copy(&client, &payment).await;
+    let page = json(get(&cluster, "/v1/log?topic=%FF+a%2B&current=true&unsigned=true").await).await;
     assert_eq!(page["entries"][0]["data"], STANDARD.encode(payment.bytes()));
 }
