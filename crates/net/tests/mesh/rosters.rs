@@ -104,6 +104,8 @@ async fn a_handshake_that_began_under_a_former_key_leads_to_no_connection() {
     let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
     let mut thiefs = config(DIALER, relay_address, GENEROUS);
     thiefs.roster.seats.truncate(2);
+    // Its token is then false, so its handshake is a stranger's, which a new roster does not end.
+    thiefs.roster.seats[1].id = NodeId(2);
     let _thief = End::dialing(thiefs).await;
 
     let mut roster = config(LISTENER, address, GENEROUS).roster;
