@@ -1,10 +1,11 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t tidelog .
+# From the repository's root: docker build -f deploy/Dockerfile --build-arg TIDELOG_COMMIT=$(git rev-parse --short=8 HEAD) -t tidelog .
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY proto proto
 COPY crates crates
+ARG TIDELOG_COMMIT
 RUN cargo build --release --locked --package tidelog && strip target/release/tidelog
 
 FROM debian:bookworm-slim

@@ -30,9 +30,12 @@ use tidelog_daemon::log::STDERR;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const COMMIT: &str = env!("TIDELOG_BUILT_COMMIT");
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("TIDELOG_BUILT_COMMIT"), ")");
+
 /// A replicated transaction log that keeps its speed when some validators lie and others lag.
 #[derive(Parser)]
-#[command(name = "tidelog", version)]
+#[command(name = "tidelog", version = VERSION)]
 enum Command {
     /// Create or reopen a cluster on this machine, and run it until Ctrl-C
     Dev(dev::Args),
@@ -62,6 +65,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    tidelog_daemon::release::set_commit(COMMIT);
     // It is built in anyway, and runs on more processors than the client library's own choice.
     let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let command = Command::parse();

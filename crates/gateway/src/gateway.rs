@@ -85,6 +85,7 @@ impl Gateway {
         let metrics = Metrics::new(limits, |registry| {
             listener.metrics().register(registry);
             tidelog_daemon::log::register(registry);
+            tidelog_daemon::release::register(registry);
         });
         let sealer = outbox.sealer();
         let outbox = Handle::start(outbox, metrics.halts.clone(), open)?;

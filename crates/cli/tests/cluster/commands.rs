@@ -29,6 +29,15 @@ fn serves(cluster: &Cluster, node: usize) -> bool {
 }
 
 #[test]
+fn the_version_and_a_metric_name_the_release_and_its_commit() {
+    let (version, commit) = (env!("CARGO_PKG_VERSION"), env!("TIDELOG_BUILT_COMMIT"));
+    let cluster = Cluster::running(4);
+    assert_eq!(cluster.ok(&["--version"]).trim(), format!("tidelog {version} ({commit})"));
+    let sample = format!(r#"tidelog_build_info{{version="{version}",commit="{commit}"}} 1"#);
+    until("the metric is served", || cluster.has_metric(0, &sample));
+}
+
+#[test]
 fn dev_runs_a_cluster_stops_it_and_reopens_it() {
     let cluster = Cluster::empty(4);
     let first = dev(&cluster);

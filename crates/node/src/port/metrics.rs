@@ -69,6 +69,7 @@ impl Metrics {
         registry.register("disk_wait_seconds", help, disk_wait_seconds.clone());
         port.register(&mut registry);
         tidelog_daemon::log::register(&mut registry);
+        tidelog_daemon::release::register(&mut registry);
 
         let outcome = |name| transactions.get_or_create(&[("outcome", name)]).clone();
         let kind = |name| receipts.get_or_create(&[("kind", name)]).clone();
