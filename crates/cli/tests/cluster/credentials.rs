@@ -176,3 +176,15 @@ fn a_certificate_in_a_folder_vouches_for_its_validator_alone() {
     let refusal = cluster.refusal(&["read", "--via", "https://127.0.0.1:1", "--ca", "ports"]);
     assert!(refusal.contains("give --ca that file"));
 }
+
+#[test]
+fn a_token_file_as_windows_saves_it_holds_the_same_token() {
+    let mut cluster = locked();
+    (1..4).for_each(|node| cluster.start(node));
+    let text = "\u{feff}sesame\r\n";
+    for saved in [text.into(), Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))] {
+        fs::write(cluster.path("token"), saved).unwrap();
+        let submit = [&["submit", "x", "--node", "1"][..], &TOKEN].concat();
+        until("it saves", || cluster.run(&submit, b"").status.success());
+    }
+}

@@ -22,6 +22,9 @@ mod receipt_texts;
 mod refusals;
 mod reloads;
 mod runbooks;
+#[allow(dead_code, reason = "the store's tests use the rest")]
+#[path = "../../../store/tests/store/s3_server.rs"]
+mod s3_server;
 mod signing;
 mod small_disk;
 mod storage;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::harness::{Cluster, until};
+use crate::s3_server::{Objects, serve};
 use crate::storage::{caught_up_log, config};
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
@@ -137,6 +138,25 @@ fn when_all_disks_are_put_back_with_cp_nothing_is_saved() {
 #[test]
 fn when_all_disks_are_put_back_in_place_their_witnesses_let_nothing_be_saved() {
     all_are_put_back(true, Restore::InPlace);
+}
+
+#[test]
+fn a_bucket_is_a_witness_by_default() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    let archive = format!(
+        "[archive]\nbucket = 's3://logs/3'\noptions = {{ endpoint = '{}', allow_http = 'true', \
+         access_key_id = 'test', secret_access_key = 'test' }}",
+        serve(move |request| objects.serve(request))
+    );
+    cluster.edit(&config(3), "[archive]", &archive);
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "before");
+    let backup = back_up(&cluster, 3, Restore::InPlace);
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "after");
+    replace(&cluster.data(3), &backup);
+    cluster.start(3);
+    until("it finds out with no peer", || cluster.status(3)["disk_was_old"] == true);
 }
 
 fn assert_goes_on_without_a_recovery(cluster: &mut Cluster, mut log: Vec<String>) {

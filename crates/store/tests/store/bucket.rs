@@ -1,7 +1,6 @@
 //! Buckets that were set up wrongly, that are slow, or that lack some of what Amazon's have.
 
 use std::{
-    collections::BTreeMap,
     io::Write,
     net::TcpListener,
     sync::{Arc, Barrier, mpsc},
@@ -9,43 +8,13 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use tidelog_core::ValidatorId;
 use tidelog_store::{Archive, BucketArchive, MemoryDisk, Settings, Store};
 
 use crate::{
     history::settings,
-    s3_server::{Request, bucket_at, bucket_with, serve},
+    s3_server::{Objects, bucket_at, bucket_with, serve},
 };
-
-/// What a server holds. Its listings are always empty, and it has no request to delete many objects.
-#[derive(Default)]
-struct Objects {
-    objects: Mutex<BTreeMap<String, Vec<u8>>>,
-    /// How many puts have taken effect.
-    puts: Mutex<u32>,
-}
-
-impl Objects {
-    fn serve(&self, request: Request) {
-        let ((method, name), mut objects) = (request.line(), self.objects.lock());
-        let (status, body) = match method {
-            "put" if request.header("if-none-match").is_some() && objects.contains_key(name) => {
-                (412, Vec::new())
-            }
-            "put" => {
-                *self.puts.lock() += 1;
-                objects.insert(name.to_owned(), request.body.clone());
-                (200, Vec::new())
-            }
-            "get" if name.contains("list-type") => (200, b"<ListBucketResult/>".to_vec()),
-            "get" => objects.get(name).map_or((404, Vec::new()), |it| (200, it.clone())),
-            "delete" => (objects.remove(name).map_or(404, |_| 204), Vec::new()),
-            _ => (501, Vec::new()),
-        };
-        request.answer(status, body);
-    }
-}
 
 #[test]
 fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
@@ -70,7 +39,7 @@ fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
     let winner = claims.iter().position(Result::is_ok).unwrap();
     let refusal = claims[1 - winner].as_ref().unwrap_err();
     assert!(refusal.contains(&format!("it belongs to validator {winner}")), "{refusal}");
-    assert_eq!(*server.puts.lock(), 1, "the name of the owner was overwritten");
+    assert_eq!(*server.puts.lock().unwrap(), 1, "the name of the owner was overwritten");
 }
 
 #[test]
@@ -112,7 +81,7 @@ fn no_variable_overrides_an_option_under_another_name() {
         ("AWS_SESSION_TOKEN", "of another key"),
         ("AWS_SKIP_SIGNATURE", "true"),
     ];
-    let options = [("default_region", "option")];
+    let options = [("default_region", "option"), ("timeout", "300s")];
     let (credential, token) = signature(|it| bucket_with(it, &variables, &options).unwrap());
     assert!(credential.contains("/option/s3/") && token.is_none(), "{credential} {token:?}");
 }

@@ -1,9 +1,10 @@
 //! An S3 server on loopback, whose answers a test chooses.
 
 use std::{
+    collections::BTreeMap,
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
 };
 
@@ -20,15 +21,16 @@ pub struct Request {
 }
 
 impl Request {
-    fn read(stream: TcpStream) -> Self {
+    /// It is `None` if the client hangs up first.
+    fn read(stream: TcpStream) -> Option<Self> {
         let mut reader = BufReader::new(stream.try_clone().unwrap());
-        let lines = reader.by_ref().lines().map(|line| line.unwrap().to_lowercase());
+        let lines = reader.by_ref().lines().map_while(|line| Some(line.ok()?.to_lowercase()));
         let head = lines.take_while(|line| !line.is_empty()).collect();
         let mut request = Self { head, body: Vec::new(), stream };
         request.body =
             vec![0; request.header("content-length").map_or(0, |it| it.parse().unwrap())];
-        reader.read_exact(&mut request.body).unwrap();
-        request
+        reader.read_exact(&mut request.body).ok()?;
+        (!request.head.is_empty()).then_some(request)
     }
 
     /// The method and the target.
@@ -44,12 +46,42 @@ impl Request {
     /// Sends all that comes before a body of `length` bytes.
     pub fn begin_answer(&mut self, status: u16, length: usize) {
         let headers = format!("connection: close\r\ncontent-length: {length}\r\netag: \"0\"");
-        write!(self.stream, "HTTP/1.1 {status} \r\n{headers}\r\n\r\n").unwrap();
+        // The client may have been killed.
+        _ = write!(self.stream, "HTTP/1.1 {status} \r\n{headers}\r\n\r\n");
     }
 
     pub fn answer(mut self, status: u16, body: impl AsRef<[u8]>) {
         self.begin_answer(status, body.as_ref().len());
-        self.stream.write_all(body.as_ref()).unwrap();
+        _ = self.stream.write_all(body.as_ref());
+    }
+}
+
+/// What a server holds. Its listings are always empty, and it has no request to delete many objects.
+#[derive(Default)]
+pub struct Objects {
+    objects: Mutex<BTreeMap<String, Vec<u8>>>,
+    /// How many puts have taken effect.
+    pub puts: Mutex<u32>,
+}
+
+impl Objects {
+    pub fn serve(&self, request: Request) {
+        let ((method, name), mut objects) = (request.line(), self.objects.lock().unwrap());
+        let (status, body) = match method {
+            "put" if request.header("if-none-match").is_some() && objects.contains_key(name) => {
+                (412, Vec::new())
+            }
+            "put" => {
+                *self.puts.lock().unwrap() += 1;
+                objects.insert(name.to_owned(), request.body.clone());
+                (200, Vec::new())
+            }
+            "get" if name.contains("list-type") => (200, b"<ListBucketResult/>".to_vec()),
+            "get" => objects.get(name).map_or((404, Vec::new()), |it| (200, it.clone())),
+            "delete" => (objects.remove(name).map_or(404, |_| 204), Vec::new()),
+            _ => (501, Vec::new()),
+        };
+        request.answer(status, body);
     }
 }
 
@@ -60,7 +92,7 @@ pub fn serve(handle: impl Fn(Request) + Send + Sync + 'static) -> String {
     thread::spawn(move || {
         for stream in listener.incoming() {
             let handle = handle.clone();
-            thread::spawn(move || handle(Request::read(stream.unwrap())));
+            thread::spawn(move || Request::read(stream.unwrap()).map(&*handle));
         }
     });
     endpoint
