@@ -41,6 +41,11 @@ impl Chains {
         Self(validators)
     }
 
+    /// The validators that this client may use: home, and then the others in random order.
+    pub fn candidates(&self) -> Vec<ValidatorId> {
+        self.0.candidates()
+    }
+
     /// Starts a stream of signed batches for `validator` to carry.
     pub fn carry(&self, validator: ValidatorId) -> Result<Carrier, Error> {
         self.0.require_member(validator)?;

@@ -1,11 +1,9 @@
-//! Why a gateway cannot start or use its outbox, in words that say what to do.
+//! Why a gateway cannot start or use its folder, in words that say what to do.
 
 use std::io;
 use std::net::SocketAddr;
 
-use tidelog_core::{Digest, Validity};
-
-const RUNBOOK: &str = "see \"A lost or damaged outbox\" in docs/gateway.md";
+use tidelog_core::{Account, Digest};
 
 /// Something that the operator has to see to.
 #[derive(Debug, thiserror::Error)]
@@ -32,48 +30,44 @@ pub enum Error {
     #[error("{0}\nremedy: raise the hard limit on open files (`ulimit -n`, or `LimitNOFILE`)")]
     Descriptors(tidelog_listener::Error),
 
-    #[error("a lifetime must be 1 to {} slots", Validity::LONGEST)]
-    Lifetime,
-
     #[error(
-        "--dir holds no outbox\n\
-         remedy: check the path, and that its disk is mounted. Give --new only for a gateway's first \
-         start, since a new outbox knows no key; if one is lost, {RUNBOOK}"
+        "the cluster file lists no payer with this key\n\
+         remedy: check --payer-key and --cluster; `tidelog found add-payers` lists new payers"
     )]
-    NoOutbox,
+    UnknownPayer,
 
     #[error(
-        "{0}/ is older than the rest of the outbox, and lacks keys that have been paid\n\
-         remedy: delete nothing, and put the newer one in its place; if that is lost, {RUNBOOK}"
-    )]
-    PutBack(&'static str),
-
-    #[error(
-        "the outbox belongs to cluster {found}, and this is {expected}\n\
+        "--dir belongs to cluster {found}, and this is {expected}\n\
          remedy: name that cluster's file with --cluster, or use another --dir"
     )]
-    Foreign { found: Digest, expected: Digest },
+    OtherCluster { found: Digest, expected: Digest },
 
-    #[error("the outbox has format {0}, which is unknown\nremedy: run the release that wrote it")]
+    #[error(
+        "--dir belongs to account {found}, and the key to account {expected}\n\
+         remedy: give that account's key as --payer-key, or use another --dir"
+    )]
+    OtherAccount { found: Account, expected: Account },
+
+    #[error("--dir has format {0}, which is unknown\nremedy: run the release that wrote it")]
     Format(u32),
 
-    #[error("{0}{remedy}", remedy = remedy(.0))]
-    Store(tidelog_store::Error),
+    #[error("--dir holds the outbox of an earlier release\nremedy: run the release that wrote it")]
+    Earlier,
 
-    #[error("the index of keys failed: {0}")]
-    Index(String),
+    #[error(transparent)]
+    Store(#[from] tidelog_store::Error),
 
-    #[error("a payment that was not waiting for an outcome was given one")]
-    Unasked,
+    #[error("cannot use `{path}` in --dir: {cause}")]
+    Disk { path: String, cause: io::Error },
 
-    #[error("cannot start the outbox's thread: {0}")]
+    #[error("{0} is damaged, and is made anew")]
+    DamagedIndex(String),
+
+    #[error("the gateway has stopped this work")]
+    Stopped,
+
+    #[error("cannot start a thread: {0}")]
     Thread(io::Error),
-}
-
-impl From<tidelog_store::Error> for Error {
-    fn from(error: tidelog_store::Error) -> Self {
-        Self::Store(error)
-    }
 }
 
 impl From<tidelog_listener::Error> for Error {
@@ -84,14 +78,5 @@ impl From<tidelog_listener::Error> for Error {
             Certificate(problem) => Self::Tls(problem.into()),
             Crowded { .. } | Descriptors { .. } => Self::Descriptors(error),
         }
-    }
-}
-
-fn remedy(error: &tidelog_store::Error) -> String {
-    match error {
-        tidelog_store::Error::Damaged(_) => {
-            format!("\nremedy: delete nothing, since a forgotten key can be paid twice; {RUNBOOK}")
-        }
-        _ => String::new(),
     }
 }

@@ -3,34 +3,27 @@
 //! docs/gateway.md says how to use and run it.
 //!
 //! ```text
-//!                    ┌─▶ payments ──▶ outbox ◀──▶ courier ◀─┐
-//! applications ─▶ port                (the disk)            ├─▶ tidelog-client ─▶ validators
-//!                    └─▶ reads ◀────────────────────────────┘
+//!                    ┌─▶ payments ─▶ driver ◀─▶ tidelog-chain
+//!                    │      │          │  └────────────────┐
+//! applications ─▶ port      ▼          ▼                   ├─▶ tidelog-client ─▶ validators
+//!                    │   receipts ─▶ folder                │
+//!                    └─▶ reads ────────────────────────────┘
 //! ```
 //!
-//! A payment is its envelope's bytes (rule E1), and only the first valid copy of those counts (E3). So
-//! paying once comes down to this: a key gets one envelope, which is durable before it is first sent.
-//! The lookout reads the log for proof that another folder has made envelopes in the outbox's name.
+//! That a key is paid once is up to [`tidelog_chain`], and rests on the log alone. The folder only saves the
+//! gateway from reading the log again, so any number of gateways can have one account, on any folders.
 
-mod copies;
-mod courier;
-mod dispatch;
+mod driver;
 mod error;
+pub mod folder;
 mod gateway;
-mod hold;
-mod large_proofs;
-mod lookout;
 mod metrics;
-pub mod outbox;
-mod pauses;
 mod payments;
 mod port;
-mod read_access;
 mod reads;
+mod receipts;
 mod refusal;
 pub mod request;
-mod searches;
-mod unsealed;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.
 #[allow(missing_docs, reason = "generated")]
@@ -41,8 +34,7 @@ pub mod api {
     pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
-pub use courier::Settings;
 pub use error::Error;
-pub use gateway::{Config, Gateway};
+pub use gateway::{Config, Gateway, Paying};
 pub use port::Listen;
 pub use refusal::Refusal;

@@ -1,142 +1,196 @@
 //! Paying, and asking about a payment: what HTTP and gRPC have in common.
 
-use std::slice;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use tidelog_client::{MAX_KEY_BYTES, check_key};
-use tidelog_core::{Receipt, Thresholds};
+use prometheus_client::metrics::gauge::Gauge;
+use tidelog_chain::{KeyHash, Request, Role};
+use tidelog_client::check_key;
+use tidelog_core::{Envelope, Position, Receipt};
+use tidelog_daemon::DiskWatch;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::Refusal;
+use crate::driver::{Handle, Known, Offered, Settled, State};
+use crate::folder::Record;
 use crate::metrics::Metrics;
-use crate::outbox::{Answer, Draft, Handle, Identity, Known, Outbox, Outcome};
-use crate::read_access::ReadAccess;
+use crate::receipts::Receipts;
+use crate::request::repeats;
 
-/// How often a stream that waits for room asks again.
-const ASK_AGAIN: Duration = Duration::from_millis(20);
+/// How long a single request waits for an empty folder to read the chain.
+const START_WAIT: Duration = Duration::from_secs(5);
+/// A gateway is not ready once it has been reading another's batches for this long without catching up.
+const LONGEST_BEHIND: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Payments {
-    pub outbox: Handle,
-    pub identity: Identity,
-    pub thresholds: Thresholds,
+    pub driver: Handle,
+    pub receipts: Receipts,
+    pub disk: DiskWatch,
     pub metrics: Metrics,
-    pub read_access: ReadAccess,
 }
 
-/// What has become of a payment.
+/// What has become of a key, for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Saved(Position),
+    Cancelled,
+}
+
+/// What has become of a key so far.
 pub enum Status {
     Pending,
     Saved(Box<Receipt>),
-    Expired,
+    Cancelled,
 }
 
 /// The outcome of one payment, or why it gets none. A refusal is rare and large, and so is boxed.
 pub type Reply = Result<Outcome, Box<Refusal>>;
 
-/// Payments that are on the disk, or were refused.
+/// For how long new keys wait to be taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    /// For as long as the gateway is starting, or too much is pending.
+    ForRoom,
+    /// Only for a start that ends soon.
+    Briefly,
+}
+
+/// Payments that are pending, settled or refused.
 pub struct Accepted {
-    answers: Vec<Result<Answer, Box<Refusal>>>,
+    /// `None` for those that are pending.
+    replies: Vec<Option<Reply>>,
+    settled: oneshot::Receiver<Vec<Settled>>,
     since: Instant,
 }
 
 impl Payments {
-    /// Checks what an application asks for, and puts it in an envelope. A key outside the alphabet
-    /// passes only if an earlier version has taken it, so that its retry gets the same answer.
-    pub async fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Draft, Refusal> {
-        if let Err(error) = check_key(key) {
-            let could_be_known = (1..=MAX_KEY_BYTES).contains(&key.len());
-            if !could_be_known || self.known(key.into()).await?.is_none() {
-                return Err(Refusal::Invalid(error.to_string()));
-            }
-        }
-        self.identity.draft(key, topics, data)
-    }
-
-    /// Returns once `drafts` are durable. While too much is pending it waits if it `may_wait`.
-    pub async fn accept(&self, drafts: Vec<Draft>, may_wait: bool) -> Result<Accepted, Refusal> {
-        let (since, drafts) = (Instant::now(), Arc::new(drafts));
-        let answers = loop {
-            let (group, read_access) = (drafts.clone(), self.read_access.check());
-            let accepted =
-                self.outbox.call(move |outbox, now| accept_each(outbox, &group, &read_access, now));
-            match accepted.await {
-                Ok(answers) => break answers,
-                Err(Refusal::Busy) if may_wait => tokio::time::sleep(ASK_AGAIN).await,
-                Err(refusal) => {
-                    self.metrics.refused.inc_by(drafts.len() as u64);
-                    return Err(refusal);
+    /// Takes the new keys among `requests`, and answers the settled ones.
+    pub async fn accept(&self, requests: Vec<Request>, wait: Wait) -> Result<Accepted, Refusal> {
+        let (since, requests) = (Instant::now(), Arc::new(requests));
+        let offered = self.patiently(wait, || self.driver.offer(requests.clone())).await;
+        let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
+        let Offered { answers, taken, settled } = offered.inspect_err(refuse_all)?;
+        let (mut replies, mut failure) = (Vec::with_capacity(answers.len()), None);
+        for (answer, request) in answers.into_iter().zip(&*requests) {
+            replies.push(match answer {
+                Ok(Known::Pending) => None,
+                Ok(Known::Settled(record)) => {
+                    Some(self.compare(record, request, &mut failure).await)
                 }
-            }
-        };
-        for answer in &answers {
-            match answer {
-                Ok(Answer::Pending { new: true, .. }) => self.metrics.accepted.inc(),
-                Ok(Answer::Pending { .. } | Answer::Settled(_)) => self.metrics.recognised.inc(),
-                Ok(Answer::Conflict) => self.metrics.conflicts.inc(),
-                Err(_) => self.metrics.refused.inc(),
-            };
+                Err(refusal) => Some(Err(refusal)),
+            });
         }
-        Ok(Accepted { answers, since })
+        let refusals = replies.iter().flatten().filter_map(|reply| reply.as_ref().err());
+        let conflicts = refusals.clone().filter(|it| ***it == Refusal::Conflict).count();
+        let refused = refusals.count();
+        self.metrics.accepted.inc_by(taken as u64);
+        self.metrics.recognised.inc_by((replies.len() - taken - refused) as u64);
+        self.metrics.conflicts.inc_by(conflicts as u64);
+        self.metrics.refused.inc_by((refused - conflicts) as u64);
+        Ok(Accepted { replies, settled, since })
     }
 
     /// Waits for the outcome of each, or says why it gets none.
     pub async fn outcomes(&self, accepted: Accepted) -> Result<Vec<Reply>, Refusal> {
-        let mut outcomes = Vec::with_capacity(accepted.answers.len());
-        for answer in accepted.answers {
-            outcomes.push(match answer {
-                Ok(Answer::Pending { promise, .. }) => {
-                    Ok(promise.outcome().await.ok_or_else(|| self.outbox.halted())?)
-                }
-                Ok(Answer::Settled(outcome)) => Ok(outcome),
-                Ok(Answer::Conflict) => Err(Box::new(Refusal::Conflict)),
-                Err(refusal) => Err(refusal),
+        let (Accepted { mut replies, settled, since }, mut failure) = (accepted, None);
+        for Settled { place, record, other } in settled.await.map_err(|_| self.driver.halted())? {
+            replies[place] = Some(match other {
+                Some(request) => self.compare(record, &request, &mut failure).await,
+                None => Ok(record.into()),
             });
         }
-        self.metrics.answer_seconds.observe(accepted.since.elapsed().as_secs_f64());
-        Ok(outcomes)
+        self.metrics.answer_seconds.observe(since.elapsed().as_secs_f64());
+        Ok(replies.into_iter().map(|reply| reply.expect("all are settled")).collect())
     }
 
-    async fn known(&self, key: String) -> Result<Option<Known>, Refusal> {
-        self.outbox.call(move |outbox, _| outbox.status(&key)).await
-    }
-
-    pub async fn status(&self, key: String) -> Result<Status, Refusal> {
+    pub async fn status(&self, key: &str) -> Result<Status, Refusal> {
         // Text outside the alphabet is never called unknown, since HTTP may have paid it trimmed.
-        let absent = check_key(&key)
-            .map_or_else(|error| Refusal::Invalid(error.to_string()), |()| Refusal::UnknownKey);
-        let Known::Settled(settlement, offset) = self.known(key).await?.ok_or(absent)? else {
-            return Ok(Status::Pending);
-        };
-        if settlement.outcome(offset) == Outcome::Expired {
-            return Ok(Status::Expired);
+        check_key(key).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let known =
+            self.patiently(Wait::Briefly, || self.driver.status(KeyHash::of(key.as_bytes())));
+        Ok(match known.await?.ok_or(Refusal::UnknownKey)? {
+            Known::Pending => Status::Pending,
+            Known::Settled(Record { content: None, .. }) => Status::Cancelled,
+            Known::Settled(record) => Status::Saved(Box::new(self.receipts.of(record).await?)),
+        })
+    }
+
+    /// Succeeds if a new key would be taken and paid now. This never waits for the disk.
+    pub fn readiness(&self) -> Result<(), Refusal> {
+        self.disk.check().map_err(|hang| Refusal::Halted(hang.to_string()))?;
+        let state = self.driver.condition().map_err(Refusal::Halted)?;
+        let behind = (state.behind >= LONGEST_BEHIND).then_some(Refusal::Behind(state.next_slot));
+        state.obstacle().or(behind).map_or(Ok(()), |why| Err(Refusal::NotReady(why.into())))
+    }
+
+    /// Brings the gauges up to date.
+    pub fn measure(&self) {
+        let (gauges, condition) = (&self.metrics.gauges, self.driver.condition());
+        let set = |gauge: &Gauge, value: u64| _ = gauge.set(value.try_into().unwrap_or(i64::MAX));
+        set(&gauges.disk_wait_seconds, self.disk.longest_wait().as_secs());
+        set(&gauges.halted, condition.is_err().into());
+        let Ok(state) = condition else { return };
+        set(&gauges.full, state.usage.is_full.into());
+        set(&gauges.writer, (state.role == Role::Writer).into());
+        set(&gauges.cut_off, (state.role == Role::CutOff).into());
+        set(&gauges.behind_seconds, state.behind.as_secs());
+        gauges.carrier.set(state.carrier.map_or(-1, |it| it.0.into()));
+        set(&gauges.unanswered, state.unanswered as u64);
+        set(&gauges.pending, state.pending as u64);
+        set(&gauges.pending_bytes, state.pending_bytes);
+        set(&gauges.pending_limit_bytes, state.pending_limit);
+        set(&gauges.disk_bytes, state.usage.bytes);
+        set(&gauges.disk_limit_bytes, state.usage.budget);
+        set(&gauges.disk_free_bytes, state.usage.free_bytes);
+        let today = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let oldest_time = state.usage.oldest_age.map(|age| today.saturating_sub(age).as_secs());
+        set(&gauges.oldest_time, oldest_time.unwrap_or(0));
+    }
+
+    async fn patiently<T, F: Future<Output = Result<T, Refusal>>>(
+        &self,
+        wait: Wait,
+        call: impl Fn() -> F,
+    ) -> Result<T, Refusal> {
+        loop {
+            match (call().await, wait) {
+                (Err(Refusal::Busy | Refusal::Starting(_)), Wait::ForRoom) => {
+                    let takes_keys = |it: &State| it.role != Role::Starting && !it.is_busy();
+                    self.driver.wait_for(|it| takes_keys(it) || it.role == Role::CutOff).await?;
+                }
+                (Err(starting @ Refusal::Starting(_)), Wait::Briefly) => {
+                    let started = self.driver.wait_for(|it| it.role != Role::Starting);
+                    timeout(START_WAIT, started).await.map_err(|_| starting)??;
+                }
+                (result, _) => return result,
+            }
         }
-        let receipt = settlement.receipt(self.thresholds, offset);
-        let receipt = receipt.ok_or_else(|| Refusal::Unreadable("its proof is false".into()))?;
-        Ok(Status::Saved(Box::new(receipt)))
+    }
+
+    /// The reply to `request`, whose key is settled. Unless it is an exact retry, that takes the payment
+    /// itself. After one `failure` to get that, no other is waited for.
+    async fn compare(
+        &self,
+        record: Record,
+        request: &Request,
+        failure: &mut Option<Refusal>,
+    ) -> Reply {
+        if record.content.is_none_or(|paid| paid == request.content()) {
+            return Ok(record.into());
+        }
+        failure.clone().map_or(Ok(()), Err)?;
+        let receipt =
+            self.receipts.of(record).await.inspect_err(|it| *failure = Some(it.clone()))?;
+        let paid = Envelope::parse(receipt.transaction);
+        let is_retry = paid.is_some_and(|paid| repeats(request.envelope(), &paid));
+        if is_retry { Ok(record.into()) } else { Err(Box::new(Refusal::Conflict)) }
     }
 }
 
-/// The outbox takes a group whole or not at all. So if it refuses some key, each is put to it alone.
-fn accept_each(
-    outbox: &mut Outbox,
-    drafts: &[Draft],
-    read_access: &Result<(), Refusal>,
-    now: u64,
-) -> Result<Vec<Result<Answer, Box<Refusal>>>, Refusal> {
-    let mut accept = |drafts: &[Draft]| {
-        if read_access.is_err() && outbox.has_new_key(drafts)? {
-            read_access.clone()?;
-        }
-        outbox.accept(drafts, now)
-    };
-    match accept(drafts) {
-        Err(refusal) if refusal.spares_other_keys() => {}
-        whole => return Ok(whole?.into_iter().map(Ok).collect()),
+impl From<Record> for Outcome {
+    fn from(record: Record) -> Self {
+        record.content.map_or(Self::Cancelled, |_| Self::Saved(record.position))
     }
-    let alone = |draft| match accept(slice::from_ref(draft)) {
-        Err(refusal) if refusal.spares_other_keys() => Ok(Err(Box::new(refusal))),
-        answers => Ok(Ok(answers?.remove(0))),
-    };
-    drafts.iter().map(alone).collect()
 }

@@ -14,12 +14,12 @@ pub enum Refusal {
     Invalid(String),
     #[error("a message is flagged as compressed, and its call names no `grpc-encoding`")]
     Misframed,
-    #[error("a payment may have {MAX_TRANSACTION_BYTES} bytes, with its key, topics and 31 more")]
+    #[error("a payment may have {MAX_TRANSACTION_BYTES} bytes, with its key, topics and 12 more")]
     TooLarge,
     #[error("this key belongs to a payment with other data or topics; give each its own key")]
     Conflict,
-    #[error("this payment has expired, and will never count; to try again, use a new key")]
-    Expired,
+    #[error("this payment was cancelled, and will never count; to try again, use a new key")]
+    Cancelled,
     #[error("this gateway knows no payment with that key")]
     UnknownKey,
     #[error("there is no such path; docs/gateway.md lists them")]
@@ -38,51 +38,36 @@ pub enum Refusal {
     #[error("the gateway has as much in progress as it can hold; try again shortly")]
     Busy,
     #[error(
-        "the outbox is full of keys that are too young to forget; try again later, or restart the \
+        "the folder is full of keys that are too young to forget; try again later, or restart the \
          gateway with a higher --disk-mb or a lower --keep-hours"
     )]
     Full,
+    #[error("this gateway only reads; start it with --payer-key, or pay through another")]
+    OnlyReads,
     #[error(
-        "the outbox has been moved or copied, and answers only its known keys until the log shows that \
-         it is neither an old one nor a second one; try again later with the same key"
+        "the gateway's folder was empty, and it takes no key until it has read its account's payments from \
+         the log. It has got to slot {0}; try again later with the same key"
     )]
-    Moved,
+    Starting(Slot),
     #[error(
-        "the outbox is an old one, or a copy of it is in use: slot {0} holds a payment in its name that \
-         it does not know. It takes no key any more, and some may have been paid twice; call the \
-         operator, who should see \"An old or copied outbox\" in docs/gateway.md"
+        "the gateway is still reading what another one has paid from its account, and has got to slot {0}. If \
+         that number does not rise, see that a validator lets it read"
     )]
-    Outdated(Slot),
+    Behind(Slot),
     #[error(
-        "the outbox is from an earlier release, and answers only its known keys until the log shows that \
-         it is no backup; try again later with the same key. Unless the operator has started it once with \
-         --upgrade, that takes 32,768 slots: see \"An outbox of an earlier release\" in docs/gateway.md"
+        "another gateway has just taken this account over, so this one takes no new key for some seconds; \
+         try again with the same key, here or there"
     )]
-    Converted,
+    Yielding,
     #[error(
-        "the outbox is from an earlier release, and in slot {0} or later the log holds a payment in its \
-         name that it does not know. It may be a backup, so it answers only its known keys; call the \
-         operator, who should see \"An outbox of an earlier release\" in docs/gateway.md"
+        "a spare key has taken this account over, so this gateway can never pay again; retry with the same \
+         key at a gateway that has the spare as its --payer-key"
     )]
-    Suspect(Slot),
-    #[error(
-        "the outbox has not yet read the log since its last run, to learn that it is no backup, and its new \
-         keys stay pending until then. It has got to slot {0}. If that number rises, wait. If not, see that \
-         a validator downloads the log and can read its archive: \"A start after a long stop\" in \
-         docs/gateway.md"
-    )]
-    Held(Slot),
+    CutOff,
     #[error("this gateway cannot pay: {0}")]
     NotReady(Box<Self>),
-    #[error("the outbox is halted; try again later with the same key. The reason: {0}")]
+    #[error("the folder is halted; try again later with the same key. The reason: {0}")]
     Halted(String),
-    #[error(
-        "no validator serves this gateway a read, so it could not finish a payment that it must send \
-         twice, and takes no new one; give it access to a validator that downloads the log"
-    )]
-    CannotRead,
-    #[error("this key is taken, but its record cannot be read: {0}")]
-    Unreadable(String),
     #[error("the disk has failed a read; try again later with the same key. The reason: {0}")]
     ReadFailed(String),
     #[error(
@@ -99,21 +84,6 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// Whether it stops only some keys, so that a payment beside them may still be answered.
-    pub(crate) fn spares_other_keys(&self) -> bool {
-        matches!(
-            self,
-            Self::Full
-                | Self::Moved
-                | Self::Converted
-                | Self::Suspect(_)
-                | Self::Outdated(_)
-                | Self::CannotRead
-                | Self::Unreadable(_)
-                | Self::ReadFailed(_)
-        )
-    }
-
     fn codes(&self) -> (StatusCode, Code) {
         match self {
             Self::Invalid(_) | Self::BeforeCutOver => {
@@ -122,22 +92,20 @@ impl Refusal {
             Self::Misframed => (StatusCode::BAD_REQUEST, Code::Internal),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
             Self::Conflict => (StatusCode::UNPROCESSABLE_ENTITY, Code::AlreadyExists),
-            Self::Expired => (StatusCode::GONE, Code::Aborted),
+            Self::Cancelled => (StatusCode::GONE, Code::Aborted),
             Self::UnknownKey | Self::UnknownPath => (StatusCode::NOT_FOUND, Code::NotFound),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
             Self::Foreign => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
-            Self::Unreadable(_) => (StatusCode::INTERNAL_SERVER_ERROR, Code::DataLoss),
-            Self::Moved
-            | Self::Converted
-            | Self::Suspect(_)
-            | Self::Outdated(_)
-            | Self::Held(_)
+            Self::OnlyReads => (StatusCode::FORBIDDEN, Code::FailedPrecondition),
+            Self::Starting(_)
+            | Self::Behind(_)
+            | Self::Yielding
+            | Self::CutOff
             | Self::NotReady(_)
             | Self::Halted(_)
             | Self::ReadFailed(_)
-            | Self::CannotRead
             | Self::Interrupted(_)
             | Self::Cluster(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
             Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),

@@ -1,11 +1,13 @@
-//! Decodes a `SubmitRequest` in memory that its size bounds.
+//! What an application asks for: its envelope, and a `SubmitRequest`, decoded in memory that its size bounds.
 //!
 //! An empty payment or topic has two bytes on the wire, and dozens or hundreds once it is decoded and
 //! answered. So each list is counted first, and payments are decoded one at a time.
 
 use bytes::Bytes;
 use prost::Message;
-use tidelog_core::Payment;
+use tidelog_chain::Request;
+use tidelog_client::check_key;
+use tidelog_core::{Envelope, PaymentError};
 use tidelog_listener::grpc::{count, decode};
 
 use crate::{Refusal, api};
@@ -37,10 +39,32 @@ pub fn payments(
 }
 
 fn payment(encoded: Bytes) -> Result<api::Payment, Refusal> {
-    // The gateway adds a topic of its own.
-    let most_topics = Payment::MAX_TOPICS - 1;
-    if count(&encoded, TOPICS_FIELD)? > most_topics {
-        return Err(Refusal::Invalid(format!("a payment may have up to {most_topics} topics")));
-    }
+    check_topic_count(count(&encoded, TOPICS_FIELD)?)?;
     Ok(decode(encoded)?)
+}
+
+fn check_topic_count(count: usize) -> Result<(), Refusal> {
+    let too_many =
+        || Refusal::Invalid(format!("a payment may have up to {} topics", Envelope::MAX_TOPICS));
+    (count <= Envelope::MAX_TOPICS).then_some(()).ok_or_else(too_many)
+}
+
+/// Checks what an application asks for, and puts it in an envelope.
+pub(crate) fn draft(key: &str, topics: &[String], data: &[u8]) -> Result<Request, Refusal> {
+    check_key(key).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    check_topic_count(topics.len())?;
+    if data.is_empty() {
+        return Err(Refusal::Invalid("a payment must have at least one byte of data".into()));
+    }
+    match Envelope::payment(key.as_bytes(), topics, data) {
+        Ok(envelope) => Ok(Request::new(envelope)),
+        Err(PaymentError::Size(_)) => Err(Refusal::TooLarge),
+        Err(error) => Err(Refusal::Invalid(error.to_string())),
+    }
+}
+
+/// Whether what is true of `earlier` answers `retry` too: it has the same data, and every topic of the retry.
+pub(crate) fn repeats(retry: &Envelope, earlier: &Envelope) -> bool {
+    retry.data() == earlier.data()
+        && retry.topics().all(|topic| earlier.topics().any(|it| it == topic))
 }

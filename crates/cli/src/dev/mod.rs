@@ -8,18 +8,14 @@ mod children;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{Addresses, Cluster, Payers, Rules, ValidatorId, Verifier};
 use tidelog_daemon::log::{STDERR, STDOUT};
-use tidelog_gateway::outbox::Outbox;
-use tidelog_node::Config;
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::{Dealt, DealtPayers, add_payers};
-use tidelog_store::{Disk, FolderDisk, Store};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::task::spawn_blocking;
@@ -66,10 +62,6 @@ impl Args {
         self.dir.join(name)
     }
 
-    fn outbox(&self) -> PathBuf {
-        self.dir.join("dev-gateway")
-    }
-
     fn validator(&self, id: impl std::fmt::Display) -> Child {
         let config = self.dir.join(format!("node-{id}/node.toml"));
         Child {
@@ -79,23 +71,20 @@ impl Args {
         }
     }
 
-    fn gateway(&self, cluster: &Cluster, log_is_empty: bool) -> Option<Child> {
+    fn gateway(&self, cluster: &Cluster) -> Option<Child> {
         let base: usize = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
         let listen = format!("127.0.0.1:{}", base + 2 * cluster.addresses.len());
-        let (file, folder) = (self.cluster_file().into(), self.outbox());
-        let word = if folder.exists() {
-            // The outbox lies beside its validators, so it is never older than their log.
-            let is_old = Outbox::awaits_upgrade(&folder, cluster.committee.id());
-            is_old.is_ok_and(|it| it).then(|| "--upgrade".into())
-        } else {
-            // Otherwise an outbox may have been lost, and a new one would pay its keys again.
-            log_is_empty.then(|| "--new".into())
-        };
-        let flags = [("--cluster", file), ("--listen", listen.into()), ("--dir", folder.into())];
+        let payer = cluster.committee.rules().payers.iter().next()?;
+        let flags = [
+            ("--cluster", self.cluster_file().into()),
+            ("--listen", listen.into()),
+            ("--payer-key", self.payer_folder(&payer.name).join("payer.key").into()),
+            ("--dir", self.dir.join("dev-gateway").into()),
+        ];
         let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
         Some(Child {
             name: "the gateway".into(),
-            arguments: ["gateway".into()].into_iter().chain(flags).chain(word).collect(),
+            arguments: ["gateway".into()].into_iter().chain(flags).collect(),
             pid_file: self.dir.join("gateway.pid"),
         })
     }
@@ -185,21 +174,18 @@ async fn supervise(
     children: &mut Children,
     mut hangups: unix::Signal,
 ) -> Result<()> {
-    if let Err(error) = create_first_outbox(args, cluster) {
-        STDERR.line(format_args!("cannot make the gateway's outbox: {error}"));
-    }
     for id in cluster.committee.thresholds().validators() {
         children.start(args.validator(id))?;
     }
-    let ordered = tokio::select! {
-        ordered = until_voting(cluster) => ordered?,
+    tokio::select! {
+        voting = until_voting(cluster) => voting?,
         Some((Child { name, .. }, status)) = children.next_exit() => {
             bail!("{name} could not start ({status}), for the reason above")
         }
-    };
+    }
     // The validators are of use without it, so a gateway that cannot start is only reported.
     let mut gateway_said = None;
-    if let Some(gateway) = args.gateway(cluster, ordered == 0) {
+    if let Some(gateway) = args.gateway(cluster) {
         gateway_said = BufReader::new(children.start(gateway)?).lines().next_line().await?;
     }
     greet(args, cluster, gateway_said);
@@ -223,26 +209,9 @@ async fn supervise(
     }
 }
 
-/// Makes an outbox if no validator has ever held a block. Once they run, a client can put an end to that
-/// at any moment, and a missing outbox then looks like a lost one.
-fn create_first_outbox(args: &Args, cluster: &Cluster) -> Result<()> {
-    let is_unused = |id| {
-        let config = Config::load(&args.folder(id).join("node.toml"));
-        config.is_ok_and(|it| Store::is_unused(it.data()))
-    };
-    // Also if its folder is there, which is all that a kill may have left. An outbox is left as it is.
-    if cluster.committee.thresholds().validators().all(is_unused) {
-        let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(args.outbox())?);
-        Outbox::create(&disk, cluster.committee.id())?;
-    }
-    Ok(())
-}
-
-/// Returns the most slots that any of them had ordered by then.
-async fn until_voting(cluster: &Cluster) -> Result<u64> {
+async fn until_voting(cluster: &Cluster) -> Result<()> {
     let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone()).collect();
     let client = Client::new(cluster.committee.clone(), addresses, Options::default())?;
-    let mut ordered = 0;
     for id in cluster.committee.thresholds().validators() {
         // Asking only after a pause lets a validator whose port is taken fail first.
         let mut pause = Duration::from_millis(if id.0 == 0 { 300 } else { 0 });
@@ -251,13 +220,12 @@ async fn until_voting(cluster: &Cluster) -> Result<u64> {
             if let Ok(status) = client.status(id).await
                 && status.state() == State::Voting
             {
-                ordered = ordered.max(status.ordered);
                 break;
             }
             pause = Duration::from_millis(50);
         }
     }
-    Ok(ordered)
+    Ok(())
 }
 
 fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {

@@ -28,8 +28,7 @@ use super::shared::Shared;
 use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::api::{self, DESCRIPTORS};
-use crate::outbox::Outcome;
-use crate::payments::Status;
+use crate::payments::{Outcome, Status};
 use crate::reads::{self, Cursor, Page};
 
 /// The entries of one page. gRPC's libraries take messages of up to 4 MiB by default.
@@ -58,7 +57,7 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
 
 async fn submit(State(shared): State<Arc<Shared>>, body: Body) -> Result<Response, Failed> {
     let place = shared.streams.clone().try_acquire_owned().map_err(|_| Refusal::Busy)?;
-    Ok(respond(intake::respond_to(body, shared.payments.clone(), place)))
+    Ok(respond(intake::respond_to(body, shared.payments()?.clone(), place)))
 }
 
 async fn get_transaction(
@@ -67,9 +66,9 @@ async fn get_transaction(
     body: Body,
 ) -> Result<Response, Failed> {
     let api::TransactionRequest { key } = only_message(permit.messages(body)).await?;
-    let (outcome, receipt) = match shared.payments.status(key).await? {
+    let (outcome, receipt) = match shared.payments()?.status(&key).await? {
         Status::Pending => (without_position(api::State::Pending, String::new()), String::new()),
-        Status::Expired => (Outcome::Expired.into(), String::new()),
+        Status::Cancelled => (Outcome::Cancelled.into(), String::new()),
         Status::Saved(receipt) => {
             check_room_for_receipt(&permit, &receipt)?;
             let json = serde_json::to_string(&receipt).expect("a receipt can be JSON");
@@ -154,7 +153,7 @@ impl Read {
         let Page { entries, next, retrieved, current } =
             self.cursor.page_within(self.remaining.max(1), PAGE_BYTES, self.takes_parts);
         self.remaining = self.remaining.saturating_sub(entries.len() as u64);
-        self.shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
+        self.shared.metrics.entries_read.inc_by(entries.len() as u64);
         let entries = entries.iter().map(|entry| {
             let (payer, key) = reads::payer_and_key(entry).unwrap_or_default();
             let (slot, index) = (entry.position.slot.0, entry.position.index);

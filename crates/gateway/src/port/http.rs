@@ -22,9 +22,9 @@ use super::key::idempotency_key;
 use super::listener::Permit;
 use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
-use crate::Refusal;
-use crate::payments::Status;
+use crate::payments::{Status, Wait};
 use crate::reads::{self, Page};
+use crate::{Refusal, request};
 
 /// How long a payment's request waits for its body, and then for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -64,7 +64,7 @@ impl From<Box<Receipt>> for Saved {
 enum Transaction {
     Pending,
     Saved(Saved),
-    Expired,
+    Cancelled,
 }
 
 #[derive(Serialize)]
@@ -94,28 +94,27 @@ async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Saved>, Refusal> {
-    let payments = &shared.payments;
     let too_slow = |_| Refusal::Interrupted("the body did not arrive in time".into());
     let (data, room) =
         timeout(TIMEOUT, receive(body, &shared.bodies)).await.map_err(too_slow)??;
-    let key = timeout(TIMEOUT, idempotency_key(&headers, payments)).await;
-    let key = key.map_err(|_| Refusal::Timeout)??;
+    let payments = shared.payments()?;
+    let key = idempotency_key(&headers)?;
     let topics = Parameters::new(query, &["topic"])?.all("topic");
-    let draft = payments.draft(&key, &topics, &data).await?;
+    let draft = request::draft(&key, &topics, &data)?;
     drop((data, headers));
 
     let pay = async {
-        let accepted = payments.accept(vec![draft], false).await?;
+        let accepted = payments.accept(vec![draft], Wait::Briefly).await?;
         drop(room);
         payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
         // The first answer too is made from the disk, so that all later ones are the same.
-        match payments.status(key).await? {
+        match payments.status(&key).await? {
             Status::Saved(receipt) => {
                 // It is paid, so the refusal must not say that nothing was done.
                 check_room_for_receipt(&permit, &receipt).map_err(|_| Refusal::Timeout)?;
                 Ok(Json(receipt.into()))
             }
-            Status::Expired => Err(Refusal::Expired),
+            Status::Cancelled => Err(Refusal::Cancelled),
             Status::Pending => Err(Refusal::Timeout),
         }
     };
@@ -128,13 +127,15 @@ async fn transaction(
     key: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Transaction>, Refusal> {
     let Path(key) = key.map_err(|error| Refusal::Invalid(error.body_text()))?;
-    Ok(Json(match shared.payments.status(key).await? {
+    let status = timeout(TIMEOUT, shared.payments()?.status(&key)).await;
+    let too_slow = |_| Refusal::Interrupted("the disk or the log has not answered in time".into());
+    Ok(Json(match status.map_err(too_slow)?? {
         Status::Pending => Transaction::Pending,
         Status::Saved(receipt) => {
             check_room_for_receipt(&permit, &receipt)?;
             Transaction::Saved(receipt.into())
         }
-        Status::Expired => Transaction::Expired,
+        Status::Cancelled => Transaction::Cancelled,
     }))
 }
 
@@ -184,7 +185,7 @@ async fn read(
     cursor.stop_reading();
     if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
     let Page { entries, next, retrieved, current } = cursor.page(limit);
-    shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
+    shared.metrics.entries_read.inc_by(entries.len() as u64);
     let entries = entries.iter().map(|entry| {
         let (payer, key) = reads::payer_and_key(entry).unzip();
         let (data, topics) = (STANDARD.encode(entry.data()), reads::topics(entry));
@@ -198,8 +199,7 @@ async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refus
 }
 
 async fn metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    let condition = shared.payments.outbox.condition().borrow().clone();
-    let text = shared.payments.metrics.render(&condition, &shared.hold);
+    let text = shared.render_metrics();
     ([(header::CONTENT_TYPE, prometheus_client::encoding::prometheus_text::CONTENT_TYPE)], text)
 }
 

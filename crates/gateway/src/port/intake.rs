@@ -1,7 +1,7 @@
-//! Takes the payments of one gRPC stream into the outbox, and answers its requests in their order.
+//! Takes the payments of one gRPC stream in, and answers its requests in their order.
 //!
-//! All requests that have arrived are accepted together, as one *group*, so that they share a sync of
-//! the disk. While the outbox is busy, or too much is unanswered, the stream is not read.
+//! All requests that have arrived are accepted together, as one *group*, so that they share one
+//! round of the driver. While the gateway is busy, or too much is unanswered, the stream is not read.
 
 use std::sync::Arc;
 
@@ -13,8 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Refusal;
 use crate::api::{self, State};
-use crate::outbox::{Draft, Outcome};
-use crate::payments::{Accepted, Payments, Reply};
+use crate::payments::{Accepted, Outcome, Payments, Reply, Wait};
 use crate::request::{self, REQUEST_BYTES, REQUEST_PAYMENTS};
 
 /// The payments of one stream that can wait for their answers.
@@ -26,13 +25,13 @@ const GATHERED_BYTES: usize = 1 << 20;
 /// libraries take by default.
 const DETAIL_BYTES: usize = 2 << 20;
 
-/// A request, with the charge that keeps the stream from being read further until it is in the outbox.
+/// A request, with the charge that keeps the stream from being read further until it is accepted.
 type Request = (Bytes, Charge);
 
 /// A request whose payments have been checked.
 struct Drafted {
     /// The valid ones.
-    drafts: Vec<Draft>,
+    drafts: Vec<tidelog_chain::Request>,
     /// For each payment, why it has no draft if it has none.
     refusals: Vec<Option<Box<Refusal>>>,
 }
@@ -44,7 +43,7 @@ impl Drafted {
     }
 }
 
-/// Requests whose valid payments are in the outbox.
+/// Requests whose valid payments are accepted.
 struct Group {
     /// For each payment of each request, why it had no draft if it had none.
     requests: Vec<Vec<Option<Box<Refusal>>>>,
@@ -92,7 +91,7 @@ async fn receive(body: Body, requests: mpsc::Sender<Request>) -> Result<(), Refu
     }
 }
 
-/// Puts all requests that wait in the outbox, again and again.
+/// Accepts all requests that wait, again and again.
 async fn take(
     payments: &Payments,
     mut waiting: mpsc::Receiver<Request>,
@@ -103,7 +102,7 @@ async fn take(
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
         let mut bad_request = None;
         while let Some((request, charge)) = next {
-            let request = match draft_all(payments, request).await {
+            let request = match draft_all(request) {
                 Ok(request) => request,
                 Err(why) => {
                     bad_request = Some(why);
@@ -119,7 +118,7 @@ async fn take(
         if !requests.is_empty() {
             let room = room.clone().acquire_many_owned(count as u32).await.expect("it stays open");
             let drafts = requests.iter_mut().flat_map(|request| request.drafts.drain(..));
-            let accepted = payments.accept(drafts.collect(), true).await?;
+            let accepted = payments.accept(drafts.collect(), Wait::ForRoom).await?;
             let requests = requests.into_iter().map(|request| request.refusals).collect();
             let _ = groups.send(Ok(Group { requests, accepted, room }));
         }
@@ -128,20 +127,12 @@ async fn take(
     Ok(())
 }
 
-async fn draft_all(payments: &Payments, request: Bytes) -> Result<Drafted, Refusal> {
+fn draft_all(request: Bytes) -> Result<Drafted, Refusal> {
     let decoded = request::payments(request)?;
     let (mut drafts, mut refusals) = (Vec::new(), Vec::with_capacity(decoded.len()));
     for payment in decoded {
-        let draft = match payment {
-            Ok(api::Payment { key, data, topics }) => payments.draft(&key, &topics, &data).await,
-            Err(refusal) => Err(refusal),
-        };
-        refusals.push(match draft.map(|draft| drafts.push(draft)) {
-            Ok(()) => None,
-            Err(refusal @ (Refusal::Invalid(_) | Refusal::TooLarge)) => Some(Box::new(refusal)),
-            Err(refusal) if refusal.spares_other_keys() => Some(Box::new(refusal)),
-            Err(refusal) => return Err(refusal),
-        });
+        let draft = payment.and_then(|it| request::draft(&it.key, &it.topics, &it.data));
+        refusals.push(draft.map(|draft| drafts.push(draft)).err().map(Box::new));
     }
     Ok(Drafted { drafts, refusals })
 }
@@ -188,7 +179,9 @@ pub fn without_position(state: State, detail: String) -> api::Outcome {
 impl From<Outcome> for api::Outcome {
     fn from(outcome: Outcome) -> Self {
         match outcome {
-            Outcome::Expired => without_position(State::Expired, Refusal::Expired.to_string()),
+            Outcome::Cancelled => {
+                without_position(State::Cancelled, Refusal::Cancelled.to_string())
+            }
             Outcome::Saved(position) => {
                 let (slot, index) = (position.slot.0, position.index);
                 Self { state: State::Saved.into(), slot, index, detail: String::new() }

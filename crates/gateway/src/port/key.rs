@@ -9,18 +9,14 @@ use axum::http::HeaderMap;
 use sfv::{BareItem, Item, Parser};
 
 use crate::Refusal;
-use crate::payments::Payments;
 
 /// The key of the payment that has these `headers`.
-pub async fn idempotency_key(headers: &HeaderMap, payments: &Payments) -> Result<String, Refusal> {
+pub fn idempotency_key(headers: &HeaderMap) -> Result<String, Refusal> {
     let mut values = headers.get_all("idempotency-key").iter();
     let only = values.next().filter(|_| values.next().is_none());
     let text = only.and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let problem = "a payment needs one header `Idempotency-Key`, with text that names it";
     let text = text.ok_or_else(|| Refusal::Invalid(problem.into()))?;
-    if is_quoted(text) && names_earlier_payment(text, payments).await? {
-        return Ok(text.into());
-    }
     key_in_header(text)
 }
 
@@ -43,12 +39,4 @@ pub fn key_in_header(text: &str) -> Result<String, Refusal> {
 
 fn is_quoted(text: &str) -> bool {
     text.starts_with('"') || text.starts_with("%\"")
-}
-
-/// Earlier releases took the quotes for part of the key. A retry of such a payment must still find it.
-async fn names_earlier_payment(text: &str, payments: &Payments) -> Result<bool, Refusal> {
-    match payments.status(text.into()).await {
-        Err(Refusal::UnknownKey | Refusal::Invalid(_)) => Ok(false),
-        status => status.map(|_| true),
-    }
 }

@@ -24,7 +24,7 @@ const REQUESTS: usize = 4096;
 /// A new connection can be pushed out by others until its first request is read, so with fewer a flood
 /// would leave it too little time.
 const CONNECTIONS: usize = 8192;
-/// For the outbox's files, and for the connections to validators.
+/// For the folder's files, and for the connections to validators.
 const OWN_DESCRIPTORS: usize = 768;
 /// The paths that need no token.
 const PROBES: [&str; 3] = ["/livez", "/readyz", "/grpc.health.v1.Health/Check"];

@@ -9,11 +9,11 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Refusal;
-use crate::hold::Hold;
+use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::reads::Reads;
 
-/// The bytes of large HTTP bodies that are on their way to the outbox.
+/// The bytes of large HTTP bodies that are on their way to the driver.
 const BODY_BYTES: usize = 32 << 20;
 /// Open streams of submissions. Each can hold a request that waits for room.
 const STREAMS: usize = 64;
@@ -21,36 +21,42 @@ const STREAMS: usize = 64;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Shared {
-    pub payments: Payments,
+    payments: Option<Payments>,
     pub reads: Reads,
-    pub hold: Hold,
+    pub metrics: Metrics,
     pub bodies: Arc<Budget>,
     pub streams: Arc<Semaphore>,
-    /// The one that pays, so that it and the probes share what they know of the head.
+    /// For probes, which no reader must hold up.
     client: Client,
 }
 
 impl Shared {
-    pub fn new(payments: Payments, client: Client) -> Self {
+    /// Without `payments` the gateway only reads.
+    pub fn new(payments: Option<Payments>, client: Client, metrics: Metrics) -> Self {
         Self {
             payments,
             reads: Reads::new(client.separate()),
-            hold: Hold::default(),
+            metrics,
             bodies: Budget::new(BODY_BYTES),
             streams: Semaphore::new(STREAMS).into(),
             client,
         }
     }
 
-    /// Succeeds if the outbox takes new payments, reads are not refused, there is proof that the
-    /// log has moved in the last seconds, and no key has waited long for the check after a start.
+    pub fn payments(&self) -> Result<&Payments, Refusal> {
+        self.payments.as_ref().ok_or(Refusal::OnlyReads)
+    }
+
+    /// Succeeds if there is proof that the log has moved in the last seconds, and a gateway that pays takes new keys.
     pub async fn readiness(&self) -> Result<(), Refusal> {
-        let usage = self.payments.outbox.condition().borrow().clone().map_err(Refusal::Halted)?;
-        usage.obstacle().map_or(Ok(()), |obstacle| Err(Refusal::NotReady(obstacle.into())))?;
-        self.payments.read_access.check()?;
+        self.payments.as_ref().map_or(Ok(()), Payments::readiness)?;
         let head = timeout(PROBE_TIMEOUT, self.client.head()).await;
         head.map_err(|_| Refusal::Cluster("no validator shows that the log moves".into()))??;
-        // Last, since a log that has stopped holds keys too, and is then the better reason.
-        self.hold.check().map_err(|held| Refusal::NotReady(held.into()))
+        Ok(())
+    }
+
+    pub fn render_metrics(&self) -> String {
+        self.payments.iter().for_each(Payments::measure);
+        self.metrics.render()
     }
 }

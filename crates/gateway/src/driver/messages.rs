@@ -1,0 +1,80 @@
+//! What the port and the thread tell each other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_chain::{KeyHash, Request, Role};
+use tidelog_core::{Slot, ValidatorId};
+use tokio::sync::oneshot;
+
+use crate::Refusal;
+use crate::folder::{Record, Usage};
+
+pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
+
+pub enum Message {
+    Offer(Arc<Vec<Request>>, Reply<Offered>),
+    Status(KeyHash, Reply<Option<Known>>),
+    Claim(Reply<()>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Known {
+    Pending,
+    Settled(Record),
+}
+
+/// What has become of some requests.
+pub struct Offered {
+    /// One for each. A refusal is rare and large, and so is boxed.
+    pub answers: Vec<Result<Known, Box<Refusal>>>,
+    /// How many of them had new keys, which were taken.
+    pub taken: usize,
+    /// Comes when all that were pending are settled.
+    pub settled: oneshot::Receiver<Vec<Settled>>,
+}
+
+/// The outcome of a key that was pending.
+pub struct Settled {
+    /// Its place among the requests.
+    pub place: usize,
+    pub record: Record,
+    /// What was pending, if another copy has paid something else under the key.
+    pub other: Option<Box<Request>>,
+}
+
+/// The state after the last round, or why the folder is halted.
+pub type Condition = Result<State, String>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct State {
+    pub role: Role,
+    pub usage: Usage,
+    pub pending: usize,
+    pub pending_bytes: u64,
+    pub pending_limit: u64,
+    pub unanswered: usize,
+    pub carrier: Option<ValidatorId>,
+    /// The chain has been read up to here.
+    pub next_slot: Slot,
+    /// For how long it has known of batches that it has not read, or as an empty folder has known nothing.
+    pub behind: Duration,
+}
+
+impl State {
+    /// Whether new keys must wait, since so much is pending.
+    pub fn is_busy(&self) -> bool {
+        self.pending_bytes > self.pending_limit
+    }
+
+    /// Why a new key is not taken now.
+    pub fn obstacle(&self) -> Option<Refusal> {
+        match self.role {
+            Role::Starting => Some(Refusal::Starting(self.next_slot)),
+            Role::Yielding => Some(Refusal::Yielding),
+            Role::CutOff => Some(Refusal::CutOff),
+            Role::Standby | Role::Writer if self.usage.is_full => Some(Refusal::Full),
+            Role::Standby | Role::Writer => None,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The thread that runs the [`Payer`](tidelog_chain::Payer) on the folder and the network.
+//!
+//! It works in rounds: it takes all requests and news that are waiting, stores what follows from them, syncs,
+//! and only then sends and answers. So there is one sync for each batch and none for a payment, and nobody
+//! sees what a power cut could undo. If the disk fails, everything is refused, and the machine starts again
+//! from the folder once that works.
+
+mod calls;
+mod messages;
+mod session;
+mod waiting;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_chain::{KeyHash, Request, Role};
+use tidelog_core::Slot;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use self::messages::Message;
+pub use self::messages::{Condition, Known, Offered, Settled, State};
+use self::session::Session;
+pub use self::session::Setup;
+use crate::{Error, Refusal};
+
+/// Requests that can wait for the thread.
+const MESSAGES: usize = 1024;
+const REOPEN_AFTER: Duration = Duration::from_secs(1);
+
+/// The way to the thread, which ends when all clones are gone.
+#[derive(Clone)]
+pub struct Handle {
+    messages: mpsc::Sender<Message>,
+    condition: watch::Receiver<Condition>,
+}
+
+impl Handle {
+    /// Opens the folder, which blocks, and starts the thread.
+    pub fn start(setup: Setup) -> Result<Self, Error> {
+        let session = Session::open(&setup)?;
+        let (messages, inbox) = mpsc::channel(MESSAGES);
+        let (report, condition) = watch::channel(Ok(session.state()));
+        // It only waits with this. Its calls run on the runtime of the port.
+        let timer = tokio::runtime::Builder::new_current_thread().enable_time().build();
+        let timer = timer.map_err(Error::Thread)?;
+        let work = move || timer.block_on(run(&setup, session, inbox, &report));
+        std::thread::Builder::new().name("payer".into()).spawn(work).map_err(Error::Thread)?;
+        Ok(Self { messages, condition })
+    }
+
+    /// Takes those of `requests` that have new keys. It takes none if it says that it is busy or starting.
+    pub async fn offer(&self, requests: Arc<Vec<Request>>) -> Result<Offered, Refusal> {
+        self.call(|reply| Message::Offer(requests, reply)).await
+    }
+
+    /// What is known of `key`. If that is pending, it is durable.
+    pub async fn status(&self, key: KeyHash) -> Result<Option<Known>, Refusal> {
+        self.call(|reply| Message::Status(key, reply)).await
+    }
+
+    /// Takes over unless it is the writer, and returns the slot of a batch of its own that counts.
+    #[expect(dead_code, reason = "it is for the import of earlier outboxes (rule X17)")]
+    pub async fn claim(&self) -> Result<Slot, Refusal> {
+        loop {
+            self.call(Message::Claim).await?;
+            let is_writer = |state: &State| state.role == Role::Writer;
+            if let Ok(state) = tokio::time::timeout(REOPEN_AFTER, self.wait_for(is_writer)).await {
+                return Ok(state?.next_slot.minus(1));
+            }
+        }
+    }
+
+    /// Waits for a state that `is_wanted`. It fails if the folder is halted.
+    pub async fn wait_for(&self, is_wanted: impl Fn(&State) -> bool) -> Result<State, Refusal> {
+        let mut condition = self.condition.clone();
+        let _ = condition.wait_for(|it| it.as_ref().map_or(true, &is_wanted)).await;
+        self.condition().map_err(Refusal::Halted)
+    }
+
+    pub fn condition(&self) -> Condition {
+        self.condition.borrow().clone()
+    }
+
+    /// What to tell somebody whose request the thread has dropped.
+    pub fn halted(&self) -> Refusal {
+        Refusal::Halted(self.condition().err().unwrap_or("its disk has just failed".into()))
+    }
+
+    async fn call<T>(
+        &self,
+        message: impl FnOnce(oneshot::Sender<Result<T, Refusal>>) -> Message,
+    ) -> Result<T, Refusal> {
+        let (reply, result) = oneshot::channel();
+        self.messages.send(message(reply)).await.map_err(|_| self.halted())?;
+        result.await.map_err(|_| self.halted())?
+    }
+}
+
+async fn run(
+    setup: &Setup,
+    first: Session,
+    mut inbox: mpsc::Receiver<Message>,
+    report: &watch::Sender<Condition>,
+) {
+    let mut opened = Ok(first);
+    loop {
+        // The session outlives the report, so that those whom it drops are told why.
+        let outcome = match &mut opened {
+            Ok(session) => session.serve(&mut inbox, report).await.map_err(|it| it.to_string()),
+            Err(reason) => Err(String::clone(reason)),
+        };
+        let Err(reason) = outcome else { return };
+        let before = report.send_replace(Err(reason.clone()));
+        drop(opened);
+        setup.metrics.halts.inc_by(before.is_ok().into());
+        if before.err().as_ref() != Some(&reason) {
+            tracing::error!(
+                error = reason,
+                "the folder is halted, and is opened again when it can be"
+            );
+        }
+        let refuse = async { while inbox.recv().await.is_some() {} };
+        if tokio::time::timeout(REOPEN_AFTER, refuse).await.is_ok() {
+            return;
+        }
+        opened = Session::open(setup).map_err(|error| error.to_string());
+    }
+}

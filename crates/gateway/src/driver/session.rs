@@ -1,0 +1,343 @@
+//! One life of the machine: from opening the folder until its disk fails.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use tidelog_chain::{Admission, CallId, Config, KeyHash, Link, Output, Payer, Request, Role};
+use tidelog_client::{Chains, Client};
+use tidelog_core::{Digest, Slot, ValidatorId};
+use tidelog_store::Disk;
+use tokio::sync::{mpsc, watch};
+
+use super::calls::{Calls, News};
+use super::messages::{Condition, Known, Message, Offered, State};
+use super::waiting::Waiting;
+use crate::folder::{Folder, Limits, Merged, Owner};
+use crate::metrics::Metrics;
+use crate::request::repeats;
+use crate::{Error, Refusal};
+
+/// How often it does what no event asks for.
+const TICK: Duration = Duration::from_millis(250);
+
+/// All that a session is made from.
+pub struct Setup {
+    pub disk: Arc<dyn Disk>,
+    /// Its validators and its seed are set anew for each session.
+    pub config: Config,
+    pub limits: Limits,
+    pub pending_bytes: u64,
+    pub client: Client,
+    pub chains: Chains,
+    pub runtime: tokio::runtime::Handle,
+    pub metrics: Metrics,
+}
+
+/// Hands a result to its caller.
+type Release = Box<dyn FnOnce() + Send>;
+
+pub struct Session {
+    payer: Payer,
+    folder: Folder,
+    calls: Calls,
+    waiting: Waiting,
+    merge: Option<MergeThread>,
+    client: Client,
+    home: ValidatorId,
+    metrics: Metrics,
+    pending_limit: u64,
+    /// The folder's clock at this instant.
+    opened: (Duration, Instant),
+    ticked_at: Duration,
+    caught_up_at: Duration,
+    counted_moves: u64,
+    /// What this round tells callers, once it is committed.
+    releases: Vec<Release>,
+    has_shown_pending: bool,
+}
+
+impl Session {
+    pub fn open(setup: &Setup) -> Result<Self, Error> {
+        let Setup { disk, config, limits, client, chains, runtime, metrics, .. } = setup;
+        let owner = Owner { cluster: config.cluster.cluster(), account: config.signer.account() };
+        let (mut folder, backlog) = Folder::open(disk.clone(), owner, *limits)?;
+        let (now, validators) = (folder.clock(), chains.candidates());
+        folder.make_room(now)?;
+        let home = validators[0];
+        let config = Config { validators, seed: Digest(rand::random()), ..config.clone() };
+        Ok(Self {
+            payer: Payer::new(now, config, folder.tip(), backlog),
+            folder,
+            calls: Calls::new(chains.clone(), runtime.clone()),
+            waiting: Waiting::default(),
+            merge: None,
+            client: client.clone(),
+            home,
+            metrics: metrics.clone(),
+            pending_limit: setup.pending_bytes,
+            opened: (now, Instant::now()),
+            ticked_at: now,
+            caught_up_at: now,
+            counted_moves: 0,
+            releases: Vec::new(),
+            has_shown_pending: false,
+        })
+    }
+
+    /// Returns when the disk fails, or there are no more callers.
+    pub async fn serve(
+        &mut self,
+        inbox: &mut mpsc::Receiver<Message>,
+        report: &watch::Sender<Condition>,
+    ) -> Result<(), Error> {
+        loop {
+            self.end_round()?;
+            let state = self.state();
+            let before = report.send_replace(Ok(state));
+            announce(before.ok(), state);
+            self.releases.drain(..).for_each(|release| release());
+
+            let due =
+                self.payer.poll_timeout().into_iter().fold(self.ticked_at + TICK, Duration::min);
+            let pause = due.saturating_sub(self.now());
+            tokio::select! {
+                message = inbox.recv() => match message {
+                    Some(message) => self.handle(message)?,
+                    None => return Ok(()),
+                },
+                (id, news) = self.calls.next() => self.hear(id, news),
+                () = tokio::time::sleep(pause) => {}
+            }
+            for message in (0..inbox.len()).map_while(|_| inbox.try_recv().ok()) {
+                self.handle(message)?;
+            }
+            // Last, so that nobody is given up on whose answer has come while this thread was busy.
+            for (id, news) in Vec::from_iter(self.calls.waiting()) {
+                self.hear(id, news);
+            }
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.opened.0 + self.opened.1.elapsed()
+    }
+
+    fn hear(&mut self, id: CallId, news: News) {
+        let now = self.now();
+        match news {
+            News::Event(event) => self.payer.handle_event(now, id, event),
+            News::Answer(answer) => self.payer.handle_answer(now, id, answer),
+            News::Failure(_) => self.payer.handle_failure(now, id),
+        }
+    }
+
+    fn handle(&mut self, message: Message) -> Result<(), Error> {
+        let release: Release = match message {
+            // Its application has given up, perhaps long ago, while the disk hung.
+            Message::Offer(_, reply) if reply.is_closed() => return Ok(()),
+            Message::Offer(requests, reply) => {
+                let offered = self.offer(&requests)?;
+                Box::new(|| drop(reply.send(offered)))
+            }
+            Message::Status(key, reply) => {
+                let known = self.status(key)?;
+                Box::new(|| drop(reply.send(known)))
+            }
+            Message::Claim(reply) => {
+                self.payer.handle_claim(self.now());
+                Box::new(|| drop(reply.send(Ok(()))))
+            }
+        };
+        self.releases.push(release);
+        Ok(())
+    }
+
+    fn offer(&mut self, requests: &[Request]) -> Result<Result<Offered, Refusal>, Error> {
+        let (now, state) = (self.now(), self.state());
+        let obstacle = state.obstacle().or(state.is_busy().then_some(Refusal::Busy));
+        let absent_at = self.folder.tip().map_or(Digest::ZERO, |tip| tip.hash);
+        let (mut answers, mut waiters, mut taken) =
+            (Vec::with_capacity(requests.len()), Vec::new(), 0);
+        for (place, request) in requests.iter().enumerate() {
+            if self.payer.pending().number_of(request.key()).is_none() {
+                let answer = match (self.look_up(request.key())?, &obstacle) {
+                    (Ok(None), Some(wait @ (Refusal::Busy | Refusal::Starting(_)))) => {
+                        return Ok(Err(wait.clone()));
+                    }
+                    (Ok(None), obstacle) => obstacle.clone().map(Err),
+                    (found, _) => found.transpose(),
+                };
+                if let Some(answer) = answer {
+                    answers.push(answer.map_err(Box::new));
+                    continue;
+                }
+            }
+            let number = match self.payer.handle_request(now, request, absent_at) {
+                Admission::Pending(number) => number,
+                Admission::New(number) => {
+                    self.folder.take(request.envelope());
+                    taken += 1;
+                    number
+                }
+                Admission::Unchecked => {
+                    unreachable!("each round leaves the folder at the machine's tip")
+                }
+            };
+            let pending = self.payer.pending().get(number).expect("it is pending");
+            if pending.content() == request.content()
+                || repeats(request.envelope(), pending.envelope())
+            {
+                waiters.push((place, number, pending.clone()));
+                answers.push(Ok(Known::Pending));
+            } else {
+                answers.push(Err(Box::new(Refusal::Conflict)));
+            }
+        }
+        Ok(Ok(Offered { answers, taken, settled: self.waiting.add(waiters) }))
+    }
+
+    fn status(&mut self, key: KeyHash) -> Result<Result<Option<Known>, Refusal>, Error> {
+        if self.payer.pending().number_of(key).is_some() {
+            self.has_shown_pending = true;
+            return Ok(Ok(Some(Known::Pending)));
+        }
+        Ok(match (self.look_up(key)?, self.state().obstacle()) {
+            (Ok(None), Some(starting @ Refusal::Starting(_))) => Err(starting),
+            (found, _) => found,
+        })
+    }
+
+    /// A read that fails changes nothing, and so stops only its key.
+    fn look_up(&self, key: KeyHash) -> Result<Result<Option<Known>, Refusal>, Error> {
+        match self.folder.get(key) {
+            Err(error @ Error::Disk { .. }) => Ok(Err(Refusal::ReadFailed(error.to_string()))),
+            found => Ok(Ok(found?.map(Known::Settled))),
+        }
+    }
+
+    /// Stores what the machine has to store, and then does what it has to do.
+    fn end_round(&mut self) -> Result<(), Error> {
+        let now = self.now();
+        self.payer.handle_timeout(now);
+        let (mut actions, mut links_are_own) = (Vec::new(), None);
+        while let Some(output) = self.payer.poll_output() {
+            match output {
+                Output::Begin(tip) => self.folder.begin(tip)?,
+                Output::Link(link) => {
+                    *links_are_own.get_or_insert(true) &= link.tip.is_own;
+                    self.count(&link);
+                    self.folder.push(now, *link)?;
+                }
+                Output::Signed(signing) => self.folder.sign(*signing),
+                Output::Act(action) => actions.push(action),
+            }
+        }
+        self.folder.commit(now, self.payer.pending())?;
+        actions.into_iter().for_each(|action| self.calls.act(action));
+        if std::mem::take(&mut self.has_shown_pending) {
+            self.folder.sync_pending()?;
+        }
+        if let Some(in_order) = links_are_own {
+            self.waiting.settle(self.payer.pending(), &self.folder, in_order)?;
+            self.folder.make_room(now)?;
+        }
+        if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
+            self.caught_up_at = now;
+        }
+        if now >= self.ticked_at + TICK { self.tick(now) } else { Ok(()) }
+    }
+
+    fn tick(&mut self, now: Duration) -> Result<(), Error> {
+        self.ticked_at = now;
+        self.waiting.prune();
+        self.folder.sync_pending()?;
+        if let Some(merged) = self.merge.take_if(|it| it.is_finished()).and_then(MergeThread::join)
+        {
+            self.folder.finish_merge(merged)?;
+        }
+        self.folder.make_room(now)?;
+        if let (None, Some(merge)) = (&self.merge, self.folder.plan_merge()) {
+            let is_stopped = Arc::new(AtomicBool::new(false));
+            let (builder, stop) =
+                (std::thread::Builder::new().name("merge".into()), is_stopped.clone());
+            let thread = builder.spawn(move || merge.run(&stop)).map_err(Error::Thread)?;
+            self.merge = Some(MergeThread { thread: Some(thread), is_stopped });
+        }
+        if std::mem::replace(&mut self.home, self.client.home()) != self.home {
+            self.payer.handle_home(now, self.home);
+        }
+        let moves = self.payer.moves();
+        self.metrics.moves.inc_by(moves - std::mem::replace(&mut self.counted_moves, moves));
+        Ok(())
+    }
+
+    fn count(&self, link: &Link) {
+        let Metrics { saved, cancelled, takeovers, batches_read, .. } = &self.metrics;
+        if link.tip.is_own {
+            let paid = link.keys.iter().filter(|it| it.content.is_some()).count();
+            saved.inc_by(paid as u64);
+            cancelled.inc_by((link.keys.len() - paid) as u64);
+            takeovers.inc_by(link.keys.is_empty().into());
+        } else {
+            batches_read.inc();
+        }
+    }
+
+    pub fn state(&self) -> State {
+        let pending = self.payer.pending();
+        State {
+            role: self.payer.role(),
+            usage: self.folder.usage(),
+            pending: pending.len(),
+            pending_bytes: pending.bytes() as u64,
+            pending_limit: self.pending_limit.min(self.folder.pending_limit()),
+            unanswered: self.payer.unanswered(),
+            carrier: self.payer.carrier(),
+            next_slot: self.payer.tip().map_or(Slot(0), |tip| tip.next_slot),
+            behind: self.now() - self.caught_up_at,
+        }
+    }
+}
+
+fn announce(before: Option<State>, state: State) {
+    let standing = |it: State| (it.role, it.usage.is_full);
+    if before.map(standing) != Some(standing(state)) {
+        match (state.obstacle(), state.role) {
+            (None, Role::Writer) => tracing::info!("this gateway writes its account's chain"),
+            (None, _) => tracing::info!("this gateway has read its account's chain, and stands by"),
+            (Some(passing @ (Refusal::Starting(_) | Refusal::Yielding)), _) => {
+                tracing::info!("{passing}")
+            }
+            (Some(lasting), _) => tracing::error!("{lasting}"),
+        }
+    }
+    if let Some(carrier) = state.carrier.filter(|it| before.and_then(|it| it.carrier) != Some(*it))
+    {
+        tracing::debug!("validator {carrier} carries the batches");
+    }
+}
+
+/// A merge under way. It is stopped before the folder is opened again.
+struct MergeThread {
+    thread: Option<JoinHandle<Merged>>,
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl MergeThread {
+    fn is_finished(&self) -> bool {
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
+    fn join(mut self) -> Option<Merged> {
+        self.thread.take()?.join().ok()
+    }
+}
+
+impl Drop for MergeThread {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Relaxed);
+        self.thread.take().map(JoinHandle::join);
+    }
+}

@@ -1,0 +1,66 @@
+//! Groups of requests that wait for their pending keys. A group is woken once, however many keys it has.
+
+use tidelog_chain::{Number, Pending, Request};
+use tokio::sync::oneshot;
+
+use super::messages::Settled;
+use crate::Error;
+use crate::folder::Folder;
+
+/// A request's place in its group, and what is pending under its key.
+pub type Waiter = (usize, Number, Request);
+
+struct Group {
+    open: Vec<Waiter>,
+    /// The lowest number among those.
+    first: Number,
+    settled: Vec<Settled>,
+    reply: oneshot::Sender<Vec<Settled>>,
+}
+
+#[derive(Default)]
+pub struct Waiting(Vec<Group>);
+
+impl Waiting {
+    pub fn add(&mut self, open: Vec<Waiter>) -> oneshot::Receiver<Vec<Settled>> {
+        let (reply, receiver) = oneshot::channel();
+        match lowest(&open) {
+            Some(first) => self.0.push(Group { open, first, settled: Vec::new(), reply }),
+            None => drop(reply.send(Vec::new())),
+        }
+        receiver
+    }
+
+    /// Answers the groups whose keys are all settled. Own batches settle keys `in_order`, and others' need not.
+    pub fn settle(
+        &mut self,
+        pending: &Pending,
+        folder: &Folder,
+        in_order: bool,
+    ) -> Result<(), Error> {
+        for group in self.0.iter_mut().filter(|it| !in_order || pending.get(it.first).is_none()) {
+            for (place, _, request) in group.open.extract_if(.., |it| pending.get(it.1).is_none()) {
+                let record = folder.get(request.key())?.expect("a settled key is in the index");
+                let differs = record.content.is_some_and(|it| it != request.content());
+                group.settled.push(Settled {
+                    place,
+                    record,
+                    other: differs.then(|| request.into()),
+                });
+            }
+            group.first = lowest(&group.open).unwrap_or_default();
+        }
+        let done = self.0.extract_if(.., |it| it.open.is_empty());
+        done.for_each(|group| drop(group.reply.send(group.settled)));
+        Ok(())
+    }
+
+    /// Drops the groups whose applications have hung up. Their keys stay pending.
+    pub fn prune(&mut self) {
+        self.0.retain(|it| !it.reply.is_closed());
+    }
+}
+
+fn lowest(waiters: &[Waiter]) -> Option<Number> {
+    waiters.iter().map(|(_, number, _)| *number).min()
+}

@@ -1,0 +1,178 @@
+//! Files of checksummed records, which only grow.
+//!
+//! Damage is not told from a torn tail, since the log has whatever either may have cost.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidelog_core::codec;
+use tidelog_store::Disk;
+
+use crate::Error;
+
+/// A record's length and checksum, and a checksum of those.
+const HEAD_BYTES: usize = 12;
+
+/// A disk whose errors name their file, and on which a missing file is an empty one.
+#[derive(Clone)]
+pub struct Files(pub Arc<dyn Disk>);
+
+impl Files {
+    pub fn call<T>(
+        &self,
+        path: &str,
+        call: impl FnOnce(&dyn Disk) -> io::Result<T>,
+    ) -> Result<T, Error> {
+        call(&*self.0).map_err(|cause| Error::Disk { path: path.into(), cause })
+    }
+
+    fn call_if_present<T: Default>(
+        &self,
+        path: &str,
+        call: impl FnOnce(&dyn Disk) -> io::Result<T>,
+    ) -> Result<T, Error> {
+        self.call(path, |disk| match call(disk) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+            result => result,
+        })
+    }
+
+    pub fn size(&self, path: &str) -> Result<u64, Error> {
+        self.call_if_present(path, |disk| disk.size(path))
+    }
+
+    pub fn read(&self, path: &str, offset: u64, length: usize) -> Result<Vec<u8>, Error> {
+        self.call_if_present(path, |disk| disk.read(path, offset, length))
+    }
+
+    pub fn remove(&self, path: &str) -> Result<(), Error> {
+        self.call_if_present(path, |disk| disk.remove(path))
+    }
+
+    pub fn list(&self, folder: &str) -> Result<Vec<String>, Error> {
+        self.call(folder, |disk| disk.list(folder))
+    }
+
+    pub fn sync_folder(&self, folder: &str) -> Result<(), Error> {
+        self.call_if_present(folder, |disk| disk.sync_folder(folder))
+    }
+
+    /// The numbers of the files in `folder`, rising. Whatever else is there is not ours, and is left alone.
+    pub fn numbers(&self, folder: &str) -> Result<Vec<u32>, Error> {
+        Ok(self.list(folder)?.iter().filter_map(|name| parse_number(name)).collect())
+    }
+
+    /// The record at `offset`, unless it is missing or damaged.
+    pub fn record<T: DeserializeOwned>(&self, path: &str, offset: u64) -> Result<Option<T>, Error> {
+        let Some((length, sum)) = parse_head(path, offset, &self.read(path, offset, HEAD_BYTES)?)
+        else {
+            return Ok(None);
+        };
+        Ok(parse_body(&self.read(path, offset + HEAD_BYTES as u64, length)?, sum))
+    }
+
+    /// The bytes of a whole file, to be [scanned](Scan).
+    pub fn scan<'a>(&self, path: &'a str) -> Result<Scan<'a>, Error> {
+        Ok(Scan { path, bytes: self.read(path, 0, self.size(path)? as usize)?, offset: 0 })
+    }
+}
+
+pub fn numbered(folder: &str, number: u32) -> String {
+    format!("{folder}/{number:010}")
+}
+
+pub fn parse_number(name: &str) -> Option<u32> {
+    name.parse().ok().filter(|number| format!("{number:010}") == name)
+}
+
+/// A checksum that also covers where the bytes belong, so that a write in the wrong place is damage.
+pub fn checksum(name: &[u8], offset: u64, bytes: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    [name, &offset.to_le_bytes(), bytes].into_iter().for_each(|part| hasher.update(part));
+    hasher.finalize().to_le_bytes()
+}
+
+/// The bytes of a record that is to lie at `offset` of `path`.
+pub fn encode(path: &str, offset: u64, record: &impl Serialize) -> Vec<u8> {
+    let body = codec::encode(record);
+    let fields = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes).concat();
+    [&fields[..], &checksum(path.as_bytes(), offset, &fields), &body].concat()
+}
+
+fn parse_head(path: &str, offset: u64, bytes: &[u8]) -> Option<(usize, u32)> {
+    let &[length, sum, check] = bytes.as_chunks().0.first_chunk()?;
+    let is_intact = checksum(path.as_bytes(), offset, &bytes[..8]) == check;
+    is_intact.then(|| (u32::from_le_bytes(length) as usize, u32::from_le_bytes(sum)))
+}
+
+fn parse_body<T: DeserializeOwned>(body: &[u8], sum: u32) -> Option<T> {
+    (crc32fast::hash(body) == sum).then(|| codec::decode(body).ok())?
+}
+
+/// Walks the records of a file.
+pub struct Scan<'a> {
+    path: &'a str,
+    bytes: Vec<u8>,
+    offset: usize,
+}
+
+impl Scan<'_> {
+    /// Where the next record begins.
+    pub fn offset(&self) -> u64 {
+        self.offset as u64
+    }
+
+    /// The next record, which is `None` if it is damaged. The walk ends where not even a length can be read.
+    pub fn next<T: DeserializeOwned>(&mut self) -> Option<Option<T>> {
+        let rest = &self.bytes[self.offset..];
+        let (length, sum) = parse_head(self.path, self.offset(), rest)?;
+        let body = rest.get(HEAD_BYTES..HEAD_BYTES + length)?;
+        self.offset += HEAD_BYTES + length;
+        Some(parse_body(body, sum))
+    }
+}
+
+/// The end of a file. After an error it must be dropped.
+pub struct Appender {
+    files: Files,
+    path: String,
+    size: u64,
+    synced: u64,
+    is_named: bool,
+}
+
+impl Appender {
+    /// Goes on at `size`, and cuts off what lies beyond. All before that is durable afterwards.
+    pub fn open(files: &Files, path: String, size: u64) -> Result<Self, Error> {
+        files.call(&path, |disk| disk.truncate(&path, size).and_then(|()| disk.sync(&path)))?;
+        Ok(Self { files: files.clone(), path, size, synced: size, is_named: false })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Writes a record, and returns its offset.
+    pub fn push(&mut self, record: &impl Serialize) -> Result<u64, Error> {
+        let (offset, bytes) = (self.size, encode(&self.path, self.size, record));
+        self.files.call(&self.path, |disk| disk.write(&self.path, offset, &bytes))?;
+        self.size += bytes.len() as u64;
+        Ok(offset)
+    }
+
+    pub fn sync(&mut self) -> Result<(), Error> {
+        if self.synced < self.size {
+            // After a failed sync the bytes can still be read, and yet never reach the disk.
+            let undo = |_: &Error| drop(self.files.0.truncate(&self.path, self.synced));
+            self.files.call(&self.path, |disk| disk.sync(&self.path)).inspect_err(undo)?;
+            self.synced = self.size;
+        }
+        if !self.is_named {
+            self.files.sync_folder(self.path.rsplit_once('/').map_or("", |(folder, _)| folder))?;
+            self.is_named = true;
+        }
+        Ok(())
+    }
+}

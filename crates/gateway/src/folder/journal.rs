@@ -1,0 +1,184 @@
+//! `journal/`: the pending keys and the batches that were signed, so that a start can finish them.
+//!
+//! Each entry says which keys are pending after it. So the last one that can be read is enough, and any
+//! other is as good as an older backup. A damaged entry costs the keys that it took, which were not saved yet.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_chain::{Backlog, Number, Request, Signing};
+use tidelog_core::{Envelope, Slot};
+
+use super::frames::{Appender, Files, numbered};
+use super::label::Owner;
+use crate::Error;
+
+const FOLDER: &str = "journal";
+
+/// Where a copy stands after one round of work.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The numbers of the pending keys.
+    pub pending: Vec<Range<Number>>,
+    /// The number of the next new key.
+    pub next_number: Number,
+    /// No batch before this slot has a pending key.
+    pub absent_before: Slot,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    owner: Owner,
+    clock: Duration,
+    progress: Progress,
+    /// The envelopes of the keys that were taken since the last entry. They have the highest numbers.
+    taken: Vec<Bytes>,
+    signings: Vec<Signing>,
+}
+
+/// A file that is no longer written to.
+struct Closed {
+    number: u32,
+    bytes: u64,
+    /// All its keys have lower numbers.
+    next_number: Number,
+}
+
+pub struct Journal {
+    files: Files,
+    owner: Owner,
+    closed: VecDeque<Closed>,
+    /// Made when it is first needed, so that opening takes no room.
+    open: Option<Appender>,
+    open_number: u32,
+    progress: Progress,
+    clock: Duration,
+    taken: Vec<Bytes>,
+    signings: Vec<Signing>,
+}
+
+impl Journal {
+    /// Some keys of the backlog may have been settled since its last entry.
+    pub fn open(files: &Files, owner: Owner) -> Result<(Self, Backlog), Error> {
+        let (mut progress, mut clock, mut closed) =
+            (Progress::default(), Duration::ZERO, VecDeque::new());
+        let (mut envelopes, mut signings) = (BTreeMap::new(), Vec::<Signing>::new());
+        for number in files.numbers(FOLDER)? {
+            let path = numbered(FOLDER, number);
+            let (mut scan, mut has_bad_entry, mut has_entry) = (files.scan(&path)?, false, false);
+            while let Some(entry) = scan.next::<Entry>() {
+                let Some(entry) = entry else {
+                    has_bad_entry = true;
+                    continue;
+                };
+                if std::mem::take(&mut has_bad_entry) {
+                    tracing::warn!(
+                        "{path} is damaged, so some pending keys are paid only when they are retried"
+                    );
+                }
+                owner.check(entry.owner)?;
+                has_entry = true;
+                (progress, clock) = (entry.progress, clock.max(entry.clock));
+                let first = progress.next_number - entry.taken.len() as u64;
+                // Numbers are used again if the entries that took them were lost.
+                drop(envelopes.split_off(&first));
+                envelopes.extend((first..).zip(entry.taken));
+                envelopes = envelopes.split_off(&progress.first_pending());
+                signings.extend(entry.signings);
+                signings.retain(|it| it.numbers.end > progress.first_pending());
+            }
+            if !has_entry {
+                files.remove(&path)?;
+                continue;
+            }
+            files.call(&path, |disk| disk.sync(&path))?;
+            let (bytes, next_number) = (files.size(&path)?, progress.next_number);
+            closed.push_back(Closed { number, bytes, next_number });
+        }
+        let pending = progress.pending.iter().flat_map(|it| envelopes.range(it.clone()));
+        let request = |(number, bytes): (&Number, &Bytes)| {
+            Some((*number, Request::new(Envelope::parse(bytes.clone())?)))
+        };
+        let Progress { next_number, absent_before, .. } = progress;
+        let requests = pending.filter_map(request).collect();
+        let backlog = Backlog { requests, absent_before, next_number, signings };
+        let open_number = closed.back().map_or(0, |last| last.number.saturating_add(1));
+        let (files, (open, taken, signings)) = (files.clone(), Default::default());
+        let journal =
+            Self { files, owner, closed, open, open_number, progress, clock, taken, signings };
+        Ok((journal, backlog))
+    }
+
+    /// The folder's clock at the last entry.
+    pub fn clock(&self) -> Duration {
+        self.clock
+    }
+
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.closed.iter().map(|it| it.bytes).chain(self.open.as_ref().map(Appender::size)).sum()
+    }
+
+    pub fn take(&mut self, envelope: &Envelope) {
+        self.taken.push(envelope.bytes().clone());
+    }
+
+    pub fn sign(&mut self, signing: Signing) {
+        self.signings.push(signing);
+    }
+
+    /// Whether a batch has been signed since the last entry.
+    pub fn has_signed(&self) -> bool {
+        !self.signings.is_empty()
+    }
+
+    /// Writes an entry. A file ends once it has `file_bytes`, and is deleted once its keys are settled.
+    pub fn write(
+        &mut self,
+        clock: Duration,
+        progress: Progress,
+        file_bytes: u64,
+    ) -> Result<(), Error> {
+        if self.open.as_ref().is_some_and(|it| it.size() >= file_bytes) {
+            self.sync()?;
+            let bytes = self.open.take().map_or(0, |it| it.size());
+            let (number, next_number) = (self.open_number, self.progress.next_number);
+            self.closed.push_back(Closed { number, bytes, next_number });
+            self.open_number += 1;
+        }
+        let open = match &mut self.open {
+            Some(open) => open,
+            none => {
+                none.insert(Appender::open(&self.files, numbered(FOLDER, self.open_number), 0)?)
+            }
+        };
+        let (taken, signings) =
+            (std::mem::take(&mut self.taken), std::mem::take(&mut self.signings));
+        let entry = Entry { owner: self.owner, clock, progress, taken, signings };
+        open.push(&entry)?;
+        (self.progress, self.clock) = (entry.progress, clock);
+        let first_pending = self.progress.first_pending();
+        // A batch is signed after its keys are taken, so its file is kept as long as theirs.
+        while let Some(settled) = self.closed.pop_front_if(|it| it.next_number <= first_pending) {
+            open.sync()?;
+            self.files.remove(&numbered(FOLDER, settled.number))?;
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> Result<(), Error> {
+        self.open.as_mut().map_or(Ok(()), Appender::sync)
+    }
+}
+
+impl Progress {
+    fn first_pending(&self) -> Number {
+        self.pending.first().map_or(self.next_number, |it| it.start)
+    }
+}

@@ -1,0 +1,249 @@
+//! A gateway's folder (rule X12): a cache of its account's chain, and its pending keys.
+//!
+//! | | holds | if it is lost or damaged |
+//! | --- | --- | --- |
+//! | `label` | the account, and where the history begins | the history is read from the log again |
+//! | `journal/` | pending keys and signed batches | those keys are paid when they are retried |
+//! | `links/` | each batch's order proof and keys | they are read from the log again |
+//! | `keys/` | an index of those keys | it is made again from `links/` |
+//! | `batches/` | the batches, while there is room | they are fetched when a receipt is asked for |
+//!
+//! One invariant makes all of that safe: **the index has every key from the history's beginning to its tip.**
+//! An old tip does no harm, since nothing that is signed on it counts.
+//!
+//! The folder has no thread or clock. After any error it must be dropped, and opened again.
+
+mod frames;
+mod history;
+mod index;
+mod journal;
+mod label;
+mod run;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_chain::{Backlog, KeyHash, Link, Pending, Signing, Tip};
+use tidelog_core::{Envelope, OrderProof};
+use tidelog_store::Disk;
+
+use self::frames::Files;
+use self::history::History;
+pub use self::index::{Merge, Merged};
+use self::journal::{Journal, Progress};
+pub use self::label::Owner;
+pub use self::run::Record;
+use crate::Error;
+
+/// A segment takes this part of the budget, within these bounds.
+const SEGMENTS: u64 = 64;
+const SEGMENT_BYTES: std::ops::RangeInclusive<u64> = 64_000..=64_000_000;
+/// This part of the budget is left for a merge and for what is under way. A merged run takes half as much.
+const MARGIN: u64 = 12;
+/// The pending keys take at most this part.
+const JOURNAL: u64 = 8;
+/// How often the clock is written down while nothing happens.
+const CLOCK_STEP: Duration = Duration::from_secs(10);
+
+/// How much a folder holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// All its files together. It keeps to less if its disk has less room.
+    pub disk_bytes: u64,
+    /// No key is forgotten sooner after it was answered, by the time for which the gateway has run.
+    pub keep: Duration,
+}
+
+/// How full a folder is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Its files.
+    pub bytes: u64,
+    /// The limit, or what its disk allows if that is less.
+    pub budget: u64,
+    /// The room on its disk.
+    pub free_bytes: u64,
+    /// Whether it has no room for new keys, since all that it has are too young to forget.
+    pub is_full: bool,
+    /// The age of the keys that it would forget next.
+    pub oldest_age: Option<Duration>,
+}
+
+/// An open folder. Times are those of its own clock, which goes on from [`Folder::clock`].
+pub struct Folder {
+    files: Files,
+    owner: Owner,
+    limits: Limits,
+    journal: Journal,
+    history: Option<History>,
+    usage: Usage,
+}
+
+/// Reads what receipts are made of, on any thread.
+#[derive(Clone)]
+pub struct Evidence(Files);
+
+impl Evidence {
+    /// For the folder on `disk`.
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self(Files(disk))
+    }
+
+    /// The order proof and the batch of a key, as far as the folder still has them.
+    pub fn read(&self, record: &Record) -> Result<(Option<OrderProof>, Option<Bytes>), Error> {
+        history::evidence(&self.0, record)
+    }
+}
+
+impl Folder {
+    /// Opens the folder on `disk`, which may be empty, and returns it with what is left to do.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        owner: Owner,
+        limits: Limits,
+    ) -> Result<(Self, Backlog), Error> {
+        let files = Files(disk);
+        loop {
+            match Self::try_open(&files, owner, limits) {
+                // The run has been deleted, and is made again.
+                Err(damage @ Error::DamagedIndex(_)) => tracing::warn!("{damage}"),
+                opened => return opened,
+            }
+        }
+    }
+
+    fn try_open(files: &Files, owner: Owner, limits: Limits) -> Result<(Self, Backlog), Error> {
+        label::read(files, owner)?;
+        let (journal, mut backlog) = Journal::open(files, owner)?;
+        let needed = (!backlog.requests.is_empty()).then_some(backlog.absent_before);
+        let run_bytes = limits.disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
+        let history = History::open(files, owner, needed, run_bytes)?;
+        let (files, usage) = (files.clone(), Usage::default());
+        let mut folder = Self { files, owner, limits, journal, history, usage };
+        for (number, request) in std::mem::take(&mut backlog.requests) {
+            if folder.get(request.key())?.is_none() {
+                backlog.requests.push((number, request));
+            }
+        }
+        folder.measure(folder.clock())?;
+        Ok((folder, backlog))
+    }
+
+    /// For how long gateways had run on it when it was last written to.
+    pub fn clock(&self) -> Duration {
+        self.journal.clock().max(self.history.as_ref().map_or(Duration::ZERO, History::clock))
+    }
+
+    /// The end of its history, if it has one.
+    pub fn tip(&self) -> Option<Tip> {
+        self.history.as_ref().map(History::tip)
+    }
+
+    /// What has become of `key` up to the tip.
+    pub fn get(&self, key: KeyHash) -> Result<Option<Record>, Error> {
+        self.history.as_ref().map_or(Ok(None), |it| it.index.get(key))
+    }
+
+    /// As of the last [`make_room`](Self::make_room).
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    /// The most that pending keys should take.
+    pub fn pending_limit(&self) -> u64 {
+        self.usage.budget / JOURNAL
+    }
+
+    /// Adds the key that has just become pending.
+    pub fn take(&mut self, envelope: &Envelope) {
+        self.journal.take(envelope);
+    }
+
+    /// Adds a batch that has just been signed.
+    pub fn sign(&mut self, signing: Signing) {
+        self.journal.sign(signing);
+    }
+
+    /// Begins the history of an empty folder.
+    pub fn begin(&mut self, tip: Tip) -> Result<(), Error> {
+        self.history = Some(History::begin(&self.files, self.owner, tip)?);
+        Ok(())
+    }
+
+    /// Adds the next batch of the chain.
+    pub fn push(&mut self, now: Duration, link: Link) -> Result<(), Error> {
+        let segment_bytes = self.segment_bytes();
+        self.history.as_mut().expect("a history begins before its links").push(
+            now,
+            link,
+            segment_bytes,
+        )
+    }
+
+    /// Makes the new links and signed batches durable. New keys then outlast the process, and a power cut
+    /// once they are [synced](Self::sync_pending) or signed.
+    pub fn commit(&mut self, now: Duration, pending: &Pending) -> Result<(), Error> {
+        self.history.as_mut().map_or(Ok(()), History::sync)?;
+        let last = self.journal.progress();
+        let absent_before = self.tip().map_or(last.absent_before, |it| it.next_slot);
+        let (pending, next_number) = (pending.ranges(), pending.next_number());
+        let progress = Progress { pending, next_number, absent_before };
+        let has_signed = self.journal.has_signed();
+        if has_signed || progress != *last || now >= self.journal.clock() + CLOCK_STEP {
+            self.journal.write(now, progress, self.segment_bytes())?;
+        }
+        if has_signed { self.journal.sync() } else { Ok(()) }
+    }
+
+    /// Makes the keys durable that were pending at the last commit.
+    pub fn sync_pending(&mut self) -> Result<(), Error> {
+        self.journal.sync()
+    }
+
+    /// Keeps to the budget, right after a commit. Batches go before their keys, and whatever is older than
+    /// keys must be kept goes before anything younger.
+    pub fn make_room(&mut self, now: Duration) -> Result<(), Error> {
+        self.measure(now)?;
+        while let Some(history) = self.history.as_mut().filter(|_| self.usage.is_full) {
+            let keep = self.limits.keep;
+            if history.drop_batches(now, keep)? {
+            } else if history.oldest_age(now).is_some_and(|age| age >= keep) {
+                // The journal must not fall back to a slot that the history no longer has.
+                self.journal.sync()?;
+                history.forget_oldest()?;
+            } else if !history.drop_batches(now, Duration::ZERO)? {
+                break;
+            }
+            self.measure(now)?;
+        }
+        Ok(())
+    }
+
+    /// The merge of the index that is due. One may be under way at a time.
+    pub fn plan_merge(&self) -> Option<Merge> {
+        self.history
+            .as_ref()?
+            .index
+            .plan_merge((self.usage.budget / MARGIN).min(self.usage.free_bytes) / 2)
+    }
+
+    /// Takes the result of a merge that this folder has planned.
+    pub fn finish_merge(&mut self, merged: Merged) -> Result<(), Error> {
+        self.history.as_mut().map_or(Ok(()), |it| it.index.finish_merge(merged))
+    }
+
+    fn measure(&mut self, now: Duration) -> Result<(), Error> {
+        let bytes = self.journal.bytes() + self.history.as_ref().map_or(0, History::bytes);
+        let free_bytes = self.files.call("", |disk| disk.room())?;
+        let budget = self.limits.disk_bytes.min(bytes.saturating_add(free_bytes));
+        let oldest_age = self.history.as_ref().and_then(|it| it.oldest_age(now));
+        let is_full = bytes >= budget - budget / MARGIN;
+        self.usage = Usage { bytes, budget, free_bytes, is_full, oldest_age };
+        Ok(())
+    }
+
+    fn segment_bytes(&self) -> u64 {
+        (self.usage.budget / SEGMENTS).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end())
+    }
+}

@@ -1,0 +1,121 @@
+//! Cuts a key's receipt from its batch and that batch's order proof (rule X12).
+//!
+//! What the folder lacks of those is fetched from the log, and gives the same receipt. Cutting takes the
+//! batch's code, so the last few are kept for the other keys of their batches.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tidelog_client::{Chains, Client, JudgedBatch};
+use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot, Thresholds};
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::Refusal;
+use crate::folder::{Evidence, Record};
+
+/// Coded batches that are kept, and that are being made at once.
+const KEPT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+const LOADING: usize = 4;
+const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(3);
+const MOST_ASKED: usize = 3;
+
+struct Coded {
+    order: OrderProof,
+    batch: Batch,
+    /// `None` for a thief's mended batch, from whose bytes no page proof can be made.
+    pages: Option<Pages>,
+}
+
+type Cell = Arc<OnceCell<Arc<Coded>>>;
+
+/// Clones share what they keep.
+#[derive(Clone)]
+pub struct Receipts {
+    evidence: Evidence,
+    thresholds: Thresholds,
+    client: Client,
+    chains: Chains,
+    kept: Arc<Mutex<LruCache<Slot, Cell>>>,
+    reading: Arc<Semaphore>,
+    fetching: Arc<Semaphore>,
+}
+
+impl Receipts {
+    pub fn new(evidence: Evidence, thresholds: Thresholds, client: Client) -> Self {
+        let (chains, kept) = (client.chains(), Arc::new(Mutex::new(LruCache::new(KEPT))));
+        let [reading, fetching] = [(); 2].map(|()| Arc::new(Semaphore::new(LOADING)));
+        Self { evidence, thresholds, client, chains, kept, reading, fetching }
+    }
+
+    pub async fn of(&self, record: Record) -> Result<Receipt, Refusal> {
+        let position = record.position;
+        let cell = self.kept.lock().get_or_insert(position.slot, Cell::default).clone();
+        let Coded { order, batch, pages } = &**cell.get_or_try_init(|| self.load(record)).await?;
+        let transaction = batch.transactions().nth(position.index as usize);
+        let pages = pages.as_ref().and_then(|it| it.prove([position.index]));
+        let Some((transaction, pages)) = transaction.zip(pages) else {
+            return Ok(self.client.receipt(position).await?);
+        };
+        let (transaction, proof) =
+            (batch.bytes().slice_ref(transaction), Proof::Pages { order: order.clone(), pages });
+        Ok(Receipt { slot: position.slot, index: position.index, transaction, proof })
+    }
+
+    async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
+        let (evidence, thresholds) = (self.evidence.clone(), self.thresholds);
+        let code = move |order: OrderProof, batch: Batch| Coded {
+            pages: Pages::under(thresholds, &order.header, &batch),
+            order,
+            batch,
+        };
+        let permit = self.reading.clone().acquire_owned().await;
+        let read = move || {
+            let (_held, (order, bytes)) = (permit, evidence.read(&record)?);
+            let batch = order
+                .as_ref()
+                .zip(bytes)
+                .and_then(|(it, bytes)| Batch::framed(&it.header, bytes).ok());
+            let coded = order.clone().zip(batch).map(|(order, batch)| code(order, batch));
+            Ok::<_, crate::Error>((order, coded.filter(|it| it.pages.is_some())))
+        };
+        let read = blocking(read).await?.map_err(|error| Refusal::ReadFailed(error.to_string()))?;
+        let stored_order = match read {
+            (_, Some(coded)) => return Ok(Arc::new(coded)),
+            (order, None) => order,
+        };
+        let _held = self.fetching.acquire().await;
+        let JudgedBatch { order, batch, .. } = self.fetch(record.position.slot).await?;
+        // The stored proof has the acks of the first answer.
+        blocking(move || Arc::new(code(stored_order.unwrap_or(order), batch.unwrap_or_default())))
+            .await
+    }
+
+    /// Asks the next validator whenever one has failed or is slow, and takes the first batch that comes.
+    async fn fetch(&self, slot: Slot) -> Result<JudgedBatch, Refusal> {
+        let (mut validators, mut first_failure) = (self.chains.candidates().into_iter(), None);
+        let mut asked = FuturesUnordered::new();
+        loop {
+            if asked.len() < MOST_ASKED {
+                asked.extend(validators.next().map(|it| self.chains.batch(it, slot)));
+            }
+            match timeout(ASK_ANOTHER_AFTER, asked.next()).await {
+                Ok(Some(Ok(judged))) => return Ok(judged),
+                Ok(Some(Err(error))) => _ = first_failure.get_or_insert(error),
+                Ok(None) => return Err(first_failure.expect("there is a validator").into()),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Refusal> {
+    spawn_blocking(work).await.map_err(|_| Refusal::Interrupted("the gateway is stopping".into()))
+}
