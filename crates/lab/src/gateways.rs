@@ -2,7 +2,7 @@
 //! kill them.
 //!
 //! A gateway is told only what a firm would tell it: where the validators are, which of them is its
-//! own, and its credentials. All else is left at its default, unless the scenario says otherwise.
+//! own, its credentials, and its account's key. All else is left at its default.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use tidelog_core::{Cluster, Validity};
+use rand::RngExt;
+use tidelog_core::Cluster;
+use tidelog_node::found::DealtPayers;
 use tokio::process::Child;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -24,7 +26,7 @@ use crate::clients::traffic::{Source, Traffic};
 use crate::clients::{Access, Accesses};
 use crate::record::Outside;
 use crate::resident::Resident;
-use crate::scenario::{Episode, Fault, Load, Scenario};
+use crate::scenario::{Episode, Fault, Scenario};
 
 const READY_POLL: Duration = Duration::from_millis(50);
 
@@ -38,31 +40,37 @@ pub struct Gateway {
     runtime: Handle,
 }
 
+/// An account for each gateway of `scenario`. Their keys follow from its seed, on every machine alike.
+pub fn payers(scenario: &Scenario) -> Result<DealtPayers> {
+    let count = Traffic::new(scenario).sources().iter().filter_map(|it| it.account).count();
+    Ok(DealtPayers::new(count.try_into()?, scenario.rng("payers").random())?)
+}
+
 /// Writes the files of this machine's gateways inside `folder`, with their logs in `logs`.
 pub fn install(
     scenario: &Scenario,
     cluster: &Cluster,
+    payers: &DealtPayers,
     accesses: &Accesses,
     folder: &Path,
     logs: &Path,
 ) -> Result<Vec<Gateway>> {
     let mut gateways = Vec::new();
-    for Source { client, load, node, .. } in Traffic::new(scenario).sources().iter().copied() {
+    for Source { client, load, node, account, .. } in
+        Traffic::new(scenario).sources().iter().copied()
+    {
         let Some(access) = accesses.clients.get(&client) else { continue };
-        let Some(address) = access.gateway else { continue };
+        let Some((address, account)) = access.gateway.zip(account) else { continue };
         let name = format!("gateway-{client}-at-node-{node}");
         let own = folder.join(&name);
         let (outbox, namespace) = (own.join("outbox"), access.namespace.clone());
         let resident = Resident::new(name, node, outbox, logs, namespace)?;
 
         let mut arguments = write_files(cluster, access, &own)?;
-        let Load { failover, payments, .. } = scenario.loads[load];
-        let home = if failover { "--node" } else { "--via" };
+        let home = if scenario.loads[load].failover { "--node" } else { "--via" };
         arguments.extend([format!("{home}={node}").into(), format!("--listen={address}").into()]);
         arguments.extend(["--dir".into(), resident.data.clone().into()]);
-        if let Some(terms) = payments.filter(|terms| terms.lifetime != Validity::LONGEST) {
-            arguments.push(format!("--lifetime={}", terms.lifetime).into());
-        }
+        arguments.extend(["--payer-key".into(), payers.write(account, &own)?.into()]);
         gateways.push(Gateway { resident, arguments, address, runtime: access.runtime.clone() });
     }
     Ok(gateways)
@@ -103,7 +111,7 @@ pub struct Keeper<'a> {
 impl<'a> Keeper<'a> {
     /// Starts the gateway on a new outbox, and waits until its port answers.
     ///
-    /// It is not asked whether it is ready, since that would make it fetch a head before the load.
+    /// It is not asked whether it is ready, since a scenario may have broken its links from the start.
     pub async fn begin(
         gateway: &'a Gateway,
         scenario: &'a Scenario,
@@ -114,7 +122,7 @@ impl<'a> Keeper<'a> {
         let is_own = |it: &&Episode| it.fault == Fault::KillGateway && it.nodes.contains(node);
         let kills = scenario.episodes.iter().filter(is_own).collect();
         let mut keeper = Self { gateway, programs, kills, process: None };
-        keeper.start(&["--new"])?;
+        keeper.start()?;
         let alive = gateway.runtime.spawn(timeout_at(deadline, await_port(gateway.address)));
         tokio::select! {
             alive = alive => alive?.with_context(|| format!("{name} never answered"))??,
@@ -139,7 +147,7 @@ impl<'a> Keeper<'a> {
             }
             if !self.kills.iter().any(|kill| kill.is_on(time)) {
                 resident.log(time, "the end of kill-gateway")?;
-                self.start(&[])?;
+                self.start()?;
             }
         }
         loop {
@@ -156,11 +164,11 @@ impl<'a> Keeper<'a> {
         Ok(self.gateway.resident.obituary(status)?)
     }
 
-    fn start(&mut self, more: &[&str]) -> Result<()> {
+    fn start(&mut self) -> Result<()> {
         let Gateway { resident, arguments, .. } = self.gateway;
         let (tidelog, log) = (self.programs.tidelog()?, resident.open_log()?);
         let mut command = self.programs.tethered(&tidelog, resident.namespace.as_deref());
-        command.arg("gateway").args(arguments).args(more);
+        command.arg("gateway").args(arguments);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let process = command.spawn().context("cannot start a gateway")?;
         resident.set_pid(process.id());

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::State;
-use tidelog_core::{Digest, Quota, Rules, Thresholds, ValidatorId};
+use tidelog_core::{Digest, Protocol, Quota, Rules, Thresholds, ValidatorId};
 use tidelog_store::Settings;
 use tokio::time::{Instant, sleep};
 
@@ -140,11 +140,14 @@ impl Run<'_> {
         let is_open = options.links == links::Kind::User
             && scenario.loads.iter().all(|load| load.place == Place::Anywhere);
         let authority = (!is_open).then(|| Authority::new(scenario)).transpose()?;
-        let (rules, authority) = (self.rules(), authority.as_ref());
+        let payers = gateways::payers(scenario)?;
+        let rules = Rules { protocol: Protocol::SIGNED, payers: payers.list(), ..self.rules() };
+        let authority = authority.as_ref();
         let (cluster, validators) =
             validators::found(rules, &local, &links, authority, scratch.path(), &logs)?;
         let accesses = Accesses::new(&links, authority)?;
-        let gateways = gateways::install(scenario, &cluster, &accesses, scratch.path(), &logs)?;
+        let gateways =
+            gateways::install(scenario, &cluster, &payers, &accesses, scratch.path(), &logs)?;
         let (scenario, start, committee) =
             (scenario.clone(), Instant::now(), cluster.committee.clone());
         let stage = Stage { scenario, start, committee, accesses, local };

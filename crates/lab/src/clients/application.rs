@@ -1,20 +1,23 @@
 //! One application, which pays through its own gateway over gRPC.
 //!
 //! It follows docs/gateway.md. It keeps sending without waiting for answers. When its stream
-//! breaks, it sends all that was not answered again, with the same keys. When a payment has expired,
-//! it pays under a new key. A payment is saved when the application has that answer.
+//! breaks, it sends all that was not answered again, with the same keys. A payment is saved when the
+//! application has that answer.
+//!
+//! It also sends the load's `resent_share` of its keys twice, by turns before and after their first
+//! answer. Both answers must name the same position.
 //!
 //! `Submit` answers requests in their order, so a slow payment delays the answers of all later ones.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tidelog_core::{Position, Slot};
+use tidelog_core::{Account, Position, Slot};
 use tidelog_gateway::api::gateway_client::GatewayClient;
 use tidelog_gateway::api::{Outcome, Payment, State, SubmitRequest, SubmitResponse};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout_at};
@@ -40,28 +43,31 @@ const FINAL: [Code; 6] = [
     Code::Unimplemented,
 ];
 
-/// A payment that is still to be saved. Its bytes follow from this, so a backlog takes little memory.
-#[derive(Clone, Copy)]
-struct Order {
-    arrival: Arrival,
-    /// How often it has expired.
-    expiries: u16,
-}
-
 /// One call of `Submit`.
 struct Call {
-    requests: mpsc::UnboundedSender<Vec<Order>>,
+    requests: mpsc::UnboundedSender<Vec<Arrival>>,
     answers: BoxStream<'static, Result<SubmitResponse, Status>>,
-    /// The requests that have no answer yet, oldest first.
-    sent: VecDeque<Vec<Order>>,
+    /// The requests that have no answer yet, oldest first. A payment's bytes follow from its label, so
+    /// a backlog takes little memory.
+    sent: VecDeque<Vec<Arrival>>,
 }
 
 struct Application<'a> {
     scene: &'a Scene,
     schedule: Schedule<'a>,
     gateway: GatewayClient<Channel>,
-    /// What the gateway could not answer, and is sent again shortly.
-    refused: Vec<Order>,
+    account: Account,
+    resent_share: f64,
+    /// What is sent again shortly, because the gateway could not answer it or for `resent_share`.
+    again: Vec<Arrival>,
+    /// The first answers for keys that are sent twice, by their numbers, until the second ones come.
+    answered_once: HashMap<u32, Position>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Resend {
+    BeforeAnswer,
+    AfterAnswer,
 }
 
 /// Pays all that `source` has to pay at the gateway at `address`, and returns when it is saved or
@@ -69,10 +75,18 @@ struct Application<'a> {
 pub async fn pay(scene: &Scene, source: Source, address: SocketAddr) {
     let endpoint = Endpoint::try_from(format!("http://{address}")).expect("an address makes a URL");
     let gateway = GatewayClient::new(endpoint.connect_lazy());
-    let mut application =
-        Application { scene, schedule: Schedule::new(scene, source), gateway, refused: Vec::new() };
+    let load = &scene.stage.scenario.loads[source.load];
+    let mut application = Application {
+        scene,
+        schedule: Schedule::new(scene, source),
+        gateway,
+        account: source.account.expect("a client with a gateway has an account"),
+        resent_share: load.payments.map_or(0.0, |terms| terms.resent_share),
+        again: Vec::new(),
+        answered_once: HashMap::new(),
+    };
     if let Ok(Err(error)) = timeout_at(scene.deadline(), application.run()).await {
-        let (load, node) = (&scene.stage.scenario.loads[source.load].name, source.node);
+        let (load, node) = (&load.name, source.node);
         scene.fail(format!("an application of \"{load}\" at node {node}: {error:#}"));
     }
     application.schedule.finish();
@@ -83,12 +97,15 @@ impl Application<'_> {
         let mut call = self.call();
         let mut retries = interval(RETRY_PAUSE);
         retries.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while !(self.schedule.is_over() && call.sent.is_empty() && self.refused.is_empty()) {
+        while !(self.schedule.is_over() && call.sent.is_empty() && self.again.is_empty()) {
             tokio::select! {
                 Some(arrivals) = self.schedule.next() => {
-                    call.send(arrivals.into_iter().map(|arrival| Order { arrival, expiries: 0 }));
+                    let is_resent = |it: &&Arrival| self.resend(it.label.number) == Some(Resend::BeforeAnswer);
+                    let resent = Vec::from_iter(arrivals.iter().filter(is_resent));
+                    self.again.extend(resent);
+                    call.send(arrivals);
                 }
-                _ = retries.tick() => call.send(self.refused.drain(..)),
+                _ = retries.tick() => call.send(self.again.drain(..)),
                 response = call.answers.next() => match response {
                     Some(Ok(response)) => self.take(&mut call, response.outcomes)?,
                     Some(Err(status)) if FINAL.contains(&status.code()) => {
@@ -106,7 +123,7 @@ impl Application<'_> {
     }
 
     fn call(&self) -> Call {
-        let (requests, queued) = mpsc::unbounded::<Vec<Order>>();
+        let (requests, queued) = mpsc::unbounded::<Vec<Arrival>>();
         let (traffic, mut gateway) = (self.scene.traffic.clone(), self.gateway.clone());
         let messages = queued.map(move |it| SubmitRequest { payments: payments(&traffic, &it) });
         let answers =
@@ -115,22 +132,41 @@ impl Application<'_> {
         Call { requests, answers, sent: VecDeque::new() }
     }
 
+    /// When the key with this `number` is sent a second time, if it is.
+    fn resend(&self, number: u32) -> Option<Resend> {
+        let resent_among = |keys: u32| (f64::from(keys) * self.resent_share) as u32;
+        let turn = resent_among(number);
+        let when = [Resend::BeforeAnswer, Resend::AfterAnswer][turn as usize % 2];
+        (resent_among(number + 1) > turn).then_some(when)
+    }
+
+    /// Takes the word that `payment` is saved at `position`, and says whether that is news.
+    fn is_first_answer(&mut self, payment: Arrival, position: Position) -> Result<bool> {
+        let number = payment.label.number;
+        let Some(when) = self.resend(number) else { return Ok(true) };
+        if let Some(first) = self.answered_once.remove(&number) {
+            ensure!(first == position, "its gateway put one key at {first} and at {position}");
+            return Ok(false);
+        }
+        self.answered_once.insert(number, position);
+        self.again.extend((when == Resend::AfterAnswer).then_some(payment));
+        Ok(true)
+    }
+
     fn take(&mut self, call: &mut Call, outcomes: Vec<Outcome>) -> Result<()> {
         let (mut saved, mut positions) = (Vec::new(), Vec::new());
-        let orders = call.sent.pop_front().filter(|orders| orders.len() == outcomes.len());
-        let orders = orders.context("its gateway answered what was not asked")?;
-        for (order, outcome) in orders.into_iter().zip(outcomes) {
+        let request = call.sent.pop_front().filter(|request| request.len() == outcomes.len());
+        let request = request.context("its gateway answered what was not asked")?;
+        for (payment, outcome) in request.into_iter().zip(outcomes) {
             match outcome.state() {
                 State::Saved => {
-                    saved.push(order);
-                    positions.push(Position { slot: Slot(outcome.slot), index: outcome.index });
+                    let position = Position { slot: Slot(outcome.slot), index: outcome.index };
+                    if self.is_first_answer(payment, position)? {
+                        saved.push(payment);
+                        positions.push(position);
+                    }
                 }
-                State::Expired => {
-                    let expiries =
-                        order.expiries.checked_add(1).context("a payment always expires")?;
-                    call.send([Order { expiries, ..order }]);
-                }
-                State::Unavailable => self.refused.push(order),
+                State::Unavailable => self.again.push(payment),
                 state => bail!("its gateway answered {state:?}: {}", outcome.detail),
             }
         }
@@ -138,15 +174,15 @@ impl Application<'_> {
             return Ok(());
         }
         let sum = |(payment, position): (Payment, &Position)| {
-            let topics = payment.topics.iter().map(String::as_str);
-            Sum::of_answer(*position, payment.key.as_bytes(), topics, &payment.data)
+            let topics = payment.topics.iter().map(String::as_bytes);
+            Sum::of_payment(*position, self.account, payment.key.as_bytes(), topics, &payment.data)
         };
         let sums: Vec<_> =
             payments(&self.scene.traffic, &saved).into_iter().zip(&positions).map(sum).collect();
         let mut tally = self.scene.tally.lock();
         // Read under the lock, so that the tally's times never run backwards.
         let now_ms = self.scene.now_ms();
-        let due_ms = saved.iter().map(|order| order.arrival.label.due_ms);
+        let due_ms = saved.iter().map(|payment| payment.label.due_ms);
         tally.saved(self.schedule.group, None, now_ms, due_ms);
         positions.into_iter().zip(sums).for_each(|(at, sum)| tally.placed(now_ms, at, sum));
         Ok(())
@@ -154,16 +190,16 @@ impl Application<'_> {
 }
 
 impl Call {
-    fn send(&mut self, orders: impl IntoIterator<Item = Order>) {
-        let mut orders = orders.into_iter().peekable();
-        while orders.peek().is_some() {
+    fn send(&mut self, payments: impl IntoIterator<Item = Arrival>) {
+        let mut payments = payments.into_iter().peekable();
+        while payments.peek().is_some() {
             let (mut request, mut bytes) = (Vec::new(), 0);
             while request.len() < REQUEST_PAYMENTS
                 && bytes < MAX_GATHERED_BYTES
-                && let Some(order) = orders.next()
+                && let Some(payment) = payments.next()
             {
-                bytes += order.arrival.bytes;
-                request.push(order);
+                bytes += payment.bytes;
+                request.push(payment);
             }
             self.sent.push_back(request.clone());
             // If the stream has broken, its answers end too, and these are then sent again.
@@ -172,12 +208,11 @@ impl Call {
     }
 }
 
-fn payments(traffic: &Traffic, orders: &[Order]) -> Vec<Payment> {
-    let arrivals: Vec<_> = orders.iter().map(|order| order.arrival).collect();
-    let payment = |(data, order): (_, &Order)| Payment {
-        key: traffic.key(order.arrival.label, order.expiries),
-        topics: traffic.topic(order.arrival.label).map(topic_name).into_iter().collect(),
+fn payments(traffic: &Traffic, arrivals: &[Arrival]) -> Vec<Payment> {
+    let payment = |(data, arrival): (_, &Arrival)| Payment {
+        key: traffic.key(arrival.label),
+        topics: traffic.topic(arrival.label).map(topic_name).into_iter().collect(),
         data,
     };
-    traffic.make(&arrivals).into_iter().zip(orders).map(payment).collect()
+    traffic.make(arrivals).into_iter().zip(arrivals).map(payment).collect()
 }

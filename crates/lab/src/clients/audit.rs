@@ -43,15 +43,16 @@ pub async fn audit(scene: &Scene, node: Node, client: Client, end: Slot) -> Read
         }
         let (mut stretch, mut at_receipts) = (Stretch::default(), Sum::default());
         for due in slots.map(Slot) {
-            let Some(SlotContent { slot, header, valid, transactions, .. }) = cursor.read().await
+            let Some(SlotContent { slot, header, kind, valid, transactions, .. }) =
+                cursor.read().await
             else {
                 return Reading { unreadable: Some(number), ..reading };
             };
             if slot != due {
                 return Reading { disorder: Some((due, slot)), ..reading };
             }
-            stretch.add(slot, &header, valid, &transactions);
-            at_receipts += scene.tally.lock().at_receipts(slot, &transactions);
+            stretch.add(slot, &header, kind, valid, &transactions);
+            at_receipts += scene.tally.lock().at_receipts(slot, kind, &transactions);
         }
         reading.stretches.insert(number, Stretch { at_receipts: Some(at_receipts), ..stretch });
     }

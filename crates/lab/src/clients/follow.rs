@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 
 use tidelog_client::{Client, Read, SlotContent};
-use tidelog_core::{Payment, Position, Slot};
+use tidelog_core::{Envelope, Position, Slot, SlotKind};
 use tokio::sync::watch;
 
 use super::Scene;
@@ -43,6 +43,7 @@ pub async fn follow(
         reading: Reading { node, ..Reading::default() },
         held: witness.then(Held::default),
         reference: witness.then(Reference::default),
+        readable: Met::default(),
         met: Met::default(),
         met_again: Met::default(),
     };
@@ -53,8 +54,8 @@ pub async fn follow(
     }
     follower.release_down_to(0);
     let passed_over = follower.reference.as_ref().map(|it| it.passed_over);
-    let Reference { counted, envelopes, .. } = follower.reference.unwrap_or_default();
-    Reading { counted, passed_over, keys: envelopes.found, ..follower.reading }
+    let Reference { counted, keys, .. } = follower.reference.unwrap_or_default();
+    Reading { counted, passed_over, keys: keys.found, ..follower.reading }
 }
 
 struct Follower<'a> {
@@ -62,6 +63,8 @@ struct Follower<'a> {
     reading: Reading,
     held: Option<Held>,
     reference: Option<Reference>,
+    /// The transactions that it has met outside stale batches.
+    readable: Met,
     met: Met,
     met_again: Met,
 }
@@ -101,29 +104,40 @@ impl Follower<'_> {
         while let Some(content) = held.slots.pop_front_if(|_| held.bytes > bytes) {
             held.bytes -= weight(&content);
             let stretch = self.reading.stretches.entry(content.slot.0 / STRETCH_SLOTS).or_default();
-            *stretch.at_receipts.get_or_insert_default() +=
-                self.scene.tally.lock().at_receipts(content.slot, &content.transactions);
+            *stretch.at_receipts.get_or_insert_default() += self.scene.tally.lock().at_receipts(
+                content.slot,
+                content.kind,
+                &content.transactions,
+            );
         }
     }
 
     fn take(&mut self, content: &SlotContent) {
-        let SlotContent { slot, header, valid, transactions, .. } = content;
+        let SlotContent { slot, header, kind, valid, transactions, .. } = content;
         let stretch = self.reading.stretches.entry(slot.0 / STRETCH_SLOTS).or_default();
-        stretch.add(*slot, header, *valid, transactions);
+        stretch.add(*slot, header, *kind, *valid, transactions);
 
         let (traffic, now_ms) = (&self.scene.traffic, self.scene.now_ms());
         for (index, bytes) in (0..).zip(transactions) {
-            let payment = Payment::parse(bytes.clone());
-            let data = payment.as_ref().map(Payment::data);
-            let Some(label) = traffic.recognise(data.as_ref().unwrap_or(bytes)) else { continue };
-            if let Some((reference, payment)) = self.reference.as_mut().zip(payment) {
-                reference.take(self.scene, Position { slot: *slot, index }, &payment, label);
+            let envelope = Envelope::parse(bytes.clone());
+            let data = envelope.as_ref().map(Envelope::data);
+            let label = traffic.recognise(data.as_ref().unwrap_or(bytes));
+            if let Some((reference, envelope)) = self.reference.as_mut().zip(envelope) {
+                reference.take(
+                    self.scene,
+                    Position { slot: *slot, index },
+                    *kind,
+                    &envelope,
+                    label,
+                );
             }
+            let Some(label) = label else { continue };
             let (client, second) = (label.client as usize, second(label.due_ms));
-            if self.met.insert(label) {
+            if *kind != SlotKind::Stale && self.readable.insert(label) {
                 grown(&mut self.reading.readable, second)
                     .record(now_ms.saturating_sub(label.due_ms));
-            } else if self.met_again.insert(label) {
+            }
+            if !self.met.insert(label) && self.met_again.insert(label) {
                 let load = traffic.sources()[client].load;
                 *grown(grown(&mut self.reading.repeated, load), second) += 1;
             }

@@ -13,8 +13,8 @@
 mod access;
 mod application;
 mod audit;
-pub mod envelopes;
 mod follow;
+pub mod keys;
 mod load;
 mod payee;
 mod probe;

@@ -1,19 +1,19 @@
-//! A reader of payments, as a firm would run it: the library verifies them, and counts each once.
+//! A reader of payments, as a firm would run it: the library verifies them.
 //!
-//! It adds up what the library returns. The verdict holds that against the [`Reference`], which applies the
-//! counting rule to a raw read from slot 0 with none of the library's code for it.
+//! It adds up what the library returns. The verdict holds that against the [`Reference`], which picks the
+//! payee's payments out of a raw read from slot 0, without the library's index of topics.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidelog_client::{Client, Entry, Select};
-use tidelog_core::{Payment, Position, Slot, Validity};
+use tidelog_client::{Client, Entry, Origin, Select};
+use tidelog_core::{Account, Envelope, Position, Slot, SlotKind};
 use tokio::sync::watch;
 
 use super::Scene;
-use super::envelopes::Envelopes;
+use super::keys::KeyChecker;
 use super::tally::second;
-use super::traffic::{Label, Met, topic_name};
+use super::traffic::{Label, topic_name};
 use crate::record::{Payee, STRETCH_SLOTS, Sum, grown};
 use crate::scenario::{Node, PayeeTerms};
 
@@ -40,12 +40,12 @@ pub async fn read(
                 Err(error) => return scene.reader_failed(node, &error),
             };
             let now_ms = scene.now_ms();
-            for entry @ Entry { position, .. } in &page.entries {
-                let Some(payment) = entry.unsigned_payment() else { continue };
+            for Entry { position, origin, .. } in &page.entries {
+                let Origin::Payer { account, envelope: payment, .. } = origin else { continue };
                 let Some(Label { due_ms, .. }) = scene.traffic.recognise(&payment.data()) else {
                     continue;
                 };
-                add(&mut payee.counted, *position, payment);
+                add(&mut payee.counted, *position, *account, payment);
                 *grown(&mut payee.payment_bytes, second(now_ms)) += payment.bytes().len() as u64;
                 if due_ms >= from_ms {
                     grown(&mut payee.latency, second(due_ms)).record(now_ms.saturating_sub(due_ms));
@@ -75,36 +75,40 @@ fn selects(scene: &Scene, terms: PayeeTerms, label: Label) -> bool {
     scene.traffic.topic(label).is_some_and(|topic| terms.topic.is_none_or(|it| it == topic))
 }
 
-fn add(sums: &mut BTreeMap<u64, Sum>, position: Position, payment: &Payment) {
-    *sums.entry(position.slot.0 / STRETCH_SLOTS).or_default() += Sum::of(position, payment.bytes());
+fn add(sums: &mut BTreeMap<u64, Sum>, position: Position, account: Account, payment: &Envelope) {
+    let stretch = sums.entry(position.slot.0 / STRETCH_SLOTS).or_default();
+    *stretch += Sum::of_envelope(position, account, payment);
 }
 
-/// Works out what each reader of payments should count. It knows a payment by its label, and never forgets.
+/// Works out what each reader of payments should count, and checks the keys.
 #[derive(Default)]
 pub struct Reference {
-    met: Met,
     /// As in [`Reading::counted`](crate::record::Reading::counted).
     pub counted: BTreeMap<usize, BTreeMap<u64, Sum>>,
-    /// The copies that do not count.
+    /// The envelopes outside the batches that count.
     pub passed_over: u64,
     /// What gateways have made of their applications' keys.
-    pub envelopes: Envelopes,
+    pub keys: KeyChecker,
 }
 
 impl Reference {
-    /// Takes the next copy in the log.
-    pub fn take(&mut self, scene: &Scene, position: Position, payment: &Payment, label: Label) {
-        let Validity { expiry, lifetime } = payment.validity();
-        let left = expiry.0.checked_sub(position.slot.0);
-        let is_valid = left.is_some_and(|left| left < lifetime.into());
-        self.envelopes.take(&scene.traffic, position, payment, is_valid);
-        if !is_valid || !self.met.insert(label) {
+    /// Takes the next envelope in the log, with the `label` that its data has.
+    pub fn take(
+        &mut self,
+        scene: &Scene,
+        position: Position,
+        kind: SlotKind,
+        envelope: &Envelope,
+        label: Option<Label>,
+    ) {
+        let Some(account) = kind.account() else {
             self.passed_over += 1;
             return;
-        }
+        };
+        self.keys.take(&scene.traffic, position, account, envelope.key());
         for (reader, terms, _) in scene.stage.scenario.payees() {
-            if selects(scene, terms, label) {
-                add(self.counted.entry(reader).or_default(), position, payment);
+            if label.is_some_and(|label| selects(scene, terms, label)) {
+                add(self.counted.entry(reader).or_default(), position, account, envelope);
             }
         }
     }

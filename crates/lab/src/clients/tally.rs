@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidelog_client::Traffic;
-use tidelog_core::{Position, Slot};
+use tidelog_core::{Position, Slot, SlotKind};
 
 use super::traffic::{Arrival, Source, TRACEABLE_BYTES};
 use crate::record::{Group, STRETCH_SLOTS, Seen, Sum, grown};
@@ -123,11 +123,11 @@ impl Tally {
     }
 
     /// The sum of what `batch` holds at the positions that receipts name in `slot`.
-    pub fn at_receipts(&self, slot: Slot, batch: &[Bytes]) -> Sum {
+    pub fn at_receipts(&self, slot: Slot, kind: SlotKind, batch: &[Bytes]) -> Sum {
         let mut sum = Sum::default();
         for index in self.positions.get(&slot).into_iter().flatten().cloned().flatten() {
             if let Some(transaction) = batch.get(index as usize) {
-                sum += Sum::as_submitted(Position { slot, index }, transaction);
+                sum += Sum::as_submitted(Position { slot, index }, kind, transaction);
             }
         }
         sum

@@ -3,8 +3,7 @@
 //! A transaction is the AES encryption of one block after another of (client, number, due time,
 //! block index). So its bytes are fresh and incompressible and cost a few nanoseconds a block, and
 //! a reader on any machine learns from the first block whose it is and when it was due. A payment has
-//! such bytes as its data, and their first block as its key. A key at a gateway must be text, so an
-//! application writes that block in hex. If the payment expires, its next key is the next block.
+//! such bytes as its data, and their first block in hex as its key.
 
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128, Block};
@@ -12,9 +11,9 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Payment, Validity};
+use tidelog_core::{Account, Payers};
 
-use crate::record::{APPLICATION_KEY_BYTES, grown};
+use crate::record::grown;
 use crate::scenario::{Node, Scenario};
 
 /// A shorter transaction is saved and audited like any other, but no reader can recognise it.
@@ -31,6 +30,8 @@ pub struct Source {
     pub node: Node,
     /// Its part of the load.
     pub tx_per_s: f64,
+    /// If it sends payments, the account that it has to itself.
+    pub account: Option<Account>,
 }
 
 /// What a transaction says about itself.
@@ -86,7 +87,7 @@ pub struct Traffic {
 impl Traffic {
     /// The traffic of `scenario`.
     pub fn new(scenario: &Scenario) -> Self {
-        let mut sources = Vec::new();
+        let (mut sources, mut accounts) = (Vec::new(), (0..Payers::MAX_ACCOUNTS).map(Account));
         for (index, load) in scenario.loads.iter().enumerate() {
             let mut ranked = load.nodes.clone();
             ranked.shuffle(&mut scenario.rng(&format!("ranks of load {index}")));
@@ -95,7 +96,8 @@ impl Traffic {
             for (node, weight) in ranked.into_iter().zip(weights) {
                 for _ in 0..load.clients_per_node {
                     let (client, tx_per_s) = (sources.len() as u32, load.tx_per_s * weight / total);
-                    sources.push(Source { client, load: index, node, tx_per_s });
+                    let account = load.payments.and_then(|_| accounts.next());
+                    sources.push(Source { client, load: index, node, tx_per_s, account });
                 }
             }
         }
@@ -128,14 +130,9 @@ impl Traffic {
             .collect()
     }
 
-    /// The same as payments, if their load sends those.
-    pub fn make_payments(&self, arrivals: &[Arrival], validity: Validity) -> Vec<Bytes> {
-        let wrap = |(data, arrival): (Bytes, &Arrival)| {
-            let topic = self.topic(arrival.label).map(topic_name);
-            let payment = Payment::new(validity, &data[..TRACEABLE_BYTES], topic, &data);
-            payment.expect("the scenario's terms were checked").bytes().clone()
-        };
-        self.make(arrivals).into_iter().zip(arrivals).map(wrap).collect()
+    /// The account of `client`, if it pays.
+    pub fn account(&self, client: u32) -> Option<Account> {
+        self.sources[client as usize].account
     }
 
     /// The topic of the transaction with `label`, if that is a payment.
@@ -143,36 +140,30 @@ impl Traffic {
         Some((client + number) % self.topics[self.sources[client as usize].load]?)
     }
 
-    /// An application's key for the payment with `label`, once that has expired `expiries` times.
-    pub fn key(&self, label: Label, expiries: u16) -> String {
-        let mut block = Block::from(label.block(expiries.into()));
+    /// An application's key for the payment with `label`.
+    pub fn key(&self, label: Label) -> String {
+        let mut block = Block::from(label.block(0));
         self.cipher.encrypt_block(&mut block);
-        let mut text = vec![0; APPLICATION_KEY_BYTES];
+        let mut text = vec![0; 2 * TRACEABLE_BYTES];
         hex::encode_to_slice(block, &mut text).expect("a block has half as many bytes");
         String::from_utf8(text).expect("hex is text")
     }
 
     /// What [`key`](Self::key) was given, if it made `key`.
-    pub fn recognise_key(&self, key: &[u8]) -> Option<(Label, u16)> {
+    pub fn recognise_key(&self, key: &[u8]) -> Option<Label> {
         let mut block = [0; TRACEABLE_BYTES];
         hex::decode_to_slice(key, &mut block).ok()?;
-        let (label, index) = self.decrypt(block)?;
-        Some((label, index.try_into().ok()?))
+        self.recognise(&block)
     }
 
     /// The label of `transaction`, if one of this run's clients made it. Give it a payment's data.
     pub fn recognise(&self, transaction: &[u8]) -> Option<Label> {
-        let (label, index) = self.decrypt(*transaction.first_chunk()?)?;
-        (index == 0).then_some(label)
-    }
-
-    fn decrypt(&self, block: [u8; TRACEABLE_BYTES]) -> Option<(Label, u32)> {
-        let mut block = Block::from(block);
+        let mut block = Block::from(*transaction.first_chunk::<TRACEABLE_BYTES>()?);
         self.cipher.decrypt_block(&mut block);
         let plain = u128::from_be_bytes(block.into());
         let [client, number, due_ms, index] = [96, 64, 32, 0].map(|shift| (plain >> shift) as u32);
-        ((client as usize) < self.sources.len())
-            .then_some((Label { client, number, due_ms }, index))
+        let ours = index == 0 && (client as usize) < self.sources.len();
+        ours.then_some(Label { client, number, due_ms })
     }
 
     /// The bytes that all loads offer, on average.

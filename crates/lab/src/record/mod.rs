@@ -24,11 +24,11 @@ pub use histogram::Histogram;
 pub use outside::{GatewayProcess, Machine, Outside, Process};
 pub use scraped::{BothWays, Reconnects, STAGES, Scraped};
 pub use seen::{
-    CurrentRead, Group, Keys, Payee, Purpose, Reading, STRETCH_SLOTS, Seen, Status, Stretch,
-    TICK_MS, Ticks,
+    CurrentRead, Group, Keys, Occurrences, Payee, Purpose, Reading, STRETCH_SLOTS, Seen, Status,
+    Stretch, TICK_MS, Ticks,
 };
 pub use series::grown;
-pub use sum::{APPLICATION_KEY_BYTES, Sum};
+pub use sum::Sum;
 
 use crate::scenario::{Expect, Fault, Node, Scenario};
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Digest, Position, Slot};
+use tidelog_core::{Digest, Position, Slot, SlotKind};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{BothWays, Histogram, Scraped, Sum};
@@ -110,7 +110,7 @@ pub struct Reading {
     /// For each reader of payments, by its place in the scenario, what should count in each stretch.
     #[serde(default)]
     pub counted: BTreeMap<usize, BTreeMap<u64, Sum>>,
-    /// How many copies of payments do not count, if this follower has worked that out.
+    /// How many payments are in stale batches, if this follower has worked that out.
     #[serde(default)]
     pub passed_over: Option<u64>,
     /// What that follower found under the keys of applications.
@@ -118,16 +118,32 @@ pub struct Reading {
     pub keys: Keys,
 }
 
-/// The payments that gateways have put in the log.
+/// The keys in the batches that count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Keys {
-    /// How many different keys they have.
+    /// How many of the applications' keys are there.
     pub distinct: u64,
-    /// The copies that pay again: in another envelope than their key's first, or under a new key
-    /// although one that was called expired counts too.
-    pub doubled: u64,
-    /// The slot and index of the first of those.
-    pub first_doubled: Option<(Slot, u32)>,
+    /// Where a key counts again.
+    pub doubled: Occurrences,
+    /// Where a key counts under an account whose application never sent it.
+    pub misattributed: Occurrences,
+}
+
+/// How often the log shows something, and where it does so first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Occurrences {
+    /// How often.
+    pub count: u64,
+    /// The slot and index of the first.
+    pub first: Option<(Slot, u32)>,
+}
+
+impl Occurrences {
+    /// Counts one more.
+    pub fn add(&mut self, position: Position) {
+        self.count += 1;
+        self.first.get_or_insert((position.slot, position.index));
+    }
 }
 
 /// What the client library returned to one reader of payments.
@@ -169,15 +185,12 @@ pub enum Purpose {
 pub struct Stretch {
     /// How many of its slots were read, from its first.
     pub slots: u64,
-    /// A digest of which batch is in which slot.
+    /// A digest of which batch is in which slot, and for whom it counts.
     pub order: u64,
     /// A bit for each slot whose batch is marked invalid.
     pub invalid: u64,
     /// All its transactions.
     pub content: Sum,
-    /// The whole bytes of those that came through gateways, of which `content` has only a part.
-    #[serde(default)]
-    pub envelopes: Sum,
     /// Those at the positions that this machine's receipts name. An audit knows all the receipts,
     /// and a follower only those that had come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -186,18 +199,19 @@ pub struct Stretch {
 
 impl Stretch {
     /// Adds the next slot.
-    pub fn add(&mut self, slot: Slot, header: &Digest, valid: bool, batch: &[Bytes]) {
+    pub fn add(
+        &mut self,
+        slot: Slot,
+        header: &Digest,
+        kind: SlotKind,
+        valid: bool,
+        batch: &[Bytes],
+    ) {
         self.slots += 1;
-        self.order = xxh3_64_with_seed(&header.0, self.order);
+        self.order = xxh3_64_with_seed(&header.0, self.order ^ u64::from(kind.number()));
         self.invalid |= u64::from(!valid) << (slot.0 % STRETCH_SLOTS);
         for (index, transaction) in (0..).zip(batch) {
-            let position = Position { slot, index };
-            let whole = Sum::of(position, transaction);
-            let answered = Sum::as_answered(position, transaction);
-            self.content += answered.unwrap_or(whole);
-            if answered.is_some() {
-                self.envelopes += whole;
-            }
+            self.content += Sum::as_submitted(Position { slot, index }, kind, transaction);
         }
     }
 }

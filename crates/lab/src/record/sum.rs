@@ -5,18 +5,15 @@
 //! a reader read it, unless a transaction moved, changed, vanished or came without a receipt. The
 //! hash guards against accidents only: the lab's liars attack the protocol, not the lab.
 //!
-//! An application never sees the envelope that its gateway makes. So such a payment is summed by
-//! what the application does know: its key, its topics, its data, and that it counts.
+//! An application never sees the envelope that its gateway makes. So a payment is summed by
+//! what the application does know: its key, its topics, its data, and that it counts for its account.
 
 use std::ops::AddAssign;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Payment, Position};
+use tidelog_core::{Account, Envelope, Position, SlotKind};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// The length of an application's key. The lab's other payments have shorter ones.
-pub const APPLICATION_KEY_BYTES: usize = 32;
 
 /// How many transactions, and the sum of their hashes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,32 +31,31 @@ impl Sum {
         Self { count: 1, digest: xxh3_64_with_seed(transaction, seed) }
     }
 
-    /// The sum of a payment that an application was told is saved at `position`.
-    pub fn of_answer<'a>(
+    /// The sum of a payment that counts for `account` at `position`.
+    pub fn of_payment<'a>(
         position: Position,
+        account: Account,
         key: &[u8],
-        topics: impl Iterator<Item = &'a str>,
+        topics: impl Iterator<Item = &'a [u8]>,
         data: &[u8],
     ) -> Self {
-        let Self { count, digest } = Self::of(position, key);
-        let digest = topics.fold(digest, |seed, topic| xxh3_64_with_seed(topic.as_bytes(), seed));
-        Self { count, digest: xxh3_64_with_seed(data, digest) }
+        let Self { count, digest } = Self::of(position, &account.0.to_be_bytes());
+        let add = |seed, part: &[u8]| xxh3_64_with_seed(part, seed);
+        Self { count, digest: add(topics.fold(add(digest, key), add), data) }
     }
 
-    /// The sum of a transaction of the log, as whoever submitted it would have made it.
-    pub fn as_submitted(position: Position, transaction: &Bytes) -> Self {
-        Self::as_answered(position, transaction).unwrap_or_else(|| Self::of(position, transaction))
+    /// The same, for the payment in `envelope`.
+    pub fn of_envelope(position: Position, account: Account, envelope: &Envelope) -> Self {
+        Self::of_payment(position, account, envelope.key(), envelope.topics(), &envelope.data())
     }
 
-    /// `None` unless `transaction` is an application's payment, in a slot where it is valid.
-    pub(super) fn as_answered(position: Position, transaction: &Bytes) -> Option<Self> {
-        let payment = Payment::parse(transaction.clone()).filter(|payment| {
-            payment.key().len() == APPLICATION_KEY_BYTES
-                && payment.validity().contains(position.slot)
-        })?;
-        // The topic that a gateway adds is not text.
-        let topics = payment.topics().filter_map(|topic| str::from_utf8(topic).ok());
-        Some(Self::of_answer(position, payment.key(), topics, &payment.data()))
+    /// The sum of a transaction in a slot of this `kind`, as whoever submitted it would have made it.
+    pub fn as_submitted(position: Position, kind: SlotKind, transaction: &Bytes) -> Self {
+        let payment = kind.account().and_then(|account| {
+            let envelope = Envelope::parse(transaction.clone())?;
+            Some(Self::of_envelope(position, account, &envelope))
+        });
+        payment.unwrap_or_else(|| Self::of(position, transaction))
     }
 }
 

@@ -85,7 +85,6 @@ pub struct Load {
     pub via: Option<Spanned<Via>>,
     pub receipts: Option<Receipts>,
     pub topics: Option<Spanned<u32>>,
-    pub lifetime: Option<Spanned<u16>>,
     pub resent_share: Option<Spanned<Amount>>,
     pub from: Option<Spanned<Amount>>,
     pub until: Option<Spanned<Amount>>,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tidelog_client::Receipts;
-use tidelog_core::Validity;
 
 use super::Mistake;
 use super::file::{self, Mode, Via};
@@ -17,12 +16,8 @@ const DATA_BYTES: std::ops::RangeInclusive<usize> = 16..=999_900;
 pub struct PayerTerms {
     /// Each has one of this many topics, which are numbered from 0 and take turns.
     pub topics: u32,
-    /// For how many slots each is valid.
-    pub lifetime: u16,
-    /// The share of them that is sent to a second validator as well.
+    /// The share of keys that an application sends twice.
     pub resent_share: f64,
-    /// Whether each client is an application with a real gateway, and not the client library.
-    pub via_gateway: bool,
 }
 
 /// Which payments a reader follows, and how.
@@ -41,44 +36,35 @@ pub(super) fn payer(
     load: &file::Load,
     (least, most): (usize, usize),
 ) -> Result<Option<PayerTerms>, Mistake> {
-    let file::Load { topics, lifetime, resent_share, via, receipts, .. } = load;
-    let gateway = via.as_ref().filter(|via| *via.get_ref() == Via::Gateway);
-    if let Some(via) = gateway {
-        if topics.is_none() {
-            return Err(source.at(via, "expected `topics` with this: a gateway sends payments"));
-        }
-        if resent_share.is_some() || *receipts == Some(Receipts::Compact) {
-            let expected = "expected no `resent_share` or compact `receipts` with this: a gateway \
-                            decides those itself";
-            return Err(source.at(via, expected));
-        }
+    let file::Load { topics, resent_share, via, receipts, .. } = load;
+    if let Some(via) = via.as_ref().filter(|it| (*it.get_ref() == Via::Gateway) != topics.is_some())
+    {
+        let expected =
+            "expected `topics` exactly if this is \"gateway\": only gateways send payments";
+        return Err(source.at(via, expected));
     }
     let Some(topics) = topics else {
-        let stray = lifetime.as_ref().map(|it| it.span());
-        return match stray.or(resent_share.as_ref().map(|it| it.span())) {
-            Some(span) => Err(source.at_byte(span.start, "expected this key only with `topics`")),
+        return match resent_share {
+            Some(key) => Err(source.at(key, "expected this key only with `topics`")),
             None => Ok(None),
         };
     };
+    if *receipts == Some(Receipts::Compact) {
+        let expected = "expected no compact `receipts` with this: a gateway makes its own";
+        return Err(source.at(topics, expected));
+    }
     if *topics.get_ref() == 0 {
         return Err(source.at(topics, "expected at least one topic"));
     }
     if !DATA_BYTES.contains(&least) || !DATA_BYTES.contains(&most) {
         return Err(source.at(topics, "expected `tx_bytes` from 16 to 999900 for payments"));
     }
-    if let Some(key) =
-        lifetime.as_ref().filter(|it| !(1..=Validity::LONGEST).contains(it.get_ref()))
-    {
-        return Err(source.at(key, "expected 1 to 32768 slots"));
-    }
     if let Some(key) = resent_share.as_ref().filter(|it| it.get_ref().0 > 1.0) {
         return Err(source.at(key, "expected a share from 0 to 1"));
     }
     Ok(Some(PayerTerms {
         topics: *topics.get_ref(),
-        lifetime: lifetime.as_ref().map_or(Validity::LONGEST, |it| *it.get_ref()),
         resent_share: resent_share.as_ref().map_or(0.0, |it| it.get_ref().0),
-        via_gateway: gateway.is_some(),
     }))
 }
 

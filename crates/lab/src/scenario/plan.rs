@@ -104,7 +104,7 @@ pub struct Load {
 impl Load {
     /// Whether each of its clients is an application with a real gateway.
     pub fn via_gateway(&self) -> bool {
-        self.payments.is_some_and(|terms| terms.via_gateway)
+        self.payments.is_some()
     }
 }
 

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use tidelog_core::Payers;
 use toml::Spanned;
 
 use super::file::{self, Amount, File, Mode, Sizes};
@@ -95,7 +96,16 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
     if let Some(verb) = verbs.find(|verb| *verb.get_ref() == file::Verb::KillGateway)
         && !loads.iter().any(Load::via_gateway)
     {
-        return Err(source.at(verb, "expected a load with via = \"gateway\" for this"));
+        return Err(source.at(verb, "expected a load with `topics` for this"));
+    }
+    let mut gateways = 0;
+    for (load, written) in loads.iter().zip(&file.load).filter(|(load, _)| load.via_gateway()) {
+        gateways += load.nodes.len() as u64 * u64::from(load.clients_per_node);
+        if gateways > Payers::MAX_ACCOUNTS.into() {
+            let most = Payers::MAX_ACCOUNTS;
+            let expected = format!("expected at most {most} gateways in all: each has an account");
+            return Err(source.at(written, expected));
+        }
     }
     let mut remarks = timeline.remarks;
     remarks.extend(file.load.iter().flat_map(|load| ignored_keys(load.get_ref())));

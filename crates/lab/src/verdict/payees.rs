@@ -6,7 +6,7 @@ use crate::scenario::Node;
 use crate::words::count;
 
 /// Holds each stretch that a payee read whole against what the raw log says should count there. A payee
-/// verifies, so this holds at a liar too. The raw log must also have one envelope for each application's key.
+/// verifies, so this holds at a liar too. In the raw log, each key must count once and under its own payer.
 pub(super) fn counts_once(run: &Run) -> Finding {
     let mut finding = Finding::default();
     let slots = |reading: &Reading| reading.stretches.values().map(|it| it.slots).sum::<u64>();
@@ -28,13 +28,12 @@ pub(super) fn counts_once(run: &Run) -> Finding {
             compared += due.count;
         }
     }
-    let Keys { distinct, doubled, first_doubled } = reference.keys;
-    if let Some((slot, index)) = first_doubled {
-        finding.breach(format!(
-            "the log has {} copies that pay a second time for an application's key, the first at \
-             {slot}.{index}",
-            count(doubled)
-        ));
+    let Keys { distinct, doubled, misattributed } = reference.keys;
+    for (found, what) in [(doubled, "a second time"), (misattributed, "under another payer")] {
+        if let Some((slot, index)) = found.first {
+            let keys = count(found.count);
+            finding.breach(format!("{keys} keys count {what}, the first at {slot}.{index}"));
+        }
     }
     finding.tested = compared + distinct > 0;
     finding.covered = format!(

@@ -41,7 +41,7 @@ pub struct Promises<T> {
     pub no_stale_reads: T,
     /// Whatever is submitted to an honest node is committed.
     pub all_committed: T,
-    /// Every payee counts the first valid copy of each payment, and no other, and no gateway pays twice.
+    /// A key counts once and under its own payer, and every payee gets just the payments that count.
     /// Only runs with payments have it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub counts_once: Option<T>,
@@ -173,7 +173,7 @@ fn compare_readings(run: &Run) -> (Finding, Finding) {
                 prefix.breach(format!("{} have different batches", place()));
             } else if stretch.invalid != theirs.invalid {
                 same_bytes.breach(format!("{} mark different batches invalid", place()));
-            } else if (stretch.content, stretch.envelopes) != (theirs.content, theirs.envelopes) {
+            } else if stretch.content != theirs.content {
                 same_bytes.breach(format!("{} have different bytes for a batch", place()));
             }
             if other.node != reading.node {

@@ -5,12 +5,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
-use tidelog_core::{Payment, Position, Slot, Validity};
-use tidelog_lab::clients::envelopes::Envelopes;
+use tidelog_core::{Account, Envelope, Position, Slot, SlotKind};
+use tidelog_lab::clients::keys::KeyChecker;
 use tidelog_lab::clients::traffic::{Label, Traffic};
-use tidelog_lab::record::Sum;
+use tidelog_lab::record::{Purpose, Sum};
 use tidelog_lab::scenario::Scenario;
 
+use crate::made_up::MadeUp;
 use crate::placed::Machines;
 use crate::runs::{Bench, assert_passes, free_ports, lab};
 
@@ -20,11 +21,11 @@ const SCENARIO: &str = "nodes = 4
     network = { regions = ['a', 'b'], rtt_ms = [[2, 40], [40, 2]] }
     link = [{ mbps = 100 }]
     load = [
-        { name = 'member', nodes = '0,1', tx_per_s = 400, topics = 3, via = 'gateway', place = 'member' },
-        { name = 'outside', nodes = '1', tx_per_s = 100, topics = 3, via = 'gateway', place = 'outside' },
-        { name = 'remote', nodes = '2', tx_per_s = 100, topics = 3, via = 'gateway', remote = true },
-        { name = 'pinned', nodes = '3', tx_per_s = 100, topics = 3, via = 'gateway', failover = false },
-        { name = 'library', nodes = '3', tx_per_s = 100, topics = 3 },
+        { name = 'member', nodes = '0,1', tx_per_s = 400, topics = 3, place = 'member' },
+        { name = 'outside', nodes = '1', tx_per_s = 100, topics = 3, place = 'outside' },
+        { name = 'remote', nodes = '2', tx_per_s = 100, topics = 3, remote = true },
+        { name = 'pinned', nodes = '3', tx_per_s = 100, topics = 3, failover = false },
+        { name = 'library', nodes = '3', tx_per_s = 100 },
     ]
     reader = [{ nodes = '2', mode = 'payee', topic = 1 }]
     event = [
@@ -76,36 +77,50 @@ fn gateways_pay_once_through_kills_on_real_machines() {
     assert_gateways_paid_once(&bench, &["0", "1", "2", "3"]);
 }
 
-#[test]
-fn a_gateway_that_forgets_its_keys_is_caught_paying_twice() {
-    // The lab runs the `tidelog` that lies beside it. This one empties the outbox at every start.
-    let (real_lab, bench) = (Path::new(env!("CARGO_BIN_EXE_tidelog-lab")), Bench::new());
+/// Runs `scenario` with a `tidelog` that first runs the shell commands `before` if it is a gateway. They
+/// find its own folder in `$own`, and the folder of all gateways in `$all`.
+fn run_tampered(bench: &Bench, scenario: &str, before: &str) -> Option<i32> {
+    // The lab runs the `tidelog` that lies beside it.
+    let real_lab = Path::new(env!("CARGO_BIN_EXE_tidelog-lab"));
     let programs = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let [lab, tidelog] = ["tidelog-lab", "tidelog"].map(|name| programs.path().join(name));
-    let forgetful = format!(
+    let script = format!(
         "#!/bin/sh
-        case \"$*\" in gateway*--new) ;; gateway*) rm -r {}/*/gateway*/outbox; new=--new ;; esac
-        exec {} \"$@\" $new",
-        bench.path("data").display(),
+        if [ $1 = gateway ]; then own=$(dirname $3); all=$(dirname $own); {before}; fi
+        exec {} \"$@\"",
         real_lab.with_file_name("tidelog").display()
     );
     fs::hard_link(real_lab, &lab).unwrap();
-    fs::write(&tidelog, forgetful).unwrap();
+    fs::write(&tidelog, script).unwrap();
     fs::set_permissions(&tidelog, fs::Permissions::from_mode(0o755)).unwrap();
+    let run = bench.run(&bench.scenario(scenario), "out");
+    Command::new(lab).args(run.get_args()).status().unwrap().code()
+}
 
+#[test]
+fn a_gateway_that_loses_its_folder_at_every_kill_pays_once() {
     // Over such distances, some payments are always on their way when the gateway is killed.
-    let file = bench.scenario(
-        "nodes = 4
+    let scenario = "nodes = 4
         seconds = 8
         network = { regions = ['far'], rtt_ms = [[100]] }
-        load = [{ name = 'a', nodes = '0', tx_per_s = 500, topics = 1, via = 'gateway' }]
-        event = [{ at = 3, for = 0.1, every = 2, nodes = '0', do = 'kill-gateway' }]",
-    );
-    let output = Command::new(lab).args(bench.run(&file, "out").get_args()).output().unwrap();
-    assert_eq!(output.status.code(), Some(1), "{}", String::from_utf8_lossy(&output.stderr));
-    let report = bench.report("out");
-    assert_eq!(report["promises"]["counts_once"], false);
-    assert_eq!(report["promises"]["saved_stays"], true);
+        load = [{ name = 'a', nodes = '0', tx_per_s = 500, topics = 1, resent_share = 0.2 }]
+        event = [{ at = 3, for = 0.1, every = 2, nodes = '0', do = 'kill-gateway' }]";
+    let bench = Bench::new();
+    assert_eq!(run_tampered(&bench, scenario, "rm -rf $own/outbox"), Some(0));
+    assert_eq!(bench.report("out")["promises"]["counts_once"], true);
+}
+
+#[test]
+fn gateways_that_pay_from_each_others_accounts_are_caught() {
+    let scenario = "nodes = 4
+        seconds = 3
+        load = [{ name = 'a', nodes = '0,1', tx_per_s = 200, topics = 1 }]";
+    let swap = "other=$(ls $all/gateway*/payer.key | grep -v $own/)
+        set -- $(echo \"$@\" | sed s,$own/payer.key,$other,)";
+    let bench = Bench::new();
+    assert_eq!(run_tampered(&bench, scenario, swap), Some(1));
+    let finding = bench.report("out")["findings"]["counts_once"].to_string();
+    assert!(finding.contains("under another payer"), "{finding}");
 }
 
 fn parse(more: &str) -> Result<Scenario, String> {
@@ -114,50 +129,50 @@ fn parse(more: &str) -> Result<Scenario, String> {
 }
 
 #[test]
-fn only_a_second_envelope_or_a_second_key_that_counts_is_a_double_payment() {
-    let traffic = Traffic::new(&parse("topics = 1\nvia = 'gateway'").unwrap());
-    // Each copy is given by how often its payment had expired, its head, and its slot.
-    let doubled = |copies: &[(u16, u64, u64)]| {
-        let mut envelopes = Envelopes::default();
-        for &(expiries, head, slot) in copies {
-            let key = traffic.key(Label { client: 0, number: 7, due_ms: 9 }, expiries);
-            let validity = Validity::after(Slot(head), 10);
-            let copy = Payment::new(validity, key.as_bytes(), ["topic"], b"data").unwrap();
-            let position = Position { slot: Slot(slot), index: 0 };
-            envelopes.take(&traffic, position, &copy, validity.contains(position.slot));
+fn a_key_may_count_only_once_and_only_for_its_own_account() {
+    let traffic = Traffic::new(&parse("topics = 1").unwrap());
+    let key = |client, number| traffic.key(Label { client, number, due_ms: 9 });
+    let judge = |counted: &[(u16, String)]| {
+        let mut checker = KeyChecker::default();
+        for (slot, (account, key)) in (0..).map(Slot).zip(counted) {
+            checker.take(&traffic, Position { slot, index: 0 }, Account(*account), key.as_bytes());
         }
-        envelopes.found.doubled
+        let mut run = MadeUp::with("topics = 1");
+        let reference = run.reading(0, Purpose::Follow);
+        (reference.passed_over, reference.keys) = (Some(0), checker.found);
+        run.verdict().promises.counts_once.unwrap()
     };
-    assert_eq!(doubled(&[(0, 0, 1), (0, 0, 2), (0, 0, 50)]), 0, "copies of one envelope");
-    assert_eq!(doubled(&[(0, 0, 50), (1, 50, 51), (1, 50, 52)]), 0, "a new key after an expiry");
-    assert_eq!(doubled(&[(0, 0, 1), (0, 1, 2)]), 1, "two envelopes");
-    assert_eq!(doubled(&[(0, 0, 50), (0, 50, 51)]), 1, "two envelopes, of which one expired");
-    assert_eq!(doubled(&[(0, 0, 1), (1, 50, 51)]), 1, "an expiry that was not true");
+    assert_eq!(judge(&[(0, key(0, 7)), (0, key(0, 8)), (1, key(1, 7))]), Some(true));
+    assert_eq!(judge(&[(0, key(0, 7)), (0, key(0, 7))]), Some(false), "twice");
+    assert_eq!(judge(&[(1, key(0, 7))]), Some(false), "under another payer");
+    assert_eq!(judge(&[(0, key(0, 7)), (0, "invented".into())]), Some(false), "never sent");
 }
 
 #[test]
-fn an_answer_matches_only_a_valid_copy_of_its_payment_at_its_position() {
-    let (key, position) = ([b'k'; 32], Position { slot: Slot(5), index: 2 });
-    let answer = Sum::of_answer(position, &key, ["topic"].into_iter(), b"data");
-    let matches = |position, head, key: &[u8], topic: &[u8], data: &[u8]| {
-        let topics = [topic, b"\xffthe gateway's"];
-        let copy = Payment::new(Validity::after(Slot(head), 10), key, topics, data).unwrap();
-        Sum::as_submitted(position, copy.bytes()) == answer
+fn an_answer_matches_only_its_payment_at_its_position_where_it_counts_for_its_account() {
+    let (position, own) = (Position { slot: Slot(5), index: 2 }, SlotKind::Counted(Account(3)));
+    let answer =
+        Sum::of_payment(position, Account(3), b"key", [&b"topic"[..]].into_iter(), b"data");
+    let matches = |position, kind, key: &[u8], topic: &[u8], data: &[u8]| {
+        let envelope = Envelope::payment(key, [topic], data).unwrap();
+        Sum::as_submitted(position, kind, envelope.bytes()) == answer
     };
-    assert!(matches(position, 0, &key, b"topic", b"data"));
-    assert!(!matches(Position { index: 3, ..position }, 0, &key, b"topic", b"data"));
-    assert!(!matches(position, 20, &key, b"topic", b"data"));
-    assert!(!matches(position, 0, &[b'x'; 32], b"topic", b"data"));
-    assert!(!matches(position, 0, &key, b"other", b"data"));
-    assert!(!matches(position, 0, &key, b"topic", b"other"));
+    assert!(matches(position, own, b"key", b"topic", b"data"));
+    assert!(!matches(Position { index: 3, ..position }, own, b"key", b"topic", b"data"));
+    for kind in [SlotKind::Stale, SlotKind::Plain, SlotKind::Counted(Account(4))] {
+        assert!(!matches(position, kind, b"key", b"topic", b"data"));
+    }
+    assert!(!matches(position, own, b"other", b"topic", b"data"));
+    assert!(!matches(position, own, b"key", b"other", b"data"));
+    assert!(!matches(position, own, b"key", b"topic", b"other"));
 }
 
 #[test]
 fn keys_for_gateways_that_would_have_no_effect_are_mistakes() {
     for (more, expected) in [
         ("via = 'gateway'", "expected `topics`"),
-        ("via = 'gateway'\ntopics = 1\nresent_share = 0.5", "decides those itself"),
-        ("[[event]]\nat = 1\nnodes = '0'\ndo = 'kill-gateway'", "expected a load with via"),
+        ("via = 'library'\ntopics = 1", "only gateways send payments"),
+        ("[[event]]\nat = 1\nnodes = '0'\ndo = 'kill-gateway'", "expected a load with `topics`"),
     ] {
         let mistake = parse(more).unwrap_err();
         assert!(mistake.contains(expected), "{mistake}");

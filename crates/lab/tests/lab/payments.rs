@@ -26,7 +26,7 @@ fn counted(payments: &[Sum]) -> MadeUp {
 }
 
 #[test]
-fn a_payee_must_count_the_first_copy_and_nothing_else() {
+fn a_payee_must_get_the_payments_that_count_and_nothing_else() {
     let (first, second) = (payment(70, "a"), payment(71, "a"));
     assert_eq!(counted(&[first]).verdict().promises.counts_once, Some(Some(true)));
     for wrong in [&[][..], &[second], &[first, second], &[payment(70, "b")]] {
@@ -42,10 +42,11 @@ fn payments_that_no_payee_reads_leave_the_promise_untested() {
 #[test]
 fn keys_for_payments_that_would_have_no_effect_are_mistakes() {
     for (more, expected) in [
-        ("lifetime = 5", "only with `topics`"),
+        ("resent_share = 0.5", "only with `topics`"),
         ("topics = 0", "at least one topic"),
         ("topics = 1\ntx_bytes = 5", "from 16"),
-        ("topics = 1\nlifetime = 40000", "1 to 32768"),
+        ("topics = 1\nclients_per_node = 129", "at most 512 gateways"),
+        ("topics = 1\nreceipts = 'compact'", "makes its own"),
         ("[[reader]]\nmbps = 5", "only with mode"),
         ("[[reader]]\nmode = 'payee'\nverify = false", "always verifies"),
     ] {
@@ -56,19 +57,14 @@ fn keys_for_payments_that_would_have_no_effect_are_mistakes() {
 }
 
 #[test]
-fn payments_count_once_through_resends_expiries_and_a_kill() {
+fn payments_count_once_through_resends_and_a_kill() {
     let bench = Bench::new();
     let file = bench.scenario(
         "nodes = 4
         seconds = 15
         load = [
-            { name = 'lasting', tx_per_s = 500, topics = 3, resent_share = 0.5 },
-            { name = 'brief', tx_per_s = 200, topics = 3, resent_share = 0.5, lifetime = 100 },
-            # Each head of each client is one more chance of a first copy just at its expiry, or just after.
-            { name = 'edge-a', tx_per_s = 400, topics = 3, lifetime = 60 },
-            { name = 'edge-b', tx_per_s = 400, topics = 3, lifetime = 71 },
-            { name = 'edge-c', tx_per_s = 400, topics = 3, lifetime = 82 },
-            { name = 'edge-d', tx_per_s = 400, topics = 3, lifetime = 93 },
+            { name = 'resent', tx_per_s = 500, topics = 3, resent_share = 0.5 },
+            { name = 'others', nodes = '1', tx_per_s = 1000, topics = 3, clients_per_node = 2 },
             { name = 'plain', tx_per_s = 100 },
         ]
         reader = [
@@ -82,5 +78,5 @@ fn payments_count_once_through_resends_expiries_and_a_kill() {
     assert_passes(bench.run(&file, "out").spawn().unwrap());
     let report = bench.report("out");
     assert_eq!(report["promises"]["counts_once"], true);
-    assert!(report["metrics"]["repeated_share"].as_f64().unwrap() > 0.0);
+    assert_eq!(report["gateways"]["count"], 6);
 }
