@@ -82,9 +82,9 @@ async fn load(
 }
 
 async fn check(cluster: &Cluster, app: &App, positions: &[Position]) {
-    let copies = gateway::copies(cluster, 1).await;
-    assert_eq!(copies.len(), positions.len());
-    assert!(positions.iter().enumerate().all(|(number, at)| copies[&key(number)][0] == *at));
+    let counted = gateway::counted(cluster, 1).await;
+    assert_eq!(counted.len(), positions.len());
+    assert!(positions.iter().enumerate().all(|(number, at)| counted[&key(number)] == Some(*at)));
     let committee = gateway::committee(cluster);
     for number in (0..RECEIPTS_CHECKED).map(|_| rand::random_range(0..positions.len())) {
         let answer = app.state(&key(number)).await;

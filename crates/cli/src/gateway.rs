@@ -53,7 +53,7 @@ pub struct Args {
     listen_token_file: Option<PathBuf>,
     /// The most that its folder takes. It then drops old batches, and after those old keys
     #[arg(long, default_value_t = 50_000, value_name = "MB")]
-    #[arg(value_parser = clap::value_parser!(u32).range(64..))]
+    #[arg(value_parser = clap::value_parser!(u32).range(8..))]
     disk_mb: u32,
     /// No key is forgotten sooner; new payments are refused instead
     #[arg(long, default_value_t = 24, value_name = "HOURS")]

@@ -56,7 +56,8 @@ fn a_validator_votes_reloads_counts_its_dropped_lines_and_stops() {
 fn a_gateway_serves_and_stops() {
     let cluster = Cluster::running(4);
     let listen = format!("127.0.0.1:{}", cluster.spare_port());
-    let args = ["gateway", "--new", "--dir", "outbox", "--listen", &listen, "--log", "debug"];
+    let args = ["gateway", "--dir", "outbox", "--listen", &listen, "--log", "debug"];
+    let args = [&args[..], &crate::gateway::harness::PAYER].concat();
     let (gateway, _pipe) = blocked(&cluster, &args);
     until("it is ready", || is_ready(cluster.spare_port()));
     assert_stops(gateway);

@@ -8,10 +8,8 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use tidelog_core::Validity;
 
 use crate::gateway::harness::{App, position};
-use crate::gateway::upgrades::of_the_first_format;
 use crate::harness::{Cluster, Process, until};
 
 /// Starts `tidelog dev`, and waits until it has said what to type next.
@@ -66,27 +64,16 @@ async fn dev_starts_a_gateway_that_keeps_its_keys_and_does_not_outlive_it() {
 }
 
 #[tokio::test]
-async fn dev_pays_at_once_from_the_outbox_of_an_earlier_release() {
-    let cluster = Cluster::created(4);
-    of_the_first_format(&cluster, ".tidelog/dev-gateway");
-    let _dev = dev(&cluster);
-    let app = App::at(format!("http://127.0.0.1:{}", cluster.spare_port()));
-    let paid = position(&app.pay("invoice-1", "", "pay alice 10").await);
-    assert!(paid.slot.0 < Validity::LONGEST.into());
-}
-
-#[tokio::test]
-async fn dev_makes_an_outbox_in_a_folder_that_has_never_run_and_never_a_second() {
+async fn the_gateway_of_dev_knows_its_keys_after_its_folder_is_lost() {
     let cluster = Cluster::created(4);
     let app = App::at(format!("http://127.0.0.1:{}", cluster.spare_port()));
     let first = dev(&cluster);
-    position(&app.pay("invoice-1", "", "pay alice 10").await);
+    let paid = position(&app.pay("invoice-1", "", "pay alice 10").await);
     assert!(first.terminate().success());
 
     fs::remove_dir_all(cluster.path(".tidelog/dev-gateway")).unwrap();
     let _second = dev(&cluster);
-    let gateway = TcpStream::connect(("127.0.0.1", cluster.spare_port()));
-    assert!(gateway.is_err(), "a gateway that knows no key would pay each again");
+    assert_eq!(position(&app.pay("invoice-1", "", "pay alice 10").await), paid);
     assert_eq!(cluster.log(0).len(), 1);
 }
 
@@ -109,7 +96,7 @@ async fn the_first_dev_gets_a_gateway_although_a_client_submits_while_it_starts(
 }
 
 #[test]
-fn dev_finishes_an_outbox_that_a_killed_first_dev_has_only_begun() {
+fn dev_starts_a_gateway_on_a_folder_that_a_killed_first_dev_has_only_begun() {
     let cluster = Cluster::created(4);
     std::fs::create_dir(cluster.path(".tidelog/dev-gateway")).unwrap();
     let mut dev = Process(cluster.command(&["dev"]).stdout(Stdio::piped()).spawn().unwrap());

@@ -15,7 +15,14 @@ use crate::harness::{Cluster, TIMEOUT};
 
 /// Four running validators that are before their cut-over, like those that an earlier release has founded.
 pub fn before_the_cut_over() -> Cluster {
-    let mut cluster = Cluster::empty(4);
+    let mut cluster = created_unsigned();
+    cluster.start_all();
+    cluster
+}
+
+/// The files of such validators.
+pub fn created_unsigned() -> Cluster {
+    let cluster = Cluster::empty(4);
     let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
     let listen =
         |id| Listen { clients: at(cluster.client_port(id)), peers: at(cluster.peer_port(id)) };
@@ -37,7 +44,6 @@ pub fn before_the_cut_over() -> Cluster {
             .unwrap();
     }
     dealt.write_cluster_file(&cluster.path(".tidelog/cluster.toml")).unwrap();
-    cluster.start_all();
     cluster
 }
 

@@ -72,9 +72,10 @@ impl Calls {
                 self.open.insert(id, Call { task: task.abort_handle(), validator, batches: None });
             }
             Action::Send(id, batch) => {
-                // If the stream has broken, news of that is under way.
-                let _ =
-                    self.open.get(&id).and_then(|it| it.batches.as_ref()).map(|it| it.send(batch));
+                if let Some(Call { batches: Some(batches), .. }) = self.open.get(&id) {
+                    // If the stream has broken, news of that is under way.
+                    let _ = batches.send(batch);
+                }
             }
             Action::Close(id) => drop(self.open.remove(&id)),
         }

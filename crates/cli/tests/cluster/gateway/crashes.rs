@@ -21,7 +21,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 #[derive(Default)]
 struct Load {
     answered: AtomicUsize,
-    expired: AtomicUsize,
+    cancelled: AtomicUsize,
     is_over: AtomicBool,
 }
 
@@ -29,11 +29,15 @@ fn data_of(key: &str) -> String {
     format!("{key:.<100}")
 }
 
-/// Where a payment is saved, or `None` if it has expired.
+/// Where a payment is saved, or `None` if it is cancelled.
 fn fate(outcome: &Outcome) -> Option<Position> {
-    assert!(matches!(outcome.state(), State::Saved | State::Expired), "{outcome:?}");
+    assert!(matches!(outcome.state(), State::Saved | State::Cancelled), "{outcome:?}");
     let position = Position { slot: Slot(outcome.slot), index: outcome.index };
     (outcome.state() == State::Saved).then_some(position)
+}
+
+fn is_final(outcome: &Outcome) -> bool {
+    outcome.state() != State::Unavailable
 }
 
 /// Sends `keys` on one stream, and on new ones until one has answered them all.
@@ -48,7 +52,7 @@ async fn stream_all(app: &App, keys: &[String]) -> Vec<Option<Position>> {
             responses.map_ok(|response| response.outcomes).try_concat().await
         };
         match tokio::time::timeout(TIMEOUT, attempt).await.unwrap() {
-            Ok(outcomes) if outcomes.len() == keys.len() => {
+            Ok(outcomes) if outcomes.len() == keys.len() && outcomes.iter().all(is_final) => {
                 return outcomes.iter().map(fate).collect();
             }
             other => assert!(start.elapsed() < TIMEOUT, "gave up: {:?}", other.err()),
@@ -63,7 +67,7 @@ async fn over_grpc(app: App, name: usize, load: Arc<Load>) -> Vec<(String, Optio
         let keys: Vec<_> =
             (answers.len()..).take(200).map(|it| format!("grpc-{name}-{it}")).collect();
         let positions = stream_all(&app, &keys).await;
-        load.expired.fetch_add(positions.iter().filter(|it| it.is_none()).count(), Relaxed);
+        load.cancelled.fetch_add(positions.iter().filter(|it| it.is_none()).count(), Relaxed);
         answers.extend(keys.into_iter().zip(positions));
         load.answered.fetch_add(1, Relaxed);
         sleep(PAUSE).await;
@@ -83,7 +87,7 @@ async fn over_http(app: App, name: usize, load: Arc<Load>) -> Vec<(String, Value
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn each_payment_counts_once_at_the_position_that_its_application_was_told() {
     let mut cluster = Cluster::running(4);
-    // Segments of 4 MB, so that kills also meet their ends and the index.
+    // Segments of 1 MB, so that kills also meet their ends and the index.
     let flags = ["--disk-mb", "64"];
     let (mut gateway, app) = start(&cluster, &flags);
     let load = Arc::new(Load::default());
@@ -129,28 +133,23 @@ async fn each_payment_counts_once_at_the_position_that_its_application_was_told(
     let keys: Vec<_> = told.keys().cloned().collect();
     assert!(stream_all(&app, &keys).await.into_iter().eq(told.values().copied().map(Some)));
 
-    let copies = copies(&cluster, 1).await;
-    let repeated = copies.values().filter(|positions| positions.len() > 1).count();
-    eprintln!("{} payments, of which {repeated} are in the log more than once", told.len());
-    assert!(copies.keys().eq(told.keys()));
-    assert!(copies.iter().all(|(key, positions)| positions[0] == told[key]));
+    let expected = told.iter().map(|(key, at)| (key.clone(), Some(*at)));
+    assert!(counted(&cluster, 1).await.into_iter().eq(expected));
     let mut expected: Vec<_> = told.iter().map(|(key, at)| (*at, data_of(key))).collect();
     expected.sort();
     assert!(app.log(0, "&limit=5000").await == expected);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn with_any_validators_killed_and_short_lives_a_payment_is_expired_only_if_it_does_not_count()
-{
-    const LIFETIME: u64 = 40;
+async fn with_any_validators_killed_a_payment_is_cancelled_only_if_it_does_not_count() {
     let mut cluster = Cluster::running(4);
-    let flags = ["--disk-mb", "64", "--lifetime", &LIFETIME.to_string()];
+    let flags = ["--disk-mb", "64", "--deadline", "1s"];
     let (mut gateway, app) = start(&cluster, &flags);
     let load = Arc::new(Load::default());
     let streams: Vec<_> =
         (0..4).map(|it| tokio::spawn(over_grpc(app.clone(), it, load.clone()))).collect();
 
-    for round in (0..).take_while(|round| *round < KILLS / 2 || load.expired.load(Relaxed) == 0) {
+    for round in (0..).take_while(|round| *round < KILLS / 2 || load.cancelled.load(Relaxed) == 0) {
         let enough = load.answered.load(Relaxed) + 8;
         until("payments are answered", || load.answered.load(Relaxed) >= enough);
         sleep(Duration::from_millis(rand::random_range(0..150))).await;
@@ -159,16 +158,6 @@ async fn with_any_validators_killed_and_short_lives_a_payment_is_expired_only_if
         sleep(Duration::from_millis(rand::random_range(0..150))).await;
         drop(gateway);
         victims.iter().for_each(|node| cluster.start(*node));
-        // Every other time, all that it had sent is past its expiry when it returns.
-        if round % 2 == 0 {
-            let other = direct(&cluster, 1);
-            let mut slot = other.head().await.unwrap().0;
-            let end = slot + LIFETIME;
-            while slot <= end {
-                slot = other.submit(slot.to_string().into()).await.unwrap().position.slot.0;
-            }
-        }
-        // The validator that it had would remember what it was sent, and answer with the first copy.
         let home = ((round + 1) % 4).to_string();
         gateway = start(&cluster, &[&flags[..], &["--node", &home]].concat()).0;
     }
@@ -181,10 +170,29 @@ async fn with_any_validators_killed_and_short_lives_a_payment_is_expired_only_if
     drop(gateway);
     let (_gateway, app) = start(&cluster, &flags);
     assert!(stream_all(&app, &Vec::from_iter(told.keys().cloned())).await.iter().eq(told.values()));
-    let (copies, expired) = (copies(&cluster, 1).await, load.expired.load(Relaxed));
-    eprintln!("{} payments, of which {expired} have expired", told.len());
-    assert!(expired < told.len() && copies.keys().all(|key| told.contains_key(key)));
-    for (key, told) in &told {
-        assert_eq!(told.as_ref(), copies.get(key).and_then(|valid| valid.first()), "{key}");
+    assert!(told.values().any(Option::is_some));
+    assert!(counted(&cluster, 1).await == told);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn applications_that_turn_to_a_backup_or_an_empty_folder_after_each_kill_pay_once() {
+    let cluster = Cluster::running(4);
+    let (mut gateway, app) = start_in(&cluster, "0", 0, &["--disk-mb", "64"]);
+    let load = Arc::new(Load::default());
+    let streams: Vec<_> =
+        (0..4).map(|it| tokio::spawn(over_grpc(app.clone(), it, load.clone()))).collect();
+    for kill in 0..KILLS / 2 {
+        let enough = load.answered.load(Relaxed) + 8;
+        until("payments are answered", || load.answered.load(Relaxed) >= enough);
+        sleep(Duration::from_millis(rand::random_range(0..150))).await;
+        drop(gateway);
+        let [folder, home] = [rand::random_range(0..=kill + 1), kill % 4].map(|it| it.to_string());
+        gateway = start_in(&cluster, &folder, 0, &["--disk-mb", "64", "--node", &home]).0;
     }
+    load.is_over.store(true, Relaxed);
+    let mut told = BTreeMap::new();
+    for task in streams {
+        told.extend(task.await.unwrap());
+    }
+    assert!(told.values().all(Option::is_some) && counted(&cluster, 1).await == told);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::{Payment, ValidatorId, Validity};
+use tidelog_core::ValidatorId;
 use tidelog_node::port::Tamper;
 use tokio::task::block_in_place;
 
@@ -31,11 +31,9 @@ async fn a_current_page_that_is_not_full_has_all_that_was_saved() {
     let slowly = |_: &mut Page| block_in_place(|| std::thread::sleep(Duration::from_secs(3)));
     let (cluster, _stop) = tampered(Pages(slowly));
     // Each of these ends a validator's page.
-    let stranger = direct(&cluster, 1);
-    let validity = Validity::after(stranger.head().await.unwrap(), Validity::LONGEST);
+    let (_other, stranger) = start_in(&cluster, "other", 1, &OTHER_FIRM);
     for key in 0..8 {
-        let large = Payment::new(validity, &[key], ["bob"], &[0; 300_000]).unwrap();
-        stranger.pay(&large).await.unwrap();
+        stranger.pay(&key.to_string(), "?topic=bob", &"0".repeat(300_000)).await;
     }
 
     let (_gateway, app) = start(&cluster, &["--via", "0"]);

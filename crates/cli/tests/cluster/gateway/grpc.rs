@@ -1,7 +1,5 @@
 //! The gRPC service.
 
-use std::fs;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -13,10 +11,10 @@ use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
-use super::harness::{App, copies, position, send, start};
-use crate::harness::{Cluster, Process};
+use super::harness::{App, counted, position, send, start, start_alone};
+use crate::harness::Cluster;
 
-fn payment(key: &str, data: &str) -> Payment {
+pub fn payment(key: &str, data: &str) -> Payment {
     Payment { key: key.into(), data: data.to_owned().into(), topics: vec![format!("to {data}")] }
 }
 
@@ -65,20 +63,13 @@ async fn each_request_is_answered_in_order_and_as_over_http() {
     assert_eq!(health.unwrap().get_ref().status(), ServingStatus::Serving);
 }
 
-async fn metric(app: &App, name: &str) -> usize {
-    let (metrics, name) = (send(app.get("/metrics")).await.1, format!("tidelog_gateway_{name} "));
-    let value = metrics.as_str().unwrap().lines().find_map(|line| line.strip_prefix(&name));
-    value.unwrap().parse().unwrap()
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
     /// Payments of 100 KB.
     const OFFERED: usize = 400;
     /// The limit, a group that passes it, one that waits, and the buffers of HTTP/2 and TCP.
     const HELD: usize = 150;
-    let mut cluster = Cluster::created(4);
-    let (_gateway, app) = start(&cluster, &["--pending-mb", "2"]);
+    let (mut cluster, _gateway, app) = start_alone(&["--pending-mb", "2"]).await;
     let taken = Arc::new(AtomicUsize::new(0));
     let counter = taken.clone();
     let requests = stream::iter(0..OFFERED).map(move |number| {
@@ -92,18 +83,18 @@ async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
 
     cluster.start_all();
     for answered in 0..OFFERED {
-        assert!(metric(&app, "pending_bytes").await < 3_300_000);
-        let settled = metric(&app, "settled_total{outcome=\"saved\"}");
-        assert!(taken.load(Relaxed) <= settled.await + HELD, "after {answered} answers");
+        assert!(app.metric("pending_bytes").await < 3_300_000);
+        let settled = app.metric("settled_total{outcome=\"saved\"}");
+        assert!(taken.load(Relaxed) <= settled.await as usize + HELD, "after {answered} answers");
         assert_eq!(responses.message().await.unwrap().unwrap().outcomes[0].state(), State::Saved);
     }
-    assert_eq!(copies(&cluster, 1).await.len(), OFFERED);
+    assert_eq!(counted(&cluster, 1).await.len(), OFFERED);
 }
 
 /// Each request has a frame of its own, as most of gRPC's libraries send them.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue")]
-async fn so_is_a_stream_of_very_many_tiny_requests() {
+async fn a_stream_of_very_many_tiny_requests_is_held_back() {
     /// They fit in the window of HTTP/2, and in no buffer before it.
     const OFFERED: usize = 80_000;
     let mut cluster = Cluster::created(4);
@@ -123,52 +114,11 @@ async fn so_is_a_stream_of_very_many_tiny_requests() {
 }
 
 /// The states in the response to each of `requests`, which go on one stream.
-async fn states<const N: usize>(app: &App, requests: [Vec<Payment>; N]) -> Vec<Vec<State>> {
+pub async fn states<const N: usize>(app: &App, requests: [Vec<Payment>; N]) -> Vec<Vec<State>> {
     let requests = stream::iter(requests.map(|payments| SubmitRequest { payments }));
     let responses = app.grpc().submit(requests).await.unwrap().into_inner();
     let states = |response: SubmitResponse| response.outcomes.iter().map(Outcome::state).collect();
     responses.map_ok(states).try_collect().await.unwrap()
-}
-
-/// A gateway whose outbox has the key `known`, and no room for another.
-async fn start_full(cluster: &Cluster) -> (Process, App) {
-    let (gateway, app) = start(cluster, &["--disk-mb", "64"]);
-    app.pay("known", "?topic=to%20alice", "alice").await;
-    for key in 0.. {
-        let (status, answer) = send(app.post(&key.to_string(), "", vec![b'x'; 990_000])).await;
-        if status == 429 && answer["detail"].to_string().contains("the outbox is full") {
-            break;
-        }
-    }
-    (gateway, app)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_known_key_is_answered_beside_a_new_one_in_a_full_outbox() {
-    let cluster = Cluster::running(4);
-    let (_gateway, app) = start_full(&cluster).await;
-    let keys = ["new", "known", "newer"];
-    let answered = states(&app, [keys.map(|key| payment(key, "alice")).into()]).await;
-    assert_eq!(answered, [[State::Unavailable, State::Saved, State::Unavailable]]);
-    assert_eq!(send(app.get("/v1/transactions/new")).await.0, 404);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_key_is_answered_beside_one_whose_record_cannot_be_read() {
-    let cluster = Cluster::running(4);
-    let (_gateway, app) = start(&cluster, &[]);
-    app.pay("damaged", "?topic=to%20mallory", "mallory").await;
-    // The gateway keeps the record that it has read last, which is then this one.
-    app.pay("0", "?topic=to%20alice", "alice").await;
-    for file in fs::read_dir(cluster.path("outbox/settled")).unwrap() {
-        let path = file.unwrap().path();
-        let found = fs::read(&path).unwrap().windows(7).position(|it| it == b"mallory");
-        let file = fs::File::options().write(true).open(path).unwrap();
-        found.inspect(|at| file.write_all_at(b"?", *at as u64).unwrap());
-    }
-    let payments =
-        vec![payment("0", "alice"), payment("damaged", "mallory"), payment("new", "bob")];
-    assert_eq!(states(&app, [payments]).await, [[State::Saved, State::Unavailable, State::Saved]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -178,18 +128,6 @@ async fn a_stock_client_takes_the_response_to_the_most_payments_that_are_all_ref
     app.pay("1", "", "alice").await;
     let payments = (0..50_000).map(|_| payment("1", "bob")).collect();
     assert!(states(&app, [payments]).await == [[State::Conflict; 50_000]]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_new_key_in_a_full_outbox_does_not_fail_the_requests_around_it() {
-    let cluster = Cluster::running(4);
-    let (_gateway, app) = start_full(&cluster).await;
-    // These leave in one frame, so the gateway finds all waiting.
-    let requests = ["known", "new", "known"].map(|key| vec![payment(key, "alice")]);
-    assert_eq!(
-        states(&app, requests).await,
-        [[State::Saved], [State::Unavailable], [State::Saved]]
-    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

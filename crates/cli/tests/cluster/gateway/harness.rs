@@ -11,24 +11,32 @@ use base64::engine::general_purpose::STANDARD;
 use reqwest::RequestBuilder;
 use serde_json::Value;
 use tidelog_client::{Client, Options, Read};
-use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId, Validity};
+use tidelog_core::{Committee, Envelope, Meaning, Position, Receipt, Slot, ValidatorId};
 use tidelog_gateway::api::gateway_client::GatewayClient;
-use tidelog_gateway::outbox::{Limits, Outbox, Standing};
 use tidelog_node::port::Tamper;
 use tidelog_node::{Config, Hooks};
-use tidelog_store::{Disk, FolderDisk};
 use tokio::sync::oneshot;
 use tonic::transport::Channel;
 
 use crate::harness::{Cluster, Process, TIMEOUT};
 
-/// Starts a gateway with its outbox in `dir`, on the port `offset` after the validators', and waits
-/// until it serves. The outbox is made if there is no such folder.
+/// The flags for the account of another firm, and for the spare key of the usual one.
+pub const OTHER_FIRM: [&str; 2] = ["--payer-key", ".tidelog/payer-1/payer.key"];
+pub const SPARE: [&str; 2] = ["--payer-key", ".tidelog/payer-0/spare-1.key"];
+pub const PAYER: [&str; 2] = ["--payer-key", ".tidelog/payer-0/payer.key"];
+
+/// Starts a gateway with its folder in `dir`, on the port `offset` after the validators', and waits
+/// until it serves. It pays as `payer-0`, unless `flags` name a key.
 pub fn start_in(cluster: &Cluster, dir: &str, offset: u16, flags: &[&str]) -> (Process, App) {
+    let key = if flags.contains(&PAYER[0]) { &[][..] } else { &PAYER };
+    start_with(cluster, offset, &[&["--dir", dir], key, flags].concat())
+}
+
+/// The same with no key and no folder but those of `flags`.
+pub fn start_with(cluster: &Cluster, offset: u16, flags: &[&str]) -> (Process, App) {
     let listen = format!("127.0.0.1:{}", cluster.spare_port() + offset);
     let log = File::options().create(true).append(true).open(cluster.path("gateway.log")).unwrap();
-    let mut command = cluster.command(&["gateway", "--listen", &listen, "--dir", dir]);
-    command.args((!cluster.path(dir).exists()).then_some("--new"));
+    let mut command = cluster.command(&["gateway", "--listen", &listen]);
     command.arg("--stop-with-input").args(flags);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
     let mut process = Process(command.spawn().unwrap());
@@ -41,9 +49,24 @@ pub fn start(cluster: &Cluster, flags: &[&str]) -> (Process, App) {
     start_in(cluster, "outbox", 0, flags)
 }
 
+/// A cluster that is down, and a gateway that has read its empty chain before that, so that it takes keys.
+pub async fn start_alone(flags: &[&str]) -> (Cluster, Process, App) {
+    let mut cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, flags);
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    (0..4).for_each(|node| cluster.kill(node));
+    (cluster, gateway, app)
+}
+
 /// A running cluster whose validator 0 has `tamper` on its port, and runs until the sender is dropped.
 pub fn tampered(tamper: impl Tamper + 'static) -> (Cluster, oneshot::Sender<()>) {
-    let mut cluster = Cluster::created(4);
+    tampered_in(Cluster::created(4), tamper)
+}
+
+pub fn tampered_in(
+    mut cluster: Cluster,
+    tamper: impl Tamper + 'static,
+) -> (Cluster, oneshot::Sender<()>) {
     let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
     let hooks = Hooks { port: Some(std::sync::Arc::new(tamper)), ..Hooks::default() };
     let (stop, stopped) = oneshot::channel();
@@ -54,41 +77,9 @@ pub fn tampered(tamper: impl Tamper + 'static) -> (Cluster, oneshot::Sender<()>)
     (cluster, stop)
 }
 
-/// A running cluster in which all but validator 0 only vote.
-pub fn with_one_that_downloads() -> Cluster {
-    let mut cluster = Cluster::created(4);
-    for config in (1..4).map(|node| format!(".tidelog/node-{node}/node.toml")) {
-        cluster.edit(&config, "\ndata = ", "\nvote_only = true\ndata = ");
-        cluster.edit(&config, "[limits]", "[limits]\nwhole_log_mb = 1024");
-    }
-    cluster.start_all();
-    cluster
-}
-
-/// Opens or makes "outbox".
-pub fn opened(cluster: &Cluster) -> Outbox {
-    let (folder, id) = (cluster.path("outbox"), committee(cluster).id());
-    let disk: std::sync::Arc<dyn Disk> = std::sync::Arc::new(FolderDisk::open(&folder).unwrap());
-    Outbox::create(&disk, id).unwrap();
-    let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
-    Outbox::open(disk, &folder, id, limits).unwrap()
-}
-
-/// Leaves the outbox as a gateway would that is killed just as it sends a payment for each of `keys`,
-/// whose data is its key. Returns those.
-pub fn killed_while_sending(
-    cluster: &Cluster,
-    keys: &[impl AsRef<str>],
-    validity: Validity,
-) -> Vec<Payment> {
-    let mut outbox = opened(cluster);
-    outbox.pass_check(Standing::Checked).unwrap();
-    let draft = |key: &str| outbox.identity().draft(key, &[], key.as_bytes()).unwrap();
-    let drafts = Vec::from_iter(keys.iter().map(|key| draft(key.as_ref())));
-    outbox.accept(&drafts, 0).unwrap();
-    let payments = outbox.stamp(validity).unwrap();
-    outbox.sync().unwrap();
-    payments
+pub fn copy_folder(cluster: &Cluster, from: &str, to: &str) {
+    let paths = [from, to].map(|name| cluster.path(name));
+    assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());
 }
 
 pub fn logged(cluster: &Cluster) -> String {
@@ -214,62 +205,44 @@ pub fn committee(cluster: &Cluster) -> std::sync::Arc<Committee> {
 
 /// A client that uses validator `node` alone.
 pub fn direct(cluster: &Cluster, node: u16) -> Client {
-    client(cluster, node, false)
-}
-
-/// A client that begins with validator `node`, and may turn to the others.
-pub fn roaming(cluster: &Cluster, node: u16) -> Client {
-    client(cluster, node, true)
-}
-
-fn client(cluster: &Cluster, node: u16, failover: bool) -> Client {
     let file = cluster_file(cluster);
-    let options =
-        Options { home: ValidatorId(node), failover, timeout: TIMEOUT, ..Options::default() };
+    let options = Options {
+        home: ValidatorId(node),
+        failover: false,
+        timeout: TIMEOUT,
+        ..Options::default()
+    };
     let addresses = file.addresses.into_iter().map(|addresses| addresses.client).collect();
     Client::new(file.committee, addresses, options).unwrap()
 }
 
-/// Has a copy of each of `payments` saved, whether it is valid there or not.
-pub async fn save_all(client: &Client, payments: &[Payment]) {
-    let (mut sender, mut saves) = client.pipeline();
-    sender.send(payments.iter().map(|it| it.bytes().clone()).collect()).await.unwrap();
-    drop(sender);
-    while saves.next().await.transpose().unwrap().is_some() {}
-}
-
-/// Makes the log longer, until something is saved after `slot`.
-pub async fn pass(cluster: &Cluster, slot: Slot) {
-    let (client, mut last) = (direct(cluster, 1), Slot(0));
-    while last <= slot {
-        last = client.submit(format!("{last} to {slot}").into()).await.unwrap().position.slot;
-    }
-}
-
-/// The payment that the receipt in `answer` proves to be validly at the answer's position.
-pub fn proven(committee: &Committee, answer: &Value) -> Payment {
+/// The payment that the receipt in `answer` proves to count at the answer's position.
+pub fn proven(committee: &Committee, answer: &Value) -> Envelope {
     let receipt: Receipt = serde_json::from_value(answer["receipt"].clone()).unwrap();
     receipt.verify(committee).unwrap();
     assert_eq!(receipt.position(), position(answer));
-    let payment = Payment::parse(receipt.transaction).unwrap();
-    assert!(payment.validity().contains(receipt.slot));
-    payment
+    match Meaning::of(receipt.kind(), &receipt.transaction) {
+        Some(Meaning::Payment(_, envelope)) => envelope,
+        other => panic!("no payment: {other:?}"),
+    }
 }
 
-/// For each key in the current log of `node`, where its valid copies are. No key may have two envelopes.
-pub async fn copies(cluster: &Cluster, node: u16) -> BTreeMap<String, Vec<Position>> {
+/// For each key in the current log of `node`, where it is paid, or `None` if it is cancelled. No key may count twice.
+pub async fn counted(cluster: &Cluster, node: u16) -> BTreeMap<String, Option<Position>> {
     let mut reader = direct(cluster, node).read(Read { current: true, ..Read::default() });
-    let mut found = BTreeMap::<_, (Payment, Vec<_>)>::new();
+    let mut found = BTreeMap::new();
     while let Some(page) = reader.next().await {
-        for (position, bytes) in page.unwrap().entries() {
-            let Some(payment) = Payment::parse(bytes.clone()) else { continue };
-            let key = String::from_utf8(payment.key().to_vec()).unwrap();
-            let (first, positions) = found.entry(key).or_insert((payment.clone(), Vec::new()));
-            assert_eq!(*first, payment, "one key has two envelopes");
-            positions.extend(payment.validity().contains(position.slot).then_some(position));
+        for (position, _, meaning) in page.unwrap().meanings() {
+            let (envelope, position) = match meaning {
+                Meaning::Payment(_, envelope) => (envelope, Some(position)),
+                Meaning::Cancellation(_, envelope) => (envelope, None),
+                Meaning::Plain | Meaning::Unsigned(_) => continue,
+            };
+            let key = String::from_utf8(envelope.key().to_vec()).unwrap();
+            assert_eq!(found.insert(key.clone(), position), None, "{key} counts twice");
         }
     }
-    found.into_iter().map(|(key, (_, positions))| (key, positions)).collect()
+    found
 }
 
 /// The most memory that `gateway` has had.

@@ -2,6 +2,7 @@
 
 use futures::future::join_all;
 use serde_json::json;
+use tidelog_core::{CarryEvent, SignedBatch, ValidatorId};
 
 use super::harness::*;
 use crate::harness::Cluster;
@@ -37,13 +38,37 @@ async fn a_key_has_one_answer_also_after_a_restart_and_other_bytes_are_refused()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_retry_may_name_fewer_topics_while_its_key_is_pending_and_once_it_is_saved() {
+    let (mut cluster, _gateway, app) = start_alone(&[]).await;
+    tokio::spawn(send(app.post("k", "?topic=alice&topic=bob", "10")));
+    app.state("k").await;
+    assert_eq!(send(app.post("k", "?topic=carol", "10")).await.0, 422);
+    let (early, ()) = tokio::join!(app.pay("k", "?topic=bob", "10"), async { cluster.start_all() });
+    assert_eq!(app.pay("k", "", "10").await, early);
+    assert_eq!(proven(&committee(&cluster), &early).topics().count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_without_a_key_reads_and_refuses_to_pay() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let paid = position(&app.pay("k", "", "10").await);
+    let (_reader, reader) = start_with(&cluster, 1, &[]);
+    assert_eq!(insist(reader.get("/readyz")).await.0, 200);
+    assert_eq!(reader.log(0, "").await, [(paid, "10".into())]);
+    for request in [reader.post("k", "", "10"), reader.get("/v1/transactions/k")] {
+        let (status, problem) = send(request).await;
+        assert!(status == 403 && problem.to_string().contains("--payer-key"), "{problem}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_log_shows_each_payment_once_from_any_slot_and_by_topic() {
     let cluster = Cluster::running(4);
     let (_gateway, app) = start(&cluster, &[]);
-    let (_other_gateway, other_firm) = start_in(&cluster, "other", 1, &["--node", "1"]);
+    let (_other_gateway, other_firm) = start_in(&cluster, "other", 1, &OTHER_FIRM);
     let plain = direct(&cluster, 3).submit("plain".into()).await.unwrap().position;
     let mut expected = vec![(plain, "plain".to_owned())];
-    let mut envelopes = Vec::new();
     for (app, key, query, data) in [
         (&app, "1", "?topic=alice", "10"),
         (&other_firm, "1", "?topic=alice", "10"),
@@ -53,14 +78,18 @@ async fn the_log_shows_each_payment_once_from_any_slot_and_by_topic() {
     ] {
         let answer = app.pay(key, query, data).await;
         expected.push((position(&answer), data.into()));
-        envelopes.push(proven(&committee(&cluster), &answer).bytes().clone());
     }
-    // Anybody who has seen a payment can put it in the log again.
-    for envelope in envelopes {
-        direct(&cluster, 3).submit(envelope).await.unwrap();
+    // Anybody who has seen a payment can have its batch ordered again.
+    for (position, _) in &expected[1..] {
+        let chains = direct(&cluster, 3).chains();
+        let judged = chains.batch(ValidatorId(3), position.slot).await.unwrap();
+        let (header, batch) = (judged.order.header.payer().unwrap(), judged.batch.unwrap());
+        let mut carrier = chains.carry(ValidatorId(3)).unwrap();
+        carrier.send(SignedBatch { header, bytes: batch.bytes().clone() });
+        while !matches!(carrier.next().await.unwrap(), CarryEvent::Ordered(..)) {}
     }
 
-    for query in ["", "&limit=1", "&limit=2"] {
+    for query in ["&unsigned=true", "&unsigned=true&limit=1", "&unsigned=true&limit=2"] {
         assert_eq!(app.log(0, query).await, expected);
     }
     assert_eq!(other_firm.log(expected[3].0.slot.0, "").await, expected[3..]);
@@ -79,7 +108,7 @@ async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
     let cluster = Cluster::running(4);
     let (_gateway, app) = start(&cluster, &[]);
     let no_key = app.http.post(format!("{}/v1/transactions", app.address)).body("x");
-    let eight_topics = (0..8).fold("?".to_owned(), |query, it| format!("{query}&topic={it}"));
+    let nine_topics = (0..9).fold("?".to_owned(), |query, it| format!("{query}&topic={it}"));
     for (request, expected) in [
         (no_key, 400),
         (app.post("", "", "x"), 400),
@@ -87,8 +116,8 @@ async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
         (app.post("k", "", ""), 400),
         (app.post("k", "?topic=", "x"), 400),
         (app.post("k", "?topik=a", "x"), 400),
-        (app.post("k", &eight_topics, "x"), 400),
-        (app.post("k", "", vec![b'x'; 999_969]), 413),
+        (app.post("k", &nine_topics, "x"), 400),
+        (app.post("k", "", vec![b'x'; 999_988]), 413),
         (app.post("k", "", vec![b'x'; 9_000_000]), 413),
         (app.get("/v1/log?curent=true"), 400),
         (app.get("/v1/log?from=-1"), 400),
@@ -100,16 +129,15 @@ async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
         let (status, problem) = send(request).await;
         assert_eq!((status, &problem["status"]), (expected, &json!(expected)), "{problem}");
     }
-    let largest = "x".repeat(999_968);
+    let largest = "x".repeat(999_987);
     app.pay("k", "", &largest).await;
     assert!(app.log(0, "").await.into_iter().map(|(_, data)| data).eq([largest]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_no_validator_payments_stay_pending_up_to_a_limit_and_are_saved_later() {
-    let mut cluster = Cluster::created(4);
     let flags = ["--pending-mb", "1"];
-    let (gateway, app) = start(&cluster, &flags);
+    let (mut cluster, gateway, app) = start_alone(&flags).await;
     let data = "x".repeat(600_000);
     for key in ["1", "2"] {
         tokio::spawn(send(app.post(key, "", data.clone())));
@@ -117,16 +145,16 @@ async fn with_no_validator_payments_stay_pending_up_to_a_limit_and_are_saved_lat
     }
     assert_eq!(send(app.post("3", "", "x")).await.0, 429);
     assert_eq!(send(app.post("1", "", "x")).await.0, 422);
-    assert_eq!(send(app.get("/readyz")).await.0, 503);
-    assert_eq!(send(app.get("/v1/log?current=true")).await.0, 503);
 
     drop(gateway);
     let (_gateway, app) = start(&cluster, &flags);
+    assert_eq!(send(app.get("/readyz")).await.0, 503);
+    assert_eq!(send(app.get("/v1/log?current=true")).await.0, 503);
     assert_eq!(app.state("2").await, json!({"state": "pending"}));
     cluster.start_all();
     // Nobody asks for the first again.
     app.pay("2", "", &data).await;
     app.pay("3", "", "x").await;
     while app.state("1").await["state"] == "pending" {}
-    assert!(copies(&cluster, 1).await.keys().eq(["1", "2", "3"]));
+    assert!(counted(&cluster, 1).await.keys().eq(["1", "2", "3"]));
 }

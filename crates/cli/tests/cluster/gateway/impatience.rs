@@ -8,6 +8,7 @@ use tidelog_node::port::Tamper;
 use tokio::sync::watch;
 
 use super::harness::*;
+use crate::signing::created_unsigned;
 
 /// Each of these is too large to share a page.
 const PAGES: u8 = 16;
@@ -35,7 +36,7 @@ impl Tamper for Slow {
 #[tokio::test(flavor = "multi_thread")]
 async fn each_retry_of_a_read_goes_on_where_the_last_was_left() {
     let (pages, mut served) = watch::channel(0);
-    let (cluster, _stop) = tampered(Slow(pages));
+    let (cluster, _stop) = tampered_in(created_unsigned(), Slow(pages));
 
     let payer = direct(&cluster, 1);
     let validity = Validity::after(payer.head().await.unwrap(), Validity::LONGEST);
@@ -49,11 +50,11 @@ async fn each_retry_of_a_read_goes_on_where_the_last_was_left() {
     direct(&cluster, 2).pay(&repeated).await.unwrap();
     let paid = payer.pay(&new).await.unwrap().position();
 
-    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    let (_gateway, app) = start_with(&cluster, 0, &["--via", "0", "--dir", "memos"]);
     for _ in 0..RETRIES {
         let enough = *served.borrow() + PAGES_UNTIL_IT_HANGS_UP;
         tokio::select! {
-            (_, page) = insist(app.get(&format!("/v1/log?from={from}&current=true"))) => {
+            (_, page) = insist(app.get(&format!("/v1/log?from={from}&current=true&unsigned=true"))) => {
                 let entries = page["entries"].as_array().unwrap();
                 return assert_eq!(Vec::from_iter(entries.iter().map(position)), [paid]);
             }

@@ -1,13 +1,8 @@
 //! One alphabet of keys holds in HTTP, gRPC and the command line. Python's tests use the same list.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use futures::stream;
 use serde_json::Value;
 use tidelog_gateway::api::{Outcome, Payment, State, SubmitRequest, TransactionRequest};
-use tidelog_gateway::outbox::{Limits, Outbox};
-use tidelog_store::FolderDisk;
 
 use super::harness::*;
 use crate::harness::Cluster;
@@ -47,7 +42,7 @@ async fn a_key_that_was_paid_in_one_way_is_known_in_all() {
         assert_eq!(position(&send(app.get(&path_of(key))).await.1), paid, "{key}");
         assert_eq!(pay_by_grpc(&app, key).await.slot, paid.slot.0, "{key}");
     }
-    assert_eq!(copies(&cluster, 0).await.len(), keys.len());
+    assert_eq!(counted(&cluster, 0).await.len(), keys.len());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -72,38 +67,5 @@ async fn what_some_way_would_change_is_refused_in_all_and_never_called_unknown()
         assert_eq!(send(request).await.0, 400);
     }
     assert_eq!(send(app.get("/v1/log?topic=M%F6ller")).await.0, 400);
-    assert!(copies(&cluster, 0).await.is_empty());
-}
-
-/// Leaves an outbox in which an earlier version has taken on a payment under `key`.
-fn take_on_unchecked(cluster: &Cluster, key: &str) {
-    drop(start(cluster, &[]));
-    let folder = cluster.path("outbox");
-    let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
-    let (disk, id) = (Arc::new(FolderDisk::open(&folder).unwrap()), committee(cluster).id());
-    let mut outbox = Outbox::open(disk, &folder, id, limits).unwrap();
-    outbox.accept(&[outbox.identity().draft(key, &[], b"10").unwrap()], 0).unwrap();
-    outbox.sync().unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_odd_key_that_an_earlier_version_has_taken_is_still_answered() {
-    let (cluster, key) = (Cluster::running(4), "INV-1   ");
-    take_on_unchecked(&cluster, key);
-    let (_gateway, app) = start(&cluster, &[]);
-    let retried = pay_by_grpc(&app, key).await;
-    assert_eq!(retried.state(), State::Saved);
-    assert_eq!(send(app.get(&path_of(key))).await.1["slot"], retried.slot);
-    assert!(copies(&cluster, 0).await.keys().eq([key]));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_padded_key_of_an_earlier_version_is_not_paid_again_by_post() {
-    let (cluster, key) = (Cluster::running(4), "INV-1   ");
-    take_on_unchecked(&cluster, key);
-    let (_gateway, app) = start(&cluster, &[]);
-    let paid = pay_by_grpc(&app, key).await;
-    assert_eq!(paid.state(), State::Saved);
-    assert_eq!(app.pay(key, "", "10").await["slot"], paid.slot);
-    assert!(copies(&cluster, 0).await.keys().eq([key]));
+    assert!(counted(&cluster, 0).await.is_empty());
 }

@@ -13,8 +13,9 @@ use tidelog_node::{Config, Hooks};
 use tidelog_protocol::{Input, Ordering, Setup, Step, Summary};
 use tokio::sync::{oneshot, watch};
 
-use super::harness::{direct, insist, peak_mb, position, start};
+use super::harness::{direct, insist, peak_mb, position, start_with};
 use crate::harness::Cluster;
+use crate::signing::created_unsigned;
 
 /// With their lengths, this many transactions of one byte make the largest submission.
 const TINY: usize = 400_000;
@@ -45,7 +46,7 @@ impl Ordering for Crowding {
 
 /// A cluster whose validator 0 crowds its batches, and runs until the sender is dropped.
 fn with_crowding(port: Option<Arc<dyn Tamper>>) -> (Cluster, oneshot::Sender<()>) {
-    let mut cluster = Cluster::created(4);
+    let mut cluster = created_unsigned();
     let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
     let crowding = |honest, _: &Setup| -> Box<dyn Ordering> { Box::new(Crowding(honest)) };
     let hooks = Hooks { ordering: Some(Box::new(crowding)), port, ..Hooks::default() };
@@ -55,6 +56,10 @@ fn with_crowding(port: Option<Arc<dyn Tamper>>) -> (Cluster, oneshot::Sender<()>
     (1..4).for_each(|node| cluster.start(node));
     (0..4).for_each(|node| cluster.until_voting(node));
     (cluster, stop)
+}
+
+fn all_entries() -> ReadRequest {
+    ReadRequest { unsigned: true, ..ReadRequest::default() }
 }
 
 fn submit_at(cluster: &Cluster, node: &str) {
@@ -67,31 +72,31 @@ async fn reads_that_end_before_a_batch_of_many_tiny_transactions_do_not_each_kee
     let (cluster, _stop) = with_crowding(None);
     submit_at(&cluster, "1");
     submit_at(&cluster, "0");
-    let (gateway, app) = start(&cluster, &["--node", "1"]);
+    let (gateway, app) = start_with(&cluster, 0, &["--node", "1"]);
     for _ in 0..32 {
-        let (_, page) = insist(app.get("/v1/log?from=0&limit=1&current=true")).await;
+        let (_, page) = insist(app.get("/v1/log?from=0&limit=1&current=true&unsigned=true")).await;
         assert_eq!(page["entries"].as_array().unwrap().len(), 1);
     }
     assert!(peak_mb(&gateway) < 1000, "{} MB", peak_mb(&gateway));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_do_followers_that_have_got_to_it() {
+async fn followers_that_take_parts_do_not_each_keep_a_crowded_batch() {
     followers_do_not_each_keep_it(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_do_those_that_know_nothing_of_parts() {
+async fn followers_of_whole_batches_do_not_each_keep_a_crowded_batch() {
     followers_do_not_each_keep_it(false).await;
 }
 
 async fn followers_do_not_each_keep_it(parts: bool) {
     let (cluster, _stop) = with_crowding(None);
     submit_at(&cluster, "0");
-    let (gateway, app) = start(&cluster, &["--node", "1"]);
+    let (gateway, app) = start_with(&cluster, 0, &["--node", "1"]);
     let mut followers = Vec::new();
     for _ in 0..32 {
-        let request = ReadRequest { follow: true, parts, ..ReadRequest::default() };
+        let request = ReadRequest { follow: true, parts, ..all_entries() };
         let mut client =
             app.grpc().max_decoding_message_size(if parts { 4 << 20 } else { 128 << 20 });
         let mut pages = client.read(request).await.unwrap().into_inner();
@@ -106,9 +111,9 @@ async fn a_stock_client_reads_past_a_batch_of_many_tiny_transactions() {
     let (cluster, _stop) = with_crowding(None);
     submit_at(&cluster, "1");
     submit_at(&cluster, "0");
-    let (_gateway, app) = start(&cluster, &["--node", "1"]);
+    let (_gateway, app) = start_with(&cluster, 0, &["--node", "1"]);
     let read = async |from, from_index, limit| -> Vec<Page> {
-        let following = ReadRequest { follow: true, parts: true, ..ReadRequest::default() };
+        let following = ReadRequest { follow: true, parts: true, ..all_entries() };
         let request = ReadRequest { from, from_index, limit, ..following };
         let pages = app.grpc().read(request).await.unwrap().into_inner();
         pages.try_filter(|it| ready(!it.entries.is_empty())).try_collect().await.unwrap()
@@ -134,8 +139,8 @@ async fn a_stock_client_reads_past_a_batch_of_many_tiny_transactions() {
 async fn read_whole_batches(bytes: usize) -> tonic::Result<Vec<Page>> {
     let (cluster, _stop) = with_crowding(None);
     submit_at(&cluster, "0");
-    let (_gateway, app) = start(&cluster, &["--node", "1"]);
-    let request = ReadRequest { follow: true, limit: 1, ..ReadRequest::default() };
+    let (_gateway, app) = start_with(&cluster, 0, &["--node", "1"]);
+    let request = ReadRequest { follow: true, limit: 1, ..all_entries() };
     let pages = app.grpc().max_decoding_message_size(bytes).read(request).await?.into_inner();
     pages.try_filter(|it| ready(!it.entries.is_empty())).try_collect().await
 }
@@ -182,8 +187,8 @@ async fn reads_do_not_hold_a_batch_of_many_tiny_transactions_while_they_look_bac
     let repeated = Payment::new(validity, b"1", ["bob"], b"1").unwrap();
     payer.pay(&repeated).await.unwrap();
     let from = direct(&cluster, 0).submit(repeated.bytes().clone()).await.unwrap().position.slot;
-    let (gateway, app) = start(&cluster, &["--via", "0"]);
-    let request = ReadRequest { from: from.0, follow: true, ..ReadRequest::default() };
+    let (gateway, app) = start_with(&cluster, 0, &["--via", "0"]);
+    let request = ReadRequest { from: from.0, follow: true, ..all_entries() };
 
     stalling.send_replace((from, 0));
     let mut followers = Vec::new();
@@ -194,7 +199,8 @@ async fn reads_do_not_hold_a_batch_of_many_tiny_transactions_while_they_look_bac
     assert!(peak_mb(&gateway) < 1000, "{} MB", peak_mb(&gateway));
 
     stalling.send_replace((Slot(0), 0));
-    let (_, page) = insist(app.get(&format!("/v1/log?from={from}&current=true"))).await;
+    let (_, page) =
+        insist(app.get(&format!("/v1/log?from={from}&current=true&unsigned=true"))).await;
     let indices = page["entries"].as_array().unwrap().iter().map(|it| position(it).index as usize);
     assert!(indices.eq(1..TINY), "all but the repeated payment");
 }
@@ -215,13 +221,14 @@ impl Tamper for Withholding {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_while_they_wait_for_the_slots_after_it() {
+async fn a_crowded_batch_is_answered_without_waiting_for_the_slots_after_it() {
     let last = watch::Sender::new(Slot(u64::MAX));
     let (cluster, _stop) = with_crowding(Some(Arc::new(Withholding(last.clone()))));
     let crowded = direct(&cluster, 0).submit("x".into()).await.unwrap().position.slot;
     submit_at(&cluster, "1");
-    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    let (_gateway, app) = start_with(&cluster, 0, &["--via", "0"]);
     last.send_replace(crowded);
-    let (_, page) = insist(app.get(&format!("/v1/log?from={crowded}&current=true"))).await;
+    let (_, page) =
+        insist(app.get(&format!("/v1/log?from={crowded}&current=true&unsigned=true"))).await;
     assert_eq!(page["entries"].as_array().unwrap().len(), TINY);
 }

@@ -20,25 +20,22 @@ async fn false_receipts_and_false_pages_do_not_reach_an_application() {
     (0..4).for_each(|node| cluster.until_voting(node));
 
     let lies = || misbehaviour.told().values().sum::<u64>();
-    let (committee, mut expected, mut lies_in_paying) = (committee(&cluster), Vec::new(), 0);
-    while lies_in_paying < 10 {
-        // It leaves a validator that it has caught, and only a new process trusts that one again.
-        let (_gateway, app) = start(&cluster, &[]);
-        let (keys, before) =
-            (Vec::from_iter((expected.len()..).take(5).map(|it| it.to_string())), lies());
+    let (committee, (gateway, app)) = (committee(&cluster), start(&cluster, &[]));
+    let mut expected = Vec::new();
+    for round in 0..4 {
+        let keys = Vec::from_iter((0..5).map(|it| format!("{round}-{it}")));
         let answers = join_all(keys.iter().map(|key| app.pay(key, "?topic=alice", key))).await;
-        lies_in_paying += lies() - before;
         for (key, answer) in keys.into_iter().zip(answers) {
             assert_eq!(proven(&committee, &answer).data(), key);
-            expected.push(key);
+            expected.push((position(&answer), key));
         }
     }
-
-    let copies = copies(&cluster, 1).await;
-    let mut expected: Vec<_> = expected.into_iter().map(|key| (copies[&key][0], key)).collect();
+    drop(gateway);
     expected.sort();
-    // The liar has also put garbled payments in the log, which are plain transactions there.
-    let (_honest_gateway, honest) = start_in(&cluster, "other", 1, &["--node", "1"]);
+    let counted = counted(&cluster, 1).await;
+    assert!(expected.iter().all(|(position, key)| counted[key] == Some(*position)));
+
+    let (_honest_gateway, honest) = start_with(&cluster, 1, &["--node", "1"]);
     let ((_gateway, app), before) = (start(&cluster, &[]), lies());
     while lies() < before + 30 {
         assert_eq!(app.log(0, "&topic=alice").await, expected);

@@ -9,16 +9,20 @@ use super::harness::*;
 use crate::harness::{Cluster, until};
 
 #[test]
-fn a_folder_in_use_a_folder_of_another_cluster_and_an_open_address_are_refused() {
+fn a_folder_in_use_or_of_another_account_a_wrong_key_and_an_open_address_are_refused() {
     let cluster = Cluster::created(4);
     let refusal =
         |flags: &[&str]| cluster.refusal(&[&["gateway", "--dir", "outbox"], flags].concat());
+    let paying = |flags: &[&str]| refusal(&[&["--listen", "127.0.0.1:0"], flags].concat());
     let (gateway, _) = start(&cluster, &[]);
-    assert!(refusal(&["--listen", "127.0.0.1:0"]).contains("another process holds"));
+    assert!(paying(&PAYER).contains("another process holds"));
     drop(gateway);
     cluster.ok(&["dev", "--no-run", "--dir", "other"]);
-    let foreign = refusal(&["--listen", "127.0.0.1:0", "--cluster", "other/cluster.toml"]);
-    assert!(foreign.contains("the outbox belongs to cluster"));
+    let foreign = ["--payer-key", "other/payer-0/payer.key", "--cluster", "other/cluster.toml"];
+    assert!(paying(&foreign).contains("--dir belongs to cluster"));
+    assert!(paying(&foreign[..2]).contains("lists no payer with this key"));
+    assert!(paying(&OTHER_FIRM).contains("--dir belongs to account 0"));
+    assert!(paying(&["--payer-key", ".tidelog/node-0/node.key"]).contains("node.key"));
 
     fs::write(cluster.path("token"), "secret\n").unwrap();
     fs::write(cluster.path("empty"), "\n").unwrap();
@@ -28,23 +32,6 @@ fn a_folder_in_use_a_folder_of_another_cluster_and_an_open_address_are_refused()
         );
     }
     assert!(refusal(&["--listen-token-file", "empty"]).contains("token is empty"));
-    assert!(refusal(&["--lifetime", "0"]).contains("a lifetime must be"));
-}
-
-#[test]
-fn a_missing_or_empty_folder_becomes_an_outbox_only_when_that_is_asked_for() {
-    let cluster = Cluster::created(4);
-    let refusal = || cluster.refusal(&["gateway", "--dir", "outbox", "--listen", "127.0.0.1:0"]);
-    assert!(refusal().contains("holds no outbox") && !cluster.path("outbox").exists());
-    fs::create_dir(cluster.path("outbox")).unwrap();
-    assert!(refusal().contains("holds no outbox"));
-    assert_eq!(fs::read_dir(cluster.path("outbox")).unwrap().count(), 0);
-
-    drop(start(&cluster, &["--new"]));
-    drop(start(&cluster, &[]));
-    assert!(!logged(&cluster).contains("leave out --new"));
-    drop(start(&cluster, &["--new"]));
-    assert!(logged(&cluster).contains("leave out --new"));
 }
 
 #[test]
@@ -99,7 +86,6 @@ async fn a_disk_that_seems_to_work_between_payments_counts_as_halted_at_each() {
     }
 }
 
-/// It is opened again after the halt, so it waits for a check, which nothing in an idle log brings about.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_halt_that_only_an_application_has_noticed_does_not_hold_up_the_next_payment() {
     let cluster = Cluster::running(4);
@@ -107,12 +93,6 @@ async fn a_halt_that_only_an_application_has_noticed_does_not_hold_up_the_next_p
     let (process, usual) = (Some(Pid::from_child(&gateway.0)), getrlimit(Resource::Fsize));
     app.pay("before", "", "10").await;
     prlimit(process, Resource::Fsize, Rlimit { current: Some(100_000), ..usual }).unwrap();
-    // Until it has written down how far it has read, an opening falls behind, and that begins a new read too.
-    let size = || std::fs::metadata(cluster.path("outbox/pending/0000000000")).unwrap().len();
-    let before = size();
-    until("it notes its progress", || size() > before);
-    // The lookout asks the outbox at about that moment, and would notice the halt. No assertion needs this pause.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     assert_eq!(send(app.post("large", "", "x".repeat(200_000))).await.0, 503);
     app.pay("after", "", "10").await;
 }
@@ -130,8 +110,8 @@ async fn on_a_full_disk_nothing_is_sent_and_afterwards_it_goes_on_by_itself() {
         let (status, problem) = send(app.post("during", "", large.clone())).await;
         assert_eq!(status, 503, "{problem}");
     }
-    assert!(copies(&cluster, 1).await.keys().eq(["before"]));
-    assert!(logged(&cluster).contains("the outbox is halted"));
+    assert!(counted(&cluster, 1).await.keys().eq(["before"]));
+    until("it says so", || logged(&cluster).contains("the folder is halted"));
 
     prlimit(process, Resource::Fsize, usual).unwrap();
     app.pay("during", "", &large).await;

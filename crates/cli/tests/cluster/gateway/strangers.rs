@@ -40,8 +40,7 @@ async fn idle_sockets_make_way_for_an_application() {
     let mut descriptors = getrlimit(Resource::Nofile);
     descriptors.current = descriptors.maximum;
     setrlimit(Resource::Nofile, descriptors).unwrap();
-    let cluster = Cluster::created(4);
-    let (_gateway, app) = start(&cluster, &[]);
+    let (_cluster, _gateway, app) = start_alone(&[]).await;
     // This one is the first to time out, and the last to be evicted, since it is alone at its address.
     let lone = tokio::net::TcpSocket::new_v4().unwrap();
     lone.bind("127.0.0.2:0".parse().unwrap()).unwrap();
@@ -133,8 +132,7 @@ async fn empty_payments_and_topics_take_no_more_memory_than_is_stated() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_that_is_half_closed_keeps_its_place_until_it_is_answered() {
-    let cluster = Cluster::created(4);
-    let (_gateway, app) = start(&cluster, &[]);
+    let (_cluster, _gateway, app) = start_alone(&[]).await;
     let submit = async |key: usize| {
         let payment = Payment { key: key.to_string(), data: "1".into(), topics: vec![] };
         app.grpc().submit(stream::iter([SubmitRequest { payments: vec![payment] }])).await

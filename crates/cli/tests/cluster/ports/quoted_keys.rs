@@ -1,8 +1,6 @@
 //! `Idempotency-Key` is a structured field, or the bare key.
 
-use futures::stream;
 use serde_json::Value;
-use tidelog_gateway::api::{Payment, State, SubmitRequest};
 
 use crate::gateway::harness::{App, position, send, start};
 use crate::harness::Cluster;
@@ -42,21 +40,4 @@ async fn a_malformed_string_takes_no_key() {
         assert_eq!(send(app.post(header, "", "10")).await.0, 400, "{header}");
     }
     assert_eq!(app.log(0, "").await, []);
-}
-
-/// Over gRPC a key is taken as it stands, as earlier releases took the header.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_payment_whose_key_has_the_quotes_is_not_paid_again_by_its_header() {
-    let cluster = Cluster::running(4);
-    let (_gateway, app) = start(&cluster, &[]);
-    let keys = [r#""order-7""#, r#""é""#];
-    for key in keys {
-        let payments = vec![Payment { key: key.into(), data: "10".into(), topics: vec![] }];
-        let answers = app.grpc().submit(stream::iter([SubmitRequest { payments }])).await;
-        let paid =
-            answers.unwrap().into_inner().message().await.unwrap().unwrap().outcomes.remove(0);
-        assert_eq!(paid.state(), State::Saved);
-        assert_eq!(app.pay(key, "", "10").await["slot"], paid.slot);
-    }
-    assert_eq!(app.log(0, "").await.len(), keys.len());
 }

@@ -8,7 +8,7 @@ use std::os::unix::fs::symlink;
 use std::process::{Command, Stdio};
 
 use super::{OPERATIONS, says, until_the_cue};
-use crate::gateway::harness::{App, insist};
+use crate::gateway::harness::App;
 use crate::harness::{Cluster, Process};
 
 const GATEWAY: &str = include_str!("../../../../../docs/gateway.md");
@@ -92,13 +92,13 @@ fn an_installed_validator_keeps_its_genesis_record_and_votes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_installed_gateway_has_an_outbox_and_pays() {
+async fn an_installed_gateway_pays() {
     let mut cluster = machine();
     cluster.start_all();
     let rcgen::CertifiedKey { cert, signing_key } =
         rcgen::generate_simple_self_signed(["gateway.example".into()]).unwrap();
     fs::write(cluster.path("identity.pem"), cert.pem() + &signing_key.serialize_pem()).unwrap();
-    run(&cluster, "cp .tidelog/cluster.toml .; mkdir ports");
+    run(&cluster, "cp .tidelog/cluster.toml .tidelog/payer-0/payer.key .; mkdir ports");
     fs::write(cluster.path("ports/3.pem"), cert.pem()).unwrap();
     // The usual port may be taken.
     let listen = format!("127.0.0.1:{}", cluster.spare_port());
@@ -106,13 +106,7 @@ async fn an_installed_gateway_has_an_outbox_and_pays() {
         commands(GATEWAY, "## Running one").replace("FLAGS=", &format!("FLAGS=--listen {listen} "));
     let app = App::at(format!("http://{listen}"));
 
-    says(&commands, "Stop it with Ctrl-C when /readyz says 200.");
-    let (first_start, rest) = commands.split_at(commands.find("cp deploy/").unwrap());
-    let mut once = Process(shell(&cluster, first_start).spawn().unwrap());
-    assert_eq!(insist(app.get("/readyz")).await.0, 200);
-    once.signal(rustix::process::Signal::INT);
-    assert!(once.0.wait().unwrap().success());
-    run(&cluster, rest);
+    run(&cluster, &commands);
 
     let environment = "FLAGS=$(cut -d= -f2- /etc/tidelog-gateway/environment)";
     let _gateway = start(&cluster, "tidelog-gateway.service", environment);

@@ -1,0 +1,135 @@
+//! Several gateways for one account: standbys, copies, backups, resumed machines and spare keys.
+
+use futures::future::join_all;
+use rustix::process::Signal;
+
+use super::harness::*;
+use crate::harness::Cluster;
+
+/// Leaves "outbox" and its copy "copy", which both have paid the key "before".
+async fn with_a_copy() -> Cluster {
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    app.pay("before", "", "10").await;
+    drop(gateway);
+    copy_folder(&cluster, "outbox", "copy");
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_reads_along_and_gives_the_same_answers_when_it_takes_over() {
+    let cluster = Cluster::running(4);
+    let (first, app) = start(&cluster, &[]);
+    let (_standby, standby) = start_in(&cluster, "standby", 1, &["--node", "1"]);
+    let paid = app.pay("1", "?topic=bob", "10").await;
+    assert_eq!(position(&standby.state("1").await), position(&paid));
+    assert_eq!((standby.metric("writer").await, app.metric("writer").await), (0, 1));
+    drop(first);
+
+    let (again, committee) = (standby.pay("1", "?topic=bob", "10").await, committee(&cluster));
+    assert_eq!(
+        (position(&again), proven(&committee, &again)),
+        (position(&paid), proven(&committee, &paid))
+    );
+    assert_eq!(send(standby.post("1", "?topic=bob", "11")).await.0, 422);
+    standby.pay("2", "", "10").await;
+    assert_eq!(standby.metric("takeovers_total").await, 1);
+    assert!(counted(&cluster, 2).await.keys().eq(["1", "2"]));
+    assert_eq!(logged(&cluster), "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_is_given_a_key_before_it_can_read_the_log_does_not_pay_it_again() {
+    let mut cluster = with_a_copy().await;
+    let (gateway, app) = start(&cluster, &[]);
+    let paid = position(&app.pay("since", "", "10").await);
+    app.pay("reused", "", "10").await;
+    drop(gateway);
+    (0..4).for_each(|node| cluster.kill(node));
+
+    let (_backup, app) = start_in(&cluster, "copy", 0, &[]);
+    app.pay("before", "", "10").await;
+    let retries = [("since", "10"), ("reused", "11"), ("new", "10")];
+    let answers = retries.map(|(key, data)| tokio::spawn(insist(app.post(key, "", data))));
+    for (key, _) in retries {
+        assert_eq!(app.state(key).await["state"], "pending");
+    }
+    cluster.start_all();
+    let answers = Vec::from_iter(join_all(answers).await.into_iter().map(Result::unwrap));
+    assert!(answers.iter().map(|(status, _)| *status).eq([200, 422, 200]));
+    assert_eq!(position(&answers[0].1), paid);
+    assert_eq!(counted(&cluster, 0).await.len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_copies_that_get_the_same_keys_at_once_give_the_same_positions() {
+    let cluster = with_a_copy().await;
+    let (_original, original) = start(&cluster, &[]);
+    let (_twin, twin) = start_in(&cluster, "copy", 1, &["--node", "1"]);
+    for round in 0..3 {
+        let keys = Vec::from_iter((0..20).map(|it| format!("{round}-{it}")));
+        let pay_all = async |app: &App| {
+            let answers = join_all(keys.iter().map(|key| app.pay(key, "", "10"))).await;
+            Vec::from_iter(answers.iter().map(position))
+        };
+        let (here, there) = tokio::join!(pay_all(&original), pay_all(&twin));
+        assert_eq!(here, there);
+    }
+    assert_eq!(counted(&cluster, 2).await.len(), 61);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_has_lost_its_account_leaves_it_for_a_while_and_then_pays_again() {
+    let cluster = Cluster::running(4);
+    let (_first, first) = start(&cluster, &[]);
+    let (_second, second) = start_in(&cluster, "second", 1, &["--node", "1"]);
+    first.pay("1", "", "10").await;
+    second.pay("2", "", "10").await;
+    first.state("2").await;
+    first.pay("3", "", "10").await;
+    assert_eq!(first.metric("takeovers_total").await, 2);
+    assert!(first.metric("payments_total{outcome=\"refused\"}").await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_wakes_up_does_not_pay_what_its_replacement_has_paid() {
+    let cluster = Cluster::running(4);
+    let (frozen, app) = start(&cluster, &[]);
+    app.pay("before", "", "10").await;
+    frozen.signal(Signal::STOP);
+    copy_folder(&cluster, "outbox", "copy");
+    let retry = tokio::spawn(insist(app.post("since", "", "10")));
+    let (_copy, replacement) = start_in(&cluster, "copy", 1, &["--via", "1"]);
+    let paid = position(&replacement.pay("since", "", "10").await);
+    frozen.signal(Signal::CONT);
+    assert_eq!(position(&retry.await.unwrap().1), paid);
+    assert!(counted(&cluster, 2).await.keys().eq(["before", "since"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spare_key_cuts_a_thief_off_unasked_and_knows_what_was_paid() {
+    let cluster = Cluster::running(4);
+    let (_thief, thief) = start_in(&cluster, "thief", 1, &["--node", "1"]);
+    let paid = position(&thief.pay("1", "", "10").await);
+    let (_gateway, app) = start(&cluster, &[SPARE[0], SPARE[1], "--stolen-since", "0"]);
+    thief.until_metric("cut_off", 1).await;
+    for request in [thief.post("2", "", "10"), thief.get("/readyz")] {
+        let (status, problem) = send(request).await;
+        assert!(status == 503 && problem.to_string().contains("a spare key"), "{problem}");
+    }
+    assert_eq!(position(&app.pay("1", "", "10").await), paid);
+    app.pay("3", "", "10").await;
+    assert!(counted(&cluster, 2).await.keys().eq(["1", "3"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_goes_on_with_a_spare_key_and_finishes_its_pending_keys() {
+    let (mut cluster, gateway, app) = start_alone(&[]).await;
+    tokio::spawn(send(app.post("pending", "", "10")));
+    app.state("pending").await;
+    drop(gateway);
+    cluster.start_all();
+    let (_gateway, app) = start(&cluster, &SPARE);
+    app.until_metric("pending", 0).await;
+    assert_eq!(app.state("pending").await["state"], "saved");
+}
