@@ -1,5 +1,5 @@
 # For `promtool test rules`: each gateway has one trouble, and raises that alert alone. "well" has none,
-# and "restarted" had one short halt, after which a restart has reset its count.
+# "young" is full only of batches, and "restarted" had one short halt, after which a restart has reset its count.
 rule_files: [gateway-alerts.yml]
 tests:
   - input_series:
@@ -9,10 +9,12 @@ tests:
       - { series: 'tidelog_gateway_halts_total{instance="restarted"}', values: 0x14 1x1 0x13 }
       - { series: 'tidelog_gateway_pending{instance="well"}', values: 500x30 }
       - { series: 'tidelog_gateway_settled_total{instance="well", outcome="saved"}', values: 0+100x30 }
-      - { series: 'tidelog_gateway_settled_total{instance="well", outcome="expired"}', values: 7x30 }
+      - { series: 'tidelog_gateway_settled_total{instance="well", outcome="cancelled"}', values: 7x30 }
       - { series: 'tidelog_gateway_payments_total{instance="well", outcome="accepted"}', values: 0+100x30 }
       - { series: 'tidelog_gateway_disk_bytes{instance="well"}', values: 99x30 }
       - { series: 'tidelog_gateway_disk_limit_bytes{instance="well"}', values: 100x30 }
+      - { series: 'tidelog_gateway_disk_batch_bytes{instance="well"}', values: 0x30 }
+      - { series: 'tidelog_gateway_takeovers_total{instance="well"}', values: 1x30 }
       - { series: 'tidelog_gateway_oldest_keys_timestamp_seconds{instance="well"}', values: -7200+30x30 }
       - { series: 'tidelog_gateway_keep_seconds{instance="well"}', values: 3600x30 }
 
@@ -22,20 +24,25 @@ tests:
       - { series: 'tidelog_gateway_halts_total{instance="relapsing"}', values: 0+20x30 }
       - { series: 'tidelog_gateway_halted{instance="quiet"}', values: 0x30 }
       - { series: 'tidelog_gateway_halts_total{instance="quiet"}', values: 0+1x30 }
-      - { series: 'tidelog_gateway_cannot_read{instance="blind"}', values: 1x30 }
-      - { series: 'tidelog_gateway_searching{instance="searching"}', values: 1x30 }
-      - { series: 'tidelog_gateway_outdated{instance="outdated"}', values: 1x30 }
-      - { series: 'tidelog_gateway_unknown_total{instance="upgraded"}', values: 1x30 }
-      - { series: 'tidelog_gateway_moved{instance="moved"}', values: 1x30 }
+      - { series: 'tidelog_gateway_disk_wait_seconds{instance="hanging"}', values: 0+30x30 }
+      - { series: 'tidelog_gateway_cut_off{instance="replaced"}', values: 1x30 }
+      - { series: 'tidelog_gateway_behind_seconds{instance="behind"}', values: 0+30x30 }
+      - { series: 'tidelog_gateway_takeovers_total{instance="contested"}', values: 0+2x30 }
       - { series: 'tidelog_gateway_full{instance="full"}', values: 1x30 }
       - { series: 'tidelog_gateway_pending{instance="stuck"}', values: 500x30 }
       - { series: 'tidelog_gateway_settled_total{instance="stuck", outcome="saved"}', values: 100x30 }
       - { series: 'tidelog_gateway_payments_total{instance="busy", outcome="refused"}', values: 0+1x30 }
       - { series: 'tidelog_gateway_disk_bytes{instance="small"}', values: 80x30 }
       - { series: 'tidelog_gateway_disk_limit_bytes{instance="small"}', values: 100x30 }
+      - { series: 'tidelog_gateway_disk_batch_bytes{instance="small"}', values: 5x30 }
+      - { series: 'tidelog_gateway_disk_bytes{instance="young"}', values: 90x30 }
+      - { series: 'tidelog_gateway_disk_batch_bytes{instance="young"}', values: 70x30 }
+      - { series: 'tidelog_gateway_disk_limit_bytes{instance="young"}', values: 100x30 }
+      - { series: 'tidelog_gateway_oldest_keys_timestamp_seconds{instance="young"}', values: 1x30 }
+      - { series: 'tidelog_gateway_keep_seconds{instance="young"}', values: 3600x30 }
       - { series: 'tidelog_gateway_oldest_keys_timestamp_seconds{instance="small"}', values: 1x30 }
       - { series: 'tidelog_gateway_keep_seconds{instance="small"}', values: 3600x30 }
-      - { series: 'tidelog_gateway_settled_total{instance="late", outcome="expired"}', values: 0 1x29 }
+      - { series: 'tidelog_gateway_settled_total{instance="late", outcome="cancelled"}', values: 0 1x29 }
       - { series: 'tidelog_gateway_payments_total{instance="careless", outcome="conflict"}', values: 0 1x29 }
     interval: 30s
     promql_expr_test:
@@ -46,16 +53,15 @@ tests:
           - { labels: '{alertname="GatewayHalted", instance="halted"}', value: 1 }
           - { labels: '{alertname="GatewayHalted", instance="relapsing"}', value: 1 }
           - { labels: '{alertname="GatewayHalted", instance="quiet"}', value: 1 }
-          - { labels: '{alertname="GatewayOutdated", instance="outdated"}', value: 1 }
-          - { labels: '{alertname="GatewayUnknownPayments", instance="upgraded"}', value: 1 }
-          - { labels: '{alertname="GatewayNotCleared", instance="moved"}', value: 1 }
+          - { labels: '{alertname="GatewayDiskHangs", instance="hanging"}', value: 1 }
+          - { labels: '{alertname="GatewayCutOff", instance="replaced"}', value: 1 }
+          - { labels: '{alertname="GatewayBehind", instance="behind"}', value: 1 }
+          - { labels: '{alertname="GatewayTakesOverOften", instance="contested"}', value: 1 }
           - { labels: '{alertname="GatewayFull", instance="full"}', value: 1 }
           - { labels: '{alertname="GatewayStuck", instance="stuck"}', value: 1 }
-          - { labels: '{alertname="GatewayCannotRead", instance="blind"}', value: 1 }
-          - { labels: '{alertname="GatewaySearchStuck", instance="searching"}', value: 1 }
           - { labels: '{alertname="GatewayRefuses", instance="busy"}', value: 1 }
           - { labels: '{alertname="GatewayDiskTooSmall", instance="small"}', value: 1 }
-          - { labels: '{alertname="GatewayPaymentsExpired", instance="late"}', value: 1 }
+          - { labels: '{alertname="GatewayPaymentsCancelled", instance="late"}', value: 1 }
           - { labels: '{alertname="GatewayKeyReused", instance="careless"}', value: 1 }
 
   # Disks that fail a payment only now and then. One passing error pages at no time.

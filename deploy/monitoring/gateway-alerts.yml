@@ -9,7 +9,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          description: Start it again on the same folder. Do not send its payments to another gateway.
+          description: Start it again, or send its payments to another gateway with the same key.
 
       - alert: GatewayHalted
         # A full disk seems to work from each reopening until the next write, which may be most of the time.
@@ -20,7 +20,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} cannot use its outbox, and refuses all payments"
+          summary: "{{ $labels.instance }} cannot use its folder, and refuses all payments"
           description: "`/readyz` says why. It resumes by itself once its disk has room."
 
       - alert: GatewayDiskFull
@@ -30,7 +30,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The disk of {{ $labels.instance }} is all but full"
-          description: It refuses each payment that does not fit. Make room, but delete nothing in its folder.
+          description: It refuses each payment that does not fit. Make room, or move it to a larger disk.
 
       - alert: GatewayHaltsAgain
         # A quota or a failing disk. Any earlier halt of this process counts, or of one that ran within a day.
@@ -41,34 +41,41 @@ groups:
           summary: "{{ $labels.instance }} has halted again"
           description: Its disk fails some writes, and it refuses those payments. Its log says why.
 
-      - alert: GatewayOutdated
-        expr: tidelog_gateway_outdated == 1
+      - alert: GatewayDiskHangs
+        expr: tidelog_gateway_disk_wait_seconds >= 10
+        for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} runs on an old outbox, or a copy of its outbox pays too"
-          description: It takes no more keys, and some may have been paid twice. See "An old or copied outbox" in docs/gateway.md, and after an upgrade the section that follows it.
+          summary: "The disk of {{ $labels.instance }} does not answer"
+          description: See to its volume, or pay through a standby. It goes on by itself once the disk answers.
 
-      - alert: GatewayUnknownPayments
-        expr: tidelog_gateway_unknown_total > 0
+      - alert: GatewayCutOff
+        expr: tidelog_gateway_cut_off == 1
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has found payments in its name that it does not know"
-          description: Unless a stranger made them, it runs on a backup or a copy from before an upgrade. See "An outbox of an earlier release" in docs/gateway.md. A restart resets the count.
+          summary: "A spare key has taken over the account of {{ $labels.instance }}"
+          description: It can never pay again with its own key. Restart it with the spare as --payer-key. If your firm has not used a spare, that key is stolen too.
 
-      - alert: GatewayNotCleared
-        expr: tidelog_gateway_moved == 1
-        for: 2m
+      - alert: GatewayBehind
+        expr: tidelog_gateway_behind_seconds > 120
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} was moved, upgraded or stopped for long, and makes no new payment until it has read the log"
-          description: It needs a validator that downloads, and f + 1 that have reached the head. See `tidelog status`. After a long stop their archives must be readable too, and `/readyz` says how far it has got. After an upgrade it waits for 32,768 slots more, unless it is started once with --upgrade.
+          summary: "{{ $labels.instance }} has not caught up with its account's payments, and makes none until it has"
+          description: An empty or old folder reads them from the log, and `/readyz` says how far it has got. If that slot does not rise, see that a validator lets it read.
+
+      - alert: GatewayTakesOverOften
+        expr: increase(tidelog_gateway_takeovers_total[10m]) > 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps taking its account over"
+          description: Another gateway with the same key gets payments too, or somebody else has the key, or deadlines are missed. Send all payments of one account to one gateway.
 
       - alert: GatewayFull
         expr: tidelog_gateway_full == 1
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "The outbox of {{ $labels.instance }} is full of young keys, and refuses new payments"
+          summary: "The folder of {{ $labels.instance }} is full of young keys, and refuses new payments"
           description: Restart it with a higher --disk-mb, or a lower --keep-hours.
 
       - alert: GatewayStuck
@@ -77,23 +84,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} pending payments, and gets no outcome for any"
-          description: No validator serves it, the log has stopped, or it is not cleared after an upgrade or a long stop. Its own log and `tidelog status` say which.
-
-      - alert: GatewayCannotRead
-        expr: tidelog_gateway_cannot_read == 1
-        for: 30s
-        labels: { severity: page }
-        annotations:
-          summary: "No validator lets {{ $labels.instance }} read, so it refuses new payments"
-          description: Its validator only votes or denies it, and it has no other. Give it access to one that downloads the log.
-
-      - alert: GatewaySearchStuck
-        expr: tidelog_gateway_searching > 0
-        for: 5m
-        labels: { severity: page }
-        annotations:
-          summary: "{{ $labels.instance }} cannot find out what became of {{ $value }} payments that it sent again"
-          description: They stay pending until a validator that it may use has downloaded them. Its own log says what fails.
+          description: No validator serves it, the log has stopped, or it cannot read what another gateway has paid. Its own log and `tidelog status` say which.
 
       - alert: GatewayRefuses
         expr: rate(tidelog_gateway_payments_total{outcome="refused"}[1m]) > 0
@@ -101,23 +92,23 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} keeps refusing new payments"
-          description: Compare tidelog_gateway_disk_bytes and tidelog_gateway_pending_bytes with their limits.
+          description: Its `/readyz` says why, unless tidelog_gateway_pending_bytes is at its limit.
 
       - alert: GatewayDiskTooSmall
         expr: >-
-          tidelog_gateway_disk_bytes > 0.7 * tidelog_gateway_disk_limit_bytes
+          tidelog_gateway_disk_bytes - tidelog_gateway_disk_batch_bytes > 0.7 * tidelog_gateway_disk_limit_bytes
           and time() - tidelog_gateway_oldest_keys_timestamp_seconds < 1.2 * tidelog_gateway_keep_seconds
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The outbox of {{ $labels.instance }} fills faster than its keys grow old"
+          summary: "The folder of {{ $labels.instance }} fills faster than its keys grow old"
           description: Once it is full of young keys it refuses payments. Raise --disk-mb, or lower --keep-hours.
 
-      - alert: GatewayPaymentsExpired
-        expr: increase(tidelog_gateway_settled_total{outcome="expired"}[1h]) > 0
+      - alert: GatewayPaymentsCancelled
+        expr: increase(tidelog_gateway_settled_total{outcome="cancelled"}[1h]) > 0
         labels: { severity: ticket }
         annotations:
-          summary: "Payments have expired at {{ $labels.instance }}"
+          summary: "Payments have missed the deadline at {{ $labels.instance }}"
           description: They will never count. Their applications were told, and must pay again under new keys.
 
       - alert: GatewayKeyReused

@@ -42,6 +42,7 @@ pub struct Gauges {
     pub pending_bytes: Gauge,
     pub pending_limit_bytes: Gauge,
     pub disk_bytes: Gauge,
+    pub disk_batch_bytes: Gauge,
     pub disk_limit_bytes: Gauge,
     pub disk_free_bytes: Gauge,
     pub disk_wait_seconds: Gauge,
@@ -129,9 +130,10 @@ impl Gauges {
             pending_bytes: gauge("pending_bytes", "Their memory"),
             pending_limit_bytes: gauge("pending_limit_bytes", "The limit of that"),
             disk_bytes: gauge("disk_bytes", "The files of its folder"),
+            disk_batch_bytes: gauge("disk_batch_bytes", "The batches among them, which go first"),
             disk_limit_bytes: gauge(
                 "disk_limit_bytes",
-                "The limit of that, or what the disk allows",
+                "The limit of its folder, or what the disk allows",
             ),
             disk_free_bytes: gauge("disk_free_bytes", "The room on its disk"),
             disk_wait_seconds: gauge(

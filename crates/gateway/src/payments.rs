@@ -142,6 +142,7 @@ impl Payments {
         set(&gauges.pending_bytes, state.pending_bytes);
         set(&gauges.pending_limit_bytes, state.pending_limit);
         set(&gauges.disk_bytes, state.usage.bytes);
+        set(&gauges.disk_batch_bytes, state.usage.batch_bytes);
         set(&gauges.disk_limit_bytes, state.usage.budget);
         set(&gauges.disk_free_bytes, state.usage.free_bytes);
         let today = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -246,6 +246,8 @@ impl Session {
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
             self.caught_up_at = now;
         }
+        let moves = self.payer.moves();
+        self.metrics.moves.inc_by(moves - std::mem::replace(&mut self.counted_moves, moves));
         if now >= self.ticked_at + TICK { self.tick(now) } else { Ok(()) }
     }
 
@@ -268,8 +270,6 @@ impl Session {
         if std::mem::replace(&mut self.home, self.client.home()) != self.home {
             self.payer.handle_home(now, self.home);
         }
-        let moves = self.payer.moves();
-        self.metrics.moves.inc_by(moves - std::mem::replace(&mut self.counted_moves, moves));
         Ok(())
     }
 

@@ -117,6 +117,10 @@ impl History {
             + self.segments.iter().map(|it| it.link_bytes + it.batch_bytes).sum::<u64>()
     }
 
+    pub fn batch_bytes(&self) -> u64 {
+        self.segments.iter().map(|it| it.batch_bytes).sum()
+    }
+
     /// Adds the next batch. A segment ends once it has `segment_bytes`.
     pub fn push(&mut self, clock: Duration, link: Link, segment_bytes: u64) -> Result<(), Error> {
         let is_full = self.links.size() + self.batches.size() >= segment_bytes;

@@ -60,6 +60,8 @@ pub struct Limits {
 pub struct Usage {
     /// Its files.
     pub bytes: u64,
+    /// The part of that which is batches, and can be dropped.
+    pub batch_bytes: u64,
     /// The limit, or what its disk allows if that is less.
     pub budget: u64,
     /// The room on its disk.
@@ -238,8 +240,9 @@ impl Folder {
         let free_bytes = self.files.call("", |disk| disk.room())?;
         let budget = self.limits.disk_bytes.min(bytes.saturating_add(free_bytes));
         let oldest_age = self.history.as_ref().and_then(|it| it.oldest_age(now));
+        let batch_bytes = self.history.as_ref().map_or(0, History::batch_bytes);
         let is_full = bytes >= budget - budget / MARGIN;
-        self.usage = Usage { bytes, budget, free_bytes, is_full, oldest_age };
+        self.usage = Usage { bytes, batch_bytes, budget, free_bytes, is_full, oldest_age };
         Ok(())
     }
 

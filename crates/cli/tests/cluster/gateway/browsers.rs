@@ -8,7 +8,7 @@ use crate::harness::Cluster;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_web_page_neither_pays_nor_reads_through_a_gateway_without_a_token() {
-    let cluster = Cluster::created(4);
+    let cluster = Cluster::running(4);
     let (_gateway, app) = start(&cluster, &[]);
     let payment = Payment { key: "web".into(), data: "pay mallory".into(), topics: vec![] };
     let message = SubmitRequest { payments: vec![payment] }.encode_to_vec();

@@ -35,7 +35,7 @@ async fn a_standby_reads_along_and_gives_the_same_answers_when_it_takes_over() {
     standby.pay("2", "", "10").await;
     assert_eq!(standby.metric("takeovers_total").await, 1);
     assert!(counted(&cluster, 2).await.keys().eq(["1", "2"]));
-    assert_eq!(logged(&cluster), "");
+    assert_no_warning(&cluster);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -86,6 +86,10 @@ pub fn logged(cluster: &Cluster) -> String {
     std::fs::read_to_string(cluster.path("gateway.log")).unwrap()
 }
 
+pub fn assert_no_warning(cluster: &Cluster) {
+    assert!(logged(cluster).lines().all(|line| line.contains(" INFO ")), "{}", logged(cluster));
+}
+
 #[derive(Clone)]
 pub struct App {
     pub http: reqwest::Client,

@@ -34,7 +34,7 @@ async fn a_key_has_one_answer_also_after_a_restart_and_other_bytes_are_refused()
     let counted = "tidelog_gateway_payments_total{outcome=\"conflict\"} 2\n";
     assert!(metrics.as_str().unwrap().contains(counted), "{metrics}");
     assert!(gateway.terminate().success());
-    assert_eq!(logged(&cluster), "");
+    assert_no_warning(&cluster);
 }
 
 #[tokio::test(flavor = "multi_thread")]
