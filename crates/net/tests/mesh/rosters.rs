@@ -101,23 +101,26 @@ async fn a_former_key_loses_its_connections_and_its_waiting_messages_and_the_new
 #[tokio::test]
 async fn a_handshake_that_began_under_a_former_key_leads_to_no_connection() {
     let [(socket, address), (relay, relay_address)] = [listen().await, listen().await];
-    let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
+    let mut listeners = config(LISTENER, address, GENEROUS);
+    listeners.roster.seats.truncate(2);
+    let mut roster = listeners.roster.clone();
+    let mut listener = End::on(socket, listeners);
     let mut thiefs = config(DIALER, relay_address, GENEROUS);
     thiefs.roster.seats.truncate(2);
     // Its token is then false, so its handshake is a stranger's, which a new roster does not end.
     thiefs.roster.seats[1].id = NodeId(2);
     let _thief = End::dialing(thiefs).await;
 
-    let mut roster = config(LISTENER, address, GENEROUS).roster;
     roster.seats[0].key = key(99).verifying_key();
     for is_under_way in [true, false] {
         let (mut near, _) = relay.accept().await.unwrap();
         let mut far = TcpStream::connect(address).await.unwrap();
         if is_under_way {
-            let (mut from_thief, (from_listener, mut to_listener)) = (&mut near, far.split());
+            let (mut from_thief, (mut from_listener, mut to_listener)) = (&mut near, far.split());
+            let mut answer = [0];
             tokio::select! {
                 _ = tokio::io::copy(&mut from_thief, &mut to_listener) => panic!("it hung up"),
-                answered = from_listener.readable() => answered.unwrap(),
+                peeked = from_listener.peek(&mut answer) => assert_eq!(peeked.unwrap(), 1),
             }
             listener.mesh.set_roster(&roster).unwrap();
         }
