@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Checkpoint, Cluster, Committee, CommitteeError, Digest, Hasher, Member, Membership, Mirrors,
-    Node, NodeId, Payers, Protocol, Rules, Slot, Thresholds, ValidatorId, Verifier,
+    Cluster, Committee, CommitteeError, Digest, Hasher, Member, Membership, Mirrors, Node, NodeId,
+    Payers, Protocol, Rules, Slot, Thresholds, ValidatorId, Verifier,
 };
 
 /// The holder of one seat.
@@ -57,8 +57,6 @@ pub struct Terms {
     pub last_node: NodeId,
     /// Who leads the epoch's first instances.
     pub first_leader: ValidatorId,
-    /// The prefix of the log whose chunks validators once deleted, if any (rule H11).
-    pub released: Option<Checkpoint>,
     /// The first slot that validators must keep. It is 0 in every protocol so far.
     pub keep_from: Slot,
     /// Settings of later protocols. It is empty in every protocol so far.
@@ -124,7 +122,7 @@ impl Charter {
 
     /// The charter that a cluster file stands for, whose hash is the cluster's id. Its bytes are never
     /// sent, since names and addresses may differ between copies of that file. For the same reason it has
-    /// no mirror and no release, and so binds the next charter to none.
+    /// no mirror, and so binds the next charter to none.
     pub fn founding(cluster: &Cluster) -> Self {
         let Cluster { committee, addresses, operators, .. } = cluster;
         let Membership { epoch, rules, members, coin_key } = committee.membership().clone();
@@ -148,7 +146,6 @@ impl Charter {
             payers: rules.payers,
             mirrors: Mirrors::default(),
             first_leader: ValidatorId(0),
-            released: None,
             keep_from: Slot(0),
             extension: Bytes::new(),
         };

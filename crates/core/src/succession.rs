@@ -62,8 +62,6 @@ impl Charter {
         };
         require(new.protocol >= old.protocol, "protocol", "not fall")?;
         require(new.keep_from >= old.keep_from, "keep_from", "not fall")?;
-        let is_founding = self.hash() == old.cluster;
-        require(is_founding || new.released == old.released, "released", "not change")?;
         require(new.seats.len() == old.seats.len(), "seats", "stay as many")?;
         check_nodes(old, new)?;
         let last_node = new.nodes().map(|(node, _)| node.id).fold(old.last_node, NodeId::max);

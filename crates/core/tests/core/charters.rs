@@ -123,13 +123,12 @@ fn a_charter_follows_only_the_one_that_it_was_drafted_from() {
 }
 
 #[test]
-fn the_protocol_never_falls_and_the_release_and_the_number_of_seats_stay() {
+fn the_protocol_never_falls_and_the_number_of_seats_stays() {
     let field = |change: fn(&mut Terms)| match follows(change) {
         Err(SuccessionError::Field(field, _)) => field,
         other => panic!("{other:?}"),
     };
     assert_eq!(field(|it| it.protocol = Protocol::UNSIGNED), "protocol");
-    assert_eq!(field(|it| it.released = None), "released");
     assert_eq!(field(|it| it.last_node = NodeId(8)), "last_node");
     let grow = |it: &mut Terms| {
         it.seats.push(Seat { node: node(8), keys: fresh_keys(8), coin_share: 4 });

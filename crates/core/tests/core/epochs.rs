@@ -82,7 +82,6 @@ impl Epochs {
         terms.seats[3] = Seat { node: node(7), keys: fresh_keys(7), coin_share: 3 };
         terms.mirrors = Mirrors::new([4, 5, 6].map(mirror).into(), 2).unwrap();
         terms.payers = payers(&[(2, 102), (3, 103)]);
-        terms.released = Some(Checkpoint { slots: Slot(300), root: Digest::of(b"released") });
         (terms.protocol, terms.last_node) = (Protocol::SIGNED, NodeId(7));
         terms.first_leader = ValidatorId(1);
         Charter::new(terms).unwrap()
