@@ -72,12 +72,10 @@ impl Args {
     }
 
     fn gateway(&self, cluster: &Cluster) -> Option<Child> {
-        let base: usize = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
-        let listen = format!("127.0.0.1:{}", base + 2 * cluster.addresses.len());
         let payer = cluster.committee.rules().payers.iter().next()?;
         let flags = [
             ("--cluster", self.cluster_file().into()),
-            ("--listen", listen.into()),
+            ("--listen", gateway_address(cluster)?.into()),
             ("--payer-key", self.payer_folder(&payer.name).join("payer.key").into()),
             ("--dir", self.dir.join("dev-gateway").into()),
         ];
@@ -88,6 +86,13 @@ impl Args {
             pid_file: self.dir.join("gateway.pid"),
         })
     }
+}
+
+/// Where the gateway of `cluster` listens, if that has the addresses of a cluster which `dev` made.
+pub fn gateway_address(cluster: &Cluster) -> Option<String> {
+    let base: usize =
+        cluster.addresses[0].client.strip_prefix("http://127.0.0.1:")?.parse().ok()?;
+    Some(format!("127.0.0.1:{}", base + 2 * cluster.addresses.len()))
 }
 
 pub async fn run(args: Args) -> Result<()> {

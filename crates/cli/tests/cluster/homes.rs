@@ -202,7 +202,7 @@ fn waiting(cluster: &Cluster, name: &'static str, args: &[&str]) -> (&'static st
 }
 
 fn waiting_payment_and_read(cluster: &Cluster) -> [(&'static str, Process); 2] {
-    let pay = ["submit", "--timeout", "600", "--no-failover", "--key", "invoice", "pay alice 10"];
+    let pay = ["submit", "--timeout", "600", "--no-failover", "pay alice 10"];
     [waiting(cluster, "paid", &pay), waiting(cluster, "read", &["read"])]
 }
 

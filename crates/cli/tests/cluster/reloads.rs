@@ -172,13 +172,10 @@ fn dev_passes_the_signal_on_and_goes_on() {
 fn what_is_under_way_when_access_is_withdrawn_has_an_unknown_outcome() {
     let mut cluster = Cluster::running(4);
     let plain = ["submit", "--via", "0", "--timeout", "600", "pay alice 10"];
-    let lines = ["submit", "--via", "0", "--timeout", "600", "--key", "k", "--lines", "lines"];
-    // The key's expiry is fixed while there is a quorum.
-    fs::write(cluster.path("lines"), "").unwrap();
-    cluster.ok(&lines);
+    let lines = ["submit", "--via", "0", "--timeout", "600", "--lines", "lines"];
     fs::write(cluster.path("lines"), "pay bob 10\n").unwrap();
     (2..4).for_each(|node| cluster.kill(node));
-    let under_way = [("plain", &plain[..]), ("keyed", &lines[..])].map(|(name, args)| {
+    let under_way = [("plain", &plain[..]), ("from-lines", &lines[..])].map(|(name, args)| {
         let said = File::create(cluster.path(name)).unwrap();
         (name, Process(cluster.command(args).stderr(said).spawn().unwrap()))
     });

@@ -1,0 +1,184 @@
+//! Reaching a gateway over gRPC. Every request here is safe to repeat, and is repeated until it is answered.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use tidelog_core::{Cluster, read_text};
+use tidelog_gateway::api::gateway_client::GatewayClient;
+use tidelog_gateway::api::{Outcome, Payment, State, SubmitRequest, SubmitResponse};
+use tidelog_gateway::api::{Transaction, TransactionRequest};
+use tokio::time::{sleep, timeout};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::{Code, Request, Status, Streaming};
+
+use crate::dev;
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A receipt holds its transaction and the pages around it, in base64.
+const MOST_ANSWER_BYTES: usize = 64 << 20;
+
+#[derive(clap::Args)]
+pub(super) struct Address {
+    /// The gateway through which to pay [default: the one that `tidelog dev` starts]
+    #[arg(long, env = "TIDELOG_GATEWAY", value_name = "URL")]
+    gateway: Option<String>,
+    /// A file that holds the token which that gateway asks for
+    #[arg(long, env = "TIDELOG_GATEWAY_TOKEN_FILE", value_name = "FILE")]
+    gateway_token_file: Option<PathBuf>,
+    /// The PEM certificates by which an https gateway is trusted [default: the system's]
+    #[arg(long, env = "TIDELOG_GATEWAY_CA", value_name = "FILE")]
+    gateway_ca: Option<PathBuf>,
+}
+
+pub(super) struct Gateway {
+    url: String,
+    stub: GatewayClient<Channel>,
+    token: Option<AsciiMetadataValue>,
+    patience: Duration,
+}
+
+impl Gateway {
+    /// It gives up on a call after `patience`.
+    pub fn new(address: Address, cluster: &Cluster, patience: Duration) -> Result<Self> {
+        let read = |path: &PathBuf| {
+            read_text(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let url =
+            address.gateway.or_else(|| Some(format!("http://{}", dev::gateway_address(cluster)?)));
+        let url =
+            url.context("a payment goes through a gateway\nremedy: name yours with --gateway")?;
+        let malformed =
+            || format!("{url} is no gateway's URL\nremedy: write it as https://host:port");
+        let mut endpoint = Endpoint::from_shared(url.clone()).with_context(malformed)?;
+        match endpoint.uri().scheme_str() {
+            Some("https") => {
+                let tls = match address.gateway_ca.as_ref().map(read).transpose()? {
+                    Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
+                    None => ClientTlsConfig::new().with_native_roots(),
+                };
+                endpoint = endpoint.tls_config(tls).context("cannot use --gateway-ca")?;
+            }
+            Some("http") => ensure!(
+                address.gateway_token_file.is_none() || is_loopback(&endpoint),
+                "a token would travel to {url} in the clear\nremedy: use https"
+            ),
+            _ => bail!(malformed()),
+        }
+        let token = address.gateway_token_file.as_ref().map(read).transpose()?;
+        let token = token.map(|token| format!("Bearer {}", token.trim()).parse()).transpose();
+        let token = token.context("--gateway-token-file holds more than a token")?;
+        let stub = GatewayClient::new(endpoint.connect_lazy())
+            .max_decoding_message_size(MOST_ANSWER_BYTES);
+        Ok(Self { url, stub, token, patience })
+    }
+
+    fn request<T>(&self, message: T) -> Request<T> {
+        let mut request = Request::new(message);
+        if let Some(token) = &self.token {
+            request.metadata_mut().insert("authorization", token.clone());
+        }
+        request
+    }
+
+    /// Repeats `attempt` while it fails for a reason that may pass.
+    async fn insist<T>(&self, mut attempt: impl AsyncFnMut() -> Result<T, Status>) -> Result<T> {
+        let mut trouble = String::new();
+        let attempts = async {
+            loop {
+                match attempt().await {
+                    Err(status) if may_pass(&status) => trouble = format!(" ({})", reason(status)),
+                    answer => return answer,
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        let (url, after) = (&self.url, self.patience);
+        match timeout(after, attempts).await {
+            Ok(answer) => {
+                answer.map_err(|it| anyhow!("the gateway at {url} refuses: {}", reason(it)))
+            }
+            Err(_) => bail!("no answer from the gateway at {url} after {after:?}{trouble}"),
+        }
+    }
+
+    /// What has become of `key`, if the gateway knows it.
+    pub async fn look_up(&self, key: &str) -> Result<Option<Transaction>> {
+        let ask = async || {
+            let request = self.request(TransactionRequest { key: key.into() });
+            match self.stub.clone().get_transaction(request).await {
+                Err(status) if status.code() == Code::NotFound => Ok(None),
+                answer => answer.map(|it| Some(it.into_inner())),
+            }
+        };
+        self.insist(ask).await
+    }
+}
+
+fn is_loopback(endpoint: &Endpoint) -> bool {
+    let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse::<std::net::IpAddr>().is_ok_and(|ip| ip.is_loopback())
+}
+
+fn may_pass(status: &Status) -> bool {
+    use Code::{
+        Aborted, Cancelled, DeadlineExceeded, Internal, ResourceExhausted, Unavailable, Unknown,
+    };
+    [Aborted, Cancelled, DeadlineExceeded, Internal, ResourceExhausted, Unavailable, Unknown]
+        .contains(&status.code())
+}
+
+fn reason(status: Status) -> String {
+    let cause = std::iter::successors(std::error::Error::source(&status), |it| it.source()).last();
+    cause.map_or_else(|| status.message().into(), ToString::to_string)
+}
+
+/// Groups of payments on one stream, which are answered in order.
+#[derive(Default)]
+pub(super) struct Submissions {
+    unanswered: VecDeque<SubmitRequest>,
+    stream: Option<(UnboundedSender<SubmitRequest>, Streaming<SubmitResponse>)>,
+}
+
+impl Submissions {
+    pub fn push(&mut self, payments: Vec<Payment>) {
+        let request = SubmitRequest { payments };
+        self.stream.take_if(|(sender, _)| sender.unbounded_send(request.clone()).is_err());
+        self.unanswered.push_back(request);
+    }
+
+    /// The final outcomes of the oldest unanswered group, of which there must be one. Nothing is lost
+    /// if this is dropped before it ends.
+    pub async fn next(&mut self, gateway: &Gateway) -> Result<Vec<Outcome>> {
+        let attempt = async || {
+            let outcomes = self.receive(gateway).await;
+            self.stream.take_if(|_| outcomes.is_err());
+            outcomes
+        };
+        let outcomes = gateway.insist(attempt).await?;
+        let asked = self.unanswered.pop_front().map_or(0, |request| request.payments.len());
+        ensure!(outcomes.len() == asked, "{} has not answered each payment", gateway.url);
+        Ok(outcomes)
+    }
+
+    async fn receive(&mut self, gateway: &Gateway) -> Result<Vec<Outcome>, Status> {
+        let (_, responses) = match &mut self.stream {
+            Some(stream) => stream,
+            closed => {
+                let (sender, requests) = unbounded();
+                self.unanswered.iter().for_each(|it| drop(sender.unbounded_send(it.clone())));
+                let responses = gateway.stub.clone().submit(gateway.request(requests)).await?;
+                closed.insert((sender, responses.into_inner()))
+            }
+        };
+        let response = responses.message().await?;
+        let SubmitResponse { outcomes } = response.ok_or(Status::unavailable("it has hung up"))?;
+        match outcomes.iter().find(|outcome| outcome.state() == State::Unavailable) {
+            Some(outcome) => Err(Status::unavailable(&outcome.detail)),
+            None => Ok(outcomes),
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! `submit --key` and `--topic`: paying through a gateway, so that each payment counts once.
+//!
+//! With `--lines`, the N-th line that is not blank has the key K/N. A line that has moved since an earlier
+//! run would so be paid again. Hence no new key is sent until the gateway has recognised all known ones.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidelog_client::check_key;
+use tidelog_core::{Cluster, Envelope, Position, Receipt, Slot, Verifier};
+use tidelog_gateway::api::{Outcome, Payment, State};
+
+use super::earlier_keys::EarlierKeys;
+use super::gateway::{Address, Gateway, Submissions};
+use super::input::{Groups, Input};
+use super::output::Output;
+use crate::read::describe;
+
+/// How many groups of lines may be unanswered, and how many receipts are fetched at once.
+const MOST_GROUPS: usize = 32;
+const MOST_LOOK_UPS: usize = 16;
+
+#[derive(clap::Args)]
+#[command(
+    next_help_heading = "Payments, which go through a gateway and count once however often they are sent"
+)]
+pub struct Terms {
+    /// Make it a payment. The same command can then be run again safely. With --lines, each line is a
+    /// payment under K/NUMBER
+    #[arg(long, value_name = "K")]
+    key: Option<String>,
+    /// Make it a payment that `read --topic T` finds; up to 8 times. Without --key, each run is a new one
+    #[arg(long = "topic", value_name = "T")]
+    topics: Vec<String>,
+    #[command(flatten)]
+    address: Address,
+}
+
+impl Terms {
+    pub(super) fn are_given(&self) -> bool {
+        self.key.is_some() || !self.topics.is_empty()
+    }
+}
+
+pub(super) struct Payer {
+    cluster: Cluster,
+    gateway: Gateway,
+    earlier: EarlierKeys,
+    key: String,
+    /// Whether the user chose the key, and so may have run this command before.
+    is_repeatable: bool,
+    topics: Vec<String>,
+}
+
+impl Payer {
+    pub fn new(terms: Terms, cluster: Cluster, timeout: Duration) -> Result<Self> {
+        let Terms { key, topics, address } = terms;
+        Ok(Self {
+            gateway: Gateway::new(address, &cluster, timeout)?,
+            earlier: EarlierKeys::load(cluster.committee.id())?,
+            is_repeatable: key.is_some(),
+            key: key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
+            cluster,
+            topics,
+        })
+    }
+
+    pub async fn pay(self, input: Input, mut output: Output) -> Result<()> {
+        match input {
+            Input::One(data) => self.pay_one(&data, output).await,
+            Input::Lines(groups) => {
+                let outcome = self.pay_lines(groups, &mut output).await;
+                output.finish(outcome)
+            }
+        }
+    }
+
+    async fn pay_one(&self, data: &[u8], output: Output) -> Result<()> {
+        let envelope = self.envelope(&self.key, data).context("nothing was sent")?;
+        let mut submissions = Submissions::default();
+        submissions.push(vec![self.request(&envelope)]);
+        let outcomes = submissions.next(&self.gateway).await.map_err(|it| self.in_doubt(it))?;
+        let Some(position) = position(&envelope, &outcomes[0])? else {
+            bail!(
+                "the key {} is cancelled, and will never count\nremedy: pay under a new --key",
+                self.key
+            )
+        };
+        let receipt = self.receipt(&envelope, position).await?;
+        let payers = &self.cluster.committee.rules().payers;
+        let payer = receipt.kind().account().and_then(|account| payers.name(account));
+        output.one(&receipt, |line| payer.into_iter().for_each(|it| describe(it, &envelope, line)))
+    }
+
+    async fn pay_lines(&self, mut groups: Groups, output: &mut Output) -> Result<()> {
+        let (mut run, mut is_repeating) = (Run::default(), self.is_repeatable);
+        let ending = loop {
+            let group = tokio::select! {
+                answers = run.submissions.next(&self.gateway), if !run.groups.is_empty() => {
+                    self.report(run.groups.pop_front(), answers, output).await?;
+                    continue;
+                }
+                group = groups.recv(), if run.groups.len() < MOST_GROUPS => group,
+            };
+            let Some(group) = group else { break Ok(()) };
+            let mut group = match group.and_then(|it| self.envelopes(output.progress.sent, &it)) {
+                Ok(group) => group,
+                Err(error) => break Err(error),
+            };
+            if is_repeating {
+                let new = group.split_off(self.known_of(&group).await?);
+                self.send(&mut run, std::mem::replace(&mut group, new), output);
+                is_repeating = group.is_empty();
+                if !is_repeating {
+                    self.drain(&mut run, output).await?;
+                }
+            }
+            self.send(&mut run, group, output);
+        };
+        self.drain(&mut run, output).await?;
+        ending?;
+        ensure!(
+            output.progress.cancelled == 0,
+            "those that are cancelled will never count\nremedy: send them under a new --key; --json names them"
+        );
+        Ok(())
+    }
+
+    /// How many of `group` the gateway knows. It takes lines in order, so those come first.
+    async fn known_of(&self, group: &[Envelope]) -> Result<usize> {
+        let (mut known, mut unknown) = (0, group.len());
+        // All of a group are mostly known, or none.
+        let mut first_probes = [group.len() - 1, 0].into_iter();
+        while known < unknown {
+            let probe = first_probes.next().unwrap_or(known.midpoint(unknown));
+            let found = self.gateway.look_up(key(&group[probe])).await;
+            match found.map_err(|error| self.in_doubt(error))? {
+                Some(_) => known = probe + 1,
+                None => unknown = probe,
+            }
+        }
+        Ok(known)
+    }
+
+    fn send(&self, run: &mut Run, group: Vec<Envelope>, output: &mut Output) {
+        if !group.is_empty() {
+            output.progress.sent += group.len() as u64;
+            run.submissions.push(group.iter().map(|envelope| self.request(envelope)).collect());
+            run.groups.push_back(group);
+        }
+    }
+
+    async fn drain(&self, run: &mut Run, output: &mut Output) -> Result<()> {
+        while !run.groups.is_empty() {
+            let answers = run.submissions.next(&self.gateway).await;
+            self.report(run.groups.pop_front(), answers, output).await?;
+        }
+        Ok(())
+    }
+
+    async fn report(
+        &self,
+        group: Option<Vec<Envelope>>,
+        answers: Result<Vec<Outcome>>,
+        output: &mut Output,
+    ) -> Result<()> {
+        let (outcomes, wants_receipts) =
+            (answers.map_err(|it| self.in_doubt(it))?, output.wants_receipts());
+        let prove = async |(envelope, outcome): (Envelope, Outcome)| {
+            let position = position(&envelope, &outcome)?;
+            let receipt = match position.filter(|_| wants_receipts) {
+                Some(position) => Some(self.receipt(&envelope, position).await?),
+                None => None,
+            };
+            anyhow::Ok((envelope, position, receipt))
+        };
+        let lines = stream::iter(group.into_iter().flatten().zip(outcomes));
+        let mut lines = lines.map(prove).buffered(MOST_LOOK_UPS);
+        while let Some((envelope, position, receipt)) = lines.try_next().await? {
+            let number = output.progress.saved + output.progress.cancelled;
+            match position {
+                Some(position) => output.saved(number, envelope.bytes(), position, receipt)?,
+                None => output.cancelled(number)?,
+            }
+        }
+        output.progress.show();
+        output.flush()
+    }
+
+    /// The payments of `lines`, of which the `first` has that number.
+    fn envelopes(&self, first: u64, lines: &[Bytes]) -> Result<Vec<Envelope>> {
+        let envelope =
+            |(number, line): (u64, &Bytes)| self.envelope(&format!("{}/{number}", self.key), line);
+        (first..).zip(lines).map(envelope).collect()
+    }
+
+    fn envelope(&self, key: &str, data: &[u8]) -> Result<Envelope> {
+        self.earlier.refuse(key)?;
+        check_key(key)?;
+        Ok(Envelope::payment(key.as_bytes(), &self.topics, data)?)
+    }
+
+    fn request(&self, envelope: &Envelope) -> Payment {
+        Payment { key: key(envelope).into(), data: envelope.data(), topics: self.topics.clone() }
+    }
+
+    /// The verified receipt of a payment that the gateway has called saved.
+    async fn receipt(&self, envelope: &Envelope, position: Position) -> Result<Receipt> {
+        let fetch = async {
+            let found =
+                self.gateway.look_up(key(envelope)).await?.context("it does not know the key")?;
+            let receipt: Receipt = serde_json::from_str(&found.receipt)?;
+            receipt
+                .verify(&*self.cluster.committee)
+                .context("is it a gateway of this --cluster?")?;
+            ensure!(receipt.position() == position, "its receipt is for another position");
+            Ok(receipt)
+        };
+        fetch.await.with_context(|| {
+            format!("the gateway says it is saved at {position}, but gives no receipt")
+        })
+    }
+
+    fn in_doubt(&self, error: anyhow::Error) -> anyhow::Error {
+        let advice = match self.is_repeatable {
+            true => "run the same command again, and each payment counts at most once".into(),
+            false => format!(
+                "another run would pay again, so look for the key {} with `read --json`, and give --key next time",
+                self.key
+            ),
+        };
+        anyhow::anyhow!("{error}, so the outcome is unknown\nremedy: {advice}")
+    }
+}
+
+/// The lines that are sent and not yet answered.
+#[derive(Default)]
+struct Run {
+    submissions: Submissions,
+    groups: VecDeque<Vec<Envelope>>,
+}
+
+fn key(envelope: &Envelope) -> &str {
+    str::from_utf8(envelope.key()).expect("it was made from text")
+}
+
+/// Where the payment is saved, or `None` if it never will be.
+fn position(envelope: &Envelope, outcome: &Outcome) -> Result<Option<Position>> {
+    match outcome.state() {
+        State::Saved => Ok(Some(Position { slot: Slot(outcome.slot), index: outcome.index })),
+        State::Cancelled => Ok(None),
+        State::Conflict => bail!(
+            "the key {} was used for other data or topics, so this was not paid\n\
+             remedy: give a new payment a new --key; keep the lines of earlier runs as they were, and add new ones at the end",
+            key(envelope)
+        ),
+        _ => bail!("the gateway refuses the key {}: {}", key(envelope), outcome.detail),
+    }
+}
