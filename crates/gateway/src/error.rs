@@ -51,8 +51,8 @@ pub enum Error {
     #[error("--dir has format {0}, which is unknown\nremedy: run the release that wrote it")]
     Format(u32),
 
-    #[error("--dir holds the outbox of an earlier release\nremedy: run the release that wrote it")]
-    Earlier,
+    #[error(transparent)]
+    Earlier(#[from] crate::earlier::ImportError),
 
     #[error(transparent)]
     Store(#[from] tidelog_store::Error),

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::driver::{Handle, Setup};
+use crate::earlier::{Earlier, Import};
 use crate::folder::{Evidence, Limits};
 use crate::metrics::Metrics;
 use crate::payments::Payments;
@@ -88,7 +89,13 @@ impl Gateway {
 
     /// Serves until it is dropped. To end it at any moment, in any way, is safe.
     pub async fn serve(self) -> Infallible {
-        self.listener.serve(port::routes(self.shared)).await
+        let payments = self.shared.payments().ok().cloned();
+        let import = async {
+            if let Some(payments) = payments {
+                payments.import().await;
+            }
+        };
+        tokio::join!(self.listener.serve(port::routes(self.shared)), import).0
     }
 }
 
@@ -99,15 +106,14 @@ fn start_paying(
     disk: FolderDisk,
     metrics: &Metrics,
 ) -> Result<Payments, Error> {
-    let Paying { key, folder, limits, pending_bytes, deadline, stolen_since } = paying;
+    let Paying { key, limits, pending_bytes, deadline, stolen_since, .. } = paying;
     let signer = PayerSigner::new(&Counting::of(&*committee), &key).ok_or(Error::UnknownPayer)?;
-    if folder.join("identity").exists() {
-        return Err(Error::Earlier);
-    }
     metrics.gauges.keep_seconds.set(limits.keep.as_secs() as i64);
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.
     let disk = watch.wrap(Arc::new(disk));
+    let import = |earlier| Import::new(earlier, client.clone(), committee.thresholds());
+    let import = Earlier::open(&disk, committee.id())?.map(import);
     let receipts =
         Receipts::new(Evidence::new(disk.clone()), committee.thresholds(), client.clone());
     let (retention, chains) = (Retention { keep: limits.keep, stolen_since }, client.chains());
@@ -129,7 +135,7 @@ fn start_paying(
         runtime: tokio::runtime::Handle::current(),
         metrics: metrics.clone(),
     })?;
-    Ok(Payments { driver, receipts, disk: watch, metrics: metrics.clone() })
+    Ok(Payments { driver, receipts, import, disk: watch, metrics: metrics.clone() })
 }
 
 async fn lock(folder: &Path) -> Result<FolderDisk, tidelog_store::Error> {

@@ -14,9 +14,11 @@
 //! gateway from reading the log again, so any number of gateways can have one account, on any folders.
 
 mod driver;
+mod earlier;
 mod error;
 pub mod folder;
 mod gateway;
+mod key_header;
 mod metrics;
 mod payments;
 mod port;
@@ -34,6 +36,7 @@ pub mod api {
     pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
+pub use earlier::ImportError;
 pub use error::Error;
 pub use gateway::{Config, Gateway, Paying};
 pub use port::Listen;

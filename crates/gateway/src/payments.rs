@@ -13,20 +13,28 @@ use tokio::time::timeout;
 
 use crate::Refusal;
 use crate::driver::{Handle, Known, Offered, Settled, State};
+use crate::earlier::{self, Fate, Import};
 use crate::folder::Record;
 use crate::metrics::Metrics;
 use crate::receipts::Receipts;
-use crate::request::repeats;
+use crate::request::{self, repeats};
 
 /// How long a single request waits for an empty folder to read the chain.
 const START_WAIT: Duration = Duration::from_secs(5);
 /// A gateway is not ready once it has been reading another's batches for this long without catching up.
 const LONGEST_BEHIND: Duration = Duration::from_secs(10);
 
+/// The pause before an import that has failed goes on.
+const IMPORT_AGAIN: Duration = Duration::from_secs(5);
+/// How many of an earlier outbox's pending payments are offered at once.
+const IMPORT_GROUP: usize = 16;
+
 #[derive(Clone)]
 pub struct Payments {
     pub driver: Handle,
     pub receipts: Receipts,
+    /// The keys of an earlier release's outbox, which the chain does not know.
+    pub import: Option<Import>,
     pub disk: DiskWatch,
     pub metrics: Metrics,
 }
@@ -63,11 +71,63 @@ pub struct Accepted {
     replies: Vec<Option<Reply>>,
     settled: oneshot::Receiver<Vec<Settled>>,
     since: Instant,
+    /// The replies that an earlier outbox gave, by rising place among all requests.
+    earlier: Vec<(usize, Reply)>,
+}
+
+impl Accepted {
+    fn nothing() -> Self {
+        let (sender, settled) = oneshot::channel();
+        _ = sender.send(Vec::new());
+        Self { replies: Vec::new(), settled, since: Instant::now(), earlier: Vec::new() }
+    }
 }
 
 impl Payments {
+    /// Checks what an application asks for, and puts it in an envelope.
+    pub fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Request, Refusal> {
+        self.check_key(key)?;
+        request::draft(key, topics, data)
+    }
+
+    /// Whether an earlier release has taken just this text as a key.
+    pub fn is_earlier_key(&self, text: &str) -> bool {
+        self.import.as_ref().is_some_and(|import| import.has_key(text))
+    }
+
+    /// To refuse an earlier key outside the alphabet would invite a second payment under a mended one.
+    fn check_key(&self, key: &str) -> Result<(), Refusal> {
+        let refusal = check_key(key).err().filter(|_| !self.is_earlier_key(key));
+        refusal.map_or(Ok(()), |error| Err(Refusal::Invalid(error.to_string())))
+    }
+
     /// Takes the new keys among `requests`, and answers the settled ones.
     pub async fn accept(&self, requests: Vec<Request>, wait: Wait) -> Result<Accepted, Refusal> {
+        let Some(import) = &self.import else { return self.offer(requests, wait).await };
+        let (mut offered, mut earlier) = (Vec::with_capacity(requests.len()), Vec::new());
+        for (place, request) in requests.into_iter().enumerate() {
+            let known = import.decided(request.envelope()).await;
+            let answers =
+                |known: earlier::Known| known.answers(request.envelope()).then_some(known.fate);
+            match known.map(|known| known.map(answers)) {
+                Ok(None) => offered.push(request),
+                Ok(Some(Some(Fate::Signed(envelope)))) => offered.push(Request::new(envelope)),
+                Ok(Some(Some(Fate::Saved(at)))) => earlier.push((place, Ok(Outcome::Saved(at)))),
+                Ok(Some(Some(Fate::Expired))) => earlier.push((place, Ok(Outcome::Cancelled))),
+                Ok(Some(Some(Fate::Undecided))) => unreachable!("it has waited for the search"),
+                Ok(Some(None)) => earlier.push((place, Err(Refusal::Conflict.into()))),
+                Err(refusal) => earlier.push((place, Err(refusal.into()))),
+            }
+        }
+        self.count(earlier.iter().map(|(_, reply)| reply), earlier.len());
+        Ok(Accepted { earlier, ..self.offer(offered, wait).await? })
+    }
+
+    /// The same, for keys that are the chain's to answer.
+    async fn offer(&self, requests: Vec<Request>, wait: Wait) -> Result<Accepted, Refusal> {
+        if requests.is_empty() {
+            return Ok(Accepted::nothing());
+        }
         let (since, requests) = (Instant::now(), Arc::new(requests));
         let offered = self.patiently(wait, || self.driver.offer(requests.clone())).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
@@ -82,19 +142,24 @@ impl Payments {
                 Err(refusal) => Some(Err(refusal)),
             });
         }
-        let refusals = replies.iter().flatten().filter_map(|reply| reply.as_ref().err());
+        self.metrics.accepted.inc_by(taken as u64);
+        self.count(replies.iter().flatten(), replies.len() - taken);
+        Ok(Accepted { replies, settled, since, earlier: Vec::new() })
+    }
+
+    /// Counts the `replies` to some requests, `untaken` of which have added no key.
+    fn count<'a>(&self, replies: impl Iterator<Item = &'a Reply> + Clone, untaken: usize) {
+        let refusals = replies.filter_map(|reply| reply.as_ref().err());
         let conflicts = refusals.clone().filter(|it| ***it == Refusal::Conflict).count();
         let refused = refusals.count();
-        self.metrics.accepted.inc_by(taken as u64);
-        self.metrics.recognised.inc_by((replies.len() - taken - refused) as u64);
+        self.metrics.recognised.inc_by((untaken - refused) as u64);
         self.metrics.conflicts.inc_by(conflicts as u64);
         self.metrics.refused.inc_by((refused - conflicts) as u64);
-        Ok(Accepted { replies, settled, since })
     }
 
     /// Waits for the outcome of each, or says why it gets none.
     pub async fn outcomes(&self, accepted: Accepted) -> Result<Vec<Reply>, Refusal> {
-        let (Accepted { mut replies, settled, since }, mut failure) = (accepted, None);
+        let (Accepted { mut replies, settled, since, earlier }, mut failure) = (accepted, None);
         for Settled { place, record, other } in settled.await.map_err(|_| self.driver.halted())? {
             replies[place] = Some(match other {
                 Some(request) => self.compare(record, &request, &mut failure).await,
@@ -102,14 +167,36 @@ impl Payments {
             });
         }
         self.metrics.answer_seconds.observe(since.elapsed().as_secs_f64());
-        Ok(replies.into_iter().map(|reply| reply.expect("all are settled")).collect())
+        let mut all = Vec::with_capacity(replies.len() + earlier.len());
+        let mut replies = replies.into_iter().map(|reply| reply.expect("all are settled"));
+        for (place, reply) in earlier {
+            all.extend(replies.by_ref().take(place - all.len()));
+            all.push(reply);
+        }
+        all.extend(replies);
+        Ok(all)
     }
 
     pub async fn status(&self, key: &str) -> Result<Status, Refusal> {
         // Text outside the alphabet is never called unknown, since HTTP may have paid it trimmed.
-        check_key(key).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let known =
-            self.patiently(Wait::Briefly, || self.driver.status(KeyHash::of(key.as_bytes())));
+        self.check_key(key)?;
+        let Some(import) = &self.import else { return self.status_in_chain(key.as_bytes()).await };
+        let Some(known) = import.look_up(key.as_bytes(), None).await? else {
+            return self.status_in_chain(key.as_bytes()).await;
+        };
+        match known.fate.clone() {
+            Fate::Saved(at) => Ok(Status::Saved(Box::new(import.receipt(known, at).await?))),
+            Fate::Expired => Ok(Status::Cancelled),
+            Fate::Undecided => Ok(Status::Pending),
+            Fate::Signed(envelope) => match self.status_in_chain(envelope.key()).await {
+                Err(Refusal::UnknownKey) if import.is_under_way() => Ok(Status::Pending),
+                status => status,
+            },
+        }
+    }
+
+    async fn status_in_chain(&self, key: &[u8]) -> Result<Status, Refusal> {
+        let known = self.patiently(Wait::Briefly, || self.driver.status(KeyHash::of(key)));
         Ok(match known.await?.ok_or(Refusal::UnknownKey)? {
             Known::Pending => Status::Pending,
             Known::Settled(Record { content: None, .. }) => Status::Cancelled,
@@ -117,12 +204,43 @@ impl Payments {
         })
     }
 
+    /// Decides what an earlier outbox had left pending, and pays what has not counted (rule X17).
+    pub async fn import(&self) {
+        let Some(import) = self.import.as_ref().filter(|it| it.is_under_way()) else { return };
+        while let Err(refusal) = self.try_import(import).await {
+            tracing::warn!("the import of the earlier release's outbox waits: {refusal}");
+            tokio::time::sleep(IMPORT_AGAIN).await;
+        }
+        tracing::info!("the earlier release's outbox is imported");
+    }
+
+    async fn try_import(&self, import: &Import) -> Result<(), Refusal> {
+        if import.needs_search() {
+            import.search(self.driver.claim().await?).await?;
+        }
+        let mut groups = Vec::new();
+        for group in import.unpaid().chunks(IMPORT_GROUP) {
+            let requests = group.iter().cloned().map(Request::new).collect();
+            groups.push(self.offer(requests, Wait::ForRoom).await?);
+        }
+        for accepted in groups {
+            let mut refusals = self.outcomes(accepted).await?.into_iter().filter_map(Result::err);
+            refusals.find(|it| **it != Refusal::Conflict).map_or(Ok(()), |it| Err(*it))?;
+        }
+        import.finish().await
+    }
+
     /// Succeeds if a new key would be taken and paid now. This never waits for the disk.
     pub fn readiness(&self) -> Result<(), Refusal> {
         self.disk.check().map_err(|hang| Refusal::Halted(hang.to_string()))?;
         let state = self.driver.condition().map_err(Refusal::Halted)?;
         let behind = (state.behind >= LONGEST_BEHIND).then_some(Refusal::Behind(state.next_slot));
-        state.obstacle().or(behind).map_or(Ok(()), |why| Err(Refusal::NotReady(why.into())))
+        let importing = self.import.as_ref().and_then(|import| import.readiness().err());
+        state
+            .obstacle()
+            .or(behind)
+            .or(importing)
+            .map_or(Ok(()), |why| Err(Refusal::NotReady(why.into())))
     }
 
     /// Brings the gauges up to date.

@@ -54,6 +54,12 @@ pub enum Refusal {
          that number does not rise, see that a validator lets it read"
     )]
     Behind(Slot),
+
+    #[error(
+        "the earlier release's outbox lacks keys, and the log is being searched for them; try again \
+         later with the same key"
+    )]
+    Importing,
     #[error(
         "another gateway has just taken this account over, so this one takes no new key for some seconds; \
          try again with the same key, here or there"
@@ -101,6 +107,7 @@ impl Refusal {
             Self::OnlyReads => (StatusCode::FORBIDDEN, Code::FailedPrecondition),
             Self::Starting(_)
             | Self::Behind(_)
+            | Self::Importing
             | Self::Yielding
             | Self::CutOff
             | Self::NotReady(_)

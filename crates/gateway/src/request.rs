@@ -6,7 +6,6 @@
 use bytes::Bytes;
 use prost::Message;
 use tidelog_chain::Request;
-use tidelog_client::check_key;
 use tidelog_core::{Envelope, PaymentError};
 use tidelog_listener::grpc::{count, decode};
 
@@ -49,9 +48,8 @@ fn check_topic_count(count: usize) -> Result<(), Refusal> {
     (count <= Envelope::MAX_TOPICS).then_some(()).ok_or_else(too_many)
 }
 
-/// Checks what an application asks for, and puts it in an envelope.
+/// Checks the topics and data that an application gives, and puts them in an envelope.
 pub(crate) fn draft(key: &str, topics: &[String], data: &[u8]) -> Result<Request, Refusal> {
-    check_key(key).map_err(|error| Refusal::Invalid(error.to_string()))?;
     check_topic_count(topics.len())?;
     if data.is_empty() {
         return Err(Refusal::Invalid("a payment must have at least one byte of data".into()));

@@ -29,3 +29,4 @@ mod signing;
 mod small_disk;
 mod storage;
 mod survivors;
+mod upgrade;

@@ -59,7 +59,6 @@ impl Handle {
     }
 
     /// Takes over unless it is the writer, and returns the slot of a batch of its own that counts.
-    #[expect(dead_code, reason = "it is for the import of earlier outboxes (rule X17)")]
     pub async fn claim(&self) -> Result<Slot, Refusal> {
         loop {
             self.call(Message::Claim).await?;

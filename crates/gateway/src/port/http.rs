@@ -18,13 +18,13 @@ use tidelog_client::Select;
 use tidelog_core::{Receipt, Slot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::key::idempotency_key;
 use super::listener::Permit;
 use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
+use crate::Refusal;
+use crate::key_header::idempotency_key;
 use crate::payments::{Status, Wait};
 use crate::reads::{self, Page};
-use crate::{Refusal, request};
 
 /// How long a payment's request waits for its body, and then for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -98,9 +98,9 @@ async fn submit(
     let (data, room) =
         timeout(TIMEOUT, receive(body, &shared.bodies)).await.map_err(too_slow)??;
     let payments = shared.payments()?;
-    let key = idempotency_key(&headers)?;
+    let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
     let topics = Parameters::new(query, &["topic"])?.all("topic");
-    let draft = request::draft(&key, &topics, &data)?;
+    let draft = payments.draft(&key, &topics, &data)?;
     drop((data, headers));
 
     let pay = async {

@@ -102,7 +102,7 @@ async fn take(
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
         let mut bad_request = None;
         while let Some((request, charge)) = next {
-            let request = match draft_all(request) {
+            let request = match draft_all(payments, request) {
                 Ok(request) => request,
                 Err(why) => {
                     bad_request = Some(why);
@@ -127,11 +127,11 @@ async fn take(
     Ok(())
 }
 
-fn draft_all(request: Bytes) -> Result<Drafted, Refusal> {
+fn draft_all(payments: &Payments, request: Bytes) -> Result<Drafted, Refusal> {
     let decoded = request::payments(request)?;
     let (mut drafts, mut refusals) = (Vec::new(), Vec::with_capacity(decoded.len()));
     for payment in decoded {
-        let draft = payment.and_then(|it| request::draft(&it.key, &it.topics, &it.data));
+        let draft = payment.and_then(|it| payments.draft(&it.key, &it.topics, &it.data));
         refusals.push(draft.map(|draft| drafts.push(draft)).err().map(Box::new));
     }
     Ok(Drafted { drafts, refusals })

@@ -4,7 +4,6 @@ mod grpc;
 mod health;
 mod http;
 mod intake;
-mod key;
 mod listener;
 mod room;
 mod shared;

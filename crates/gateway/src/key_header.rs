@@ -10,14 +10,18 @@ use sfv::{BareItem, Item, Parser};
 
 use crate::Refusal;
 
-/// The key of the payment that has these `headers`.
-pub fn idempotency_key(headers: &HeaderMap) -> Result<String, Refusal> {
+/// The key of the payment that has these `headers`. Earlier releases took the text as it stood, so one that
+/// `is_earlier_key` still names that payment.
+pub fn idempotency_key(
+    headers: &HeaderMap,
+    is_earlier_key: impl Fn(&str) -> bool,
+) -> Result<String, Refusal> {
     let mut values = headers.get_all("idempotency-key").iter();
     let only = values.next().filter(|_| values.next().is_none());
     let text = only.and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let problem = "a payment needs one header `Idempotency-Key`, with text that names it";
     let text = text.ok_or_else(|| Refusal::Invalid(problem.into()))?;
-    key_in_header(text)
+    if is_earlier_key(text) { Ok(text.into()) } else { key_in_header(text) }
 }
 
 /// The key that a header with this `text` names.

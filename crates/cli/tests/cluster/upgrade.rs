@@ -1,0 +1,182 @@
+//! Clusters, outboxes, receipts and state files that earlier releases really wrote open whole.
+
+use std::fs;
+use std::process::Command;
+use std::sync::Arc;
+
+use serde_json::{Map, Value};
+use tidelog_store::{FolderDisk, RecordLog};
+
+use crate::gateway::harness::{App, insist, position, start_in};
+use crate::harness::{Cluster, Process};
+
+const RELEASES: [&str; 2] = ["77a5a8b", "190bdfcc"];
+const OUTBOX: &str = ".tidelog/dev-gateway";
+
+/// The files of `release`, on this test's ports and with the payers that `dev` gives such a cluster.
+fn unpacked(release: &str) -> Cluster {
+    let cluster = Cluster::empty(4);
+    let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(cluster.path(""));
+    assert!(tar.status().unwrap().success());
+    let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
+    // The new ports may overlap the old, so they are written with a mark that goes at the end.
+    let mut names = vec![".tidelog/cluster.toml".to_owned()];
+    for (node, addresses) in file.addresses.iter().enumerate() {
+        names.push(format!(".tidelog/node-{node}/node.toml"));
+        let client = addresses.client.trim_start_matches("http://");
+        for (old, port) in
+            [(client, cluster.client_port(node)), (&addresses.peer, cluster.peer_port(node))]
+        {
+            for name in [&names[0], &names[node + 1]] {
+                cluster.edit(name, old, &format!("HOST:{port}"));
+            }
+        }
+    }
+    names.iter().for_each(|name| cluster.edit(name, "HOST:", "127.0.0.1:"));
+    cluster.ok(&["dev", "--no-run"]);
+    cluster
+}
+
+fn upgraded(release: &str) -> Cluster {
+    let mut cluster = unpacked(release);
+    cluster.start_all();
+    cluster
+}
+
+fn gateway(cluster: &Cluster) -> (Process, App) {
+    start_in(cluster, OUTBOX, 0, &[])
+}
+
+fn earlier_answers(cluster: &Cluster) -> Map<String, Value> {
+    serde_json::from_slice(&fs::read(cluster.path("answers.json")).unwrap()).unwrap()
+}
+
+async fn pay(app: &App, key: &str) -> Value {
+    app.pay(key, "?topic=bob", &format!("pay {key}")).await
+}
+
+/// The keys of all payments that count, sorted, each with its payer if it has one.
+fn counted(cluster: &Cluster) -> Vec<String> {
+    let read = cluster.ok(&["read", "--current", "--json", "--unsigned", "--topic", "bob"]);
+    let entries = read.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let name = |it: Value| {
+        format!("{} {}", it["key"].as_str().unwrap(), it["payer"].as_str().unwrap_or("-"))
+    };
+    let mut names = Vec::from_iter(entries.map(name));
+    names.sort();
+    names
+}
+
+/// What [`counted`] must give once the import has ended.
+fn each_once(cluster: &Cluster) -> Vec<String> {
+    let settled = earlier_answers(cluster).into_iter().map(|(key, _)| format!("{key} -"));
+    let pending = ["in-the-log -", "lost payer-0", "never-sent payer-0"].map(String::from);
+    let mut names = Vec::from_iter(settled.chain(pending));
+    names.sort();
+    names
+}
+
+fn verify(cluster: &Cluster, answer: &Value) -> String {
+    fs::write(cluster.path("receipt.json"), answer["receipt"].to_string()).unwrap();
+    cluster.ok(&["verify", "receipt.json"])
+}
+
+#[tokio::test]
+async fn every_key_of_an_earlier_outbox_is_answered_as_before_and_counts_once() {
+    for release in RELEASES {
+        let cluster = upgraded(release);
+        let mut pending = Vec::new();
+        for _start in 0..2 {
+            let (_gateway, app) = gateway(&cluster);
+            for (key, answer) in earlier_answers(&cluster) {
+                assert_eq!(pay(&app, &key).await, answer, "{release}");
+                assert!(verify(&cluster, &answer).contains(&format!("pay {key}")));
+            }
+            for key in ["in-the-log", "lost", "never-sent"] {
+                let answer = pay(&app, key).await;
+                assert!(verify(&cluster, &answer).contains(&format!("pay {key}")));
+                assert_eq!(position(&app.state(key).await), position(&answer));
+                pending.push(position(&answer));
+            }
+            for key in ["settled", "in-the-log", "lost"] {
+                assert_eq!(insist(app.post(key, "?topic=bob", "other data")).await.0, 422);
+            }
+            // An application that has since dropped the quotes still means that payment.
+            let bare = app.pay("quoted", "?topic=bob", "pay \"quoted\"").await;
+            assert_eq!(bare, earlier_answers(&cluster)["\"quoted\""]);
+            assert_eq!(counted(&cluster), each_once(&cluster), "{release}");
+        }
+        assert_eq!(pending[..3], pending[3..]);
+        assert!(cluster.ok(&["verify", "plain-receipt.json"]).contains("plain bytes"));
+        assert!(cluster.log(3).iter().any(|entry| entry.ends_with(" plain bytes")));
+    }
+}
+
+#[test]
+fn the_pending_payments_of_an_earlier_outbox_are_paid_though_nobody_asks_again() {
+    for release in RELEASES {
+        let cluster = upgraded(release);
+        let _gateway = gateway(&cluster);
+        crate::harness::until("they count", || {
+            counted(&cluster).len() >= each_once(&cluster).len()
+        });
+        assert_eq!(counted(&cluster), each_once(&cluster));
+        let refusal = cluster.refusal(&["read", "--current", "--topic", "bob"]);
+        assert!(refusal.contains("--unsigned"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn an_import_that_began_with_no_validator_answers_settled_keys_and_ends_after_a_kill() {
+    let mut cluster = unpacked("190bdfcc");
+    let (killed, app) = gateway(&cluster);
+    assert_eq!(pay(&app, "settled").await, earlier_answers(&cluster)["settled"]);
+    assert_eq!(app.state("in-the-log").await["state"], "pending");
+    drop(killed);
+
+    cluster.start_all();
+    let (_gateway, app) = gateway(&cluster);
+    for key in ["in-the-log", "lost", "never-sent"] {
+        pay(&app, key).await;
+    }
+    assert_eq!(counted(&cluster), each_once(&cluster));
+}
+
+#[tokio::test]
+async fn the_keys_that_an_earlier_outbox_has_lost_are_taken_from_the_log() {
+    let cluster = upgraded("190bdfcc");
+    fs::remove_dir_all(cluster.path(OUTBOX).join("settled")).unwrap();
+    let disk = Arc::new(FolderDisk::open(cluster.path(OUTBOX)).unwrap());
+    RecordLog::open(disk, "settled", u64::MAX).unwrap();
+
+    let (_gateway, app) = gateway(&cluster);
+    for (key, answer) in earlier_answers(&cluster) {
+        assert_eq!(position(&pay(&app, &key).await), position(&answer));
+    }
+    for key in ["in-the-log", "lost", "never-sent"] {
+        pay(&app, key).await;
+    }
+    assert_eq!(counted(&cluster), each_once(&cluster));
+}
+
+#[test]
+fn submit_refuses_the_keys_in_an_earlier_state_folder() {
+    for release in RELEASES {
+        let cluster = upgraded(release);
+        let _gateway = start_in(&cluster, "new-outbox", 0, &[]);
+        fs::write(cluster.path("lines"), "pay 2\npay 3\n").unwrap();
+        for args in [
+            &["pay 1", "--key", "single"][..],
+            &["pay 3", "--key", "wages/1"],
+            &["--lines", "lines", "--key", "wages"],
+            &["--lines", "lines", "--key", "alone"],
+        ] {
+            let refusal = cluster.refusal(&[&["submit"], args].concat());
+            assert!(refusal.contains("an earlier release has used the key"), "{refusal}");
+        }
+        cluster.ok(&["submit", "pay 5", "--key", "single/0", "--timeout", "120"]);
+        assert_eq!(cluster.log(0).iter().filter(|entry| entry.contains("@payer-0/")).count(), 1);
+    }
+}

@@ -1,0 +1,99 @@
+//! What an earlier outbox says to a request, once it can.
+
+use std::sync::Arc;
+
+use tidelog_client::Client;
+use tidelog_core::{Envelope, Position, Receipt, Thresholds};
+use tokio::sync::watch;
+
+use super::error::ImportError;
+use super::keys::{Earlier, Fate, Known, Step};
+use crate::Refusal;
+
+/// An earlier outbox in a running gateway. Clones share it.
+#[derive(Clone)]
+pub struct Import {
+    pub(super) earlier: Arc<Earlier>,
+    pub(super) client: Client,
+    pub(super) thresholds: Thresholds,
+    /// Is told when the search has ended.
+    pub(super) searched: watch::Sender<()>,
+}
+
+impl Import {
+    pub fn new(earlier: Earlier, client: Client, thresholds: Thresholds) -> Self {
+        Self { earlier: Arc::new(earlier), client, thresholds, searched: watch::Sender::new(()) }
+    }
+
+    /// Whether the outbox has just this key, which today's rules may not allow.
+    pub fn has_key(&self, key: &str) -> bool {
+        self.earlier.has_key(key.as_bytes())
+    }
+
+    /// Succeeds unless all new keys wait for the search.
+    pub fn readiness(&self) -> Result<(), Refusal> {
+        if self.earlier.lacks_keys() { Err(Refusal::Importing) } else { Ok(()) }
+    }
+
+    /// The payment with `key`, as far as is known now.
+    pub async fn look_up(
+        &self,
+        key: &[u8],
+        request: Option<&Envelope>,
+    ) -> Result<Option<Known>, Refusal> {
+        // Asked first, since the search may add the key at any moment.
+        let readiness = self.readiness();
+        if !self.earlier.may_know(key) {
+            return readiness.map(|()| None);
+        }
+        let (key, request) = (key.to_vec(), request.cloned());
+        let known = self.blocking(move |earlier| earlier.get(&key, request.as_ref())).await?;
+        known.map_or_else(|| readiness.map(|()| None), |known| Ok(Some(known)))
+    }
+
+    /// The payment with the key of `request`. It waits for the search if that has a say in it.
+    pub async fn decided(&self, request: &Envelope) -> Result<Option<Known>, Refusal> {
+        let mut searched = self.searched.subscribe();
+        loop {
+            match self.look_up(request.key(), Some(request)).await {
+                Ok(Some(Known { fate: Fate::Undecided, .. })) | Err(Refusal::Importing) => {}
+                decided => return decided,
+            }
+            _ = searched.changed().await;
+        }
+    }
+
+    /// The receipt of a payment that is saved at `position`.
+    pub async fn receipt(&self, known: Known, position: Position) -> Result<Receipt, Refusal> {
+        let thresholds = self.thresholds;
+        match self.blocking(move |_| Ok(known.receipt(thresholds))).await? {
+            Some(receipt) => Ok(receipt),
+            None => Ok(self.client.receipt(position).await?),
+        }
+    }
+
+    /// What the chain has yet to pay. It knows its keys, so a start may offer them again until [`Self::finish`].
+    pub fn unpaid(&self) -> Vec<Envelope> {
+        self.earlier.unpaid()
+    }
+
+    /// Whether [`Self::finish`] is yet to come.
+    pub fn is_under_way(&self) -> bool {
+        self.earlier.step() != Step::Paid
+    }
+
+    /// Ends the import, once each of [`Self::unpaid`] has its outcome.
+    pub async fn finish(&self) -> Result<(), Refusal> {
+        self.blocking(Earlier::mark_paid).await
+    }
+
+    pub(super) async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Earlier) -> Result<T, ImportError> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let earlier = self.earlier.clone();
+        let done = tokio::task::spawn_blocking(move || work(&earlier)).await;
+        let done = done.map_err(|_| Refusal::Interrupted("the gateway is stopping".into()))?;
+        done.map_err(|error| Refusal::ReadFailed(error.to_string()))
+    }
+}

@@ -1,0 +1,380 @@
+//! The list of an earlier outbox's keys, and how far its import has come. Both are kept in `imported/`.
+//!
+//! The list is held in memory, at 16 bytes for each key, so that a new key costs no read of the disk.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Digest, Envelope, Payment, Position, Receipt, Slot, Thresholds, Validity};
+use tidelog_store::{Disk, Error, Location, RecordLog};
+
+use super::error::ImportError;
+use super::files::{self, Label, Pending, SETTLED, Settled};
+use super::settlement::Settlement;
+use crate::key_header::key_in_header;
+
+const FOLDER: &str = "imported";
+const SEGMENT_BYTES: u64 = 32 << 20;
+/// How many payments one record holds. They may have a megabyte each.
+const PER_RECORD: usize = 16;
+
+/// A settled payment under one of its names.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Row {
+    name: u64,
+    /// Its settlement's place among them all, and its own in that.
+    settlement: u32,
+    offset: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// The listing begins, and whatever an earlier attempt has written is void.
+    Begun,
+    Settled(Vec<Location>, Vec<Row>),
+    /// Payments without a settlement, each with its position if the log has it.
+    Unsettled(Vec<(Bytes, Option<Position>)>),
+    Reached(Step),
+}
+
+/// How far the import has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Step {
+    Listed {
+        /// Those that may hold an unsettled payment.
+        slots: Range<Slot>,
+        /// Whether they may also hold keys that the outbox does not know.
+        lacks_keys: bool,
+    },
+    Searched,
+    Paid,
+}
+
+/// What has become of an earlier payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It counts, as an unsigned payment with a valid copy at this position.
+    Saved(Position),
+    /// Its own release has answered that it never counts.
+    Expired,
+    /// It has not counted unsigned. It is this envelope now, and the chain has its outcome.
+    Signed(Envelope),
+    /// That is known once the search has ended.
+    Undecided,
+}
+
+/// A payment of the earlier outbox.
+#[derive(Debug)]
+pub struct Known {
+    /// What has become of it.
+    pub fate: Fate,
+    payment: Payment,
+    settlement: Option<(Arc<Settlement>, u32)>,
+}
+
+impl Known {
+    /// Whether `request` is a retry of it: it has the same data, and names no other topic.
+    pub fn answers(&self, request: &Envelope) -> bool {
+        let has = |topic| self.payment.topics().any(|it| it == topic);
+        request.data() == self.payment.data() && request.topics().all(has)
+    }
+
+    /// Its receipt, if the outbox holds one. That of any other saved payment comes from the log.
+    pub fn receipt(&self, thresholds: Thresholds) -> Option<Receipt> {
+        let (settlement, offset) = self.settlement.as_ref()?;
+        settlement.receipt(thresholds, *offset)
+    }
+}
+
+/// The keys of an earlier outbox. See the [module](super).
+pub struct Earlier {
+    pub(super) topic: Bytes,
+    settled: RecordLog,
+    settlements: Vec<Location>,
+    /// Sorted.
+    rows: Vec<Row>,
+    /// A retry of a group asks for one settlement many times.
+    last_read: Mutex<Option<(u32, Arc<Settlement>)>>,
+    log: Mutex<RecordLog>,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    step: Option<Step>,
+    /// By each of their names, and then by key.
+    unsettled: BTreeMap<(u64, Vec<u8>), (Payment, Option<Position>)>,
+}
+
+impl Progress {
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::Reached(step) => self.step = Some(step),
+            Record::Unsettled(payments) => {
+                for (bytes, position) in payments {
+                    let Some(payment) = Payment::parse(bytes) else { continue };
+                    for name in names(payment.key()) {
+                        let entry = (payment.clone(), position);
+                        self.unsettled.insert((name, payment.key().into()), entry);
+                    }
+                }
+            }
+            Record::Begun | Record::Settled(..) => {}
+        }
+    }
+}
+
+impl Earlier {
+    /// Opens the earlier outbox on `disk`, if there is one. The first time, this reads all of it.
+    pub fn open(disk: &Arc<dyn Disk>, cluster: Digest) -> Result<Option<Self>, ImportError> {
+        let Some(label) = Label::claim(disk, cluster)? else { return Ok(None) };
+        let mut earlier = Self {
+            topic: label.topic.clone(),
+            settled: files::open(disk, SETTLED)?,
+            settlements: Vec::new(),
+            rows: Vec::new(),
+            last_read: Mutex::default(),
+            log: Mutex::new(RecordLog::open(disk.clone(), FOLDER, SEGMENT_BYTES)?),
+            progress: Mutex::default(),
+        };
+        earlier.load()?;
+        if earlier.progress.get_mut().step.is_none() {
+            tracing::info!("importing the keys of an earlier release's outbox");
+            list(disk, &label, &earlier.settled, earlier.log.get_mut())?;
+            earlier.load()?;
+        }
+        Ok(Some(earlier))
+    }
+
+    fn load(&mut self) -> Result<(), Error> {
+        let (log, progress) = (self.log.get_mut(), self.progress.get_mut());
+        for segment in log.segments() {
+            for (_, record) in log.scan(segment)? {
+                match record {
+                    Record::Begun => (self.settlements, self.rows, *progress) = Default::default(),
+                    Record::Settled(settlements, rows) => {
+                        self.settlements.extend(settlements);
+                        self.rows.extend(rows);
+                    }
+                    other => progress.apply(other),
+                }
+            }
+        }
+        self.rows.sort_unstable();
+        Ok(())
+    }
+
+    /// Whether [`Self::get`] may find `key`. This reads no disk.
+    pub fn may_know(&self, key: &[u8]) -> bool {
+        let name = hash(key);
+        self.has_name(name) || self.has_name(!name)
+    }
+
+    /// Whether a payment has just that key, by its hash alone.
+    pub fn has_key(&self, key: &[u8]) -> bool {
+        self.has_name(hash(key))
+    }
+
+    fn has_name(&self, name: u64) -> bool {
+        !self.rows_of(name).is_empty() || !self.unsettled(name).is_empty()
+    }
+
+    /// Whether no key can be called new until the search has ended.
+    pub fn lacks_keys(&self) -> bool {
+        matches!(self.step(), Step::Listed { lacks_keys: true, .. })
+    }
+
+    /// The payment with `key`. Earlier releases took outer spaces and quotes for part of a key, and such a
+    /// payment also stands for the key that they enclose. Of several, it is one that answers `request`.
+    pub fn get(
+        &self,
+        key: &[u8],
+        request: Option<&Envelope>,
+    ) -> Result<Option<Known>, ImportError> {
+        let names = [hash(key), !hash(key)];
+        let settled = names.iter().flat_map(|name| self.rows_of(*name)).map(|row| self.read(row));
+        let mut found = settled.collect::<Result<Vec<_>, _>>()?;
+        found.extend(names.into_iter().flat_map(|name| self.unsettled(name)));
+        found.retain(|it| {
+            it.payment.key() == key || alias(it.payment.key()).as_deref() == Some(key)
+        });
+        Ok(found.into_iter().min_by_key(|it| {
+            let is_other = request.is_some_and(|request| !it.answers(request));
+            (it.payment.key() != key, is_other, it.fate == Fate::Expired)
+        }))
+    }
+
+    fn rows_of(&self, name: u64) -> &[Row] {
+        let from = &self.rows[self.rows.partition_point(|row| row.name < name)..];
+        &from[..from.iter().take_while(|row| row.name == name).count()]
+    }
+
+    fn read(&self, row: &Row) -> Result<Known, Error> {
+        let damaged = || Error::Damaged(SETTLED.into());
+        let cached = self.last_read.lock().clone().filter(|(place, _)| *place == row.settlement);
+        let settlement = match cached {
+            Some((_, settlement)) => settlement,
+            None => {
+                let location = self.settlements.get(row.settlement as usize).ok_or_else(damaged)?;
+                Arc::new(self.settled.read::<Settled>(*location)?.1)
+            }
+        };
+        *self.last_read.lock() = Some((row.settlement, settlement.clone()));
+        let envelope = settlement.envelopes.get(row.offset as usize).cloned();
+        let payment = envelope.and_then(Payment::parse).ok_or_else(damaged)?;
+        let fate = settlement.position(row.offset).map_or(Fate::Expired, Fate::Saved);
+        Ok(Known { fate, payment, settlement: Some((settlement, row.offset)) })
+    }
+
+    fn unsettled(&self, name: u64) -> Vec<Known> {
+        let progress = self.progress.lock();
+        let named = progress.unsettled.range((name, Vec::new())..).take_while(|it| it.0.0 == name);
+        let known = |(_, (payment, position)): (_, &(Payment, Option<Position>))| {
+            let fate = match (position, &progress.step) {
+                (Some(position), _) => Fate::Saved(*position),
+                (None, Some(Step::Listed { .. })) => Fate::Undecided,
+                (None, _) => Fate::Signed(signed(payment)),
+            };
+            Known { fate, payment: payment.clone(), settlement: None }
+        };
+        named.map(known).collect()
+    }
+
+    /// Nothing, except between the end of the search and [`Self::mark_paid`].
+    pub(super) fn unpaid(&self) -> Vec<Envelope> {
+        let progress = self.progress.lock();
+        let is_due = progress.step == Some(Step::Searched);
+        let own_names = progress.unsettled.iter().filter(|((name, key), _)| *name == hash(key));
+        let unpaid = own_names.filter(|(_, (_, position))| is_due && position.is_none());
+        unpaid.map(|(_, (payment, _))| signed(payment)).collect()
+    }
+
+    pub(super) fn mark_paid(&self) -> Result<(), ImportError> {
+        if self.step() == Step::Searched {
+            self.write(Record::Reached(Step::Paid))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn step(&self) -> Step {
+        self.progress.lock().step.clone().expect("it is opened only once it is listed")
+    }
+
+    /// Takes note of a valid copy of `payment`. Copies must come in the log's order.
+    pub(super) fn note(&self, position: Position, payment: Payment) -> Result<(), ImportError> {
+        let is_news =
+            match self.get(payment.key(), None)?.filter(|it| it.payment.key() == payment.key()) {
+                // Seals and salts were added when it was sent, so it may have more topics than its draft.
+                Some(Known { fate: Fate::Undecided, payment: draft, .. }) => {
+                    draft.data() == payment.data()
+                        && draft.topics().all(|topic| payment.topics().any(|it| it == topic))
+                }
+                Some(_) => false,
+                None => self.lacks_keys() && payment.topics().any(|it| it == self.topic),
+            };
+        if is_news {
+            self.add(Record::Unsettled(vec![(payment.bytes().clone(), Some(position))]))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn mark_searched(&self) -> Result<(), ImportError> {
+        Ok(self.write(Record::Reached(Step::Searched))?)
+    }
+
+    /// For a record that the search would make again, from the same log, if it were lost.
+    fn add(&self, record: Record) -> Result<(), Error> {
+        self.log.lock().push(&record)?;
+        self.progress.lock().apply(record);
+        Ok(())
+    }
+
+    fn write(&self, record: Record) -> Result<(), Error> {
+        let mut log = self.log.lock();
+        log.push(&record)?;
+        log.sync()?;
+        self.progress.lock().apply(record);
+        Ok(())
+    }
+}
+
+/// Reads the whole outbox, and writes its keys to `log`.
+fn list(
+    disk: &Arc<dyn Disk>,
+    label: &Label,
+    settled: &RecordLog,
+    log: &mut RecordLog,
+) -> Result<(), Error> {
+    let Pending { mut payments, settled_end } = Pending::read(disk)?;
+    log.push(&Record::Begun)?;
+    // The slot of the last settlement before any that is missing.
+    let (mut reached, mut gap, mut count) = (Slot(0), None, 0);
+    for segment in settled.segments() {
+        let records = match settled.scan::<Settled>(segment) {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::warn!("{error}, so its keys will be taken from the log");
+                gap.get_or_insert(reached);
+                continue;
+            }
+            records => records?,
+        };
+        let (mut locations, mut rows) = (Vec::new(), Vec::new());
+        for (location, (_, settlement)) in records {
+            for (offset, bytes) in (0..).zip(&settlement.envelopes) {
+                let Some(payment) = Payment::parse(bytes.clone()) else { continue };
+                payments.remove(payment.key());
+                rows.extend(names(payment.key()).map(|name| Row {
+                    name,
+                    settlement: count,
+                    offset,
+                }));
+            }
+            reached = reached.max(settlement.slot().unwrap_or_default());
+            locations.push(location);
+            count += 1;
+        }
+        log.push(&Record::Settled(locations, rows))?;
+        log.sync()?;
+    }
+    let is_cut_short = (*settled.segments().end(), settled.last_size()) < settled_end;
+    let gap = gap.or((label.lacks_keys || is_cut_short).then_some(reached));
+
+    let unsettled = Vec::from_iter(payments.values().map(|(it, _)| (it.bytes().clone(), None)));
+    for some in unsettled.chunks(PER_RECORD) {
+        log.push(&Record::Unsettled(some.to_vec()))?;
+    }
+    let missing = gap.map(|slot| slot.minus(Validity::LONGEST.into())..Slot(u64::MAX));
+    let ranges = payments.into_values().filter_map(|(_, slots)| slots).chain(missing);
+    let slots = ranges.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end));
+    let lacks_keys = gap.is_some();
+    log.push(&Record::Reached(
+        slots.map_or(Step::Searched, |slots| Step::Listed { slots, lacks_keys }),
+    ))?;
+    log.sync()
+}
+
+fn hash(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*Digest::of(key).0.first_chunk().expect("a digest is longer"))
+}
+
+/// The key that a request with this text has today, if that is another.
+fn alias(key: &[u8]) -> Option<Vec<u8>> {
+    let today = key_in_header(str::from_utf8(key.trim_ascii()).ok()?).ok()?;
+    (today.as_bytes() != key).then(|| today.into_bytes())
+}
+
+/// The hash of `key`, and that of its alias with every bit turned.
+fn names(key: &[u8]) -> impl Iterator<Item = u64> + use<> {
+    [Some(hash(key)), alias(key).map(|alias| !hash(&alias))].into_iter().flatten()
+}
+
+/// The same payment for a signed batch. The outbox's own topics, which are no text, stay behind.
+fn signed(payment: &Payment) -> Envelope {
+    let topics = payment.topics().filter(|topic| str::from_utf8(topic).is_ok());
+    Envelope::payment(payment.key(), topics, &payment.data())
+        .expect("it is smaller than the payment")
+}

@@ -1,0 +1,22 @@
+//! The keys of an outbox that a release before signed batches wrote (rule X17).
+//!
+//! The account's chain knows none of them, so each request is looked up here before the chain sees it.
+//! The outbox's records stay where they are, and are imported once, in three steps that a crash only repeats:
+//!
+//! 1. [`Earlier::open`] lists its keys, and marks it so that its own release refuses it.
+//! 2. [`Import::search`] looks in the log for the payments that were still pending. That is final only up
+//!    to a slot beyond the cut-over, after which no unsigned payment can count.
+//! 3. Those that never counted are [paid](Import::unpaid) through the chain, under their keys.
+//!
+//! This module is all that the gateway knows of the earlier formats.
+
+mod answers;
+mod error;
+mod files;
+mod keys;
+mod search;
+mod settlement;
+
+pub use self::answers::Import;
+pub use self::error::ImportError;
+pub use self::keys::{Earlier, Fate, Known};
