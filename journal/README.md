@@ -82,7 +82,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [hung-logs-and-disks](hung-logs-and-disks.md) | A log goes through a queue that drops lines, and a watch on each call shows a disk that hangs. |
 | [exporter-and-postgresql-settings](exporter-and-postgresql-settings.md) | The exporter turns off the server's timeouts for its session, and says where it differs from libpq. |
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
-| [outbox](outbox.md) | The gateway keeps payments in two logs and only their keys in an LSM tree, and carries 50,000 a second on one core of its two. |
+| [gateway-chain](gateway-chain.md) | A gateway signs a chain of batches, and its folder is only a cache of the log, with 104 bytes a key. |
+| [outbox](outbox.md) | Superseded by the page above. The gateway kept payments in two logs and only their keys in an LSM tree, and carried 50,000 a second on one core of its two. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
 | [a-key-used-twice](a-key-used-twice.md) | A restart never brings an old process id back, so one that returns shows two processes. |
 

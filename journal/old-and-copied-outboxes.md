@@ -52,7 +52,7 @@ The review's script, on real processes:
 | two copies, started together, that get one key 0.2 s apart | paid twice, and went on | **paid twice**, and both had stopped 4 s later |
 
 The last cannot be prevented from the log, short of waiting for a download before each payment. Gateways that must run side by side need an outbox that they share.
-[The docs](../docs/gateway.md#an-old-or-copied-outbox) list what else goes unnoticed.
+The docs list what else goes unnoticed.
 
 ## The index
 

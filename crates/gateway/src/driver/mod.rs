@@ -6,6 +6,7 @@
 //! from the folder once that works.
 
 mod calls;
+mod merging;
 mod messages;
 mod session;
 mod waiting;

@@ -1,8 +1,6 @@
 //! One life of the machine: from opening the folder until its disk fails.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use tidelog_chain::{Admission, CallId, Config, KeyHash, Link, Output, Payer, Request, Role};
@@ -12,15 +10,18 @@ use tidelog_store::Disk;
 use tokio::sync::{mpsc, watch};
 
 use super::calls::{Calls, News};
+use super::merging::MergeThread;
 use super::messages::{Condition, Known, Message, Offered, State};
 use super::waiting::Waiting;
-use crate::folder::{Folder, Limits, Merged, Owner};
+use crate::folder::{Folder, Limits, Owner};
 use crate::metrics::Metrics;
 use crate::request::repeats;
 use crate::{Error, Refusal};
 
 /// How often it does what no event asks for.
 const TICK: Duration = Duration::from_millis(250);
+/// A gateway that has had another's batches to read for this long calls no key unknown.
+const FAR_BEHIND: Duration = Duration::from_secs(1);
 
 /// All that a session is made from.
 pub struct Setup {
@@ -203,9 +204,11 @@ impl Session {
             self.has_shown_pending = true;
             return Ok(Ok(Some(Known::Pending)));
         }
-        Ok(match (self.look_up(key)?, self.state().obstacle()) {
-            (Ok(None), Some(starting @ Refusal::Starting(_))) => Err(starting),
-            (found, _) => found,
+        let State { role, behind, next_slot, .. } = self.state();
+        Ok(match self.look_up(key)? {
+            Ok(None) if role == Role::Starting => Err(Refusal::Starting(next_slot)),
+            Ok(None) if behind >= FAR_BEHIND => Err(Refusal::Behind(next_slot)),
+            found => found,
         })
     }
 
@@ -261,11 +264,7 @@ impl Session {
         }
         self.folder.make_room(now)?;
         if let (None, Some(merge)) = (&self.merge, self.folder.plan_merge()) {
-            let is_stopped = Arc::new(AtomicBool::new(false));
-            let (builder, stop) =
-                (std::thread::Builder::new().name("merge".into()), is_stopped.clone());
-            let thread = builder.spawn(move || merge.run(&stop)).map_err(Error::Thread)?;
-            self.merge = Some(MergeThread { thread: Some(thread), is_stopped });
+            self.merge = Some(MergeThread::start(merge)?);
         }
         if std::mem::replace(&mut self.home, self.client.home()) != self.home {
             self.payer.handle_home(now, self.home);
@@ -316,28 +315,5 @@ fn announce(before: Option<State>, state: State) {
     if let Some(carrier) = state.carrier.filter(|it| before.and_then(|it| it.carrier) != Some(*it))
     {
         tracing::debug!("validator {carrier} carries the batches");
-    }
-}
-
-/// A merge under way. It is stopped before the folder is opened again.
-struct MergeThread {
-    thread: Option<JoinHandle<Merged>>,
-    is_stopped: Arc<AtomicBool>,
-}
-
-impl MergeThread {
-    fn is_finished(&self) -> bool {
-        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
-    }
-
-    fn join(mut self) -> Option<Merged> {
-        self.thread.take()?.join().ok()
-    }
-}
-
-impl Drop for MergeThread {
-    fn drop(&mut self) {
-        self.is_stopped.store(true, Relaxed);
-        self.thread.take().map(JoinHandle::join);
     }
 }

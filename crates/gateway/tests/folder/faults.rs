@@ -1,0 +1,92 @@
+//! Power cuts, failed syncs and a full disk lose no key that was shown, and pay none twice.
+
+use std::sync::Arc;
+
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use tidelog_gateway::Error;
+use tidelog_store::MemoryDisk;
+
+use crate::fixture::*;
+
+/// What applications have been told: the keys below `pending` are at least that, and those below `saved` are saved.
+#[derive(Default)]
+struct Told {
+    pending: u32,
+    saved: u32,
+}
+
+/// Opens the folder, checks it against what was told, and pays keys up to `end`.
+fn run(disk: &Arc<MemoryDisk>, log: &mut Log, told: &mut Told, end: u32) -> Result<(), Error> {
+    let mut gateway = Gateway::open(disk, SMALL)?;
+    for key in 0..told.pending {
+        let is_pending =
+            key >= told.saved && gateway.payer.pending().number_of(hash(key)).is_some();
+        let position = gateway.position(key)?;
+        assert!(
+            is_pending || (position.is_some() && position.as_ref() == log.positions.get(&key)),
+            "key {key}"
+        );
+    }
+    gateway.finish(log)?;
+    while told.pending < end {
+        gateway.take(told.pending..told.pending + 500, 100)?;
+        told.pending += 500;
+        gateway.finish(log)?;
+        told.saved = told.pending;
+    }
+    gateway.check(log)
+}
+
+/// A run that was not synced can be torn, which is found when it is read.
+fn run_to_the_end(disk: &Arc<MemoryDisk>, log: &mut Log, told: &mut Told, end: u32) {
+    while let Err(error) = run(disk, log, told, end) {
+        assert!(matches!(error, Error::DamagedIndex(_)), "{error}");
+    }
+    assert_eq!(log.downloads, 0, "a lone gateway knows its own batches");
+}
+
+#[test]
+fn the_power_can_be_cut_at_any_write() {
+    const KEYS: u32 = 3000;
+    let whole = memory(0);
+    run(&whole, &mut Log::new(), &mut Told::default(), KEYS).unwrap();
+    assert!(whole.files().contains_key("keys/0000000000-0000000004"), "it merges nothing");
+    for changes in 0..whole.changes() {
+        let (disk, mut log, mut told) = (memory(changes), Log::new(), Told::default());
+        disk.cut_power_after(changes);
+        run(&disk, &mut log, &mut told, KEYS).unwrap_err();
+        disk.power_cut();
+        run_to_the_end(&disk, &mut log, &mut told, KEYS);
+    }
+}
+
+#[test]
+fn power_cuts_failed_syncs_and_a_full_disk_can_follow_each_other() {
+    for seed in 0..40 {
+        println!("seed {seed}");
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (disk, mut log, mut told) = (memory(seed), Log::new(), Told::default());
+        for _ in 0..15 {
+            let fault = random.random_range(0..4);
+            match fault {
+                0 => disk.cut_power_after(random.random_range(0..60)),
+                1 => disk.fail_sync_after(random.random_range(0..20)),
+                2 => disk.set_full(true),
+                _ => disk.fail_writes(
+                    ["keys", "links", "batches", "journal"].choose(&mut random).copied(),
+                ),
+            }
+            let end = told.pending + 1000;
+            let _ = run(&disk, &mut log, &mut told, end);
+            disk.set_full(false);
+            disk.fail_writes(None);
+            disk.fail_sync_after(u32::MAX.into());
+            if fault == 0 || random.random_bool(0.3) {
+                disk.power_cut();
+            }
+        }
+        let end = told.pending + 500;
+        run_to_the_end(&disk, &mut log, &mut told, end);
+    }
+}

@@ -1,0 +1,241 @@
+//! A gateway without threads: the machine, its folder, and a log that orders and answers at once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidelog_chain::{
+    Action, Admission, Answer, Config, KeyHash, Output, Payer, Question, Request, Retention, Role,
+};
+use tidelog_core::{
+    Account, Advice, Batch, CarryEvent, ChainPage, Committee, CountedBatch, Counting, Digest,
+    Envelope, FullBlock, Header, KeyNumber, NumberedKey, OrderProof, PayerKey, PayerSigner, Payers,
+    Position, Rules, SignedBatch, Tip, ValidatorId, deal,
+};
+use tidelog_gateway::Error;
+use tidelog_gateway::folder::{Folder, Limits, Owner};
+use tidelog_store::MemoryDisk;
+
+const KEY: PayerKey = PayerKey { secret: [1; 32] };
+pub const HOUR: Duration = Duration::from_hours(1);
+/// Its segments have the least size there is.
+pub const SMALL: Limits = Limits { disk_bytes: 4_000_000, keep: HOUR };
+
+static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
+    let keys = vec![NumberedKey { number: KeyNumber(0), public: KEY.public() }];
+    let payer = tidelog_core::Payer { account: Account(0), name: "acme".into(), keys };
+    let rules = Rules { payers: Payers::new([payer]).unwrap(), ..Rules::for_size(4) };
+    Arc::new(deal(4, rules, &mut ChaCha8Rng::seed_from_u64(0)).unwrap().0)
+});
+
+pub fn memory(seed: u64) -> Arc<MemoryDisk> {
+    Arc::new(MemoryDisk::new(seed))
+}
+
+pub fn owner() -> Owner {
+    Owner { cluster: CLUSTER.id(), account: Account(0) }
+}
+
+pub fn hash(key: u32) -> KeyHash {
+    KeyHash::of(key.to_string().as_bytes())
+}
+
+#[derive(Clone)]
+pub struct Log {
+    last: FullBlock,
+    /// The batches that count.
+    chain: Vec<(OrderProof, Batch)>,
+    /// Where each key counts. None may count twice.
+    pub positions: BTreeMap<u32, Position>,
+    pub downloads: usize,
+}
+
+impl Log {
+    pub fn new() -> Self {
+        let last = FullBlock::genesis(Counting::of(&**CLUSTER).thresholds);
+        Self { last, chain: Vec::new(), positions: BTreeMap::new(), downloads: 0 }
+    }
+
+    fn order(&mut self, signed: &SignedBatch) -> OrderProof {
+        let header = Header::carrying(&Tip::none(ValidatorId(0)), &signed.header, Digest::ZERO);
+        let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
+        let counting = Counting::of(&**CLUSTER);
+        self.last = self.last.child(&counting, Digest::ZERO, vec![header], tips, [][..].into());
+        let (proof, batch) = (self.last.prove(slot, Vec::new()).unwrap(), signed.batch().unwrap());
+        if proof.before.is_some() {
+            for (bytes, index) in batch.transactions().zip(0..) {
+                let envelope = Envelope::parse(batch.bytes().slice_ref(bytes)).unwrap();
+                let key = str::from_utf8(envelope.key()).unwrap().parse().unwrap();
+                assert_eq!(
+                    self.positions.insert(key, Position { slot, index }),
+                    None,
+                    "{key} is paid twice"
+                );
+            }
+            self.chain.push((proof.clone(), batch));
+        }
+        proof
+    }
+
+    fn answer(&mut self, question: Question) -> Answer {
+        let at = |slot| self.chain[self.chain.partition_point(|it| it.0.slot < slot)].clone();
+        match question {
+            Question::Order(slot) => Answer::Order(at(slot).0.into()),
+            Question::Batch(slot) => {
+                self.downloads += 1;
+                Answer::Batch(at(slot).0.into(), Some(at(slot).1))
+            }
+            Question::List(query) => {
+                let proofs = self.chain.iter().rev().map(|it| &it.0);
+                let proofs = proofs.filter(|it| query.below.is_none_or(|end| it.slot < end));
+                let mut proofs = proofs.take(query.limit as usize);
+                let newest = proofs.next().cloned();
+                let earlier = proofs.filter_map(CountedBatch::of).collect();
+                Answer::List(newest.map(|newest| ChainPage { newest, earlier }.into()))
+            }
+        }
+    }
+}
+
+pub struct Gateway {
+    pub folder: Folder,
+    pub payer: Payer,
+    pub now: Duration,
+    actions: VecDeque<Action>,
+}
+
+impl Gateway {
+    pub fn open(disk: &Arc<MemoryDisk>, limits: Limits) -> Result<Self, Error> {
+        let (mut folder, backlog) = Folder::open(disk.clone(), owner(), limits)?;
+        let now = folder.clock();
+        folder.make_room(now)?;
+        let config = Config {
+            cluster: CLUSTER.clone(),
+            signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEY).unwrap(),
+            validators: vec![ValidatorId(0)],
+            retention: Retention { keep: limits.keep, stolen_since: None },
+            deadline: None,
+            seed: Digest::of(&disk.changes().to_be_bytes()),
+        };
+        let payer = Payer::new(now, config, folder.tip(), backlog);
+        Ok(Self { folder, payer, now, actions: VecDeque::new() })
+    }
+
+    /// Takes those of `keys` that are new, each with `bytes` of data, and sends nothing.
+    pub fn take(&mut self, keys: impl IntoIterator<Item = u32>, bytes: usize) -> Result<(), Error> {
+        for key in keys {
+            let envelope = Envelope::payment(key.to_string().as_bytes(), ["t"], &vec![7; bytes]);
+            let (request, tip) = (Request::new(envelope.unwrap()), self.folder.tip().unwrap());
+            if self.folder.get(hash(key))?.is_none()
+                && let Admission::New(_) = self.payer.handle_request(self.now, &request, tip.hash)
+            {
+                self.folder.take(request.envelope());
+            }
+        }
+        self.round()?;
+        self.folder.sync_pending()
+    }
+
+    /// Runs until it has read the chain and nothing is pending.
+    pub fn finish(&mut self, log: &mut Log) -> Result<(), Error> {
+        let began = self.now;
+        let is_done = |it: &Payer| {
+            it.role() != Role::Starting
+                && it.polled_at().is_some()
+                && it.slots_behind() == 0
+                && it.pending().is_empty()
+        };
+        while !is_done(&self.payer) {
+            assert!(self.now < began + HOUR, "it never finishes");
+            self.now += Duration::from_millis(10);
+            for action in std::mem::take(&mut self.actions) {
+                self.act(log, action);
+            }
+            self.round()?;
+        }
+        Ok(())
+    }
+
+    pub fn pay(
+        &mut self,
+        log: &mut Log,
+        keys: std::ops::Range<u32>,
+        bytes: usize,
+    ) -> Result<(), Error> {
+        self.finish(log)?;
+        self.take(keys, bytes)?;
+        self.finish(log)
+    }
+
+    fn act(&mut self, log: &mut Log, action: Action) {
+        let (now, payer) = (self.now, &mut self.payer);
+        match action {
+            Action::Open(call, _) => {
+                let (interval, bytes) = (Duration::ZERO, 1_000_000);
+                let advice = Advice {
+                    interval,
+                    bytes,
+                    count: 250,
+                    largest_bytes: bytes,
+                    block: Default::default(),
+                };
+                payer.handle_event(now, call, CarryEvent::Advice(advice));
+            }
+            Action::Send(call, batch) => {
+                let digest = batch.header.digest(&Counting::of(&**CLUSTER));
+                payer.handle_event(
+                    now,
+                    call,
+                    CarryEvent::Ordered(digest, log.order(&batch).into()),
+                );
+            }
+            Action::Ask(call, _, question) => payer.handle_answer(now, call, log.answer(question)),
+            Action::Close(_) => {}
+        }
+    }
+
+    /// Stores what there is to store, as the driver does.
+    pub fn round(&mut self) -> Result<(), Error> {
+        self.payer.handle_timeout(self.now);
+        while let Some(output) = self.payer.poll_output() {
+            match output {
+                Output::Begin(tip) => self.folder.begin(tip)?,
+                Output::Link(link) => self.folder.push(self.now, *link)?,
+                Output::Signed(signing) => self.folder.sign(*signing),
+                Output::Act(action) => self.actions.push_back(action),
+            }
+        }
+        self.folder.commit(self.now, self.payer.pending())?;
+        self.folder.make_room(self.now)?;
+        match self.folder.plan_merge() {
+            Some(merge) => self.folder.finish_merge(merge.run(&AtomicBool::new(false))),
+            None => Ok(()),
+        }
+    }
+
+    pub fn position(&self, key: u32) -> Result<Option<Position>, Error> {
+        Ok(self.folder.get(hash(key))?.map(|it| it.position))
+    }
+
+    /// Requires that it answers every key of the log, and no other.
+    pub fn check(&self, log: &Log) -> Result<(), Error> {
+        for (key, position) in &log.positions {
+            assert_eq!(self.position(*key)?, Some(*position), "key {key}");
+            assert_eq!(self.position(key + 1_000_000_000)?, None);
+        }
+        Ok(())
+    }
+}
+
+/// A folder that has paid 3,000 keys, in closed segments and merged runs, and has 10 more pending.
+pub fn used() -> (Arc<MemoryDisk>, Log) {
+    let (disk, mut log) = (memory(0), Log::new());
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    gateway.pay(&mut log, 0..3000, 100).unwrap();
+    gateway.take(3000..3010, 100).unwrap();
+    assert!(disk.files().contains_key("keys/0000000000-0000000004"), "{:?}", disk.files());
+    (disk, log)
+}

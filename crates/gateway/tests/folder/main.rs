@@ -1,0 +1,6 @@
+//! The folder under a real machine, on a disk that loses power, fails, fills and rots.
+
+mod damage;
+mod faults;
+mod fixture;
+mod room;

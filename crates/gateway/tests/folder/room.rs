@@ -1,0 +1,100 @@
+//! The budget: batches go first, keys only when they are old enough, and otherwise the folder is full.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_gateway::folder::Limits;
+use tidelog_store::MemoryDisk;
+
+use crate::fixture::*;
+
+fn bytes(disk: &MemoryDisk) -> u64 {
+    disk.files().values().sum()
+}
+
+/// Pays 250 bytes under each new key until the folder is full, and returns how many that were.
+fn fill(gateway: &mut Gateway, disk: &Arc<MemoryDisk>, log: &mut Log, most_bytes: u64) -> u32 {
+    let mut keys = log.positions.len() as u32;
+    while !gateway.folder.usage().is_full {
+        gateway.pay(log, keys..keys + 250, 250).unwrap();
+        assert!(bytes(disk) <= most_bytes);
+        keys += 250;
+    }
+    keys
+}
+
+/// A day of 3,750 payments a second has 154 bytes a key in 50 GB. The test's proofs lack the acks of 43 validators,
+/// which at 25 batches a second add 19 bytes a key.
+#[test]
+fn a_full_folder_has_every_key_in_135_bytes() {
+    let (disk, mut log) = (memory(0), Log::new());
+    let limits = Limits { disk_bytes: 20_000_000, keep: HOUR };
+    let mut gateway = Gateway::open(&disk, limits).unwrap();
+    let keys = fill(&mut gateway, &disk, &mut log, limits.disk_bytes);
+    println!("{} bytes a key", limits.disk_bytes / u64::from(keys));
+    assert!(limits.disk_bytes / u64::from(keys) <= 135, "{keys} keys");
+    gateway.check(&log).unwrap();
+
+    let (reads, read_bytes) = (disk.reads(), disk.bytes_read());
+    (keys..keys + 10_000).for_each(|key| assert_eq!(gateway.position(key).unwrap(), None));
+    assert!(disk.reads() - reads < 600, "{} reads for new keys", disk.reads() - reads);
+    Gateway::open(&disk, limits).unwrap();
+    assert!(disk.bytes_read() - read_bytes < limits.disk_bytes / 5, "a start reads most of it");
+}
+
+#[test]
+fn keys_age_only_while_it_runs_and_a_full_folder_then_has_room_unasked() {
+    let (disk, mut log) = (memory(0), Log::new());
+    fill(&mut Gateway::open(&disk, SMALL).unwrap(), &disk, &mut log, SMALL.disk_bytes);
+    for is_full in [true, true, false] {
+        let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+        gateway.check(&log).unwrap();
+        gateway.now += HOUR * 2 / 5;
+        gateway.round().unwrap();
+        assert_eq!(gateway.folder.usage().is_full, is_full);
+    }
+}
+
+#[test]
+fn old_keys_are_forgotten_only_for_room_and_young_ones_never() {
+    let (disk, mut log) = (memory(0), Log::new());
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    for round in 0..100 {
+        gateway.now += HOUR / 10;
+        gateway.pay(&mut log, round * 1000..(round + 1) * 1000, 20).unwrap();
+        assert!(bytes(&disk) <= SMALL.disk_bytes && !gateway.folder.usage().is_full);
+        if round % 7 == 0 {
+            gateway = Gateway::open(&disk, SMALL).unwrap();
+            assert!(gateway.payer.pending().is_empty(), "a forgotten key is pending again");
+        }
+        let oldest_kept = if round < 20 { 0 } else { (round - 10) * 1000 };
+        assert!(gateway.position(oldest_kept).unwrap().is_some(), "round {round}");
+    }
+    assert_eq!(gateway.position(0).unwrap(), None);
+}
+
+#[test]
+fn an_empty_folder_counts_the_age_that_keys_had_when_it_read_them() {
+    let (mut log, roomy) = (Log::new(), Limits { disk_bytes: 1 << 30, keep: HOUR });
+    let mut first = Gateway::open(&memory(0), roomy).unwrap();
+    for round in 0..200 {
+        first.now += Duration::from_secs(15);
+        first.pay(&mut log, round * 250..(round + 1) * 250, 1).unwrap();
+    }
+    let mut second = Gateway::open(&memory(1), SMALL).unwrap();
+    second.finish(&mut log).unwrap();
+    second.check(&log).unwrap();
+    assert!(second.folder.usage().is_full);
+    second.now += HOUR * 2 / 3;
+    second.round().unwrap();
+    assert!(!second.folder.usage().is_full && second.position(150 * 250).unwrap().is_some());
+}
+
+#[test]
+fn a_disk_that_is_smaller_than_the_limit_is_never_filled() {
+    let (disk, mut log) = (memory(0), Log::new());
+    disk.leave_room(SMALL.disk_bytes);
+    let mut gateway = Gateway::open(&disk, Limits { disk_bytes: 1 << 40, ..SMALL }).unwrap();
+    assert!(fill(&mut gateway, &disk, &mut log, SMALL.disk_bytes) > 25_000);
+    gateway.check(&log).unwrap();
+}

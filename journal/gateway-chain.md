@@ -1,0 +1,62 @@
+# The gateway signs a chain, and its folder is a cache
+
+## The problem
+
+Only a gateway's folder knew what a key had become. Independent runs showed what follows from that. A second gateway or a backup paid a key
+again. A payment that was sent twice waited until a validator had downloaded its slots, and when a third of 128 validators became slow, 57
+gateways stopped answering. The default disk lasted an average firm one or two hours. Seals, standings, pause detection and large proofs had
+each patched one case of this, and six known issues were left.
+
+With signed batches (X2 to X5) the log itself decides. This page is about the gateway's side, X7 to X13.
+
+## The machine
+
+`crates/chain` has no clock, socket or disk, and keeps its rules apart from its guesses. The index of keys stays outside, since it is too large for
+memory. A key is offered together with the chain hash at which it was looked up, and the machine takes it only if that is its own tip.
+
+These points differ from the design, or settle what it left open.
+
+| | the design | what was built, and why |
+| --- | --- | --- |
+| reading | A list's chain hashes prove that nothing is missing. | Each batch is also applied only with its own marked proof. A position needs that proof anyway, and so a list is only a hint. |
+| a long gap | not said | A day at 25 batches a second has 2 million headers, or about 650 MB. So the walk back keeps one proof for each page, and lists each page again on the way forward. |
+| forgetting | By the `elapsed` of later batches. | By the age that a batch had when it was read, and the folder's own running time since. A full folder writes no batches, so by `elapsed` alone it would stay full for ever. A thief's times now mislead only a folder that is catching up. |
+| a theft | The old key's `elapsed` counts as 0 from a slot on. | A listed slot can be a lie, so the test uses the proven slot above each page. That reads at most one page more. |
+| cancelling | Take over, then cancel. | A key that is in no signed batch needs no takeover. Keys are paid in order, so one number for each batch says which of them it cancels. |
+| patience | 1.5 s while blocks come. | A liar can say that no blocks come. Patience grows by 0.75 s with each move instead, and falls to twice the recent waits. Doubling would leave an hour's patience after an hour's stall. Growing with the measured time of a save would let a liar stretch it by answering just in time. |
+| yielding | After losing the chain, wait 5 to 10 s. | Only if a batch of this copy has counted since its start. Otherwise a restored backup would wait for a gateway that is dead. |
+
+**A trap that the design lacked.** A folder can lose its history and keep its pending keys. It is then an empty folder that has already taken keys, which X11 forbids
+for good reason. So the journal notes up to which slot its keys are known to be absent, and a history that begins later than that is read again from there.
+
+Seven rules were each taken out once: n in the digest, a takeover's hash, the mark, the 32 batches that do not count, an empty folder's refusal, the slot above,
+and that a dead batch is no cancellation. Each time a story in `tests/chain/traps.rs` failed. The random schedules alone caught two of the seven, so the stories are needed.
+
+## The folder
+
+A day of 3,750 payments a second is 324 million keys, and 50 GB allow 154 bytes for each.
+
+| the index | against it |
+| --- | --- |
+| fjall, as before | It aborted on a stray folder, and on a damaged list of tables unless we parsed its private files first. It bypasses `Disk`, so no test could cut its power. |
+| one hash table on the disk | A random read and a random write for each new key. |
+| sorted runs with all filters in memory | 650 MB for that day, and the gateway promises that memory does not grow with the keys. |
+| **sorted runs whose filters are pages** | We own about 460 lines. |
+
+The newest 128 MB of filters are in memory, and the others are read a page at a time, which the kernel caches. Hashes are uniform, so a run needs no fence pointers.
+Runs are not synced when a segment closes, since each page has a checksum and a torn one is made again.
+
+Each key is stored twice: with its order proof (35 bytes), and in the index (54). The first copy is what lets a lost index be made again without the batches, which are dropped first.
+A folder of 20 MB, filled with payments of 250 bytes in batches of 250, held a key for each **104 bytes** of its limit, margins included. Its proofs had no acks. Those of 43 validators would add 19 bytes a key at 25 batches a second.
+
+A retry is known by 16 bytes of its envelope's hash, so its position needs no batch. A retry may name fewer topics, as it always could. Only then, and for a conflict, is the payment itself read.
+
+Pending keys are written to a journal although their batch is written too. Without it, a key that was shown as `pending` could be lost while it waited for a batch.
+The journal is synced when a batch is signed or a key is shown, and not for each request. A batch then costs three syncs, and a payment none.
+
+## What is left
+
+- Coding and signing run on the machine's thread, which the design reckons at 3 µs a payment. That would be most of a core at 250,000 a second. Coding does not depend on the chain hash, so it can move to other threads.
+- The machine takes n for fixed. A chain hash depends on the n of its batch's block, so reading across a change of n needs that epoch's size.
+- A pending key whose journal entry is damaged is paid only when its application retries.
+- Two copies that both keep getting keys take turns, and each refuses new keys for 5 to 10 s at a time.
