@@ -22,6 +22,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [exactly-once](exactly-once.md) | Readers count a payment's first valid copy. Its identity is its whole envelope, so nobody can use up another's key. |
 | [formats-of-signed-batches](formats-of-signed-batches.md) | Headers, blocks and leaves gain their new parts in spare bits, so nothing stored is converted. A slot's kind names its payer. |
 | [importing-earlier-outboxes](importing-earlier-outboxes.md) | An old outbox stays where it is, and its keys are listed once. `submit --key` keeps no state. |
+| [carrying-signed-batches](carrying-signed-batches.md) | A carrier stores only the header, shares its lane by client, and finds a repeat by walking the blocks. |
 | [topics](topics.md) | Validators index each batch under a checkpoint, so a read by topic is provably complete, for 17% more than its payments. |
 | [vote-only](vote-only.md) | A member need not download. After a lost disk it does, until a quorum signs a checkpoint beyond the loss. |
 | [code-and-signatures](code-and-signatures.md) | Leopard Reed-Solomon, BLS for votes, Ed25519 for acks, and certificates that few need verify. |

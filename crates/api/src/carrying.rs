@@ -74,10 +74,14 @@ impl From<DropReason> for core::DropReason {
 impl From<CarryEvent> for CarryResponse {
     fn from(event: CarryEvent) -> Self {
         let event = match event {
-            CarryEvent::Advice(core::Advice { interval, bytes, count, largest_bytes, block }) => {
-                let interval_us = interval.as_micros().try_into().unwrap_or(u32::MAX);
-                Event::Advice(Advice { interval_us, bytes, count, largest_bytes, block: block.0 })
-            }
+            CarryEvent::Advice(advice) => Event::Advice(Advice {
+                interval_us: advice.interval.as_micros().try_into().unwrap_or(u32::MAX),
+                bytes: advice.bytes,
+                count: advice.count,
+                bytes_per_s: advice.bytes_per_s,
+                largest_bytes: advice.largest_bytes,
+                block: advice.block.0,
+            }),
             CarryEvent::Received(bytes) => Event::Received(bytes),
             CarryEvent::Dispersed(batch) => Event::Dispersed(bytes(&batch)),
             CarryEvent::Ordered(_, proof) => Event::Ordered((&*proof).into()),
@@ -95,11 +99,14 @@ impl CarryResponse {
     /// What this claims to tell. It is not verified.
     pub fn event(self, counting: &core::Counting) -> Result<CarryEvent, Malformed> {
         Ok(match present(self.event, "event")? {
-            Event::Advice(Advice { interval_us, bytes, count, largest_bytes, block }) => {
-                let interval = Duration::from_micros(interval_us.into());
-                let block = core::BlockNumber(block);
-                CarryEvent::Advice(core::Advice { interval, bytes, count, largest_bytes, block })
-            }
+            Event::Advice(advice) => CarryEvent::Advice(core::Advice {
+                interval: Duration::from_micros(advice.interval_us.into()),
+                bytes: advice.bytes,
+                count: advice.count,
+                bytes_per_s: advice.bytes_per_s,
+                largest_bytes: advice.largest_bytes,
+                block: core::BlockNumber(advice.block),
+            }),
             Event::Received(bytes) => CarryEvent::Received(bytes),
             Event::Dispersed(batch) => CarryEvent::Dispersed(digest(&batch)?),
             Event::Ordered(proof) => {

@@ -43,9 +43,17 @@ impl Quota {
         (2 * self.batches_per_s as usize).clamp(16, 256)
     }
 
-    /// At most half the unordered allowance, so that one batch never blocks the next.
+    /// The largest batch that gets votes: half the unordered allowance, so that one batch never blocks the next.
+    /// But every allowance admits a batch that an owner has [made](Self::largest_own_batch) under any other,
+    /// since that cannot be split and would block its lane.
     pub fn largest_batch(&self) -> usize {
-        (self.unordered_bytes / 2).min(MAX_BATCH_BYTES as u64) as usize
+        let least = self.unordered_bytes.min(Self::LEAST_UNORDERED_BYTES);
+        (self.unordered_bytes / 2).clamp(least, MAX_BATCH_BYTES as u64) as usize
+    }
+
+    /// The largest batch that an owner makes from what is submitted to it.
+    pub fn largest_own_batch(&self) -> usize {
+        (self.unordered_bytes / 2).min(Self::LEAST_UNORDERED_BYTES) as usize
     }
 
     /// Names the first key that is out of range, and what it may be. The upper limits are far

@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | the port is full | the oldest newcomer from the address that has most |
 //! | the strangers exceed their share | the oldest stranger from the address that has most |
-//! | a client exceeds its share | its connection that has been idle longest. If none is idle, the request is refused. |
+//! | a client exceeds its share | its connection that has been idle longest. If none is idle, the request is refused, unless it has priority and one has carried no such request. |
 //! | a client leaves the list, or loses a right | every connection that it has used |
 
 use std::collections::HashMap;
@@ -60,6 +60,8 @@ struct Recognised {
     /// Every client that has made a request on it. The connection counts against the share of the
     /// first.
     users: Vec<Credential>,
+    /// Whether it has carried a request with [priority](Role::has_priority).
+    has_priority: bool,
 }
 
 impl<R: Role> AccessList<R> {
@@ -181,17 +183,20 @@ impl<R: Role> AccessList<R> {
             return Err(Denial::Foreign);
         }
 
-        if let Some(Recognised { users, .. }) = state.recognised.get_mut(&connection.number) {
-            if !users.contains(&credential) {
-                users.push(credential);
+        let has_priority = client.has_priority(request);
+        if let Some(known) = state.recognised.get_mut(&connection.number) {
+            if !known.users.contains(&credential) {
+                known.users.push(credential);
             }
+            known.has_priority |= has_priority;
             return Ok(client);
         }
         if !state.newcomers.contains(connection) && !state.strangers.contains(connection) {
             return Err(Denial::Unavailable("this connection is closing".into()));
         }
         for surplus in state.surplus(credential, 1) {
-            if surplus.usage().0 {
+            let yields = has_priority && !state.recognised[&surplus.number].has_priority;
+            if surplus.usage().0 && !yields {
                 return Err(client.busy("has too many connections"));
             }
             state.close(&surplus);
@@ -201,26 +206,29 @@ impl<R: Role> AccessList<R> {
         connection.input.charge_to(&client.input, &client.frames);
         state.recognised.insert(
             connection.number,
-            Recognised { connection: connection.clone(), users: vec![credential] },
+            Recognised { connection: connection.clone(), users: vec![credential], has_priority },
         );
         Ok(client)
     }
 }
 
 impl<R> State<R> {
-    /// The connections that a client must give up to have room for `more`: idle ones first.
+    /// The connections that a client must give up to have room for `more`: idle ones first, and last the busy ones with priority.
     fn surplus(&self, credential: Credential, more: usize) -> Vec<Arc<Connection>> {
         let share = self.shares.client(self.clients[&credential].requests.limit());
         if self.recognised.len() + more <= share {
             return Vec::new();
         }
         let own = self.recognised.values().filter(|it| it.users[0] == credential);
-        let mut own: Vec<_> = own.map(|it| &it.connection).collect();
+        let mut own: Vec<_> = own.collect();
         let surplus = (own.len() + more).saturating_sub(share);
         if surplus > 0 {
-            own.sort_by_cached_key(|connection| connection.usage());
+            own.sort_by_cached_key(|it| {
+                let (is_busy, last_used) = it.connection.usage();
+                (is_busy, is_busy && it.has_priority, last_used)
+            });
         }
-        own.into_iter().take(surplus).cloned().collect()
+        own.into_iter().take(surplus).map(|it| it.connection.clone()).collect()
     }
 
     fn make_stranger(&mut self, connection: &Arc<Connection>) {

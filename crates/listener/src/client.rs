@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::Extensions;
+use axum::http::{Extensions, Request};
 use parking_lot::Mutex;
 use tidelog_core::Digest;
 use tokio::time::timeout;
@@ -20,6 +20,8 @@ use crate::messages::{Messages, NO_ROOM};
 const BYTES: usize = 64 << 20;
 /// Room for waiting HTTP/2 frames on all its connections together, which is about 16 MB.
 const FRAMES: usize = 64 << 10;
+/// The reserve of open requests that have priority.
+const RESERVED_REQUESTS: usize = 32;
 /// On an open port all callers are one client, whose budgets are this many times as large.
 pub const OPEN_SHARES: usize = 4;
 
@@ -39,6 +41,12 @@ pub trait Role: Send + Sync + 'static {
     /// Takes on the terms of `new` at a reload. If it declines, the client starts afresh with `new`, and
     /// its connections are closed. It must decline if a right is lost, since open streams have passed that check.
     fn update(&self, new: &Self) -> bool;
+
+    /// Whether a request for `path` is one that the client's others must not crowd out. Such requests have a
+    /// reserve beyond the client's limit, and may take the place of a connection that has carried none.
+    fn has_priority(&self, _path: &str) -> bool {
+        false
+    }
 }
 
 /// One client of an access list.
@@ -56,6 +64,7 @@ pub struct Entry<R> {
 pub(crate) struct Client<R> {
     name: Mutex<Arc<str>>,
     pub requests: Arc<Budget>,
+    reserved_requests: Arc<Budget>,
     pub input: Arc<Budget>,
     pub frames: Arc<Budget>,
     messages: Arc<Budget>,
@@ -69,6 +78,7 @@ impl<R: Role> Client<R> {
         Arc::new(Self {
             name: Mutex::new(entry.name.into()),
             requests: Budget::new(entry.requests),
+            reserved_requests: Budget::new(shares * RESERVED_REQUESTS),
             input: Budget::new(shares * BYTES),
             frames: Budget::new(shares * FRAMES),
             messages: Budget::new(shares * BYTES),
@@ -87,9 +97,14 @@ impl<R: Role> Client<R> {
         stays
     }
 
+    pub fn has_priority(&self, request: &Request<impl Sized>) -> bool {
+        self.role.has_priority(request.uri().path())
+    }
+
     /// Charges one more open request, if there is room.
-    pub fn admit(self: Arc<Self>) -> Result<(Permit<R>, Charge), Denial> {
-        let charge = self.requests.try_charge(1);
+    pub fn admit(self: Arc<Self>, has_priority: bool) -> Result<(Permit<R>, Charge), Denial> {
+        let reserved = has_priority.then(|| self.reserved_requests.try_charge(1));
+        let charge = reserved.flatten().or_else(|| self.requests.try_charge(1));
         let charge = charge.ok_or_else(|| self.busy("has too many open requests"))?;
         Ok((Permit { client: self }, charge))
     }
@@ -101,7 +116,7 @@ impl<R: Role> Client<R> {
     ) -> Result<(Permit<R>, Charge), Denial> {
         match timeout(limit, self.requests.charge(1)).await {
             Ok(charge) => Ok((Permit { client: self }, charge)),
-            Err(_) => self.admit(),
+            Err(_) => self.admit(false),
         }
     }
 

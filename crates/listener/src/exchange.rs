@@ -54,7 +54,8 @@ pub fn start<R: Role>(
 ) -> Responding {
     let (input, routes) = (open.connection.input.clone(), routes.clone());
     let request = request.map(|body| WatchedBody::new(body, input.clone()));
-    let admitted = client.clone().and_then(Client::admit);
+    let admitted =
+        client.clone().and_then(|client| client.clone().admit(client.has_priority(&request)));
     if admitted.is_err()
         && input.has_cancelled_within(UNWINDING)
         && let Ok(client) = client

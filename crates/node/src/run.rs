@@ -188,9 +188,6 @@ async fn serve(
         tokio::spawn(warnings::probe_bucket(bucket, Arc::downgrade(&store), board.clone()));
     }
     let opened = store.clone();
-    let largest = move || opened.largest_unordered_batch();
-    config.check_quota_allows(retry_on_disk(&board, largest, is_transient).await?)?;
-    let opened = store.clone();
     let pin = retry_on_disk(&board, move || opened.payers_pin(), is_transient).await?;
     tokio::spawn(Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?.run());
 

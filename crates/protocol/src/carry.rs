@@ -42,8 +42,12 @@ impl CheckedBatch {
 pub enum CarryNews {
     /// The answer to [`Input::Advise`](crate::Input::Advise).
     Advice(Advice),
-    /// A quorum has been sent the chunks of the batch with this digest.
+    /// The batch with this digest is sealed. Like `Certified`, this is only for measuring.
+    Sealed(Digest),
+    /// A quorum has been sent its chunks.
     Dispersed(Digest),
+    /// It has a certificate of its own.
+    Certified(Digest),
     /// It has this slot. An [`Event::Saved`](crate::Event::Saved) follows, whose mark says whether it counts.
     Ordered(Digest, Slot),
     /// This sending gets it no slot.

@@ -8,21 +8,24 @@
 //! | no stale reads | a barrier passes before a slot that was ordered when it was asked for |
 //! | all committed | [`Audit::owed`] stays non-empty in a calm network |
 //! | counts once | a reader of payments differs from [`Counting`] |
+//! | those of signed batches | see [`Chains`] |
 //!
 //! Besides, a transaction that was refused is never in the log, and no other is in it more often than it
 //! was handed in.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BlockNumber, Digest, FullBlock, Leaf, OrderProof, Position, Slot, ValidatorId, ValidatorSet,
-    Verifier,
+    BlockNumber, Digest, DropReason, FullBlock, Leaf, OrderProof, Position, Slot, ValidatorId,
+    ValidatorSet, Verifier,
 };
 use tidelog_protocol::retrieval::Entry;
-use tidelog_protocol::{Event, Refusal, Ticket};
+use tidelog_protocol::{CarryNews, Event, Refusal, Ticket};
 
+use crate::chains::Chains;
 use crate::counting::Counting;
 
 /// A transaction or a barrier that a client has handed in.
@@ -50,9 +53,9 @@ pub struct Outcome {
     excused: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct Audit {
-    pub liars: ValidatorSet,
+    liars: ValidatorSet,
+    pub chains: Chains,
     blocks: BTreeMap<BlockNumber, Digest>,
     headers: BTreeMap<Slot, Digest>,
     leaves: BTreeMap<Slot, Leaf>,
@@ -81,6 +84,22 @@ fn agree<K: Ord + Debug + Copy, V: PartialEq + Debug>(
 }
 
 impl Audit {
+    pub fn new(verifier: Arc<dyn Verifier>, liars: ValidatorSet) -> Self {
+        Self {
+            chains: Chains::new(verifier, liars.clone()),
+            liars,
+            blocks: BTreeMap::new(),
+            headers: BTreeMap::new(),
+            leaves: BTreeMap::new(),
+            ordered: Slot(0),
+            proven_in_mended: 0,
+            counting: Counting::default(),
+            outcomes: Vec::new(),
+            by_bytes: BTreeMap::new(),
+            by_root: BTreeMap::new(),
+        }
+    }
+
     /// Notes a transaction, which must be new to that validator, or with `None` a barrier.
     pub fn hand_in(&mut self, validator: ValidatorId, transaction: Option<Bytes>) -> Request {
         let number = self.outcomes.len();
@@ -143,6 +162,14 @@ impl Audit {
                 assert!(slot >= outcome.floor, "no stale reads: {outcome:?} passed at slot {slot}");
                 outcome.saved = Some(Position { slot, index: 0 });
             }
+            Event::Carried(_, CarryNews::Dropped(batch, why)) => {
+                self.chains.on_used(who, batch);
+                self.chains.note(if why == DropReason::Void {
+                    "void-batch"
+                } else {
+                    "dropped-batch"
+                });
+            }
             Event::Carried(..)
             | Event::Sealed(..)
             | Event::Certified { .. }
@@ -156,6 +183,7 @@ impl Audit {
             agree("prefix", &mut self.blocks, block.number.minus(1), block.parent);
         }
         agree("prefix", &mut self.blocks, block.number, block.hash());
+        self.chains.on_block(full);
         if block.end_slot() > self.ordered {
             assert!(full.is_consistent(), "prefix: block {} is not its roots", block.number);
             self.ordered = block.end_slot();
@@ -173,7 +201,7 @@ impl Audit {
         );
         agree("saved stays", &mut self.blocks, proof.block.number, proof.block.hash());
         agree("saved stays", &mut self.headers, proof.slot, proof.header.digest());
-        if proof.header.lane != who {
+        if proof.header.lane != who || proof.header.part.is_some() {
             return;
         }
         for number in self.by_root.remove(&(who, proof.header.root)).unwrap_or_default() {
@@ -202,7 +230,10 @@ impl Audit {
         if !agree("same bytes", &mut self.leaves, slot, leaf) {
             return;
         }
-        entry.batch.iter().for_each(|batch| self.counting.on_batch(leaf, batch));
+        if let Some(batch) = &entry.batch {
+            self.counting.on_batch(leaf, batch);
+            self.chains.on_batch(&leaf, batch);
+        }
         for (index, bytes) in (0..).zip(entry.batch.iter().flat_map(|batch| batch.transactions())) {
             let Some(handed) = self.by_bytes.get(bytes) else { continue };
             let Some(number) = handed.get(&lane).or(handed.values().next()) else { continue };
@@ -228,6 +259,7 @@ impl Audit {
                 .map(move |at| (bytes, at))
         });
         self.counting.check(Slot(end as u64), receipts);
+        self.chains.check(&self.leaves);
     }
 
     /// Checks every saved transaction against what readers found at its position.

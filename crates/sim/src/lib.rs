@@ -9,6 +9,7 @@
 //! | let a seed draw the story | [`play`], [`play_all`], or the `tidelog-sim` command |
 //! | let a seed damage a running validator | [`play_ailing`], [`play_all_ailing`], or `tidelog-sim --ailing` |
 //! | let a seed replace disks and keep their archives | [`play_kept_archives`], [`play_all_kept_archives`], or `tidelog-sim --kept-archives` |
+//! | let gateways pay with signed batches meanwhile | [`play_payers`], [`play_all_payers`], or `tidelog-sim --payers` |
 //! | try a very large committee | [`rehearse`] |
 //! | make a validator lie, here or on a real network | [`lies`] |
 //!
@@ -21,12 +22,14 @@
 //! ```
 
 mod audit;
+mod chains;
 mod chaos;
 mod cluster;
 mod counting;
 mod keys;
 pub mod lies;
 mod network;
+mod payers;
 mod rehearsal;
 mod scheduler;
 mod seeds;
@@ -36,11 +39,11 @@ mod witness;
 mod world;
 
 pub use audit::{Outcome, Request};
-pub use chaos::{History, play, play_ailing, play_kept_archives};
+pub use chaos::{History, play, play_ailing, play_kept_archives, play_payers};
 pub use cluster::{Cluster, Cut};
 pub use keys::Signatures;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;
 pub use scheduler::Foresight;
-pub use seeds::{Tally, play_all, play_all_ailing, play_all_kept_archives};
+pub use seeds::{Tally, play_all, play_all_ailing, play_all_kept_archives, play_all_payers};
 pub use shape::Shape;

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 use clap::{ArgAction, Parser, Subcommand};
 use tidelog_core::Thresholds;
 use tidelog_sim::{
-    play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_kept_archives,
+    play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_all_payers,
+    play_kept_archives, play_payers,
 };
 use tracing::Level;
 
@@ -30,6 +31,12 @@ struct Arguments {
     // journal/bug-kept-bucket-restored.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing"])]
     kept_archives: bool,
+    /// Plays the histories in which gateways pay with signed batches.
+    // Runs the gateways' real machine against real validators. Off because it replaces the ordinary histories,
+    // whose payments are unsigned. Turn it on after a change to lanes, blocks or chains. See
+    // journal/carrying-signed-batches.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives"])]
+    payers: bool,
 }
 
 #[derive(Subcommand)]
@@ -61,13 +68,14 @@ fn committee_size(text: &str) -> Result<usize, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, nodes, ailing, kept_archives } = Arguments::parse();
+    let Arguments { command, nodes, ailing, kept_archives, payers } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
             let seeds = from..from.saturating_add(seeds);
             let tally = match (ailing, kept_archives) {
                 (true, _) => play_all_ailing(seeds),
                 (_, true) => play_all_kept_archives(seeds),
+                _ if payers => play_all_payers(seeds),
                 _ => play_all(seeds, nodes),
             };
             print!("{tally}");
@@ -80,6 +88,7 @@ fn main() -> ExitCode {
             let history = match (ailing, kept_archives) {
                 (true, _) => play_ailing(seed),
                 (_, true) => play_kept_archives(seed),
+                _ if payers => play_payers(seed),
                 _ => play(seed, nodes),
             };
             println!("{history:?}");

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidelog_core::View;
 
-use crate::{History, play, play_ailing, play_kept_archives};
+use crate::{History, play, play_ailing, play_kept_archives, play_payers};
 
 /// After this many failures the remaining seeds are not played.
 const MOST_FAILURES: usize = 20;
@@ -53,6 +53,11 @@ pub fn play_all_ailing(seeds: Range<u64>) -> Tally {
 /// Like [`play_all`], for the histories of [`play_kept_archives`].
 pub fn play_all_kept_archives(seeds: Range<u64>) -> Tally {
     tally(seeds, " --kept-archives", play_kept_archives)
+}
+
+/// Like [`play_all`], for the histories of [`play_payers`].
+pub fn play_all_payers(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --payers", play_payers)
 }
 
 /// `flags` make the command replay a history of `play`.

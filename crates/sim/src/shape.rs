@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Digest, Rules, Thresholds, ValidatorId};
+use tidelog_core::{Digest, Protocol, Rules, Thresholds, ValidatorId};
 use tidelog_protocol::Tuning;
 use tidelog_store::{ArchiveKey, Settings};
 
@@ -42,12 +42,12 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// `n` honest validators with the default settings.
+    /// `n` honest validators with the default settings, in a log that has no payers and is not cut over.
     pub fn of(n: usize) -> Self {
         Self {
             seed: 0,
             n,
-            rules: Rules::for_size(n),
+            rules: Rules { protocol: Protocol::UNSIGNED, ..Rules::for_size(n) },
             tuning: Tuning::default(),
             signatures: Signatures::Modelled,
             liars: Vec::new(),
@@ -84,6 +84,10 @@ impl Shape {
 
     pub(crate) fn archive_key(id: ValidatorId) -> ArchiveKey {
         ArchiveKey::derive(&Digest::of(&id.0.to_le_bytes()).0, Digest::ZERO)
+    }
+
+    pub(crate) fn has_payers(&self) -> bool {
+        !self.rules.payers.is_empty()
     }
 
     pub(crate) fn settings(&self, id: ValidatorId) -> Settings {

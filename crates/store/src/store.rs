@@ -283,14 +283,6 @@ impl Store {
         self.safety.own_batch(root)
     }
 
-    /// The size of the largest own batch that is not retired, or 0.
-    pub fn largest_unordered_batch(&self) -> Result<usize> {
-        let mut unordered = self.own_batches().into_iter().filter(|own| own.slot.is_none());
-        unordered.try_fold(0, |largest, own| {
-            Ok(self.own_batch(&own.root)?.map_or(largest, |bytes| bytes.len().max(largest)))
-        })
-    }
-
     /// Whose it is.
     pub fn validator(&self) -> ValidatorId {
         self.settings.me

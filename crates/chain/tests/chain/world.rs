@@ -35,6 +35,7 @@ impl World {
             interval: TICK,
             bytes: 100_000,
             count: 3,
+            bytes_per_s: 2_000_000,
             largest_bytes: 8_000_000,
             block: Default::default(),
         };

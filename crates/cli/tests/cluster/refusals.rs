@@ -5,9 +5,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 
-use tidelog_core::{Committee, Digest, Membership};
-use tidelog_node::Config;
-use tidelog_store::{Commit, FolderArchive, FolderDisk, Store};
+use tidelog_core::{Committee, Membership};
 
 use crate::harness::{Cluster, until};
 
@@ -116,25 +114,6 @@ fn an_export_of_a_topic_that_no_payment_can_have_is_refused() {
             cluster.refusal(&["export", "--database", "host=/nowhere", "--topic", &topic]);
         assert!(refusal.contains("a topic"), "{refusal}");
     }
-}
-
-#[test]
-fn a_quota_too_low_for_a_batch_that_is_not_yet_ordered_is_refused_with_one_that_will_do() {
-    let mut cluster = Cluster::created(4);
-    let settings = Config::load(&cluster.path(NODE_0[2])).unwrap().store_settings();
-    let disk = Arc::new(FolderDisk::open(cluster.data(0)).unwrap());
-    let mut commit = Commit::default();
-    commit.put_own_batch(Digest::ZERO, vec![0; 3_000_000].into());
-    let archive = Arc::new(FolderArchive::new(disk.clone()));
-    Store::open(disk, archive, settings).unwrap().0.commit(&commit).unwrap();
-
-    let quota = |bytes| format!("unordered_bytes = {bytes}");
-    cluster.edit(".tidelog/cluster.toml", &quota(24_000_000), &quota(5_999_999));
-    let refusal = cluster.refusal(&NODE_0);
-    assert!(refusal.contains("`unordered_bytes`") && refusal.contains("6000000"), "{refusal}");
-    cluster.edit(".tidelog/cluster.toml", &quota(5_999_999), &quota(6_000_000));
-    cluster.start_all();
-    cluster.until_voting(0);
 }
 
 #[test]

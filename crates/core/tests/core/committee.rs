@@ -84,9 +84,12 @@ fn what_follows_from_the_settings_is_the_same_for_everybody() {
         (40, 80)
     );
     assert_eq!(rules.default_quota.largest_batch(), MAX_BATCH_BYTES);
+    let with = |unordered_bytes| Quota { unordered_bytes, ..rules.default_quota };
+    assert_eq!(with(10_000_000).largest_batch(), 5_000_000);
+    assert_eq!(with(5_000_000).largest_own_batch(), 2_500_000);
     assert_eq!(
-        Quota { unordered_bytes: 5_000_000, ..rules.default_quota }.largest_batch(),
-        2_500_000
+        with(Quota::LEAST_UNORDERED_BYTES).largest_batch(),
+        with(u64::MAX).largest_own_batch()
     );
 }
 

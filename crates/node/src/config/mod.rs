@@ -62,22 +62,6 @@ impl Config {
         Ok(config)
     }
 
-    /// Nobody votes for a batch beyond the quota, so its lane would stand still behind it.
-    pub(crate) fn check_quota_allows(&self, unordered_batch: usize) -> Result<(), FileError> {
-        if unordered_batch <= self.cluster.committee.rules().quota(self.id()).largest_batch() {
-            return Ok(());
-        }
-        let problem = format!(
-            "`unordered_bytes` is too low for a batch of {unordered_batch} bytes, which this \
-             validator has accepted and is not yet ordered"
-        );
-        let remedy = format!(
-            "make it at least {} in every validator's cluster file until that batch is in the log",
-            2 * unordered_batch
-        );
-        Err(FileError::new(&self.file.cluster, problem, remedy))
-    }
-
     /// Liars could fill a chunk store that is too small for the quota, and so halt the log.
     fn check_chunk_budget(&self) -> Result<(), FileError> {
         let (settings, quota) =

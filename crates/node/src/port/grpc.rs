@@ -114,7 +114,13 @@ async fn carry(State(shared): State<Arc<Shared>>, request: Request) -> Result<Re
     let permit = Permit::of(request.extensions())?.require(Right::Submit)?.for_paying();
     let requests = permit.messages(request.into_body());
     let (answers, mut receiver) = mpsc::channel(ANSWERS);
-    tokio::spawn(carrying::serve(shared.services()?, permit, requests, answers));
+    tokio::spawn(carrying::serve(
+        shared.services()?,
+        shared.metrics.clone(),
+        permit,
+        requests,
+        answers,
+    ));
     Ok(grpc::respond(stream::poll_fn(move |context| receiver.poll_recv(context))))
 }
 
@@ -125,6 +131,8 @@ async fn get_chain(
     let permit = Permit::of(request.extensions())?.for_paying();
     let asked: ChainRequest = only_message(request, &permit).await?;
     let query = asked.try_into().map_err(Rejection::from)?;
+    // Until it votes, its disk may be old or empty, and it would pass off an early end as the chain's.
+    shared.require_voting()?;
     let page = carrying::chain(&shared.services()?, &permit, query).await?;
     Ok(respond_with(ChainPage::from(page)))
 }

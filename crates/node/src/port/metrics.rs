@@ -16,7 +16,7 @@ use tidelog_listener::{PortMetrics, Role};
 
 use super::member_metrics::{Members, OverviewSource};
 use super::submissions::Place;
-use super::timing::{STAGES, WeightedHistogram};
+use super::timing::{STAGES, Timing, WeightedHistogram};
 
 /// Says how the validator is doing.
 pub type StatusSource = Arc<dyn Fn() -> Status + Send + Sync>;
@@ -90,12 +90,15 @@ impl Metrics {
 
     /// Notes that the receipts for `places` have just been handed to a client's connection.
     pub fn time_stages(&self, places: &[Place]) {
-        let now = Instant::now();
-        for timing in places.iter().flat_map(|place| &place.timings) {
-            for (stage, wait) in STAGES.into_iter().zip(timing.stages(now)) {
-                let histogram = self.stage_seconds.get_or_create(&[("stage", stage)]);
-                histogram.observe(wait, timing.transactions);
-            }
+        places.iter().flat_map(|place| &place.timings).for_each(|timing| self.time(timing));
+    }
+
+    /// The same for transactions that arrived together.
+    pub fn time(&self, timing: &Timing) {
+        for (stage, wait) in STAGES.into_iter().zip(timing.stages(Instant::now())) {
+            self.stage_seconds
+                .get_or_create(&[("stage", stage)])
+                .observe(wait, timing.transactions);
         }
     }
 

@@ -10,6 +10,7 @@ use axum::body::Body;
 use axum::http::Extensions;
 use parking_lot::Mutex;
 use tidelog_api::Window;
+use tidelog_api::tidelog_server::SERVICE_NAME;
 use tidelog_core::{Advice, PayerHeader};
 use tidelog_listener::{Budget, Charge, Messages, Role};
 use tidelog_net::RateLimiter;
@@ -72,6 +73,10 @@ impl Client {
         self.entry.lock().clone()
     }
 
+    fn may_pay(&self) -> bool {
+        self.entry().rights.contains(&Right::Submit)
+    }
+
     fn bill(&self, purpose: Purpose) -> Bill {
         Bill::new(self.read_rate.lock()[purpose as usize].clone(), self.entry().read_bytes_per_s)
     }
@@ -89,6 +94,11 @@ impl Role for Client {
             *self.entry.lock() = new;
         }
         keeps_rights
+    }
+
+    fn has_priority(&self, path: &str) -> bool {
+        let method = path.strip_prefix('/').and_then(|it| it.strip_prefix(SERVICE_NAME));
+        matches!(method, Some("/Carry" | "/GetChain" | "/GetBatch")) && self.may_pay()
     }
 }
 
@@ -122,7 +132,7 @@ impl Permit {
 
     /// The same permit, charged to what its client has for paying if that may submit.
     pub fn for_paying(self) -> Self {
-        let may_pay = self.0.role().entry().rights.contains(&Right::Submit);
+        let may_pay = self.0.role().may_pay();
         Self(self.0, if may_pay { Purpose::Paying } else { Purpose::Other })
     }
 
@@ -186,6 +196,7 @@ impl Permit {
         Advice {
             bytes: advice.bytes.min(most(entry.submit_bytes_per_s)),
             count: advice.count.min(most(entry.submit_transactions_per_s)),
+            bytes_per_s: advice.bytes_per_s.min(entry.submit_bytes_per_s.unwrap_or(u64::MAX)),
             ..advice
         }
     }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use tidelog_api::State;
+use tidelog_api::{State, Status};
 use tidelog_core::{Quota, Slot, Verifier};
 use tidelog_daemon::DiskWatch;
 use tokio::sync::watch;
@@ -83,12 +83,17 @@ impl Shared {
 
     /// Whether the validator is voting and making progress, or why not.
     pub fn progress(&self) -> Result<(), Rejection> {
+        let status = self.require_voting()?;
+        let seconds = status.stalled_ms / 1000;
+        let why = || Rejection::Unavailable(format!("the log has not moved here for {seconds} s"));
+        (!status.is_stalled()).then_some(()).ok_or_else(why)
+    }
+
+    /// The validator's status if it is voting, or why it is not.
+    pub fn require_voting(&self) -> Result<Status, Rejection> {
         let status = (self.status)();
         let why = match status.state() {
-            State::Voting if !status.is_stalled() => return Ok(()),
-            State::Voting => {
-                format!("the log has not moved here for {} s", status.stalled_ms / 1000)
-            }
+            State::Voting => return Ok(status),
             state if status.detail.is_empty() => format!("this validator is {}", state.name()),
             state => format!("this validator is {}: {}", state.name(), status.detail),
         };

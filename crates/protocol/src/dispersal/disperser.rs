@@ -8,7 +8,6 @@ use tidelog_core::{BatchId, BlockNumber, Encoding, Fences, ValidatorId, Validato
 
 use super::rounds::Rounds;
 use crate::context::Context;
-use crate::step::Event;
 use crate::wire::{AvailabilityCertificate, DispersalMessage, Offer, SignedHeader};
 
 pub(crate) struct Disperser {
@@ -149,9 +148,6 @@ impl Dispersing {
             return false;
         }
         let Some(certificate) = self.rounds.certificate(cx) else { return false };
-        if certificate.header.length > 0 && certificate.header.part.is_none() {
-            cx.emit(Event::Certified { root: certificate.header.root });
-        }
         (self.certificate, self.encoding) = (Some(certificate), None);
         true
     }

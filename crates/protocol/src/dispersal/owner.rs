@@ -301,6 +301,19 @@ impl Owner {
         }
     }
 
+    /// Tells of a batch's new certificate, for measuring.
+    pub fn on_certified(&self, cx: &mut Context, id: BatchId) {
+        match self.unordered.get(&id).map(|it| (&it.origin, it.signed.header)) {
+            Some((Origin::Carried(Some(it)), _)) => {
+                cx.emit(Event::Carried(it.stream, CarryNews::Certified(it.digest)))
+            }
+            Some((Origin::Own { .. }, Header { root, length: 1.., .. })) => {
+                cx.emit(Event::Certified { root })
+            }
+            _ => {}
+        }
+    }
+
     /// Whether it has a batch of its own to seal. If `blocks_wanted`, an empty one will do.
     pub fn has_own_to_seal(&self, blocks_wanted: bool) -> bool {
         !self.pending.is_empty()
@@ -355,7 +368,7 @@ impl Owner {
                 }
                 Contents { batch, barrier, tickets: Vec::new() }
             }
-            _ => self.pending.take(room.min(limit)),
+            _ => self.pending.take(room.min(limit).min(cx.env.own_quota().largest_own_batch())),
         };
         let Contents { batch, tickets, barrier } = contents;
         let nonce = barrier.map_or_else(|| Digest(cx.env.rng.random()), |it| it.nonce);
@@ -385,6 +398,7 @@ impl Owner {
         let (parent, room) = self.room(cx)?;
         let CheckedBatch { header, digest, batch, encoding } = self.carried.take(stream, room)?;
         let header = Header::carrying(&parent, &header, Digest(cx.env.rng.random()));
+        cx.emit(Event::Carried(stream, CarryNews::Sealed(digest)));
         let origin = Origin::Carried(Some(Sending { stream, digest, is_dispersed: false }));
         self.seal(cx, head, header, (batch.bytes().clone(), encoding), origin);
         Some(Launch::Sealed(header))

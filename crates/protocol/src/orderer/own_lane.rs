@@ -99,6 +99,7 @@ impl OwnLane<'_> {
             interval: self.policy.advised_interval(&self.cx.env, stream),
             bytes: bytes.min(largest_bytes as usize) as u32,
             count: count.min(largest_count) as u32,
+            bytes_per_s: self.policy.advised_rate(&self.cx.env, stream),
             largest_bytes,
             block: self.ledger.head().block.number,
         };
@@ -121,6 +122,7 @@ impl OwnLane<'_> {
     }
 
     fn announce(&mut self, id: BatchId) {
+        self.owner.on_certified(self.cx, id);
         self.owner.disperser.announce(self.cx, id, self.policy.can_wait_for_certificate(id));
     }
 

@@ -14,7 +14,7 @@ use tidelog_core::Batch;
 
 use super::links::Links;
 use super::parameters::ordering::batch_limit::*;
-use super::parameters::ordering::batch_timer::EACH_LANE;
+use super::parameters::ordering::batch_timer::{EACH_LANE, QUOTA_SHARE};
 use crate::env::Env;
 use crate::rate_limiter::{RateLimiter, batches_per_s};
 
@@ -49,8 +49,15 @@ impl BatchLimit {
     pub fn advised(&self, env: &Env, uplink: &RateLimiter) -> (usize, u64) {
         let quota = env.own_quota();
         let allowed = |per_s: u64| (per_s as f64 * quota_seconds(env)).ceil() as u64;
-        let bytes = uplink_takes(env, uplink).min(self.voters_take);
+        let bytes = uplink_takes(env, uplink).min(self.voters_take).min(quota.largest_own_batch());
         (bytes.min(allowed(quota.bytes_per_s) as usize), allowed(quota.transactions_per_s))
+    }
+
+    /// What the lane can carry, as far as its uplink and its quota go.
+    pub fn bytes_per_s(&self, env: &Env, uplink: &RateLimiter) -> f64 {
+        let dispersed =
+            uplink.amount_in(Duration::from_secs(1)) * env.thresholds.k / env.thresholds.q;
+        (dispersed as f64).min(QUOTA_SHARE * env.own_quota().bytes_per_s as f64)
     }
 
     /// How many submitted bytes may wait for a batch: about half a second's worth.

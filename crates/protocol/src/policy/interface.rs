@@ -179,6 +179,14 @@ impl Policy {
         self.batch_limit.advised(env, &self.offers.uplink)
     }
 
+    /// The bytes a second that are the share of `stream` in what the lane can carry.
+    pub fn advised_rate(&self, env: &Env, stream: StreamId) -> u64 {
+        let lane = self.batch_limit.bytes_per_s(env, &self.offers.uplink);
+        let by_turns =
+            self.advised_size(env).0 as f64 / self.advised_interval(env, stream).as_secs_f64();
+        by_turns.min(lane / f64::from(self.turns.one_in(Some(stream)))) as u64
+    }
+
     /// The time from one turn of `stream` to its next.
     pub fn advised_interval(&self, env: &Env, stream: StreamId) -> Duration {
         self.batch_timer.advised(env, &self.links, self.turns.one_in(Some(stream)))

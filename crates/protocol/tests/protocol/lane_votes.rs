@@ -72,9 +72,9 @@ fn a_false_offer_gets_no_vote_and_its_sender_is_ignored() {
 }
 
 #[test]
-fn the_largest_batch_is_half_the_allowance() {
+fn a_batch_beyond_the_largest_gets_no_vote() {
     let mut rules = asynchronous();
-    rules.default_quota.unordered_bytes = 2000;
+    rules.default_quota.unordered_bytes = 1000;
     let mut solo = Solo::with(rules);
     assert!(solo.offer(&opening(1, 1).tip(), &[7; 997]).1.has_lane_vote());
     assert!(!solo.offer(&opening(2, 1).tip(), &[7; 998]).1.has_lane_vote());

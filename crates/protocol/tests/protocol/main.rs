@@ -6,6 +6,7 @@
 mod blocks;
 mod bounds;
 mod cancelling_keys;
+mod carrying;
 mod certificates;
 mod checkpoints;
 mod durability;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{LaneRates, ValidatorId};
+use tidelog_core::{LaneRates, Protocol, ValidatorId};
 use tidelog_store::ReadFault;
 
 use super::nemesis::Theme;
@@ -84,6 +84,15 @@ pub(super) fn shape_with_kept_archives(seed: u64, rng: &mut ChaCha8Rng) -> Shape
         kept_archives: Some(one_of(rng, [1.0, 1.0, 0.95, 0.7])),
         ..shape
     }
+}
+
+/// A cluster with so many `accounts`, which is cut over from the start or by its first signed batch.
+pub(super) fn shape_with_payers(seed: u64, accounts: u16, rng: &mut ChaCha8Rng) -> Shape {
+    let n = one_of(rng, [4, 4, 4, 5, 7, 7]);
+    let mut shape = self::shape(seed, Some(n), rng);
+    shape.rules.payers = crate::payers::list(accounts);
+    shape.rules.protocol = one_of(rng, [Protocol::UNSIGNED, Protocol::SIGNED]);
+    shape
 }
 
 fn with_small_stores(mut shape: Shape, rng: &mut ChaCha8Rng) -> Shape {
@@ -174,5 +183,8 @@ pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
         (Lie::Replay, 0.5),
         (Lie::Flood, 0.06 * noise),
     ];
-    odds.into_iter().filter(|(_, odds)| rng.random_bool(*odds)).map(|(lie, _)| lie).collect()
+    // It comes first, since only the first lie that takes over the lane gets its votes.
+    let forgery = shape.has_payers().then_some((Lie::ForgeBatches, 0.6));
+    let odds = forgery.into_iter().chain(odds);
+    odds.filter(|(_, odds)| rng.random_bool(*odds)).map(|(lie, _)| lie).collect()
 }

@@ -82,7 +82,7 @@ fn silence(nemesis: &mut Nemesis, owner: u16, voters: Vec<ValidatorId>) {
             && !(Topic::of(packet) == Topic::Offers && voters.contains(packet.to))
     });
     // Readers would rather fetch a large batch in chunks, and a small one whole.
-    let largest = nemesis.cluster.world.shape.rules.default_quota.largest_batch() - 100;
+    let largest = nemesis.cluster.world.shape.rules.default_quota.largest_own_batch() - 100;
     let bytes = one_of(nemesis.rng, [100, 600_000]).min(largest);
     nemesis.cluster.submit_any(owner, bytes);
     nemesis.count("silence-owner");

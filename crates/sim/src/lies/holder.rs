@@ -20,6 +20,7 @@ use tidelog_protocol::wire::retrieval::{
 use tidelog_protocol::wire::{Cut, Decision, ElectedCertificate, QuorumCertificate};
 
 use super::false_holdings::FalseHoldings;
+use super::false_marks::falsify_marks;
 use super::forger::made_up_block;
 use super::leech::DownloadLeech;
 use super::tarpit::Tarpit;
@@ -163,6 +164,9 @@ fn misplace(answer: &mut Answer, rng: &mut ChaCha8Rng) {
         Answer::Blocks(blocks) => {
             let which = rng.random_range(0..blocks.len());
             match rng.random_range(0..3) {
+                _ if !blocks[which].accounts.is_empty() && rng.random() => {
+                    falsify_marks(&mut blocks[which], rng)
+                }
                 0 => _ = blocks.remove(which),
                 // No hash covers a block's decision.
                 1 => blocks.iter_mut().for_each(|full| full.decision = made_up_decision(full)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{BlockNumber, Fences, Thresholds, Tip, ValidatorId, ValidatorSet};
+use tidelog_core::{Accounts, BlockNumber, Fences, Thresholds, Tip, ValidatorId, ValidatorSet};
 use tidelog_protocol::wire::{Decision, Message};
 use tidelog_protocol::{Event, Input, Ordering, Outgoing, Setup, Step, Summary};
 
@@ -55,6 +55,8 @@ pub(super) struct Context {
     pub fences: Fences,
     /// Each lane's ordered tip, once it has seen a block.
     pub ordered: Vec<Tip>,
+    /// The table in that block.
+    pub accounts: Accounts,
     pub rng: ChaCha8Rng,
     pub pool: Arc<Mutex<Pool>>,
     /// For the orderer, on top of what it hears.
@@ -118,6 +120,7 @@ impl Liar {
             fences: Fences::none(setup.verifier.thresholds()),
             pool: misbehaviour.pool.clone(),
             ordered: Vec::new(),
+            accounts: Accounts::default(),
             extra_inputs: Vec::new(),
             events: Vec::new(),
             sends: Vec::new(),
@@ -171,6 +174,7 @@ impl Liar {
                 Lie::Censor { victims } => Box::new(Censor(victims.iter().copied().collect())),
                 Lie::Stall => Box::new(Stall::default()),
                 Lie::Flood => Box::new(Flood::default()),
+                Lie::ForgeBatches => Box::new(Takeover::new(Aim::Forge, 4.0, 300, generation)),
                 Lie::Lure => Box::new(Lure),
                 Lie::MendedJunk => {
                     let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
@@ -243,6 +247,7 @@ impl Ordering for Liar {
                 self.cx.head = full.block.number;
                 self.cx.fences = full.fences.clone();
                 self.cx.ordered.clone_from(&full.tips);
+                self.cx.accounts.clone_from(&full.accounts);
                 self.note(|pool, _| {
                     Decision::of(full).inspect(|it| pool.note_elected(Role::Commit, &it.proof));
                 });

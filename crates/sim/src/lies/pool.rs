@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ballot, BlockNumber, Coin, Digest, Header, Signature, Signer, Statement, ValidatorId,
-    ValidatorSet, View, Vote,
+    Ballot, BlockNumber, Coin, Digest, Header, PayerSigner, Signature, SignedBatch, Signer,
+    Statement, ValidatorId, ValidatorSet, View, Vote,
 };
 use tidelog_protocol::Outgoing;
 use tidelog_protocol::wire::{
@@ -40,6 +40,9 @@ pub(super) struct Pool {
     pub offered: VecDeque<(Header, BlockNumber)>,
     /// True certificates of the liars' lanes that nobody else has seen.
     pub withheld: Vec<AvailabilityCertificate>,
+    /// The newest that gateways have sent, and the keys of theirs that the liars have.
+    pub signed_batches: VecDeque<SignedBatch>,
+    pub stolen: Vec<PayerSigner>,
     /// All batches of `miscode`, by their headers' digests. Only the simulator tells that lie.
     pub miscoded: BTreeMap<Digest, Arc<Miscoding>>,
 }

@@ -17,6 +17,7 @@ use tidelog_protocol::wire::{
     RecoveryMessage, ViewChange, ViewMessage,
 };
 
+use super::false_marks::falsify_marks;
 use super::forger::{Forger, made_up_block};
 use super::liar::{Context, Strategy};
 use super::pool::{Role, keep};
@@ -163,6 +164,10 @@ impl Replay {
     /// Gives a recent block other contents, or a false decision. Made-up blocks form a
     /// chain, though a true block may follow them.
     fn falsify_block(&mut self, cx: &mut Context, full: &mut FullBlock) -> Option<()> {
+        if !full.accounts.is_empty() && cx.rng.random() {
+            falsify_marks(full, &mut cx.rng);
+            return Some(());
+        }
         let real = full.block;
         let parent = self.made_up.iter().find(|(it, _)| it.hash() == real.parent).map(|it| it.1);
         match cx.rng.random_range(0..if parent.is_some() { 60 } else { 20 }) {

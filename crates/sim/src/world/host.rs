@@ -116,6 +116,10 @@ impl Host {
         self.process.is_some()
     }
 
+    pub(super) fn has_orderer(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.orderer.is_some())
+    }
+
     pub fn summary(&self) -> Option<Summary> {
         Some(self.process.as_ref()?.orderer.as_ref()?.summary())
     }

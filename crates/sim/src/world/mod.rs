@@ -3,29 +3,35 @@
 //! Each thing that a real validator does on a thread of its own is an event here: a poll, a sync, a
 //! slow task, maintenance. Events happen one at a time, in an order that only the seed decides.
 
+mod gateways;
 mod holding;
 mod host;
 mod late_answers;
 mod miscoded;
 mod off_disk;
 mod ordering;
+mod ports;
 mod reading;
 mod tasks;
 mod wires;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{ValidatorId, Verifier};
+use tidelog_protocol::StreamId;
 use tidelog_protocol::retrieval::{Input, Job};
 
+pub(crate) use self::gateways::GatewayId;
+use self::gateways::{Gateway, Reply};
 pub(crate) use self::host::Host;
 pub(crate) use self::late_answers::LateAnswers;
 pub(crate) use self::off_disk::OffDisk;
+use self::ports::{AtPort, Call};
 pub(crate) use self::tasks::Stall;
 use crate::Shape;
 use crate::audit::Audit;
@@ -40,6 +46,9 @@ enum Happening {
     Arrival(Packet),
     /// For one incarnation of one host. It lapses if the host has restarted since.
     Turn(HostId, u32, Turn),
+    /// On a call of this client.
+    AtPort(u64, Box<AtPort>),
+    Reply(GatewayId, Box<Reply>),
 }
 
 #[derive(Debug)]
@@ -67,6 +76,12 @@ pub(crate) struct World {
     pub rng: ChaCha8Rng,
     pub keys: Keys,
     pub hosts: Vec<Host>,
+    pub gateways: BTreeMap<GatewayId, Gateway>,
+    /// What the liars share.
+    pub liars: Misbehaviour,
+    calls: BTreeMap<StreamId, Call>,
+    /// How many clients there have been.
+    clients: u64,
     pub network: Network,
     pub scheduler: Option<Scheduler>,
     pub late_answers: Option<LateAnswers>,
@@ -97,11 +112,14 @@ impl World {
         let signer = |id| Watched::new(keys.signer(id), truth.signed.clone());
         let hosts: Vec<_> =
             ids.map(|id| Host::found(&shape, signer(id), &liars, rng.random())).collect();
-        let mut audit = Audit::default();
-        audit.liars = shape.liars.iter().copied().collect();
+        let audit = Audit::new(keys.verifier.clone(), shape.liars.iter().copied().collect());
         let mut world = Self {
             now: Duration::ZERO,
             network: Network::new(hosts.len()),
+            gateways: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            clients: 0,
+            liars,
             scheduler: None,
             late_answers: None,
             cut_backs: 0,
@@ -133,6 +151,16 @@ impl World {
         self.hosts.iter().filter(|host| host.misbehaviour.is_none())
     }
 
+    /// Shows the model of the chains those blocks that honest validators have stored and never announced.
+    pub fn complete_chains(&mut self) {
+        let stored = |world: &Self, number| {
+            world.honest().find_map(|host| host.stores()?.store().blocks().get(number).ok()?)
+        };
+        while let Some(full) = stored(self, self.audit.chains.next_block()) {
+            self.audit.on_block(&full);
+        }
+    }
+
     /// A hash of when every event so far happened, and of the log.
     pub fn history(&self) -> u64 {
         let mut history = self.history.clone();
@@ -157,6 +185,8 @@ impl World {
                 {
                     self.take_turn(host, turn);
                 }
+                Some(Happening::AtPort(client, what)) => self.at_port(client, *what),
+                Some(Happening::Reply(gateway, reply)) => self.tell_gateway(gateway, *reply),
                 _ => {}
             }
         }

@@ -142,6 +142,7 @@ impl World {
         self.post(host, step.after_sync);
         for event in step.events {
             tracing::debug!("{event:?}");
+            self.port_hears(host, &event);
             if let Event::Block(full) = event {
                 self.tell_retriever(host, retrieval::Input::Block(full));
             }

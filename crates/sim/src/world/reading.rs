@@ -101,7 +101,10 @@ impl World {
     fn read(&mut self, host: HostId, event: Event) {
         self.truth.on_retrieval(self.hosts[host].id, &event);
         if let Event::Retrieved(entries) | Event::Recalled(entries) = &event {
-            entries.iter().for_each(|entry| self.check_miscoded(entry));
+            for entry in entries {
+                self.check_miscoded(entry);
+                self.port_has_entry(host, entry);
+            }
         }
         let Some(process) = &mut self.hosts[host].process else { return };
         match event {

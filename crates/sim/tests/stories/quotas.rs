@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{LaneRates, Slot, ValidatorId};
+use tidelog_core::{LaneRates, Quota, Slot, ValidatorId};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape};
 
@@ -121,5 +121,25 @@ fn so_does_one_that_uses_all_its_bytes_or_all_its_transactions() {
         let payment = cluster.submit_any(0, 20);
         cluster.run_for(2 * SECOND);
         assert!(cluster.is_saved(payment), "{rates:?}: {:?}", cluster.outcome(payment));
+    }
+}
+
+#[test]
+fn a_batch_that_was_accepted_before_the_allowance_was_lowered_does_not_block_its_lane() {
+    for is_void in [true, false] {
+        let mut shape = Shape::of(4);
+        shape.rules.default_quota.unordered_bytes = 200_000;
+        let lowered = Quota { unordered_bytes: 48_000, ..shape.rules.default_quota };
+        let mut cluster = Cluster::of(shape);
+        cluster.lose(|_| true);
+        // Two are more than the new allowance, which ends their generation.
+        let mut accepted = Vec::new();
+        for _ in 0..=u8::from(is_void) {
+            let request = cluster.submit_any(0, 40_000);
+            cluster.run_until("it to be accepted", |it| it.outcome(request).accepted.is_some());
+            accepted.push(request);
+        }
+        cluster.restart_with(lowered).release().run_until_quiet();
+        assert!(accepted.iter().all(|request| cluster.positions_of(*request).len() == 1));
     }
 }

@@ -2,7 +2,8 @@
 
 use tidelog_core::View;
 use tidelog_sim::{
-    Tally, play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, rehearse,
+    Tally, play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_all_payers,
+    rehearse,
 };
 
 /// How many kinds of each the seeds draw.
@@ -54,6 +55,18 @@ fn histories_of_archives_that_outlive_their_disks_keep_every_promise() {
     let tally = play_all_kept_archives(0..200);
     assert_passed(&tally);
     assert!(tally.troubles["adopted-slot"] > 10_000, "{:?}", tally.troubles);
+}
+
+#[test]
+fn histories_in_which_gateways_pay_keep_every_promise() {
+    let tally = play_all_payers(0..300);
+    assert_passed(&tally);
+    let batches =
+        ["counted", "stale", "forged", "thief's", "void", "resent"].map(|it| format!("{it}-batch"));
+    let others = ["takeover", "paid-key", "cancelled-key", "batch-ahead-of-log", "fork-gateway"];
+    for what in batches.iter().map(String::as_str).chain(others) {
+        assert!(tally.troubles.get(what) > Some(&20), "{what} is rare");
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidelog_api::{CarryRequest, MAX_REQUEST_BYTES, Malformed};
@@ -20,6 +20,7 @@ use crate::port::permit::Permit;
 use crate::port::rejection::Rejection;
 use crate::port::shared::Services;
 use crate::port::storage::off_runtime;
+use crate::port::timing::Timing;
 
 /// A batch takes this many times its length in memory, with its chunks.
 const COPIES: usize = 4;
@@ -52,10 +53,17 @@ impl Intake<'_> {
             let _place = places.clone().acquire_owned().await.expect("it is never closed");
             let memory = Some(self.permit.room_to_carry(COPIES * header.length as usize).await);
             let bytes = self.upload(&mut requests, first.piece, header.length as usize).await?;
+            let timing = Timing::new(header.count, Instant::now());
             self.permit.pay_to_carry(&header).await;
 
             let digest = header.digest(&counting);
-            self.notify(Notice::Arrived(Box::new(Unanswered { header, digest, memory, _place })));
+            self.notify(Notice::Arrived(Box::new(Unanswered {
+                header,
+                digest,
+                timing,
+                memory,
+                _place,
+            })));
             let may_have_counted = uncounted_end != Some(header.part.previous);
             if self.hand_on(SignedBatch { header, bytes }, digest, may_have_counted).await? {
                 uncounted_end = Some(header.chain_after(&counting, &header.part.previous));

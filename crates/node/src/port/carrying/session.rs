@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tidelog_api::CarryResponse;
@@ -16,10 +16,12 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use super::intake::Intake;
 use super::streams::{Notice, Unanswered};
 use crate::ordering::find_counted;
+use crate::port::metrics::Metrics;
 use crate::port::permit::Permit;
 use crate::port::rejection::Rejection;
 use crate::port::shared::Services;
 use crate::port::storage::off_runtime;
+use crate::port::timing::Timing;
 
 /// Advice comes from the orderer, after its writes. So its absence shows a validator that is frozen, or whose
 /// disk hangs.
@@ -30,7 +32,13 @@ const ACKS_OVERDUE: Duration = Duration::from_secs(1);
 type Answers = mpsc::Sender<Result<CarryResponse, Rejection>>;
 
 /// Serves until the client has gone, or has sent its last batch and all are answered.
-pub async fn serve(services: Arc<Services>, permit: Permit, requests: Messages, answers: Answers) {
+pub async fn serve(
+    services: Arc<Services>,
+    metrics: Arc<Metrics>,
+    permit: Permit,
+    requests: Messages,
+    answers: Answers,
+) {
     let ((notify, notices), received) = (mpsc::unbounded_channel(), &AtomicU64::new(0));
     let stream = services.streams.open(permit.client_id(), notify.clone());
     let (services, permit, (taken, all_taken)) = (&services, &permit, oneshot::channel());
@@ -41,6 +49,7 @@ pub async fn serve(services: Arc<Services>, permit: Permit, requests: Messages, 
         services,
         permit,
         stream,
+        metrics: &metrics,
         answers: &answers,
         received,
         reported,
@@ -63,6 +72,7 @@ struct Session<'a> {
     services: &'a Arc<Services>,
     permit: &'a Permit,
     stream: StreamId,
+    metrics: &'a Metrics,
     answers: &'a Answers,
     received: &'a AtomicU64,
     /// What the client was last told of `received`.
@@ -91,7 +101,7 @@ impl Session<'_> {
                 }
                 Some(proven) = self.proofs.join_next() => {
                     let (batch, proof) = proven.map_err(|_| Rejection::away())??;
-                    self.send(CarryEvent::Ordered(batch.digest, Box::new(proof))).await;
+                    self.deliver(batch, proof).await;
                 }
                 _ = &mut all_taken, if is_idle && notices.is_empty() => return Ok(()),
                 _ = ticks.tick() => {
@@ -113,6 +123,12 @@ impl Session<'_> {
             Notice::News(CarryNews::Advice(advice)) => {
                 self.send(CarryEvent::Advice(self.permit.narrow_advice(advice))).await;
             }
+            Notice::News(CarryNews::Sealed(digest)) => {
+                self.end_stage(digest, |it| &mut it.accepted)
+            }
+            Notice::News(CarryNews::Certified(digest)) => {
+                self.end_stage(digest, |it| &mut it.certified)
+            }
             Notice::News(CarryNews::Dispersed(digest)) => {
                 let mut same = self.unanswered.iter_mut().filter(|it| it.digest == digest);
                 drop(same.find_map(|batch| batch.memory.take()));
@@ -127,13 +143,30 @@ impl Session<'_> {
         }
     }
 
+    fn end_stage(&mut self, digest: Digest, end: fn(&mut Timing) -> &mut Option<Instant>) {
+        for batch in self.unanswered.iter_mut().filter(|it| it.digest == digest) {
+            end(&mut batch.timing).get_or_insert_with(Instant::now);
+        }
+    }
+
+    async fn deliver(&self, batch: Unanswered, proof: OrderProof) {
+        let (timing, counts) =
+            (Timing { saved: Some(Instant::now()), ..batch.timing }, proof.before.is_some());
+        self.send(CarryEvent::Ordered(batch.digest, Box::new(proof))).await;
+        if counts {
+            self.metrics.save_seconds.observe(timing.arrived.elapsed(), timing.transactions);
+            self.metrics.time(&timing);
+        }
+    }
+
     fn take(&mut self, digest: Digest) -> Option<Unanswered> {
         let place = self.unanswered.iter().position(|batch| batch.digest == digest)?;
         Some(Unanswered { memory: None, ..self.unanswered.remove(place) })
     }
 
     fn prove(&mut self, digest: Digest, slot: Slot, coming: Option<oneshot::Receiver<OrderProof>>) {
-        let Some(batch) = self.take(digest) else { return };
+        let Some(mut batch) = self.take(digest) else { return };
+        batch.timing.ordered = Some(Instant::now());
         let (services, permit) = (self.services.clone(), self.permit.clone());
         self.proofs.spawn(async move {
             let came = async { timeout(ACKS_OVERDUE, coming?).await.ok()?.ok() };

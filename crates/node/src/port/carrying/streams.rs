@@ -10,11 +10,13 @@ use tidelog_protocol::{CarryNews, Input, StreamId};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::port::rejection::Rejection;
+use crate::port::timing::Timing;
 
 /// A batch that has come whole, and is not answered yet.
 pub struct Unanswered {
     pub header: PayerHeader,
     pub digest: Digest,
+    pub timing: Timing,
     /// For its bytes and its chunks, until it is dispersed. From then on the lane's quota bounds those.
     pub memory: Option<Charge>,
     /// One of the few that its stream has. So the notices about batches are bounded, though their channel is not.

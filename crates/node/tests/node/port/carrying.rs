@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream;
 use tidelog_api::CarryRequest;
 use tidelog_api::tidelog_client::TidelogClient;
-use tidelog_client::{Carrier, Chains, Credentials, Error, Options};
+use tidelog_client::{Carrier, Chains, Credentials, Error, Options, State};
 use tidelog_core::{
     Account, Batch, CarryEvent, ChainQuery, CountedBatch, Counting, Digest, DropReason, Envelope,
     OrderProof, PayerSigner, Payers, Payment, Protocol, Rules, SignedBatch, Slot, SlotKind,
@@ -20,14 +20,15 @@ use tidelog_protocol::retrieval::{Input, Step, Storage};
 use tidelog_protocol::{Retriever, Retrieving, Setup};
 use tokio::time::timeout;
 
-use super::raw::{client, listing};
+use super::http::get;
+use super::raw::{Caller, client, listing, small_port, soon};
 use crate::cluster::{Cluster, LONG, eventually, own_address, pinned};
 
 const ACCOUNT: Account = Account(0);
 
 /// A cluster with one payer, and the end of the chain that this payer has signed.
-pub struct Paying {
-    pub cluster: Cluster,
+struct Paying {
+    cluster: Cluster,
     signer: PayerSigner,
     counter: u64,
     chain: Digest,
@@ -39,14 +40,22 @@ impl Paying {
     }
 
     /// Validator 0 has this `port`. Nothing is cut over until the first signed batch counts.
-    pub async fn behind(port: PortConfig) -> Self {
+    async fn behind(port: PortConfig) -> Self {
         let keys = AccountKeys::new(0, &mut rand::rng());
         let payer =
             tidelog_core::Payer { account: ACCOUNT, name: "acme".into(), keys: keys.public() };
         let (payers, protocol) = (Payers::new([payer]).unwrap(), Protocol::UNSIGNED);
         let rules = Rules { payers, protocol, ..Rules::for_size(4) };
+        let first_client = port.clients.first().map(|it| it.name.clone());
         let cluster = Cluster::start_with(rules, own_address(), port, None);
-        eventually(async || cluster.pinned(1).submit("first".into()).await.ok()).await;
+        let credentials = Credentials { token: first_client, ..Credentials::default() };
+        let client = cluster.client(Options { credentials, ..pinned(0) });
+        for id in (0..4).map(ValidatorId) {
+            eventually(async || {
+                client.status(id).await.ok().filter(|it| it.state() == State::Voting)
+            })
+            .await;
+        }
         let signer = PayerSigner::new(&Counting::of(&*cluster.committee), keys.first()).unwrap();
         Self { cluster, signer, counter: 0, chain: Digest::ZERO }
     }
@@ -69,13 +78,13 @@ impl Paying {
         signed
     }
 
-    pub fn takeover(&mut self) -> SignedBatch {
+    fn takeover(&mut self) -> SignedBatch {
         self.counter += 1;
         self.sign(Digest(rand::random()), &Batch::default())
     }
 
     /// The next batch of the chain, with one payment of `bytes`.
-    pub fn payment(&mut self, bytes: usize) -> SignedBatch {
+    fn payment(&mut self, bytes: usize) -> SignedBatch {
         let envelope = Envelope::payment(&self.chain.0, ["alice"], &vec![7; bytes]).unwrap();
         self.sign(self.chain, &Batch::of([envelope.bytes()]).unwrap())
     }
@@ -100,7 +109,7 @@ async fn news(carrier: &mut Carrier, batches: &[SignedBatch]) -> Vec<CarryEvent>
 }
 
 /// The proofs of `batches`, by rising slot. None may be dropped.
-pub async fn carry(carrier: &mut Carrier, batches: &[SignedBatch]) -> Vec<OrderProof> {
+async fn carry(carrier: &mut Carrier, batches: &[SignedBatch]) -> Vec<OrderProof> {
     let proof = |event| match event {
         CarryEvent::Ordered(_, proof) => Some(*proof),
         CarryEvent::Dropped(_, why) => panic!("{why}"),
@@ -119,7 +128,7 @@ fn whole_chain() -> ChainQuery {
     ChainQuery { account: ACCOUNT, below: None, known: Digest::ZERO, limit: 512 }
 }
 
-pub fn known_as(cluster: &Cluster, token: &str) -> Chains {
+fn known_as(cluster: &Cluster, token: &str) -> Chains {
     let credentials = Credentials { token: Some(token.into()), ..Credentials::default() };
     cluster.client(Options { credentials, ..pinned(0) }).chains()
 }
@@ -129,7 +138,7 @@ async fn a_chain_counts_in_order_and_its_upload_shows_progress() {
     let mut it = Paying::start().await;
     let mut batches = it.chain(40);
     batches.push(it.payment(900_000));
-    let news = news(&mut it.carrier(1), &batches).await;
+    let news = news(&mut it.carrier(0), &batches).await;
 
     let of =
         |wanted: fn(&CarryEvent) -> Option<Digest>| Vec::from_iter(news.iter().filter_map(wanted));
@@ -148,6 +157,9 @@ async fn a_chain_counts_in_order_and_its_upload_shows_progress() {
     assert_eq!(marked, digests);
     let all_bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
     assert!(news.contains(&CarryEvent::Received(all_bytes)));
+    let timed = r#"stage_seconds_count{stage="dispersal"} 41"#;
+    let page = async || get(&it.cluster, "/metrics").await.text().await.ok();
+    eventually(async || page().await.filter(|page| page.contains(timed))).await;
     assert!(
         news.iter().any(|it| matches!(it, CarryEvent::Advice(it) if it.bytes > 0 && it.count > 0))
     );
@@ -348,6 +360,7 @@ async fn an_envelope_is_never_taken_as_plain_bytes_and_an_unsigned_payment_only_
         let answer = http.post(&url).body(bytes.clone()).send().await.unwrap();
         (answer.status().as_u16(), answer.text().await.unwrap().contains("--payer-key"))
     };
+    assert_eq!(post(&"first".into()).await, (200, false));
     let validity = Validity::after(Slot(0), Validity::LONGEST);
     let unsigned =
         |key: &[u8]| Payment::new(validity, key, ["alice"], b"10").unwrap().bytes().clone();
@@ -380,4 +393,66 @@ async fn an_envelope_is_never_taken_as_plain_bytes_and_an_unsigned_payment_only_
         }
     }
     assert_eq!(refused, [0, 2]);
+}
+
+#[tokio::test]
+async fn a_clients_readers_use_up_neither_the_requests_nor_the_connections_that_it_pays_with() {
+    let gateway = ClientEntry { requests: Some(4), ..client("gateway") };
+    let mut it = Paying::behind(listing([gateway])).await;
+    let address = it.cluster.addresses[0].parse().unwrap();
+    let mut readers = Vec::new();
+    while readers.last().is_none_or(|(answer, _): &(hyper::Response<_>, _)| answer.status() != 429)
+    {
+        let reader = Caller::stalled(address, "gateway").await;
+        readers.push((reader.open("/v1/status").await, reader));
+    }
+    let (chains, at) = (known_as(&it.cluster, "gateway"), ValidatorId(0));
+    let mut carrier = chains.carry(at).unwrap();
+    let slot = carry(&mut carrier, &it.chain(1)).await[1].slot;
+    chains.list(at, whole_chain()).await.unwrap().unwrap();
+    chains.batch(at, slot).await.unwrap();
+    assert_eq!(Caller::new(address, "gateway").await.get("/v1/status").await, 429);
+}
+
+#[tokio::test]
+async fn a_call_for_paying_takes_the_place_of_a_readers_connection_and_not_of_another_such_call() {
+    let port = small_port(&listing([client("gateway"), client("other")])).await.unwrap();
+    // Each stays open, since the answer is never taken or the request never ends.
+    let open = async |method, path| {
+        let caller = Caller::stalled(port.address(), "gateway").await;
+        let (answer, request) = caller.begin(method, path).await;
+        (caller, answer, request)
+    };
+    let mut readers = Vec::new();
+    loop {
+        let (caller, answer, _) = open("GET", "/v1/status").await;
+        let answer = soon(answer).await.unwrap();
+        if answer.status() == 429 {
+            break;
+        }
+        readers.push((caller, answer));
+    }
+    let mut payers = Vec::new();
+    for _ in 0..readers.len() {
+        payers.push(open("POST", "/tidelog.v1.Tidelog/GetChain").await);
+    }
+    for (reader, _) in &mut readers {
+        reader.until_closed().await;
+    }
+    let (_caller, refused, _request) = open("POST", "/tidelog.v1.Tidelog/GetChain").await;
+    let exhausted = (tonic::Code::ResourceExhausted as i32).to_string();
+    assert_eq!(soon(refused).await.unwrap().headers()["grpc-status"], exhausted);
+}
+
+#[tokio::test]
+async fn a_validator_on_an_empty_disk_does_not_say_that_a_chain_is_empty() {
+    let mut it = Paying::start().await;
+    carry(&mut it.carrier(1), &it.chain(1)).await;
+    (0..4).for_each(|id| it.cluster.stop(id));
+    std::fs::remove_dir_all(it.cluster.data_folder(0)).unwrap();
+    std::fs::create_dir(it.cluster.data_folder(0)).unwrap();
+    it.cluster.run(0);
+    let (chains, at) = (it.chains(), ValidatorId(0));
+    eventually(async || chains.carry(at).unwrap().next().await.ok()).await;
+    assert!(matches!(chains.list(at, whole_chain()).await, Err(Error::Unavailable { .. })));
 }

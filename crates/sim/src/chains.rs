@@ -1,0 +1,204 @@
+//! The promises about signed batches (rules X3 to X9), checked against a model that knows what payers have signed.
+//!
+//! | promise | is broken if |
+//! | --- | --- |
+//! | marks | a block, however it was come by, has other marks or another table than the model |
+//! | kinds | a reader's leaf has another kind than the model gives its slot |
+//! | carried once | an honest lane orders a batch more often than it was sent there and not dropped |
+//! | pays once | two envelopes with one key count in an account |
+//! | true answers | a gateway gives a key another outcome than readers find |
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+
+use tidelog_chain::{ContentHash, KeyHash, Link, Request};
+use tidelog_core::{
+    Account, Batch, BlockNumber, ChainTip, CountedBatch, Counting, Digest, Envelope, FullBlock,
+    Header, KeyNumber, Leaf, PayerHeader, Position, Slot, SlotKind, ValidatorId, ValidatorSet,
+    Verifier,
+};
+
+/// Where a key was used, and what it has paid unless it was cancelled.
+pub(crate) type Outcome = (Position, Option<ContentHash>);
+
+pub(crate) struct Chains {
+    verifier: Arc<dyn Verifier>,
+    liars: ValidatorSet,
+    /// All that gateways have sent. The model trusts no signature, unless its key is `stolen`.
+    signed: HashSet<PayerHeader>,
+    pub stolen: BTreeSet<(Account, KeyNumber)>,
+    /// Each block as it was first seen. The model has gone through those up to `modelled`.
+    blocks: BTreeMap<BlockNumber, FullBlock>,
+    modelled: BlockNumber,
+    chains: BTreeMap<Account, Vec<CountedBatch>>,
+    kinds: Vec<SlotKind>,
+    /// How often each honest lane may still order each batch.
+    sendings: BTreeMap<(ValidatorId, Digest), u32>,
+    read: BTreeMap<(Account, KeyHash), Outcome>,
+    answered: BTreeSet<(Account, KeyHash, Position, Option<[u8; 16]>)>,
+    /// How often each thing has happened that a history is meant to bring about.
+    pub seen: BTreeMap<&'static str, u64>,
+}
+
+impl Chains {
+    pub fn new(verifier: Arc<dyn Verifier>, liars: ValidatorSet) -> Self {
+        let (signed, stolen, blocks, modelled, chains) = Default::default();
+        let (kinds, sendings, read, answered, seen) = Default::default();
+        Self {
+            verifier,
+            liars,
+            signed,
+            stolen,
+            blocks,
+            modelled,
+            chains,
+            kinds,
+            sendings,
+            read,
+            answered,
+            seen,
+        }
+    }
+
+    pub fn note(&mut self, what: &'static str) {
+        *self.seen.entry(what).or_default() += 1;
+    }
+
+    pub fn on_signed(&mut self, header: PayerHeader) {
+        self.signed.insert(header);
+    }
+
+    pub fn on_handed(&mut self, carrier: ValidatorId, batch: Digest) {
+        *self.sendings.entry((carrier, batch)).or_default() += 1;
+    }
+
+    /// An honest `carrier` has dropped or ordered one sending of `batch`.
+    pub fn on_used(&mut self, carrier: ValidatorId, batch: Digest) {
+        let left = self.sendings.entry((carrier, batch)).or_default();
+        assert!(*left > 0, "carried once: validator {carrier} has used a sending of {batch} twice");
+        *left -= 1;
+    }
+
+    /// The batches of `account` that count, oldest first.
+    pub fn chain(&self, account: Account) -> &[CountedBatch] {
+        self.chains.get(&account).map_or(&[], Vec::as_slice)
+    }
+
+    /// The first block that the model lacks.
+    pub fn next_block(&self) -> BlockNumber {
+        self.modelled.next()
+    }
+
+    pub fn on_block(&mut self, full: &FullBlock) {
+        if self.verifier.rules().payers.is_empty() {
+            return;
+        }
+        let number = full.block.number;
+        let first = self.blocks.entry(number).or_insert_with(|| full.clone());
+        let is_same = (&first.accounts, &first.counted) == (&full.accounts, &full.counted);
+        assert!(is_same, "marks: block {number} is both {first:?} and {full:?}");
+        while let Some(next) = self.blocks.get(&self.next_block()).cloned() {
+            self.model(&next);
+        }
+    }
+
+    fn model(&mut self, full: &FullBlock) {
+        self.modelled = full.block.number;
+        let marks = Vec::from_iter(full.slots().map(|(slot, header)| self.count(slot, header)));
+        let is_cut_over =
+            self.verifier.rules().protocol.is_signed_only() || !self.chains.is_empty();
+        for ((slot, header), before) in full.slots().zip(marks) {
+            assert_eq!(
+                full.mark(slot).map(|it| it.before),
+                before,
+                "marks: slot {slot}, {header:?}"
+            );
+            self.kinds.push(match header.payer() {
+                Some(payer) if before.is_some() => SlotKind::Counted(payer.part.account),
+                Some(_) => SlotKind::Stale,
+                None if is_cut_over => SlotKind::Plain,
+                None => SlotKind::Legacy,
+            });
+        }
+        let rows = self.chains.keys().filter_map(|account| Some((*account, self.tip(*account)?)));
+        let table = full.accounts.iter().map(|(account, tip)| (account, *tip));
+        assert!(table.eq(rows), "marks: block {} has a false table", self.modelled);
+        assert_eq!(
+            full.block.accounts_root.is_some(),
+            is_cut_over,
+            "marks: block {}",
+            self.modelled
+        );
+    }
+
+    fn tip(&self, account: Account) -> Option<ChainTip> {
+        let last = self.chain(account).last()?;
+        let chain = last.after(&Counting::of(&*self.verifier));
+        Some(ChainTip { term: last.header.part.term, slot: last.slot, chain })
+    }
+
+    /// The chain hash before the batch at `slot`, if that counts.
+    fn count(&mut self, slot: Slot, header: &Header) -> Option<Digest> {
+        let (lane, header, verifier) = (header.lane, header.payer()?, self.verifier.clone());
+        let (part, counting) = (header.part, Counting::of(&*verifier));
+        if !self.liars.contains(lane) {
+            self.on_used(lane, header.digest(&counting));
+        }
+        let is_own = self.signed.contains(&header);
+        let is_thiefs =
+            self.stolen.contains(&(part.account, part.term.key)) && header.is_signed(&counting);
+        let tip = self.tip(part.account);
+        let (counts, what) = match tip {
+            _ if !is_own && !is_thiefs => (false, "forged-batch"),
+            Some(tip) if tip.term == part.term && tip.chain == part.previous => {
+                (true, if is_own { "counted-batch" } else { "thief's-batch" })
+            }
+            Some(tip) if tip.term >= part.term => (false, "stale-batch"),
+            _ if header.length > 0 => (false, "stale-batch"),
+            _ => (true, "takeover"),
+        };
+        self.note(what);
+        let before = counts.then(|| tip.map_or(Digest::ZERO, |tip| tip.chain))?;
+        self.chains.entry(part.account).or_default().push(CountedBatch { slot, header, before });
+        Some(before)
+    }
+
+    /// A reader has been given this valid batch, for the first time.
+    pub fn on_batch(&mut self, leaf: &Leaf, batch: &Batch) {
+        let Some(account) = leaf.kind.account() else { return };
+        for (index, bytes) in (0..).zip(batch.transactions()) {
+            let Some(envelope) = Envelope::parse(batch.bytes().slice_ref(bytes)) else { continue };
+            let (is_paid, request) = (!envelope.is_cancellation(), Request::new(envelope));
+            let outcome = (Position { slot: leaf.slot, index }, is_paid.then(|| request.content()));
+            let earlier = self.read.insert((account, request.key()), outcome);
+            assert_eq!(earlier, None, "pays once: a key of account {account} is also {outcome:?}");
+            self.note(if is_paid { "paid-key" } else { "cancelled-key" });
+        }
+    }
+
+    /// A gateway of `account` will answer the keys of `link` from now on.
+    pub fn on_link(&mut self, account: Account, link: &Link) {
+        self.answered.extend(link.keys.iter().map(|it| {
+            let position = Position { slot: link.proof.slot, index: it.index };
+            (account, it.key, position, it.content.map(|content| content.0))
+        }));
+    }
+
+    /// Checks the kinds of the `leaves` that readers were given, and what gateways have said about those slots.
+    pub fn check(&self, leaves: &BTreeMap<Slot, Leaf>) {
+        for (slot, kind) in (0..).map(Slot).zip(&self.kinds) {
+            assert!(
+                leaves.get(&slot).is_none_or(|it| it.kind == *kind),
+                "kinds: slot {slot} is {kind:?}"
+            );
+        }
+        for (account, key, position, content) in &self.answered {
+            let found = self.read.get(&(*account, *key));
+            assert!(
+                !leaves.contains_key(&position.slot)
+                    || found == Some(&(*position, content.map(ContentHash))),
+                "true answers: a gateway has a key at {position}, and readers have {found:?}"
+            );
+        }
+    }
+}

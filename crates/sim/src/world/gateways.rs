@@ -1,0 +1,147 @@
+//! Gateways: the real [`Payer`] machine, with a folder in memory that is always durable.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use tidelog_chain::{
+    Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Request, Retention, Role, Signing, Tip,
+};
+use tidelog_core::{Account, CarryEvent, Digest, KeyNumber, Position, ValidatorId};
+
+use super::{Happening, World};
+use crate::chains::Outcome;
+use crate::payers::signer;
+
+/// No history lasts this long, so no key is forgotten.
+const KEEP: Duration = Duration::from_secs(86_400);
+
+/// Names a gateway from one start to its end. It is also its name as a client of the validators.
+pub(crate) type GatewayId = u64;
+
+/// What reaches a gateway.
+pub(super) enum Reply {
+    Event(CallId, CarryEvent),
+    Answer(CallId, Answer),
+    Failure(CallId),
+    Timeout,
+}
+
+/// A clone is the same machine, resumed from a snapshot of its memory.
+#[derive(Clone)]
+pub(crate) struct Gateway {
+    pub config: Config,
+    pub machine: Payer,
+    pub outcomes: BTreeMap<KeyHash, Outcome>,
+    tip: Option<Tip>,
+    signings: Vec<Signing>,
+    /// When it is next told the time.
+    alarm: Duration,
+}
+
+impl World {
+    /// Starts a gateway of `account` on an empty folder, with the key of that `number`.
+    pub fn start_gateway(
+        &mut self,
+        (account, number): (Account, KeyNumber),
+        home: ValidatorId,
+        deadline: Option<Duration>,
+    ) -> GatewayId {
+        let mut validators = Vec::from_iter(self.shape.thresholds().validators());
+        validators.rotate_left(home.index());
+        let config = Config {
+            cluster: self.keys.verifier.clone(),
+            signer: signer(self.verifier(), account, number),
+            validators,
+            retention: Retention { keep: KEEP, stolen_since: None },
+            deadline,
+            seed: Digest(self.rng.random()),
+        };
+        let machine = Payer::new(self.now, config.clone(), None, Backlog::default());
+        let (outcomes, tip, signings, alarm) = Default::default();
+        self.resume_gateway(Gateway { config, machine, outcomes, tip, signings, alarm })
+    }
+
+    /// Runs `gateway` from where it was. It never hears of the calls that it had open.
+    pub fn resume_gateway(&mut self, gateway: Gateway) -> GatewayId {
+        let id = self.new_client();
+        self.gateways.insert(id, Gateway { alarm: Duration::ZERO, ..gateway });
+        self.tell_gateway(id, Reply::Timeout);
+        id
+    }
+
+    /// Ends a gateway, and so its connections.
+    pub fn stop_gateway(&mut self, id: GatewayId) -> Gateway {
+        self.hang_up_all(id);
+        self.gateways.remove(&id).expect("it runs")
+    }
+
+    /// Starts a gateway again from its folder, with the key of that `number`.
+    pub fn restart_gateway(&mut self, id: GatewayId, number: KeyNumber) -> GatewayId {
+        let mut it = self.stop_gateway(id);
+        it.config.signer = signer(self.verifier(), it.config.signer.account(), number);
+        it.config.seed = Digest(self.rng.random());
+        let pending = it.machine.pending();
+        let request = |number| Some((number, pending.get(number)?.clone()));
+        let backlog = Backlog {
+            signings: it.signings.clone(),
+            next_number: pending.next_number(),
+            requests: pending.ranges().into_iter().flatten().filter_map(request).collect(),
+            absent_before: it.tip.unwrap_or(Tip::FIRST).next_slot,
+        };
+        it.machine = Payer::new(self.now, it.config.clone(), it.tip, backlog);
+        self.resume_gateway(it)
+    }
+
+    /// Gives a gateway `request`, unless it has the key's outcome or takes no key now.
+    pub fn offer_key(&mut self, id: GatewayId, request: &Request) {
+        let Some(it) = self.gateways.get_mut(&id) else { return };
+        let takes_keys = matches!(it.machine.role(), Role::Standby | Role::Writer);
+        if let Some(tip) =
+            it.tip.filter(|_| takes_keys && !it.outcomes.contains_key(&request.key()))
+        {
+            it.machine.handle_request(self.now, request, tip.hash);
+            self.poll_gateway(id);
+        }
+    }
+
+    pub(super) fn tell_gateway(&mut self, id: GatewayId, reply: Reply) {
+        let Some(Gateway { machine, .. }) = self.gateways.get_mut(&id) else { return };
+        match reply {
+            Reply::Event(call, event) => machine.handle_event(self.now, call, event),
+            Reply::Answer(call, answer) => machine.handle_answer(self.now, call, answer),
+            Reply::Failure(call) => machine.handle_failure(self.now, call),
+            Reply::Timeout => machine.handle_timeout(self.now),
+        }
+        self.poll_gateway(id);
+    }
+
+    fn poll_gateway(&mut self, id: GatewayId) {
+        while let Some(it) = self.gateways.get_mut(&id) {
+            match it.machine.poll_output() {
+                Some(Output::Act(action)) => self.act_for(id, action),
+                Some(Output::Signed(signing)) => it.signings.push(*signing),
+                Some(Output::Begin(tip)) => it.tip = Some(tip),
+                Some(Output::Link(link)) => {
+                    let (role, pending) = (it.machine.role(), it.machine.pending().len());
+                    let (slot, keys, is_own) = (link.proof.slot, link.keys.len(), link.tip.is_own);
+                    tracing::debug!(at = ?self.now, %slot, keys, is_own, ?role, pending, "gateway {id} has a link");
+                    self.audit.chains.on_link(it.config.signer.account(), &link);
+                    let place = |index| Position { slot: link.proof.slot, index };
+                    it.outcomes
+                        .extend(link.keys.iter().map(|it| (it.key, (place(it.index), it.content))));
+                    it.tip = Some(link.tip);
+                }
+                None => {
+                    let due =
+                        it.machine.poll_timeout().expect("a gateway always has something to poll");
+                    if it.alarm <= self.now || due < it.alarm {
+                        it.alarm = due;
+                        self.schedule(due, Happening::Reply(id, Box::new(Reply::Timeout)));
+                    }
+                    return;
+                }
+            }
+        }
+    }
+}
