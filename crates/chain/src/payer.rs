@@ -8,7 +8,7 @@ use tidelog_core::{CarryEvent, Digest, PayerSigner, SignedBatch, ValidatorId, Ve
 
 use crate::calls::{Action, Answer, CallId};
 use crate::data::{Link, Number, Request, Signing, Tip};
-use crate::policy::{BACK_OFF, BACK_OFF_SPREAD, Carriers, Network, Outstanding, Polls, Questions};
+use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions};
 use crate::rules::{Admission, Backlog, Pending, Reader, Retention, Size, Writer};
 
 /// What does not change while a copy runs.
@@ -74,6 +74,7 @@ pub struct Payer {
     has_surveyed: bool,
     /// Whether it is the writer by a batch that has counted since its start.
     has_written: bool,
+    back_off: BackOff,
     yields_until: Duration,
     is_asked_to_write: bool,
 }
@@ -103,6 +104,7 @@ impl Payer {
             is_starting: tip.is_none(),
             has_surveyed: tip.is_some(),
             has_written: false,
+            back_off: BackOff::default(),
             yields_until: Duration::ZERO,
             is_asked_to_write: false,
         }
@@ -272,9 +274,11 @@ impl Payer {
             let had_written = std::mem::replace(&mut self.has_written, link.tip.is_own);
             if self.has_written {
                 self.yields_until = Duration::ZERO;
+                if !link.keys.is_empty() {
+                    self.back_off.on_paid();
+                }
             } else if had_written {
-                let share = f64::from(self.network.random(self.now).0[0]) / 256.0;
-                self.yields_until = self.now + BACK_OFF + BACK_OFF_SPREAD.mul_f64(share);
+                self.yields_until = self.now + self.back_off.on_lost(self.network.random(self.now));
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
         }

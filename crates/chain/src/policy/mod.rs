@@ -1,6 +1,7 @@
 //! Guesses: which validator to use, when to send, how much, and how long to wait. A mistake here costs
 //! time. Nothing here can sign, or settle a key.
 
+mod back_off;
 mod carriers;
 mod network;
 mod parameters;
@@ -10,8 +11,8 @@ mod questions;
 mod stream;
 mod upload_size;
 
+pub(crate) use back_off::BackOff;
 pub(crate) use carriers::{Carriers, Outstanding};
 pub(crate) use network::Network;
-pub(crate) use parameters::{BACK_OFF, BACK_OFF_SPREAD};
 pub(crate) use polls::Polls;
 pub(crate) use questions::Questions;

@@ -57,3 +57,5 @@ pub const REST_PER_VALIDATOR: Duration = Duration::from_millis(40);
 /// How long a copy that has lost the chain leaves it to the other, and the random part that is added (rule X8).
 pub const BACK_OFF: Duration = Duration::from_secs(5);
 pub const BACK_OFF_SPREAD: Duration = Duration::from_secs(5);
+/// How often that doubles while the copy pays nothing.
+pub const MOST_DOUBLINGS: u32 = 4;
