@@ -39,6 +39,7 @@ Splitting the batch would change the root under which retries wait. Now every al
 It runs the gateways' real machine against real validators. In 1,500 seeds no mark, table, kind or answer was wrong. One seed ended with no key
 finished for three minutes. Its saves took about 12 s, which is longer than the 5 to 10 s for which a copy yields, so three copies kept killing each other's first batch.
 A wait of three times the shortest recent save was worse, with two such seeds: the only sample could be an outage of two minutes.
+Now the wait doubles with each term that pays nothing, up to 16 times, and 3,000 seeds passed.
 
 ## What is slow
 

@@ -35,12 +35,12 @@ pub(super) fn act(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
         2..4 => (world.resume_gateway(world.gateways[&id].clone()), "fork-gateway").1,
         4 => (start(world, account, key, rng), "empty-gateway").1,
         5 if rng.random() => (world.restart_gateway(id, SPARE_KEY), "spare-key").1,
-        5 => {
+        5..8 => {
             world.audit.chains.stolen.insert((account, FIRST_KEY));
             world.liars.steal(signer(world.verifier(), account, FIRST_KEY));
             "stolen-key"
         }
-        6..14 => (replay(world, rng), "stranger-replays").1,
+        8..16 => (replay(world, rng), "stranger-replays").1,
         _ => return (0..rng.random_range(1..4)).for_each(|_| pay(world, id, rng)),
     };
     tracing::info!(at = ?world.now, "{what}: gateway {id} of account {account}");
