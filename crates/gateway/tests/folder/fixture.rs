@@ -176,6 +176,7 @@ impl Gateway {
             Action::Open(call, _) => {
                 let (interval, bytes) = (Duration::ZERO, 1_000_000);
                 let advice = Advice {
+                    bytes_per_s: u64::MAX,
                     interval,
                     bytes,
                     count: 250,
