@@ -24,7 +24,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [importing-earlier-outboxes](importing-earlier-outboxes.md) | An old outbox stays where it is, and its keys are listed once. `submit --key` keeps no state. |
 | [carrying-signed-batches](carrying-signed-batches.md) | A carrier stores only the header, shares its lane by client, and finds a repeat by walking the blocks. |
 | [topics](topics.md) | Validators index each batch under a checkpoint, so a read by topic is provably complete, for 17% more than its payments. |
-| [vote-only](vote-only.md) | A member need not download. After a lost disk it does, until a quorum signs a checkpoint beyond the loss. |
+| [vote-only](vote-only.md) | A member need not download. What it says of lost disks and releases is superseded by the next page. |
+| [ending-releases](ending-releases.md) | Every voter keeps its share, so a new disk restores only its own chunks. Validators learn from each other which slots earlier programs may have released. |
 | [code-and-signatures](code-and-signatures.md) | Leopard Reed-Solomon, BLS for votes, Ed25519 for acks, and certificates that few need verify. |
 | [a-mesh-that-can-change](a-mesh-that-can-change.md) | The mesh goes by node id, takes new peers and keys while it runs, and agrees on a wire version, so upgrades can roll. |
 | [pinning-the-payers](pinning-the-payers.md) | A validator orders once q have pinned its list of payers, because a pin on q hellos still lets it sign a wrong block. |
@@ -241,7 +242,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A forged pack could hide a loss behind a true leaf or a matching CRC](bug-forged-forms-and-sums.md)
 - [The name of a pack could excuse a gap that a forger had made](bug-gaps-of-old-packs.md)
 - [The cue came though the bucket had lost a pack that was never listed](bug-packs-that-were-never-listed.md)
-- [After an upgrade, a validator that only votes withheld its cue while a former liar was down (open)](bug-no-release-after-an-upgrade.md)
+- [After an upgrade, a validator that only votes withheld its cue while a former liar was down](bug-no-release-after-an-upgrade.md)
 - [The cue came while the tree still had holes](bug-holes-in-the-tree.md)
 - [The cue came though a pack or a segment of chunks stayed unreadable](bug-cue-despite-unreadable-files.md)
 - [Repairs were archived under the name that could not be read](bug-second-copy-under-an-unreadable-name.md)

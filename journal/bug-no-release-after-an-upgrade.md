@@ -1,4 +1,6 @@
-# After an upgrade, a validator that only votes withheld its cue while a former liar was down (open)
+# After an upgrade, a validator that only votes withheld its cue while a former liar was down
+
+[Ending releases](ending-releases.md) has since mended this, but for one narrower case. The page tells how it stood before.
 
 ## How it showed
 

@@ -133,24 +133,6 @@ tests:
               summary: "bad is 20m 0s behind, and losing ground"
               description: "Its link is slower than the log. It still votes and saves, but refuses current reads."
 
-  - name: an archive that grows while nothing is released
-    interval: 1m
-    input_series:
-      - { series: 'tidelog_vote_only{instance="bad"}', values: 1x400 }
-      - { series: 'tidelog_archive_bytes{instance="bad"}', values: 0+100x400 }
-      - { series: 'tidelog_released_slots{instance="bad"}', values: 7x400 }
-      - { series: 'tidelog_vote_only{instance="good"}', values: 1x400 }
-      - { series: 'tidelog_archive_bytes{instance="good"}', values: 0+100x400 }
-      - { series: 'tidelog_released_slots{instance="good"}', values: 7+1x400 }
-    alert_rule_test:
-      - alertname: TidelogVoteOnlyKeepsEveryChunk
-        eval_time: 400m
-        exp_alerts:
-          - exp_labels: { instance: bad, severity: ticket }
-            exp_annotations:
-              summary: "bad is not released from its chunks, so its archive grows"
-              description: "Fewer than n - f validators download the log. If that is intended, plan for the disk and drop this rule."
-
   - name: slow saves
     interval: 1m
     input_series:

@@ -70,14 +70,6 @@ groups:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind, and losing ground"
           description: Its link is slower than the log. It still votes and saves, but refuses current reads.
 
-      - alert: TidelogVoteOnlyKeepsEveryChunk
-        expr: tidelog_vote_only == 1 and deriv(tidelog_archive_bytes[1h]) > 0 and deriv(tidelog_released_slots[1h]) == 0
-        for: 6h
-        labels: { severity: ticket }
-        annotations:
-          summary: "{{ $labels.instance }} is not released from its chunks, so its archive grows"
-          description: Fewer than n - f validators download the log. If that is intended, plan for the disk and drop this rule.
-
       - alert: TidelogSavingSlowly
         expr: histogram_quantile(0.99, rate(tidelog_save_seconds_bucket[5m])) > 5
         for: 10m

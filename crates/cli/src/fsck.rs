@@ -124,7 +124,7 @@ fn describe(inspection: &Inspection, out: &mut impl Write) -> io::Result<()> {
     for run in &inspection.damaged_slots {
         writeln!(out, "DAMAGED slots   {} to {}", run.start, run.end.minus(1))?;
     }
-    for run in &inspection.lost_spilled {
+    for run in &inspection.lost_shares {
         writeln!(out, "MISSING chunks  of slots {} to {}", run.start, run.end.minus(1))?;
     }
     for file in &inspection.repaired_files {

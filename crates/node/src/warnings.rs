@@ -23,7 +23,7 @@ pub(crate) async fn probe_bucket(
 ) {
     let probe = move || {
         store.upgrade().map_or(Ok(()), |store| store.claim_archive()).map_err(io::Error::other)?;
-        bucket.put(OBJECT, OBJECT.into()).and_then(|()| bucket.delete(OBJECT))
+        bucket.put(OBJECT, OBJECT.into())
     };
     while let Ok(Err(error)) = spawn_blocking(probe.clone()).await {
         let warning = "its bucket does not work: check `[archive]` and the AWS_* variables";

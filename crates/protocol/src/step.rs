@@ -286,7 +286,10 @@ pub struct Summary {
     pub ordered: Slot,
     /// Whether no later block can hold an unsigned payment that counts (rule X17).
     pub is_cut_over: bool,
-    /// It may have lost chunks below this slot, which retrieving gives back (rule S7). While it
+    /// The last block that may order a batch on a vote whose chunk is lost (rule K6), once that is known
+    /// and the log has reached it. It is block 0 if no chunk was ever lost.
+    pub restore_block: Option<BlockNumber>,
+    /// It may have lost chunks below this slot, whose shares it must restore (rule S7). While it
     /// does not know how far the loss reaches, this is beyond `ordered`.
     pub restore_to: Slot,
     /// How many [losses of chunks](Storage::chunk_losses) `restore_to` takes into account.
@@ -309,12 +312,4 @@ pub struct Summary {
     pub accused: Vec<ValidatorId>,
     /// Validators that it is not listening to, since they sent what no honest one does.
     pub ignored: Vec<ValidatorId>,
-}
-
-impl Summary {
-    /// How many slots are left to restore, if the store has `restored` that many. The store may be
-    /// ahead of this summary, and what it has read since says nothing about how far the loss reaches.
-    pub fn unrestored(&self, restored: Slot) -> u64 {
-        self.restore_to.minus(restored.min(self.ordered).0).0
-    }
 }

@@ -10,6 +10,7 @@
 //! | let a seed damage a running validator | [`play_ailing`], [`play_all_ailing`], or `tidelog-sim --ailing` |
 //! | let a seed replace disks and keep their archives | [`play_kept_archives`], [`play_all_kept_archives`], or `tidelog-sim --kept-archives` |
 //! | let gateways pay with signed batches meanwhile | [`play_payers`], [`play_all_payers`], or `tidelog-sim --payers` |
+//! | let a seed replace disks while few download | [`play_restoring`], [`play_all_restoring`], or `tidelog-sim --restoring` |
 //! | try a very large committee | [`rehearse`] |
 //! | make a validator lie, here or on a real network | [`lies`] |
 //!
@@ -39,11 +40,13 @@ mod witness;
 mod world;
 
 pub use audit::{Outcome, Request};
-pub use chaos::{History, play, play_ailing, play_kept_archives, play_payers};
-pub use cluster::{Cluster, Cut};
+pub use chaos::{History, play, play_ailing, play_kept_archives, play_payers, play_restoring};
+pub use cluster::{Cluster, Cut, EarlierRelease};
 pub use keys::Signatures;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;
 pub use scheduler::Foresight;
-pub use seeds::{Tally, play_all, play_all_ailing, play_all_kept_archives, play_all_payers};
+pub use seeds::{
+    Tally, play_all, play_all_ailing, play_all_kept_archives, play_all_payers, play_all_restoring,
+};
 pub use shape::Shape;

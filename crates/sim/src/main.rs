@@ -6,7 +6,7 @@ use clap::{ArgAction, Parser, Subcommand};
 use tidelog_core::Thresholds;
 use tidelog_sim::{
     play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_all_payers,
-    play_kept_archives, play_payers,
+    play_all_restoring, play_kept_archives, play_payers, play_restoring,
 };
 use tracing::Level;
 
@@ -37,6 +37,11 @@ struct Arguments {
     // journal/carrying-signed-batches.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives"])]
     payers: bool,
+    /// Plays the histories in which disks are replaced while few validators download or none.
+    // Tries restoring by chunks and the upgrade from programs that released chunks. Off because it replaces the
+    // ordinary histories. Turn it on after a change to restoring. See journal/ending-releases.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers"])]
+    restoring: bool,
 }
 
 #[derive(Subcommand)]
@@ -68,7 +73,7 @@ fn committee_size(text: &str) -> Result<usize, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, nodes, ailing, kept_archives, payers } = Arguments::parse();
+    let Arguments { command, nodes, ailing, kept_archives, payers, restoring } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
             let seeds = from..from.saturating_add(seeds);
@@ -76,6 +81,7 @@ fn main() -> ExitCode {
                 (true, _) => play_all_ailing(seeds),
                 (_, true) => play_all_kept_archives(seeds),
                 _ if payers => play_all_payers(seeds),
+                _ if restoring => play_all_restoring(seeds),
                 _ => play_all(seeds, nodes),
             };
             print!("{tally}");
@@ -89,6 +95,7 @@ fn main() -> ExitCode {
                 (true, _) => play_ailing(seed),
                 (_, true) => play_kept_archives(seed),
                 _ if payers => play_payers(seed),
+                _ if restoring => play_restoring(seed),
                 _ => play(seed, nodes),
             };
             println!("{history:?}");

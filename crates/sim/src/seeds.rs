@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidelog_core::View;
 
-use crate::{History, play, play_ailing, play_kept_archives, play_payers};
+use crate::{History, play, play_ailing, play_kept_archives, play_payers, play_restoring};
 
 /// After this many failures the remaining seeds are not played.
 const MOST_FAILURES: usize = 20;
@@ -58,6 +58,11 @@ pub fn play_all_kept_archives(seeds: Range<u64>) -> Tally {
 /// Like [`play_all`], for the histories of [`play_payers`].
 pub fn play_all_payers(seeds: Range<u64>) -> Tally {
     tally(seeds, " --payers", play_payers)
+}
+
+/// Like [`play_all`], for the histories of [`play_restoring`].
+pub fn play_all_restoring(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --restoring", play_restoring)
 }
 
 /// `flags` make the command replay a history of `play`.

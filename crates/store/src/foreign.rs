@@ -12,7 +12,7 @@ use crate::{
     chunks::Stored,
     format::Frame,
     log::Archived,
-    stand_ins::StandIn,
+    share::ShareFrame,
 };
 
 /// How many headers of a pack are held against the blocks. A pack is written whole, so a few tell whose
@@ -52,7 +52,9 @@ fn holds_foreign_bytes(settings: &Settings, section: Section, frame: &Frame) -> 
             if stored.is_chunk_of(&stored.header) {
                 !stored.chunk.has_both_paths(thresholds, &stored.header, me)
             } else {
-                !frame.value().is_some_and(|(_, it): (Slot, StandIn)| it.is_sound(thresholds))
+                !frame
+                    .value()
+                    .is_some_and(|(_, it): (Slot, ShareFrame)| it.is_full_share(thresholds))
             }
         }),
         Section::Log => frame

@@ -53,7 +53,7 @@ pub struct Inspection {
     /// The slots that must be fetched from peers again.
     pub damaged_slots: Vec<Range<Slot>>,
     /// The slots whose spilled chunks the archive may have lost, and that are still owed.
-    pub lost_spilled: Vec<Range<Slot>>,
+    pub lost_shares: Vec<Range<Slot>>,
     /// Files that are gone, or do not hold what was written to them.
     pub damaged_files: Vec<String>,
     /// Damaged files whose slots or blocks are all held elsewhere, as they are after a repair.
@@ -68,7 +68,7 @@ impl Inspection {
         !(self.records_intact
             && self.missing_blocks.is_empty()
             && self.damaged_slots.is_empty()
-            && self.lost_spilled.is_empty()
+            && self.lost_shares.is_empty()
             && self.damaged_files.is_empty())
     }
 
@@ -142,12 +142,12 @@ pub(crate) fn inspect(
         damaged.insert(report.slots..lost.log_end);
     }
     report.damaged_slots = damaged.into_iter().collect();
-    report.lost_spilled = lost.spilled.iter().map(|run| Slot(run.start)..Slot(run.end)).collect();
+    report.lost_shares = lost.shares.iter().map(|run| Slot(run.start)..Slot(run.end)).collect();
     report.read_errors = inspector.read_errors.take().into_iter().collect();
     let is_repaired = |path: &String| {
         let of_slots = path.starts_with("log/0") || path.starts_with("archive/log/");
         of_slots && report.damaged_slots.is_empty()
-            || path.starts_with("archive/spilled/") && report.lost_spilled.is_empty()
+            || path.starts_with("archive/spilled/") && report.lost_shares.is_empty()
             || path.starts_with("blocks/0") && report.missing_blocks.is_empty()
     };
     let damaged = BTreeSet::from_iter(store.files.damaged().into_iter().chain(unmended.clone()));
@@ -223,7 +223,7 @@ impl Inspector<'_> {
 
     /// Reads every pack of chunks that the archive must hold, which lists what they have lost.
     fn spilled(&self) -> Result<()> {
-        while self.try_read(self.store.strike_made_up_chunks())? == Some(true) {}
+        while self.try_read(self.store.review_owed_shares())? == Some(true) {}
         let mut left = 0..u64::MAX;
         while !left.is_empty() {
             self.try_read(self.store.chunks.scrub_spilled(&mut left, self.store))?;

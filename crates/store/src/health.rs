@@ -1,6 +1,6 @@
 //! The figures that the stores give to `status` and the metrics.
 
-use tidelog_core::Slot;
+use tidelog_core::{BlockNumber, Slot};
 
 /// How the stores are doing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,14 +15,16 @@ pub struct Health {
     pub archived_bytes: u64,
     /// Roughly where the slots begin that have not moved to the archive.
     pub thinned_below: Slot,
-    /// Below this slot, the validator owes no chunk that it cannot produce, but for `lost_spilled` (rule S7).
-    pub restored: Slot,
+    /// The newest block that [`Store::owe_shares_up_to`](crate::Store::owe_shares_up_to) was given.
+    pub owed_up_to: BlockNumber,
+    /// How long the whole log must be, to make up for its lost end and for lost legacy slots (rule H11).
+    pub must_retrieve_below: Slot,
     /// If the whole log has lost its end, how long it may have been. Else zero.
     pub lost_up_to: Slot,
     /// How many slots of the whole log are known to be damaged.
     pub damaged_slots: u64,
-    /// For how many slots a spilled chunk is lost, and not yet made up for.
-    pub lost_spilled: u64,
+    /// For how many slots it owes a share that it has not found or restored yet (rule S7).
+    pub lost_shares: u64,
     /// How many blocks were lost to damage. No chunk of their slots can be served.
     pub lost_blocks: u64,
     /// Whether damage was met, and the stores have not been searched for more since. Or whether
@@ -42,12 +44,10 @@ pub struct Health {
 }
 
 impl Health {
-    /// How many slots, spilled chunks and blocks are lost, and not back by the time that the whole log is
-    /// `retrieved` slots long. They are owed too, whatever `restored` says (rule S7).
+    /// How many slots, shares and blocks are lost, and not back by the time that the whole log is
+    /// `retrieved` slots long. A slot that lacks both its entry and its share counts once.
     pub fn lost_slots(&self, retrieved: Slot) -> u64 {
-        self.lost_up_to.minus(retrieved.0).0
-            + self.damaged_slots
-            + self.lost_spilled
-            + self.lost_blocks
+        let beyond_log = self.must_retrieve_below.minus(retrieved.0).0;
+        beyond_log.max(self.lost_shares) + self.damaged_slots + self.lost_blocks
     }
 }

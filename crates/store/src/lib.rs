@@ -7,7 +7,7 @@
 //! | `chunks` | the own chunk of each batch that was voted for | a hard budget |
 //! | `blocks` | the decided blocks, perhaps with gaps | nothing: they are small |
 //! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
-//! | `spilled` | the names of the archive's packs of chunks | what is not released |
+//! | `spilled` | the names of the archive's packs of chunks | nothing: a name for each 4 MB |
 //! | `losses` | what is lost and not yet restored | joining neighbours |
 //! | `payers` | the fingerprint of the list of payers that it has pinned | one small file |
 //! | `set-aside` | damaged files that were given up | four of each kind |
@@ -34,6 +34,7 @@ mod format;
 mod fsck;
 mod health;
 mod inherited;
+mod legacy;
 mod log;
 mod losses;
 mod no_room;
@@ -42,14 +43,13 @@ mod owner;
 mod payers_pin;
 mod rebuild;
 mod record_log;
-mod release;
 mod reserve;
-mod restored;
+mod restoring;
 mod retry;
 mod safety;
 mod scrub;
 mod settings;
-mod stand_ins;
+mod share;
 mod start_files;
 mod store;
 mod survey;
@@ -70,6 +70,7 @@ pub use error::{Error, Result};
 pub use format::Location;
 pub use fsck::{Inspection, fsck};
 pub use health::Health;
+pub use legacy::Release;
 pub use log::{Held, Judged, LogEntry, WholeLog};
 pub use owner::Owner;
 pub use payers_pin::PayersPin;

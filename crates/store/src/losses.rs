@@ -15,12 +15,12 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidelog_core::Slot;
+use tidelog_core::{BlockNumber, Slot};
 
 use crate::{
     Result,
     disk::Files,
-    format::{Runs, note},
+    format::{Runs, default_if_absent, note},
     start_files::Seen,
 };
 
@@ -31,8 +31,8 @@ pub(crate) enum Loss {
     /// Chunks that this file held or listed. Their slots are unknown, and they may have none yet, so
     /// the validator withdraws its votes and restores every slot (rule K6).
     Chunks(String),
-    /// The spilled chunks of these slots. They are made up for once the slots are retrieved (rule S7).
-    Spilled(Range<u64>),
+    /// The shares of these slots. They are [restored](crate::restoring) one by one (rule S7).
+    Shares(Range<u64>),
     /// These slots of the whole log. They are recalled (rule R8).
     Slots(Range<u64>),
     /// The end of the whole log, which may have been this long. It is retrieved again.
@@ -47,13 +47,22 @@ pub(crate) enum Loss {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lost {
     pub chunks: Option<String>,
-    pub spilled: Runs,
+    pub shares: Runs,
     pub slots: Runs,
     pub log_end: Slot,
     pub blocks: Runs,
     pub unknown: bool,
     /// No loss yet: the whole log has been this long. See [`Losses::save_log_length`].
     pub log_length: Slot,
+    /// The last block that may order a batch on a lost vote, and its end. Its slots and all before have
+    /// been put among the `shares`, in the same write.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub restoration: (BlockNumber, Slot),
+    /// The two bounds of the [legacy](crate::legacy) slots.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub legacy_end: Option<Slot>,
+    #[serde(deserialize_with = "default_if_absent")]
+    pub released: Slot,
 }
 
 pub(crate) struct Losses {
@@ -103,7 +112,7 @@ impl Losses {
                 *chunk_losses += 1;
                 true
             }
-            Loss::Spilled(slots) => lost.spilled.insert(slots),
+            Loss::Shares(slots) => lost.shares.insert(slots),
             Loss::Slots(slots) => lost.slots.insert(slots),
             Loss::LogEnd(end) => {
                 let before = lost.log_end;
@@ -121,9 +130,9 @@ impl Losses {
         }
     }
 
-    /// Lists chunks that are owed though no new damage was met, and so begins no search.
-    pub fn owe_chunks(&self, slots: Range<Slot>) {
-        self.known.lock().lost.spilled.insert(slots.start.0..slots.end.0);
+    /// Lists shares that are owed though no new damage was met, and so begins no search.
+    pub fn owe_shares(&self, slots: Range<Slot>) {
+        self.known.lock().lost.shares.insert(slots.start.0..slots.end.0);
     }
 
     /// Has a start miss the first `slots` of the whole log if they are gone, even if all of its files
@@ -137,10 +146,10 @@ impl Losses {
 
     /// Lists everything in `found`.
     pub fn add_all(&self, found: Lost) {
-        let Lost { chunks, spilled, slots, log_end, blocks, unknown, log_length: _ } = found;
+        let Lost { chunks, shares, slots, log_end, blocks, unknown, .. } = found;
         let losses = chunks.map(Loss::Chunks).into_iter().chain([Loss::LogEnd(log_end)]);
         losses
-            .chain(spilled.iter().cloned().map(Loss::Spilled))
+            .chain(shares.iter().cloned().map(Loss::Shares))
             .chain(slots.iter().cloned().map(Loss::Slots))
             .chain(blocks.iter().cloned().map(Loss::Blocks))
             .chain(unknown.then_some(Loss::Unknown))

@@ -12,14 +12,14 @@ use crate::{
     blocks, chunks,
     disk::{Files, draft_for},
     format::{Draft, Manifest, Scan, note, segment_path},
-    log, losses, owner, release, safety,
+    log, losses, owner, safety,
 };
 
 /// The notes that have a bad mark, each with its mended content. The log's manifest is left out: it
 /// [may be overwritten in place](crate::no_room), so a power cut can tear its marks.
 fn notes_with_a_bad_mark(files: &Files) -> Result<Vec<(String, Vec<u8>)>> {
     let manifests = [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER].map(Manifest::<()>::path);
-    let others = [owner::PATH, release::PATH, losses::PATH, spills::INDEX].map(String::from);
+    let others = [owner::PATH, losses::PATH, spills::INDEX].map(String::from);
     let mut notes = Vec::new();
     for path in manifests.into_iter().chain(others) {
         let file = files.read_whole(&path)?.unwrap_or_default();

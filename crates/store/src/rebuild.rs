@@ -12,7 +12,6 @@ use crate::{
     fsck::inspect,
     losses::Losses,
     openings::mend_marks,
-    release::Release,
     safety,
 };
 
@@ -35,7 +34,6 @@ pub fn rebuild(
     let packs = Arc::new(Packs::open(archive.clone(), &files, ownership, losses.clone())?);
     safety::open_own(&files, &settings, Segment::reopen)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
-    Release::mend(&files)?;
     blocks.rebuild()?;
     WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
     losses.save()?;

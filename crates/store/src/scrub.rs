@@ -13,7 +13,7 @@
 //! validator is not sound either until the **first pass** after each start has read everything.
 //!
 //! What a pass fails to read is tried again at growing intervals, also while the pass rests. The validator is
-//! not sound until that has been read, restored or released.
+//! not sound until that has been read or restored.
 //!
 //! A bucket is read in [turns](crate::turns) with the validator's peers. A pass that must wait skips nothing.
 

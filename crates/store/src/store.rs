@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{Ack, Checkpoint, Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
+use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
 
 use crate::{
     Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, OwnBatch, Result, Settings,
@@ -22,15 +22,14 @@ use crate::{
     disk::{Files, number_in},
     foreign::own_frames,
     format::{Draft, note, segment_path},
+    legacy::{Release, read_release},
     losses::{Loss, Losses, Lost},
     no_room::thin_without_room,
     openings::mend_marks,
-    release::{self, Release},
     reserve::Reserve,
-    restored::Restored,
+    restoring::Restoring,
     safety::Safety,
     scrub::Scrub,
-    stand_ins::Wanted,
     start_files::Watch,
     survey::{self, Survey},
     turns::{AnyTime, Turns},
@@ -57,12 +56,14 @@ pub struct Store {
     survey: Survey,
     /// Where the packs of the archive ended at the opening, once it has said so.
     pub(crate) inherited_below: OnceLock<Slot>,
-    pub(crate) release: Release,
     pub(crate) reserve: Reserve,
     /// The free bytes of the disk at the last look.
     room: AtomicU64,
-    restored: Restored,
-    pub(crate) wanted_stand_ins: Wanted,
+    pub(crate) restoring: Restoring,
+    pub(crate) acked_release: Option<Release>,
+    is_vote_only: AtomicBool,
+    /// How long the whole log was, or had ever been, at the opening.
+    first_length: Slot,
     /// The validators against whom evidence is kept, and whether it has been found sound since the
     /// start. The lock is held while such a file is written.
     accused: Mutex<BTreeMap<ValidatorId, bool>>,
@@ -72,11 +73,13 @@ pub struct Store {
 /// archive does not hold up the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Maintenance {
-    /// Keeps the chunk store within its budget, and follows how far lost chunks are restored.
+    /// Keeps the chunk store within its budget.
     Chunks,
-    /// Keeps the whole log within its budget, and the archive free of released chunks. It also
+    /// Keeps the whole log within its budget. It also
     /// reads all stores and the archive, slowly and again and again, to find damage.
     Archive,
+    /// Looks for the shares that are owed, and stores those that retrieval has fetched.
+    Shares,
     /// Holds the files that only a start reads against memory, and mends them. It never waits for the archive.
     StartFiles,
     /// Tries again the packs that could not be read. Each try may hang for as long as the archive lets it.
@@ -85,8 +88,8 @@ pub enum Maintenance {
 
 impl Maintenance {
     /// A running validator needs them all.
-    pub const ALL: [Self; 4] =
-        [Self::Chunks, Self::Archive, Self::StartFiles, Self::UnreadablePacks];
+    pub const ALL: [Self; 5] =
+        [Self::Chunks, Self::Archive, Self::Shares, Self::StartFiles, Self::UnreadablePacks];
 }
 
 impl Store {
@@ -101,9 +104,7 @@ impl Store {
     pub fn is_unused(folder: &Path) -> bool {
         let segment = |number| folder.join(segment_path(blocks::FOLDER, number));
         segment(0).metadata().is_ok_and(|it| it.len() == Draft::EMPTY)
-            && [segment(1), folder.join(release::PATH)]
-                .iter()
-                .all(|it| matches!(it.try_exists(), Ok(false)))
+            && matches!(segment(1).try_exists(), Ok(false))
     }
 
     /// Opens the stores, whatever state they are in. That takes time in proportion to the chunk
@@ -146,12 +147,12 @@ impl Store {
             .filter(|(lane, _)| settings.thresholds.contains(*lane))
             .collect();
         let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
-        let store = Self {
+        let mut store = Self {
             safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
             chunks,
             blocks,
             log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
-            release: Release::open(&files)?,
+            acked_release: read_release(&files)?,
             losses,
             files,
             settings,
@@ -164,8 +165,9 @@ impl Store {
             inherited_below: OnceLock::new(),
             reserve,
             room: AtomicU64::default(),
-            restored: Restored::default(),
-            wanted_stand_ins: Wanted::default(),
+            restoring: Restoring::default(),
+            is_vote_only: AtomicBool::default(),
+            first_length: Slot(0),
             accused: Mutex::new(accused),
         };
         // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
@@ -176,7 +178,8 @@ impl Store {
         let found = store.reopen()?;
         store.log.settle_end(|| store.ordered_at_most(&found))?;
         store.packs.spills.compare_edition(store.chunks.needed_edition())?;
-        store.release(store.release.slots());
+        store.first_length = store.log.len().max(store.losses.look(|lost| lost.log_end));
+        store.take_over_release();
         store.owe_unlisted_chunks()?;
         if !store.files.some_damaged().is_empty() {
             store.losses.add(Loss::Unknown);
@@ -330,38 +333,32 @@ impl Store {
         self.packs.may_hold(slot)
     }
 
-    /// Notes that a checkpoint with q signers covers the first `slots`, which releases this
-    /// validator from keeping chunks that it merely voted for.
-    pub fn release(&self, slots: Slot) {
-        self.chunks.release(slots);
+    /// Says whether the validator leaves the log to others (rule S8). At the opening it does not.
+    pub fn set_vote_only(&self, is_vote_only: bool) {
+        self.is_vote_only.store(is_vote_only, SeqCst);
     }
 
-    /// Keeps the q verified `acks` of `checkpoint` for peers. Maintenance saves them, and only then
-    /// [releases](Self::release) its slots. It waits for no disk.
-    pub fn keep_release(&self, checkpoint: Checkpoint, acks: Vec<Ack>) {
-        self.release.keep(checkpoint, acks);
+    /// Whether the validator leaves the log to others.
+    pub fn is_vote_only(&self) -> bool {
+        self.is_vote_only.load(SeqCst)
     }
 
-    /// The longest checkpoint that [`Self::keep_release`] was given, with its acks.
-    pub fn kept_release(&self) -> Option<(Checkpoint, Vec<Ack>)> {
-        self.release.get()
+    /// Takes ordering's word, once it votes, that no block after `block` orders a batch on a vote whose
+    /// chunk may be lost (rule K6). The first time that it hears of that block, it owes a share of every slot
+    /// before its `end` (rule S7). It waits for no disk.
+    pub fn owe_shares_up_to(&self, block: BlockNumber, end: Slot) {
+        self.losses.strike(|lost| {
+            if block > lost.restoration.0 {
+                lost.restoration = (block, end);
+                lost.shares.insert(0..end.0);
+            }
+            lost.legacy_end.get_or_insert(self.first_length.max(end));
+        });
     }
 
-    /// Notes that it may have lost chunks of the first `slots`, so that it makes up for those of
-    /// unclean batches too (rule S7).
-    pub fn owe_chunks_below(&self, slots: Slot) {
-        self.restored.owe_below(slots);
-    }
-
-    /// The longest prefix that it knows to be released.
-    pub fn released(&self) -> Slot {
-        self.chunks.released()
-    }
-
-    /// How long the whole log must grow to give back its own lost end and the lost spilled chunks.
-    pub fn lost_up_to(&self) -> Slot {
-        let spilled_end = |lost: &Lost| lost.spilled.last().map_or(Slot(0), |run| Slot(run.end));
-        self.losses.look(|lost| lost.log_end.max(spilled_end(lost)))
+    /// How long the whole log must grow, even if the validator only votes.
+    pub fn must_retrieve_below(&self) -> Slot {
+        self.losses.look(Lost::must_retrieve_below)
     }
 
     /// Does a bounded piece of one kind of maintenance, and says whether to call again at once
@@ -378,11 +375,6 @@ impl Store {
             Err(Error::Archive { .. }) => Ok(false),
             outcome => outcome,
         };
-        // The acks are saved before their chunks are deleted, but on a full disk deleting must go on.
-        let acked = self.release.slots();
-        if self.release.save().err().is_none_or(|error| error.is_for_want_of_room()) {
-            self.release(acked);
-        }
         let has_more = match kind {
             Maintenance::StartFiles => {
                 self.watch_start_files();
@@ -392,11 +384,11 @@ impl Store {
             Maintenance::Chunks => {
                 self.reserve.grow(self.stored_bytes());
                 self.note_room();
-                let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
-                let restored = self.restored.advance(&self.log, self.released(), &self.losses)?
-                    | unless_archive(self.strike_made_up_chunks())?
-                    | unless_archive(self.make_stand_ins())?;
-                unless_archive(evicted)? | restored
+                unless_archive(self.chunks.evict(&self.blocks, &self.log, &self.packs))?
+            }
+            Maintenance::Shares => {
+                let put = unless_archive(self.put_fetched_shares());
+                unless_archive(self.review_owed_shares())? | put?
             }
             Maintenance::Archive => {
                 self.files.probe();
@@ -407,11 +399,8 @@ impl Store {
                 self.note_first_pass();
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
                 let surveyed = self.survey.step(self);
-                // A sweep that fails for want of room must not keep thinning from making some.
-                let swept = unless_archive(self.chunks.sweep(&self.packs));
                 surveyed
                     | unless_archive(self.log.thin(&self.reserve))?
-                    | swept?
                     | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?
             }
         };
@@ -454,7 +443,6 @@ impl Store {
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
         // These come first, since each lists what it has missed before it goes on.
-        let restored = self.restored.slot(&self.losses);
         let is_in_first_pass = self.is_in_first_pass.load(SeqCst);
         let scrub_failure = self.scrub_failure.lock().clone();
         let has_failed_reads = scrub_failure.is_some()
@@ -470,10 +458,11 @@ impl Store {
             free_bytes: self.room.load(SeqCst),
             archived_bytes: self.packs.bytes_put(),
             thinned_below: self.log.thinned_below(),
-            restored,
+            owed_up_to: lost.restoration.0,
+            must_retrieve_below: lost.must_retrieve_below(),
             lost_up_to: lost.log_end,
             damaged_slots: lost.slots.count(),
-            lost_spilled: lost.spilled.count(),
+            lost_shares: lost.shares.count(),
             lost_blocks: lost.blocks.count(),
             is_searching: lost.unknown || is_archive_in_doubt || has_unmended_files,
             is_in_first_pass,

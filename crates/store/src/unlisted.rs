@@ -26,9 +26,9 @@ impl Store {
         if self.chunks.segments().start > 0 {
             match self.ordered_end()? {
                 Some(end) => {
-                    let released = self.released().max(spills.released());
+                    let released = self.released();
                     let unretrieved = released.max(self.log().len())..end;
-                    self.losses.owe_chunks(released..self.accounted_from(unretrieved));
+                    self.losses.owe_shares(released..self.accounted_from(unretrieved));
                 }
                 None => self.losses.add(Loss::Chunks(blocks::FOLDER.into())),
             }

@@ -36,7 +36,7 @@ pub(crate) fn upgrade(files: &Files, losses: &Losses, spills: &Spills) -> Result
     losses.save()?;
     let (released, packs) = list.unwrap_or_default();
     spills.add(&Vec::from_iter(packs.iter().filter_map(|(_, path)| PackName::parse(path))))?;
-    spills.release(released)?;
+    spills.set_released(released)?;
     // The old list ended at 4,096 packs.
     spills.set_partial(true)?;
     spills.set_accounts_for_all(false)?;

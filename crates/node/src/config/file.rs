@@ -23,8 +23,8 @@ pub struct NodeFile {
     pub data: PathBuf,
     /// Whether it votes and keeps its chunks without downloading the log, and so serves no reads.
     // Gains a member on a link thinner than the log: in one run, eight of 16 voted on 40 Mbps under a log of
-    // 60, each with 171 MB of disk for a log of 675. Off because it serves no reads, and with more than f
-    // such members no chunk is released and a lost disk means a whole download. Turn it on if your link
+    // 60, each with 171 MB of disk for a log of 675. Off because it serves no reads, and its archive
+    // grows by its chunk of every batch. Turn it on if your link
     // cannot carry the log and your firm does not read it here. See journal/vote-only.md.
     #[serde(default, skip_serializing_if = "is_default")]
     pub vote_only: bool,

@@ -136,7 +136,11 @@ impl Collector for Snapshot {
             ("block", "The newest block that it knows.", status.block as f64),
             ("ordered_slots", "Slots that it knows the order of.", status.ordered as f64),
             ("retrieved_slots", "Slots that it has retrieved.", status.retrieved as f64),
-            ("released_slots", "Slots that a quorum has retrieved.", status.released as f64),
+            (
+                "released_slots",
+                "Slots whose chunks were released before 0.3.0.",
+                status.released as f64,
+            ),
             ("lag_seconds", "Age of the oldest batch not retrieved.", seconds(status.lag_ms)),
             ("vote_only", "1 if it does not download the log.", status.vote_only.into()),
             ("stalled_seconds", "Time for which a block is overdue.", seconds(status.stalled_ms)),

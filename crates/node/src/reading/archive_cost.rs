@@ -54,7 +54,7 @@ fn is_on_disk(store: &Store, form: Form, slot: Slot, header: &Header) -> bool {
     let is_in_log = slot >= store.log().thinned_below();
     match form {
         Form::Whole => is_in_log,
-        Form::StandIn(_) => false,
+        Form::FullShare(_) => false,
         Form::Chunk => store.has_chunk(header),
         Form::ChunkOf(owner) if owner != store.validator() => is_in_log,
         Form::ChunkOf(_) | Form::Unclean => is_in_log && store.has_chunk(header),

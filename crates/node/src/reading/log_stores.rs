@@ -14,18 +14,19 @@ use tidelog_core::{
     Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Slot,
     Thresholds, ValidatorId, codec, merkle,
 };
-use tidelog_protocol::Summary;
-use tidelog_protocol::retrieval::{Certified, Entry, Event, Evidence, Outcome, Storage, Task};
-use tidelog_protocol::wire::retrieval::{
-    Answer, FULL_BLOCKS_BYTES, Form, Holding, Question, Recoded,
+use tidelog_protocol::retrieval::{
+    Certified, Entry, Event, Evidence, Fetched, Outcome, Storage, Task,
 };
+use tidelog_protocol::wire::retrieval::{
+    Answer, FULL_BLOCKS_BYTES, Form, Holding, Legacy, Question, Recoded, share_weight,
+};
+use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::{Held, Judged, LogEntry, Store};
 
 use super::archive_cost::{ArchiveCost, waits_for_archive};
-use super::vote_only;
 
 /// How far repairs may take the whole log over its budget. Those that began while it had room fit, and are not
-/// downloaded in vain. Searches for stand-ins recall damaged slots too, and would go on however full it is.
+/// downloaded in vain. Repairs that readers have begun would go on however full it is.
 const REPAIR_OVERSHOOT: u64 = 32 << 20;
 
 /// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
@@ -40,32 +41,33 @@ pub struct LogStores {
     failed_append: Arc<Mutex<Option<(String, Slot)>>>,
     /// How far ordering last said that a loss of chunks reaches.
     restore_to: Arc<Mutex<Slot>>,
-    vote_only: bool,
 }
 
 impl LogStores {
     /// The stores of validator `me`.
     pub fn new(store: Arc<Store>, me: ValidatorId, thresholds: Thresholds) -> Self {
         let (failing, failed_append, restore_to) = Default::default();
-        Self { store, me, thresholds, failing, failed_append, restore_to, vote_only: false }
+        Self { store, me, thresholds, failing, failed_append, restore_to }
     }
 
     /// The same stores, for a validator that does or does not leave the log to others (rule S8).
     #[must_use]
     pub fn with_vote_only(self, vote_only: bool) -> Self {
-        Self { vote_only, ..self }
+        self.store.set_vote_only(vote_only);
+        self
     }
 
     /// Whether the validator downloads only what it must restore.
     pub fn is_vote_only(&self) -> bool {
-        self.vote_only
+        self.store.is_vote_only()
     }
 
     /// Takes note of how far ordering says that a loss of chunks reaches.
     pub fn note_summary(&self, summary: &Summary) {
         *self.restore_to.lock() = summary.restore_to;
-        if summary.restore_to <= summary.ordered {
-            self.store.owe_chunks_below(summary.restore_to);
+        // Until it votes, it may yet find that its disk is an old one.
+        if let (VotingState::Voting, Some(block)) = (summary.state, summary.restore_block) {
+            self.store.owe_shares_up_to(block, summary.restore_to);
         }
     }
 
@@ -75,12 +77,12 @@ impl LogStores {
         self.store.health().lost_up_to.max(*self.restore_to.lock())
     }
 
-    /// For how many slots it may owe a chunk that it cannot produce (rules S7 and S8). The stores
+    /// For how many slots it may owe a share that it cannot produce (rule S7). The stores
     /// can be a moment ahead of `retrieved`, or have just been cut back, so the lesser counts.
     pub fn unrestored(&self, summary: &Summary, retrieved: Slot) -> u64 {
         let (retrieved, health) = (retrieved.min(self.store.log().len()), self.store.health());
-        let released = self.is_vote_only() && vote_only::is_released(summary, &self.store);
-        let voted = if released { 0 } else { summary.unrestored(health.restored.min(retrieved)) };
+        let is_listed = summary.restore_block.is_some_and(|block| block <= health.owed_up_to);
+        let voted = if is_listed { 0 } else { summary.restore_to.0 };
         // Until the search and ordering have said how far a loss reaches, it counts as one slot. So does
         // whatever cannot be read.
         let is_unsure = health.is_searching
@@ -108,7 +110,11 @@ impl LogStores {
 
     /// Whether `task` is a peer's request that is likely to wait for the archive.
     pub(super) fn waits_for_archive(&self, task: &Task) -> bool {
-        let Task::Serve(_, Question::Batches { form, slots, .. }) = task else { return false };
+        let (form, slots) = match task {
+            Task::Serve(_, Question::Batches { form, slots, .. }) => (form, slots),
+            Task::Serve(_, Question::Shares { slots, .. }) => (&Form::Whole, slots),
+            _ => return false,
+        };
         slots.iter().any(|slot| match self.ordered_header(*slot) {
             Some(header) => waits_for_archive(&self.store, *form, *slot, &header),
             None => self.store.may_have_inherited(*slot),
@@ -123,8 +129,11 @@ impl LogStores {
             }
             Task::LookUp(wanted) => {
                 let look_up = |(slot, header)| {
-                    let holdings = [self.look_up(slot, &header)].into_iter();
-                    holdings.chain(self.stand_in(slot, &header)).map(move |held| (slot, held))
+                    let own = self.look_up(slot, &header);
+                    let is_unclean = matches!(own, Holding::Invalid(_) | Holding::Mended(..));
+                    let holdings =
+                        [own].into_iter().chain(self.full_share(slot, &header, is_unclean));
+                    holdings.map(move |held| (slot, held))
                 };
                 Outcome::LookedUp(wanted.into_iter().flat_map(look_up).collect())
             }
@@ -137,6 +146,16 @@ impl LogStores {
                 self.repair(&entries);
                 Outcome::Repaired(entries.iter().map(Entry::slot).collect())
             }
+            Task::KeepShares(fetched) => {
+                let slots = fetched.iter().map(Fetched::slot).collect();
+                for fetched in fetched {
+                    let slot = fetched.slot();
+                    if let Some(chunks) = fetched.into_share(self.me, self.thresholds) {
+                        self.store.keep_share(slot, chunks);
+                    }
+                }
+                Outcome::KeptShares(slots)
+            }
             Task::Backfill(blocks) => {
                 Outcome::Backfilled(self.wrote(self.store.blocks().backfill(&blocks)))
             }
@@ -145,8 +164,8 @@ impl LogStores {
 
     /// Tells the stores what they need to know of `event`. It waits for no disk.
     pub fn note(&self, event: &Event) {
-        if let Event::Released(Certified { checkpoint, acks }) = event {
-            self.store.keep_release(*checkpoint, acks.clone());
+        if let Event::Legacy(Legacy { end, released }) = event {
+            self.store.learn_legacy(*end, *released);
         }
     }
 
@@ -181,12 +200,29 @@ impl LogStores {
                     match form {
                         _ if !cost.allows(&self.store, form, slot, &header) => None,
                         Form::Whole => self.whole(slot, &header).map(Holding::Whole),
-                        Form::StandIn(place) => self.stand_in(slot, &header).nth(place.into()),
+                        Form::FullShare(place) => {
+                            let is_unclean =
+                                or_later(log.judged(slot)).is_some_and(|it| it != Judged::Clean);
+                            self.full_share(slot, &header, is_unclean).nth(place.into())
+                        }
                         _ => Some(self.chunk(form, slot, &header)),
                     }
                 };
                 let holdings = slots.into_iter().map(holding);
                 Answer::Holdings(holdings.map(|held| held.unwrap_or(Holding::Missing)).collect())
+            }
+            Question::Shares { seat, slots, bytes } => {
+                let (mut room, mut cost) = (bytes as usize, ArchiveCost::default());
+                let share = |slot| {
+                    let header = self.ordered_header(slot)?;
+                    room = room.checked_sub(share_weight(self.thresholds, &header))?;
+                    let may_read = cost.allows(&self.store, Form::Whole, slot, &header);
+                    may_read.then(|| self.code_share(seat, slot, &header))?
+                };
+                let shares = slots.into_iter().map(share);
+                Answer::Holdings(
+                    shares.map(|it| it.map_or(Holding::Missing, Holding::Chunk)).collect(),
+                )
             }
             Question::Blocks { first, last } => {
                 let (mut blocks, mut bytes) = (Vec::new(), 0);
@@ -252,12 +288,26 @@ impl LogStores {
         Some(Box::new(Recoded { leaf: leaf.hash(), recoding: *recoding }))
     }
 
-    /// The chunks that it keeps in the place of its own, if that is lost (rule S7).
-    fn stand_in(&self, slot: Slot, header: &Header) -> impl Iterator<Item = Holding> + use<> {
-        let may_have = !self.store.has_chunk(header) && slot >= self.store.released();
-        let chunks =
-            if may_have { self.store.stand_in(slot).unwrap_or_default() } else { Vec::new() };
-        chunks.into_iter().map(|(owner, chunk)| Holding::StandIn(owner, chunk))
+    /// The chunk of `seat` with both paths, if the batch is here whole and codes to both roots (rule S7).
+    fn code_share(&self, seat: ValidatorId, slot: Slot, header: &Header) -> Option<Chunk> {
+        let bytes = self.thresholds.contains(seat).then(|| self.whole(slot, header))??;
+        let encoding = Encoding::of(self.thresholds, &bytes);
+        (encoding.commitment().prints == header.prints).then(|| encoding.chunk(seat))
+    }
+
+    /// The k chunks by which it has found that the batch `is_unclean`, or else those of its full share (rule H10).
+    fn full_share(
+        &self,
+        slot: Slot,
+        header: &Header,
+        is_unclean: bool,
+    ) -> impl Iterator<Item = Holding> + use<> {
+        let chunks = match is_unclean.then(|| or_later(self.store.log().read(slot))).flatten() {
+            Some(Held::Whole(entry)) if !entry.chunks.is_empty() => entry.chunks,
+            _ if self.store.has_chunk(header) => Vec::new(),
+            _ => self.store.full_share(slot).unwrap_or_default(),
+        };
+        chunks.into_iter().map(|(owner, chunk)| Holding::FullShare(owner, chunk))
     }
 
     /// The batch, unless it is known to be unclean.
@@ -312,9 +362,6 @@ impl LogStores {
 
     fn repair(&self, entries: &[Entry]) {
         let log = self.store.log();
-        if !self.store.wanted_stand_ins().is_empty() {
-            self.wrote(self.store.keep_stand_ins(&Vec::from_iter(entries.iter().map(log_entry))));
-        }
         if log.first_damaged().is_none() || log.overshoot() > REPAIR_OVERSHOOT {
             return;
         }
@@ -377,12 +424,16 @@ impl Storage for LogStores {
         log.first_damaged().filter(|_| log.has_room())
     }
 
-    fn release(&self) -> Option<Certified> {
-        self.store.kept_release().map(|(checkpoint, acks)| Certified { checkpoint, acks })
+    fn legacy(&self) -> Legacy {
+        Legacy { end: self.store.legacy_end(), released: self.store.released() }
     }
 
-    fn wanted_stand_ins(&self) -> Vec<Slot> {
-        self.store.wanted_stand_ins()
+    fn acked_release(&self) -> Option<Certified> {
+        self.store.acked_release().cloned().map(|(checkpoint, acks)| Certified { checkpoint, acks })
+    }
+
+    fn wanted_shares(&self) -> Vec<(Slot, Header)> {
+        self.store.wanted_shares()
     }
 
     fn first_whole(&self) -> Slot {
@@ -390,8 +441,8 @@ impl Storage for LogStores {
     }
 
     fn download_end(&self) -> Slot {
-        let wanted = match self.vote_only {
-            true => vote_only::download_end(*self.restore_to.lock(), &self.store),
+        let wanted = match self.store.is_vote_only() {
+            true => self.store.must_retrieve_below(),
             false => Slot(u64::MAX),
         };
         self.store.log().download_end().map_or(wanted, |end| end.min(wanted))

@@ -19,7 +19,6 @@ mod driver;
 mod log_stores;
 mod reader;
 mod recalls;
-mod vote_only;
 mod workers;
 
 use std::io;

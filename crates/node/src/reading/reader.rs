@@ -139,7 +139,7 @@ impl Shared {
             }
             Event::Certified(certified) => state.certified = Some(Arc::new(certified)),
             Event::Proved(proof) => _ = state.proofs.put(proof.leaf.slot, proof),
-            Event::Released(_) => return,
+            Event::Legacy(_) => return,
         }
         self.news.send_replace(());
     }
@@ -376,7 +376,7 @@ impl Reader {
 
     /// Waits for what proves `entry` to a reader (rule O7). For an unclean batch whose chunks are not
     /// kept here, that is a checkpoint or the chunks of its voters, whichever comes first. A checkpoint
-    /// takes f + 1 validators that download, and with fewer than those no voter has been released.
+    /// takes f + 1 validators that have retrieved the slot, and only a legacy slot can have lost its chunks.
     pub async fn body(&self, entry: &Entry, payer: Payer<'_>) -> Result<Body, Stopped> {
         if let Some(body) = entry.body() {
             return Ok(body);

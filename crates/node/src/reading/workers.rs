@@ -68,7 +68,11 @@ impl Workers {
         let queue = match job.task() {
             Task::Serve(..) => &self.serving,
             Task::LookUp(_) => &self.looking,
-            Task::Judge(_) | Task::Append(_) | Task::Repair(_) | Task::Backfill(_) => &self.keeping,
+            Task::Judge(_)
+            | Task::Append(_)
+            | Task::Repair(_)
+            | Task::KeepShares(_)
+            | Task::Backfill(_) => &self.keeping,
         };
         // The workers outlive their queue.
         let _ = queue.send(job);

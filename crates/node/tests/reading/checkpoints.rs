@@ -70,22 +70,21 @@ fn a_validator_that_lags_gets_the_proof_of_a_slot_from_its_peers() {
 }
 
 #[test]
-fn chunks_are_released_by_q_signers_and_no_fewer() {
+fn a_checkpoint_is_certified_by_f_plus_one_signers_and_no_fewer() {
     let mut cluster = Cluster::new(7);
-    (4..7).for_each(|index| cluster[index].manner = Manner::Away);
-    cluster.grow(1, 1000).run_for(seconds(10));
-    assert!(cluster[0].certified.is_some());
-    assert_eq!(cluster[0].released, Slot(0));
+    cluster.grow(1, 1000).run_for(seconds(5));
+    (2..7).for_each(|index| cluster[index].manner = Manner::Away);
+    cluster.tell(0, Input::Prove(Slot(0))).run_for(seconds(10));
 
-    let checkpoint = cluster[0].certified.as_ref().unwrap().checkpoint;
-    for (from, root) in [(5, checkpoint.root), (6, Digest::ZERO)] {
-        let envelope = Message::Ack(Checkpoint { root, ..checkpoint }, Signature([1; 64])).into();
+    let slots = cluster.end();
+    for (from, root) in
+        [(5, cluster[0].store().log().root(slots).unwrap().unwrap()), (6, Digest::ZERO)]
+    {
+        let envelope = Message::Ack(Checkpoint { slots, root }, Signature([1; 64])).into();
         cluster.tell(0, Input::Message { from: ValidatorId(from), envelope });
     }
-    assert_eq!(cluster.run_for(seconds(1))[0].released, Slot(0), "forged acks counted");
-
-    cluster.bring_back(4).run_for(seconds(3));
-    assert_eq!(cluster[0].released, cluster.end());
+    assert_eq!(cluster.run_for(seconds(1))[0].certified, None, "forged acks counted");
+    assert!(cluster.bring_back(4).run_for(seconds(3))[0].certified.is_some());
 }
 
 #[test]

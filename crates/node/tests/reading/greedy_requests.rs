@@ -63,10 +63,6 @@ impl Archive for Bucket {
         drop(self.gate.read());
         self.folder.list(folder)
     }
-
-    fn delete(&self, name: &str) -> io::Result<()> {
-        self.folder.delete(name)
-    }
 }
 
 /// A thinned log of 24 segments of the usual size, in which every fourth batch is empty.

@@ -53,12 +53,18 @@ fn the_first_slot_is_read_after_all_have_thinned_it_and_f_are_gone() {
     cluster.tell(0, Input::Recall(Slot(0)..Slot(u64::MAX))).run_for(seconds(5)).assert_has_log(0);
 }
 
+/// Has an earlier program release these validators from the whole log.
+fn release(cluster: &mut Cluster, validators: std::ops::Range<usize>) {
+    let end = cluster.end();
+    validators.for_each(|index| cluster[index].upgrade_after_release(end));
+}
+
 #[test]
 fn a_laggard_learns_that_a_batch_is_invalid_after_its_chunks_were_released() {
     let mut cluster = small_stores(None);
     cluster[0].manner = Manner::Away;
     let invalid = cluster.disperse_garbage(1);
-    cluster.grow(40, 12_000).run_for(seconds(5));
+    release(cluster.grow(40, 12_000).run_for(seconds(5)), 1..7);
     assert!((0..7).all(|index| !holds_chunk(&cluster, index, invalid)));
 
     cluster.bring_back(0).run_for(seconds(5)).assert_has_log(0);
@@ -66,9 +72,9 @@ fn a_laggard_learns_that_a_batch_is_invalid_after_its_chunks_were_released() {
 
 #[test]
 fn a_search_for_evidence_ends_though_the_chunks_were_released() {
-    let mut cluster = small_stores(None);
+    let mut cluster = small_stores(Some(400_000));
     let invalid = cluster.disperse_garbage(1);
-    cluster.grow(40, 12_000).run_for(seconds(5));
+    release(cluster.grow(40, 12_000).run_for(seconds(5)), 0..7);
     assert!((0..7).all(|index| !holds_chunk(&cluster, index, invalid)));
 
     cluster.tell(0, Input::RecallEvidence(invalid)).run_for(seconds(15));
@@ -91,7 +97,7 @@ fn liars_that_give_a_verdict_and_no_chunk_do_not_end_a_search_for_evidence() {
 }
 
 #[test]
-fn voters_keep_the_chunks_of_an_invalid_batch_until_they_are_released() {
+fn voters_keep_the_chunks_of_an_invalid_batch_that_they_have_judged() {
     let mut cluster = small_stores(None);
     // Two of the quorum vote and vanish, and one of the three that remain reads nothing.
     cluster.voters = vec![2, 3, 4];
@@ -159,11 +165,10 @@ fn readers_of_slots_here_and_there_leave_no_pile_of_packs_in_an_archive_that_is_
 
 /// Readers search for the chunks of unclean batches while no checkpoint can be had.
 #[test]
-fn nor_do_their_searches_for_evidence() {
+fn searches_for_evidence_leave_no_packs_that_span_the_log() {
     let mut cluster = Cluster::with_stores(4, |settings| {
         (settings.log_budget, settings.segment_bytes) = (Some(1_000_000), 24_000);
     });
-    (0..4).for_each(|index| cluster[index].signs = false);
     cluster.grow(275, 1000);
     for _ in 0..160 {
         cluster.disperse_garbage(1);

@@ -393,6 +393,7 @@ impl Ordering for Orderer {
             first_needed_block: self.head().minus(env.window()).next(),
             ordered: head.block.end_slot(),
             is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
+            restore_block: self.recovery.restore_block(self.head()),
             restore_to: self.recovery.restore_to(&self.ledger),
             chunk_losses: self.recovery.chunk_losses(),
             cluster_block: self.ledger.cluster_block(&self.cx),

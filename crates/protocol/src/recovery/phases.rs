@@ -167,12 +167,15 @@ impl Recovery {
         self.restoration
     }
 
-    /// The end of the last block that may order a batch on a lost vote. Until that block is at
-    /// hand, more than the whole log is in doubt.
+    /// The last block that may order a batch on a lost vote, once `head` has reached it.
+    pub fn restore_block(&self, head: BlockNumber) -> Option<BlockNumber> {
+        self.restoration.last_block(head).filter(|_| !matches!(self.phase, Phase::Asking(_)))
+    }
+
+    /// The end of that block. Until it is at hand, more than the whole log is in doubt.
     pub fn restore_to(&self, ledger: &Ledger) -> Slot {
         let head = &ledger.head().block;
-        match self.restoration.last_block(head.number) {
-            _ if matches!(self.phase, Phase::Asking(_)) => head.end_slot().next(),
+        match self.restore_block(head.number) {
             None => head.end_slot().next(),
             Some(BlockNumber(0)) => Slot(0),
             Some(last) => ledger.block(last).map_or(*head, |it| it.block).end_slot(),

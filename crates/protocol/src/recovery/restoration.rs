@@ -2,8 +2,8 @@
 //!
 //! A validator that has lost chunks does not know which batches it voted for, and a certificate
 //! with its vote may turn up at any later time. So it first has itself fenced (rule L10). From W
-//! blocks after the fence no batch is ordered on a vote from before, and retrieving the log up to
-//! there gives back every chunk that it owes.
+//! blocks after the fence no batch is ordered on a vote from before, so it owes a share of each slot
+//! up to there, and of no other.
 
 use tidelog_core::{BlockNumber, FullBlock, ValidatorId};
 

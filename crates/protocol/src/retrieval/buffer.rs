@@ -63,13 +63,8 @@ enum Claim {
     Both,
     /// Readers that search for evidence. It takes the validator's budget, and no repair has come as far.
     Evidence,
-}
-
-/// What the chunks of an unclean batch are recalled for.
-#[derive(Clone, Copy)]
-pub enum Purpose {
-    Readers,
-    StandIn,
+    /// Restoring, for the batch's share. Otherwise it is like `Evidence`, but it need not be retrieved.
+    Share,
 }
 
 struct Buffered {
@@ -99,8 +94,8 @@ pub struct Failed {
     pub failure: Failure,
 }
 
-#[derive(Default)]
 pub struct DownloadBuffer {
+    thresholds: Thresholds,
     slots: BTreeMap<Slot, Buffered>,
     /// The durable prefix. The new slots are from here to `admitted`.
     retrieved: Slot,
@@ -108,8 +103,6 @@ pub struct DownloadBuffer {
     new_bytes: usize,
     recalled_bytes: usize,
     readers_bytes: usize,
-    /// What a slot is charged beyond its bytes.
-    slot_bytes: usize,
     /// The slots in [`Stage::Gathered`], with their material.
     gathered: Vec<Gathered>,
     /// The [`Task::Append`] that is under way, and its entries.
@@ -122,12 +115,24 @@ pub struct DownloadBuffer {
 
 impl DownloadBuffer {
     pub fn new(thresholds: Thresholds, retrieved: Slot, append_retry: Duration) -> Self {
-        let slot_bytes = slot_bytes(thresholds);
-        Self { retrieved, admitted: retrieved, slot_bytes, append_retry, ..Self::default() }
+        Self {
+            thresholds,
+            slots: BTreeMap::new(),
+            retrieved,
+            admitted: retrieved,
+            new_bytes: 0,
+            recalled_bytes: 0,
+            readers_bytes: 0,
+            gathered: Vec::new(),
+            appending: None,
+            append_after: Duration::ZERO,
+            append_retry,
+            block: None,
+        }
     }
 
     fn charge(&self, header: &Header) -> usize {
-        header.length as usize + self.slot_bytes
+        header.length as usize + slot_bytes(self.thresholds)
     }
 
     pub fn retrieved(&self) -> Slot {
@@ -162,10 +167,15 @@ impl DownloadBuffer {
             let Some(buffered) = self.slots.get_mut(&slot) else { break };
             buffered.claim = match buffered.claim {
                 Claim::Readers | Claim::Both => Claim::Both,
-                Claim::Validator | Claim::Evidence => Claim::Validator,
+                Claim::Validator | Claim::Evidence | Claim::Share => Claim::Validator,
             };
         }
         new
+    }
+
+    /// Whether the validator's own budget has room for another recall.
+    pub fn has_room_to_recall(&self) -> bool {
+        self.recalled_bytes <= ONE_RECALL_BYTES
     }
 
     /// Takes in the start of `slots` on the validator's budget.
@@ -175,9 +185,9 @@ impl DownloadBuffer {
         slots: Range<Slot>,
         storage: &dyn Storage,
     ) -> Vec<(Slot, Header)> {
-        let room = if self.recalled_bytes <= ONE_RECALL_BYTES { ONE_RECALL_BYTES } else { 0 };
-        let slots = slots.start..slots.end.min(self.retrieved);
-        let (new, used) = self.enter(slots, (room, room), claim, storage);
+        let room = if self.has_room_to_recall() { ONE_RECALL_BYTES } else { 0 };
+        let end = if claim == Claim::Share { slots.end } else { slots.end.min(self.retrieved) };
+        let (new, used) = self.enter(slots.start..end, (room, room), claim, storage);
         self.recalled_bytes += used;
         debug_assert!(self.recalled_bytes <= RECALL_BYTES, "recalled slots exceed their budget");
         new
@@ -208,9 +218,19 @@ impl DownloadBuffer {
 
     /// Drops `slot` if it is still being gathered, and only for readers. Says whether it did.
     pub fn forget(&mut self, slot: Slot) -> bool {
-        let may_go = self.slots.get(&slot).is_some_and(|it| {
-            it.claim == Claim::Readers && matches!(it.stage, Stage::Gathering(_))
-        });
+        self.forget_as(Claim::Readers, slot)
+    }
+
+    /// The same if it is gathered only for its share.
+    pub fn forget_share(&mut self, slot: Slot) -> bool {
+        self.forget_as(Claim::Share, slot)
+    }
+
+    fn forget_as(&mut self, claim: Claim, slot: Slot) -> bool {
+        let may_go = self
+            .slots
+            .get(&slot)
+            .is_some_and(|it| it.claim == claim && matches!(it.stage, Stage::Gathering(_)));
         if may_go {
             self.remove_recalled(slot);
         }
@@ -220,26 +240,35 @@ impl DownloadBuffer {
     fn remove_recalled(&mut self, slot: Slot) {
         let Some(Buffered { header, claim, .. }) = self.slots.remove(&slot) else { return };
         match claim {
-            Claim::Validator | Claim::Evidence => self.recalled_bytes -= self.charge(&header),
+            Claim::Validator | Claim::Evidence | Claim::Share => {
+                self.recalled_bytes -= self.charge(&header)
+            }
             Claim::Readers | Claim::Both => self.readers_bytes -= self.charge(&header),
         }
     }
 
     /// Takes in the unclean batch at `slot` again, for its chunks, unless that is under way or there
     /// is no room.
-    pub fn recall_evidence(
+    pub fn recall_evidence(&mut self, slot: Slot, storage: &dyn Storage) -> Option<Header> {
+        self.recall_chunks(Claim::Evidence, slot, Chunks::unclean(), storage)
+    }
+
+    /// The same for any ordered batch whose share is to be made.
+    pub fn recall_share(&mut self, slot: Slot, storage: &dyn Storage) -> Option<Header> {
+        self.recall_chunks(Claim::Share, slot, Chunks::default(), storage)
+    }
+
+    fn recall_chunks(
         &mut self,
-        (slot, purpose): (Slot, Purpose),
-        thresholds: Thresholds,
+        claim: Claim,
+        slot: Slot,
+        pass: Chunks,
         storage: &dyn Storage,
     ) -> Option<Header> {
-        let mut new = match purpose {
-            Purpose::Readers => self.recall_as(Claim::Evidence, slot..slot.next(), storage),
-            Purpose::StandIn => self.recall(slot..slot.next(), storage),
-        };
-        new.pop()?;
+        self.recall_as(claim, slot..slot.next(), storage).pop()?;
+        let pass = pass.for_evidence(self.thresholds);
         let (header, chunks) = self.chunks(slot)?;
-        *chunks = Chunks::for_evidence(thresholds);
+        *chunks = pass;
         Some(*header)
     }
 
@@ -322,16 +351,20 @@ impl DownloadBuffer {
                     .is_none_or(|entry| entry.slot() == slot && entry.header == buffered.header),
                 "a verdict is for the header that was ordered at its slot"
             );
-            let is_recalled = slot < self.retrieved || buffered.claim == Claim::Readers;
+            let is_recalled = slot < self.retrieved || buffered.claim != Claim::Validator;
             match entry {
                 Ok(entry) if is_recalled => recalled.push(entry),
                 Ok(entry) => buffered.stage = Stage::Judged(Box::new(entry)),
                 Err(failure) => {
-                    buffered.stage = Stage::Gathering(Box::new(match failure {
+                    let mut pass = match failure {
                         Failure::Unclean => Chunks::unclean(),
                         Failure::FalseRecoding(claim) => Chunks::refuting(claim),
                         Failure::FalseBytes(_) => Chunks::default(),
-                    }));
+                    };
+                    if buffered.claim == Claim::Share {
+                        pass = pass.for_evidence(self.thresholds);
+                    }
+                    buffered.stage = Stage::Gathering(Box::new(pass));
                     failed.push(Failed { slot, header: buffered.header, failure });
                 }
             }
@@ -349,7 +382,9 @@ impl DownloadBuffer {
         for entry in recalled {
             match self.slots.get(&entry.slot()).map(|it| it.claim) {
                 Some(Claim::Validator | Claim::Both) => wanted.push(entry.clone()),
-                Some(Claim::Readers | Claim::Evidence) | None => self.remove_recalled(entry.slot()),
+                Some(Claim::Readers | Claim::Evidence | Claim::Share) | None => {
+                    self.remove_recalled(entry.slot())
+                }
             }
         }
         if !wanted.is_empty() {
@@ -378,14 +413,7 @@ impl DownloadBuffer {
 
     /// Goes on from `durable` slots, since the whole log was cut back or has adopted slots.
     pub fn start_afresh(&mut self, durable: Slot) {
-        let Self { slot_bytes, append_retry, .. } = *self;
-        *self = Self {
-            retrieved: durable,
-            admitted: durable,
-            slot_bytes,
-            append_retry,
-            ..Self::default()
-        };
+        *self = Self::new(self.thresholds, durable, self.append_retry);
     }
 
     /// After the task with this `ticket`, the whole log has `durable` slots. Only now do they count

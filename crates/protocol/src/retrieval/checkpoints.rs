@@ -1,9 +1,8 @@
-//! Collecting checkpoint acks (rules C2 to C4).
+//! Collecting checkpoint acks (rules C2 and C3).
 //!
 //! Acks from everybody to everybody for every block would be most of a large committee's packets.
-//! So a validator opens a *collection* only when it has a use for one: for f + 1 acks when a client
-//! waits, and now and then for q acks, which release chunks. A collection stays open until it is
-//! full, however far behind the signers are.
+//! So a validator opens a *collection* only while a client waits. A collection stays open until it has
+//! f + 1 acks, however far behind the signers are.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,10 +36,6 @@ pub struct Checkpoints {
     intervals: Intervals,
     open: BTreeMap<Slot, Collection>,
     open_after: Duration,
-    /// The open collection that goes on to q acks.
-    releasing: Option<Slot>,
-    release_after: Duration,
-    released: Slot,
     /// The length of the last [`Event::Certified`], and the certified checkpoints beyond it.
     announced: Slot,
     ahead: BTreeMap<Slot, Certified>,
@@ -54,9 +49,6 @@ impl Checkpoints {
             intervals,
             open: BTreeMap::new(),
             open_after: Duration::ZERO,
-            releasing: None,
-            release_after: Duration::ZERO,
-            released: Slot(0),
             announced: Slot(0),
             ahead: BTreeMap::new(),
         }
@@ -76,7 +68,7 @@ impl Checkpoints {
     /// collection costs 2n messages, so they are spaced out: the caller repeats this until it opens.
     pub fn collect(&mut self, slots: Slot, timer: &mut Timer, step: &mut Step) {
         let is_new = !self.open.contains_key(&slots) && !self.ahead.contains_key(&slots);
-        let longest = self.open.keys().copied().rfind(|open| Some(*open) != self.releasing);
+        let longest = self.open.keys().next_back().copied();
         let displaced = longest.filter(|_| self.open.len() >= OPEN);
         if is_new
             && slots > self.announced
@@ -95,7 +87,6 @@ impl Checkpoints {
         signer: ValidatorId,
         checkpoint: Checkpoint,
         signature: Signature,
-        step: &mut Step,
     ) {
         let Checkpoint { slots, root } = checkpoint;
         let Some(collection) = self.open.get_mut(&slots) else { return };
@@ -106,23 +97,14 @@ impl Checkpoints {
         }
         let acks = collection.acks.entry(root).or_default();
         acks.push(Ack { signer, signature, epoch: self.verifier.epoch() });
-        let (count, releasing) = (acks.len(), self.releasing == Some(slots));
-        debug_assert!(count <= collection.heard.len(), "each signer counts once");
-        if count == self.thresholds.f + 1 {
-            self.ahead.insert(slots, Certified { checkpoint, acks: acks.clone() });
+        debug_assert!(acks.len() <= collection.heard.len(), "each signer counts once");
+        if acks.len() > self.thresholds.f {
+            self.ahead.insert(slots, Certified { checkpoint, acks: std::mem::take(acks) });
+            self.open.remove(&slots);
             if self.ahead.len() > AHEAD
                 && let Some(middle) = self.ahead.keys().nth(AHEAD / 2).copied()
             {
                 self.ahead.remove(&middle);
-            }
-        }
-        if count == if releasing { self.thresholds.q } else { self.thresholds.f + 1 } {
-            let acks = std::mem::take(acks);
-            self.open.remove(&slots);
-            if releasing {
-                debug_assert!(slots > self.released, "the released prefix only grows");
-                (self.releasing, self.released) = (None, slots);
-                step.events.push(Event::Released(Certified { checkpoint, acks }));
             }
         }
     }
@@ -131,14 +113,7 @@ impl Checkpoints {
         self.open.keys().for_each(|slots| self.ask_one(peer, *slots, step));
     }
 
-    /// `ordered` is the end of the newest block.
-    pub fn poll(&mut self, ordered: Slot, retrieved: Slot, timer: &mut Timer, step: &mut Step) {
-        if self.releasing.is_none() && ordered > self.released && timer.reached(self.release_after)
-        {
-            self.releasing = Some(ordered);
-            self.release_after = timer.now + self.intervals.release;
-            self.open.entry(ordered).or_default();
-        }
+    pub fn poll(&mut self, retrieved: Slot, timer: &mut Timer, step: &mut Step) {
         self.ask(timer, step);
 
         let beyond = self.ahead.split_off(&retrieved.next());

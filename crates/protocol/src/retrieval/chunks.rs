@@ -20,7 +20,7 @@ use tidelog_core::{FingerprintedChunk, Thresholds, ValidatorId, ValidatorSet, Ve
 use super::judge::{Claim, Material};
 
 /// A search for evidence passes over as many verdicts as everybody would give in so many rounds, which
-/// include one for stand-ins. It must then take them, since the chunks may be gone for good (rule C4).
+/// include one for full shares. It must then take them, since the chunks may be gone for good (rule H11).
 const ROUNDS_FOR_EVIDENCE: usize = 8;
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ pub(super) struct Chunks {
     refuted: Option<Claim>,
     /// For how many more verdicts only the batch's own chunks will do.
     verdicts_to_pass_over: usize,
-    has_heard_of_stand_in: bool,
+    has_heard_of_full_share: bool,
 }
 
 impl Chunks {
@@ -51,14 +51,14 @@ impl Chunks {
         Self { refuted: Some(claim), ..Self::unclean() }
     }
 
-    /// A second pass for a reader, who needs the chunks themselves and not a verdict (rule R8).
-    pub fn for_evidence(thresholds: Thresholds) -> Self {
-        Self { verdicts_to_pass_over: ROUNDS_FOR_EVIDENCE * thresholds.n, ..Self::unclean() }
+    /// The same pass for a reader or for a share, which need the chunks themselves and not a verdict (rule R8).
+    pub fn for_evidence(self, thresholds: Thresholds) -> Self {
+        Self { verdicts_to_pass_over: ROUNDS_FOR_EVIDENCE * thresholds.n, ..self }
     }
 
-    /// A stand-in may come at one chunk a round, so a search for evidence goes on for k rounds more.
-    pub fn hear_of_stand_in(&mut self, thresholds: Thresholds) {
-        if !mem::replace(&mut self.has_heard_of_stand_in, true) && !self.takes_verdicts() {
+    /// A full share may come at one chunk a round, so a search for evidence goes on for k rounds more.
+    pub fn hear_of_full_share(&mut self, thresholds: Thresholds) {
+        if !mem::replace(&mut self.has_heard_of_full_share, true) && !self.takes_verdicts() {
             self.verdicts_to_pass_over += thresholds.k * thresholds.n;
         }
     }

@@ -47,10 +47,10 @@ impl Holdings {
             // A whole batch ends the gathering, and a false one would throw away the chunks so far.
             Holding::Whole(_) => form != Form::Whole,
             // Whoever gives another's chunk is asked again, so a liar could give the same for ever.
-            Holding::StandIn(..) => !matches!(form, Form::StandIn(_)),
+            Holding::FullShare(..) => !matches!(form, Form::FullShare(_)),
             Holding::Mended(_, Some(_)) => form != Form::Unclean,
-            // A stand-in is asked for k times, and k verdicts of each liar would end the search.
-            _ => matches!(form, Form::StandIn(_)),
+            // A full share is asked for k times, and k verdicts of each liar would end the search.
+            _ => matches!(form, Form::FullShare(_)),
         };
         if holdings.len() != slots.len() || holdings.iter().any(is_unasked) {
             return Check::Failed;
@@ -79,8 +79,8 @@ impl Holdings {
                 true
             }
             Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, chunk),
-            Holding::StandIn(owner, chunk) => {
-                chunks.hear_of_stand_in(self.thresholds);
+            Holding::FullShare(owner, chunk) => {
+                chunks.hear_of_full_share(self.thresholds);
                 self.thresholds.contains(owner)
                     && self.take_chunk_of(buffer, slot, source, owner, chunk)
             }
@@ -115,7 +115,7 @@ impl Holdings {
         chunk: Chunk,
     ) -> bool {
         let Some((header, chunks)) = buffer.chunks(slot) else { return true };
-        if chunks.is_unclean() && !matches!(form, Form::Unclean | Form::StandIn(_)) {
+        if chunks.is_unclean() && !matches!(form, Form::Unclean | Form::FullShare(_)) {
             // It answers a request of the first pass, and so has one path only.
             return true;
         }

@@ -13,6 +13,4 @@ pub struct Intervals {
     pub collection: Duration,
     /// Before acks that are missing are asked for again.
     pub ack_resend: Duration,
-    /// Between opening two collections of q acks.
-    pub release: Duration,
 }

@@ -74,8 +74,11 @@ impl Serving {
         request: Request,
         is_urgent: bool,
     ) {
-        if let Question::Batches { form, slots, bytes } = &request.question {
-            let is_one_chunk = *form != Form::Whole && slots.len() == 1;
+        if let Question::Batches { slots, bytes, .. } | Question::Shares { slots, bytes, .. } =
+            &request.question
+        {
+            let is_whole = matches!(request.question, Question::Batches { form: Form::Whole, .. });
+            let is_one_chunk = !is_whole && slots.len() == 1;
             let limit = if is_one_chunk { self.largest_chunk } else { 0 }.max(ANSWER_BYTES);
             if *bytes as usize > limit {
                 return;

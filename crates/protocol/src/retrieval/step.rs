@@ -8,8 +8,9 @@ use tidelog_core::{
 };
 
 use super::judge::{Entry, Gathered, Judgement};
+use super::share::Fetched;
 use super::ticket::Ticket;
-use crate::wire::retrieval::{Answer, Envelope, Holding, Message, Question};
+use crate::wire::retrieval::{Answer, Envelope, Holding, Legacy, Message, Question};
 
 /// Something that happened.
 #[derive(Clone, Debug)]
@@ -132,6 +133,8 @@ pub enum Task {
     Append(Vec<Entry>),
     /// These were rebuilt for slots already in the whole log. Write those that are damaged there.
     Repair(Vec<Entry>),
+    /// Give the stores the [share](Fetched::into_share) that comes of each.
+    KeepShares(Vec<Fetched>),
     /// Store these blocks, durably.
     Backfill(Vec<Arc<FullBlock>>),
 }
@@ -149,6 +152,8 @@ pub enum Outcome {
     Appended(Slot),
     /// The repair of these slots was tried.
     Repaired(Vec<Slot>),
+    /// The stores were given the shares of these slots. That is true whichever task gave them.
+    KeptShares(Vec<Slot>),
     /// Whether the blocks are stored.
     Backfilled(bool),
 }
@@ -158,14 +163,14 @@ pub enum Outcome {
 pub enum Event {
     /// These are the next slots of the retrieved prefix, and they are durable.
     Retrieved(Vec<Entry>),
-    /// These slots were rebuilt after an [`Input::Recall`] or because of damage.
+    /// These slots were rebuilt after an [`Input::Recall`] because of damage, or for their shares.
     Recalled(Vec<Entry>),
     /// The longest checkpoint so far that has f + 1 acks and lies within the retrieved prefix.
     Certified(Certified),
     /// A peer has shown the leaf of a slot that no [`Event::Certified`] covers yet.
     Proved(CheckpointProof),
-    /// This checkpoint has q acks, which releases the chunks of its slots (rule C4).
-    Released(Certified),
+    /// The peers have shown these bounds of the legacy slots, which are to replace [`Storage::legacy`].
+    Legacy(Legacy),
 }
 
 /// A checkpoint with f + 1 verified acks, or with q for a release.
@@ -200,13 +205,18 @@ pub trait Storage {
     /// The oldest run of retrieved slots that is known to be damaged, if there is room to repair it.
     fn first_damaged(&self) -> Option<Range<Slot>>;
 
-    /// The longest [`Event::Released`] that the stores have kept, also over a restart.
-    fn release(&self) -> Option<Certified> {
+    /// What the stores know of the slots from before releases ended (rule H11).
+    fn legacy(&self) -> Legacy {
+        Legacy::default()
+    }
+
+    /// The longest release that 190bdfcc has collected on this disk.
+    fn acked_release(&self) -> Option<Certified> {
         None
     }
 
-    /// Some retrieved slots of unclean batches, for each of which it needs k chunks (rule S7).
-    fn wanted_stand_ins(&self) -> Vec<Slot> {
+    /// Some of the slots whose shares are lost, with their headers (rule S7).
+    fn wanted_shares(&self) -> Vec<(Slot, Header)> {
         Vec::new()
     }
 

@@ -4,7 +4,9 @@ mod backfill;
 mod checkpoints;
 mod holdings;
 mod judge;
+mod legacy;
 mod requests;
+mod restoring;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use tidelog_core::{
     BlockNumber, Counting, Digest, FullBlock, Generation, Header, Slot, Thresholds, ValidatorId,
 };
 
-use super::buffer::{BUFFER_BYTES, DownloadBuffer, Purpose};
+use super::buffer::{BUFFER_BYTES, DownloadBuffer};
 use super::intervals::Intervals;
 use super::judge::{Failure, Judgement, Material};
 use super::step::{Input, Job, Outcome, Step, Storage, Task};
@@ -29,7 +31,6 @@ const INTERVALS: Intervals = Intervals {
     hash_timeout: SECOND,
     collection: SECOND,
     ack_resend: Duration::from_secs(10_000),
-    release: SECOND,
 };
 
 fn at(second: u32) -> Timer {
@@ -215,18 +216,23 @@ fn a_slot_that_only_readers_want_is_left_to_the_repair_that_goes_in_order() {
 }
 
 #[test]
-fn so_is_one_whose_evidence_they_search_for_unless_a_stand_in_needs_it() {
+fn a_slot_that_is_recalled_for_evidence_or_a_share_is_left_to_the_repair_too() {
     let (storage, mut buffer) = (OneBlock::of(9), buffer(Slot(9)));
-    let search = |buffer: &mut DownloadBuffer, slot, purpose| {
-        buffer.recall_evidence((Slot(slot), purpose), thresholds(), &storage).is_some()
-    };
     assert_eq!(buffer.recall_for_readers(Slot(8)..Slot(9), &storage).len(), 1);
-    let begun = [2, 5, 7, 8].map(|slot| search(&mut buffer, slot, Purpose::Readers));
-    assert_eq!(begun, [true, true, true, false]);
-    assert!(!search(&mut buffer, 5, Purpose::StandIn));
+    let begun = [2, 7, 8].map(|slot| buffer.recall_evidence(Slot(slot), &storage).is_some());
+    assert_eq!(begun, [true, true, false]);
+    assert!(buffer.recall_share(Slot(5), &storage).is_some());
     assert_eq!(buffer.recall(Slot(0)..Slot(9), &storage).len(), 2);
     let repairs = [2, 5, 7, 8].map(|slot| call_invalid(&mut buffer, Slot(slot)).len());
-    assert_eq!(repairs, [1, 1, 0, 0]);
+    assert_eq!(repairs, [1, 0, 0, 0]);
+}
+
+#[test]
+fn a_slot_beyond_the_log_that_is_rebuilt_for_its_share_is_not_appended() {
+    let (storage, mut buffer) = (OneBlock::new(), buffer(Slot(0)));
+    assert!(buffer.recall_share(Slot(0), &storage).is_some() && !buffer.forget(Slot(0)));
+    assert!(call_invalid(&mut buffer, Slot(0)).is_empty() && poll(&mut buffer).is_empty());
+    assert_eq!(buffer.admit(Slot(3), usize::MAX, &storage).len(), 3);
 }
 
 #[test]

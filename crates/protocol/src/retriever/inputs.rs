@@ -6,7 +6,7 @@ use tidelog_core::ValidatorId;
 
 use super::state::Retriever;
 use crate::policy::retrieval::Reply;
-use crate::retrieval::{Certified, Failed, Failure, Input, Outcome, Purpose, Received, Ticket};
+use crate::retrieval::{Certified, Failed, Failure, Input, Outcome, Received, Ticket};
 use crate::wire::retrieval::Message;
 
 /// How many recalls of each kind one poll takes. Readers repeat theirs.
@@ -16,6 +16,7 @@ impl Retriever {
     pub(super) fn handle_input(&mut self, now: Duration, input: Input) {
         match input {
             Input::Message { from, envelope } if self.is_peer(from) => {
+                self.legacy.handle_claim(from, envelope.legacy, envelope.whole.end);
                 self.policy.handle_progress(from, envelope.whole);
                 self.handle_message(now, from, envelope.message);
             }
@@ -23,6 +24,8 @@ impl Retriever {
                 self.policy.handle_connected(now, peer);
                 self.act();
                 self.serving.cancel(peer, |_| true, &mut self.step);
+                self.legacy.handle_connected(peer);
+                self.step.send(peer, Message::Progress);
                 self.checkpoints.handle_connected(peer, &mut self.step);
             }
             Input::Message { .. } | Input::Connected(_) => {}
@@ -46,7 +49,7 @@ impl Retriever {
             }
             Input::Recall(slots) if self.recalls.len() < RECALLS => self.recalls.push(slots),
             Input::RecallEvidence(slot) if self.evidence_recalls.len() < RECALLS => {
-                self.evidence_recalls.push((slot, Purpose::Readers))
+                self.evidence_recalls.push(slot)
             }
             Input::Recall(_) | Input::RecallEvidence(_) => {}
             Input::Done(ticket, outcome) => self.handle_outcome(now, &ticket, outcome),
@@ -78,13 +81,12 @@ impl Retriever {
                 self.act();
             }
             Message::Progress => {}
-            Message::WantReleased => self.releases.handle_request(from),
             Message::Released(checkpoint, acks) => {
-                self.releases.handle_release(from, Certified { checkpoint, acks })
+                self.legacy.handle_release(from, Certified { checkpoint, acks })
             }
             Message::WantAck { slots, oldest } => self.signer.handle_request(from, slots, oldest),
             Message::Ack(checkpoint, signature) => {
-                self.checkpoints.handle_ack(from, checkpoint, signature, &mut self.step);
+                self.checkpoints.handle_ack(from, checkpoint, signature);
             }
         }
     }
@@ -124,6 +126,7 @@ impl Retriever {
                 self.buffer.repaired(ticket, &slots);
                 self.is_repair_due = true;
             }
+            Outcome::KeptShares(slots) => self.restoring.kept(&slots),
             Outcome::Backfilled(stored) => self.backfill.stored(now, ticket, stored),
         }
     }

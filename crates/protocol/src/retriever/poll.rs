@@ -7,9 +7,9 @@ use tidelog_core::{Slot, ValidatorId};
 
 use super::state::Retriever;
 use crate::policy::parameters::retrieval::schedule::INSPECTION;
-use crate::retrieval::{Check, Event, Purpose, Step, Storage, Transfer};
+use crate::retrieval::{Check, Event, Step, Storage, Transfer};
 use crate::timer::Timer;
-use crate::wire::retrieval::{Message, Question, RequestId};
+use crate::wire::retrieval::{Envelope, Message, Question, RequestId};
 
 impl Retriever {
     pub(super) fn poll_all(&mut self, now: Duration, storage: &dyn Storage) -> Step {
@@ -24,6 +24,7 @@ impl Retriever {
             }
         }
         self.poll_recalls(now, storage);
+        self.poll_shares(now, storage);
         self.poll_backfill(storage, timer);
         self.poll_downloads(storage, timer);
         self.poll_checkpoints(storage, timer);
@@ -31,14 +32,15 @@ impl Retriever {
         self.policy.set_timer(timer);
         self.requests.poll(&mut self.step);
 
-        let whole = storage.first_whole()..self.buffer.retrieved();
+        let (whole, legacy) = (storage.first_whole()..self.buffer.retrieved(), storage.legacy());
+        let address = |it: &mut Envelope| (it.whole, it.legacy) = (whole.clone(), legacy);
         for (to, envelope) in &mut self.step.sends {
             debug_assert_ne!(*to, self.me, "messages to itself never leave a validator");
-            envelope.whole = whole.clone();
+            address(envelope);
         }
         for transfer in &mut self.step.transfers {
             if let Transfer::Upload { parts, .. } = transfer {
-                parts.iter_mut().for_each(|envelope| envelope.whole = whole.clone());
+                parts.iter_mut().for_each(address);
             }
         }
         self.deadline = timer.next.map_or(self.inspect_at, |next| next.min(self.inspect_at));
@@ -75,6 +77,14 @@ impl Retriever {
                 self.tell_progress(now, &slots);
                 check
             }
+            Question::Shares { slots, .. } => {
+                let wanted = self.restoring.wanted().len();
+                let check = self.restoring.take_answer(&slots, answer);
+                if self.restoring.wanted().len() < wanted {
+                    self.policy.handle_shares(peer);
+                }
+                check
+            }
             Question::Blocks { first, last } => {
                 let is_full = answer.has_all_blocks_that_fit(first);
                 let check = self.backfill.handle_blocks(last, answer, &mut self.step);
@@ -101,14 +111,18 @@ impl Retriever {
     fn poll_recalls(&mut self, now: Duration, storage: &dyn Storage) {
         if now >= self.inspect_at {
             self.inspect_at = now + INSPECTION;
-            self.announce_progress();
+            self.announce_progress(storage);
             self.backfill.look();
             (self.is_repair_due, self.repair_from) = (true, Slot(0));
-            self.ask_for_stand_ins(storage);
-            self.releases.answer(storage, &mut self.step);
+            self.legacy.poll(self.buffer.retrieved(), storage, &mut self.step);
+            for slot in self.restoring.want(storage.wanted_shares()) {
+                self.cancel_share(now, slot);
+            }
+            self.policy.want_shares(self.restoring.wanted());
         }
-        // Searches for evidence share the repair's budget, so it has the first call on any room.
-        if mem::take(&mut self.is_repair_due) || !self.evidence_recalls.is_empty() {
+        // Searches for evidence and shares use the repair's budget, so it has the first call on any room.
+        let has_rivals = !self.evidence_recalls.is_empty() || !self.restoring.wanted().is_empty();
+        if mem::take(&mut self.is_repair_due) || has_rivals {
             self.recall_damaged(now, storage);
         }
         for slots in mem::take(&mut self.recalls) {
@@ -118,8 +132,8 @@ impl Retriever {
             let batches = self.buffer.recall_for_readers(slots, storage);
             self.policy.want_recalled(now, &batches);
         }
-        for wanted @ (slot, _) in mem::take(&mut self.evidence_recalls) {
-            if let Some(header) = self.buffer.recall_evidence(wanted, self.thresholds, storage) {
+        for slot in mem::take(&mut self.evidence_recalls) {
+            if let Some(header) = self.buffer.recall_evidence(slot, storage) {
                 self.policy.want_unclean(now, slot, header);
             }
         }
@@ -134,18 +148,37 @@ impl Retriever {
         }
     }
 
-    /// Asks for the chunks that make up for lost ones, or for a release that makes them needless (rule S7).
-    fn ask_for_stand_ins(&mut self, storage: &dyn Storage) {
-        let wanted = storage.wanted_stand_ins();
-        if let Some(first) = wanted.first() {
-            self.releases.ask(*first, &mut self.step);
-            self.evidence_recalls.extend(wanted.iter().map(|slot| (*slot, Purpose::StandIn)));
+    /// Hands the fetched shares to the stores, and asks helpers for the others or rebuilds them (rule S7).
+    fn poll_shares(&mut self, now: Duration, storage: &dyn Storage) {
+        for event in &self.step.events {
+            if let Event::Recalled(entries) = event {
+                entries.iter().for_each(|entry| self.restoring.take_entry(entry));
+            }
+        }
+        for slot in self.restoring.poll(&mut self.step) {
+            self.cancel_share(now, slot);
+        }
+        self.policy.fetch_shares(now);
+        let mut batches = Vec::new();
+        while self.buffer.has_room_to_recall()
+            && let Some(slot) = self.policy.next_to_rebuild()
+        {
+            batches.extend(self.buffer.recall_share(slot, storage).map(|header| (slot, header)));
+        }
+        self.policy.want_recalled(now, &batches);
+    }
+
+    fn cancel_share(&mut self, now: Duration, slot: Slot) {
+        self.policy.cancel_share(slot);
+        if self.buffer.forget_share(slot) {
+            self.policy.cancel(now, slot);
         }
     }
 
-    /// Peers that have not asked it for anything learn in this way that it has batches whole.
-    fn announce_progress(&mut self) {
-        if mem::replace(&mut self.announced, self.buffer.retrieved()) != self.announced {
+    /// Peers that have not asked it for anything learn in this way what its envelopes say.
+    fn announce_progress(&mut self, storage: &dyn Storage) {
+        let progress = (self.buffer.retrieved(), storage.legacy());
+        if mem::replace(&mut self.announced, progress) != progress {
             let peers = self.thresholds.validators().filter(|id| *id != self.me);
             peers.for_each(|peer| self.step.send(peer, Message::Progress));
         }
@@ -176,8 +209,7 @@ impl Retriever {
         for (asker, checkpoint, signature) in self.signer.poll(retrieved, storage, timer) {
             self.step.send(asker, Message::Ack(checkpoint, signature));
         }
-        self.checkpoints.poll(ordered, retrieved, timer, &mut self.step);
-        self.releases.poll(storage, &mut self.step);
+        self.checkpoints.poll(retrieved, timer, &mut self.step);
         self.proofs.cover(ordered, storage, &self.checkpoints);
         self.policy.fetch_leaves(self.proofs.leaves(), timer);
         self.act();

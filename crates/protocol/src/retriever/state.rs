@@ -9,11 +9,11 @@ use tidelog_core::{Quota, Signer, Slot, Thresholds, ValidatorId, Verifier};
 use crate::policy::parameters::retrieval::{schedule, search};
 use crate::policy::retrieval::{Action, RetrievalPolicy};
 use crate::retrieval::{
-    Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals, Proofs,
-    Purpose, Releases, Requests, Serving, Step, Task,
+    Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals,
+    LegacyBounds, Proofs, Requests, Restoring, Serving, Step, Task,
 };
 use crate::wire::Channel;
-use crate::wire::retrieval::Message;
+use crate::wire::retrieval::{Legacy, Message};
 
 /// One validator's retrieval.
 pub struct Retriever {
@@ -29,18 +29,19 @@ pub struct Retriever {
     pub(super) signer: CheckpointSigner,
     pub(super) checkpoints: Checkpoints,
     pub(super) proofs: Proofs,
-    pub(super) releases: Releases,
+    pub(super) restoring: Restoring,
+    pub(super) legacy: LegacyBounds,
     /// The slots that readers want, until the next poll.
     pub(super) recalls: Vec<Range<Slot>>,
     /// The unclean slots whose chunks are wanted, until the next poll.
-    pub(super) evidence_recalls: Vec<(Slot, Purpose)>,
+    pub(super) evidence_recalls: Vec<Slot>,
     /// Whether the next poll looks for damage: at an inspection, and when a repair has ended.
     pub(super) is_repair_due: bool,
     /// Damage before this slot has had its turn, and waits for the next inspection.
     pub(super) repair_from: Slot,
     pub(super) inspect_at: Duration,
-    /// How far all peers have been told that it has retrieved.
-    pub(super) announced: Slot,
+    /// How far all peers have been told that it has retrieved, and what of the legacy slots.
+    pub(super) announced: (Slot, Legacy),
     pub(super) step: Step,
     pub(super) deadline: Duration,
 }
@@ -59,7 +60,6 @@ impl Retriever {
             hash_timeout: search::HASH_TIMEOUT,
             collection: schedule::COLLECTION * thresholds.n as u32,
             ack_resend,
-            release: schedule::RESENDS_PER_RELEASE * ack_resend,
         };
         Self {
             me,
@@ -74,13 +74,14 @@ impl Retriever {
             signer: CheckpointSigner::new(signer),
             checkpoints: Checkpoints::new(verifier.clone(), intervals),
             proofs: Proofs::default(),
-            releases: Releases::new(me, verifier),
+            restoring: Restoring::new(me, thresholds),
+            legacy: LegacyBounds::new(me, verifier),
             recalls: Vec::new(),
             evidence_recalls: Vec::new(),
             is_repair_due: false,
             repair_from: Slot(0),
             inspect_at: Duration::ZERO,
-            announced: Slot(0),
+            announced: Default::default(),
             step: Step::default(),
             deadline: Duration::ZERO,
         }

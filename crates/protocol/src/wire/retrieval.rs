@@ -34,14 +34,25 @@ pub fn largest_envelope(thresholds: Thresholds) -> usize {
 pub struct Envelope {
     /// The slots whose batches the sender has whole.
     pub whole: Range<Slot>,
+    /// What the sender knows of the slots from before releases ended.
+    pub legacy: Legacy,
     /// The content.
     pub message: Message,
 }
 
 impl From<Message> for Envelope {
     fn from(message: Message) -> Self {
-        Self { whole: Range::default(), message }
+        Self { whole: Range::default(), legacy: Legacy::default(), message }
     }
+}
+
+/// The bounds of the slots that earlier programs may have released (rule H11).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Legacy {
+    /// No release that this validator has signed goes beyond this slot, if it can tell.
+    pub end: Option<Slot>,
+    /// The slots below are released.
+    pub released: Slot,
 }
 
 /// All that one validator's retrieval says to another's.
@@ -53,7 +64,7 @@ pub enum Message {
     Part(Part),
     /// The answer to this request is no longer wanted.
     Cancel(RequestId),
-    /// Has no content. It is sent for the envelope, when the sender has retrieved more.
+    /// Has no content. It is sent for the envelope, on a new connection and when that has changed.
     Progress,
     /// Asks for a checkpoint ack, to be sent as soon as the peer can sign it (rule C2).
     WantAck {
@@ -64,9 +75,7 @@ pub enum Message {
     },
     /// The sender's checkpoint ack.
     Ack(Checkpoint, Signature),
-    /// Asks for a [`Message::Released`] (rule S7).
-    WantReleased,
-    /// The longest checkpoint on which the sender has q acks, and those acks.
+    /// The q acks of a release that 190bdfcc collected, for a peer that knows only a shorter one (rule H11).
     Released(Checkpoint, #[serde(deserialize_with = "codec::at_most::<MOST_ACKS, _, _>")] Vec<Ack>),
 }
 
@@ -112,6 +121,16 @@ pub enum Question {
         /// The length of the prefix.
         slots: Slot,
     },
+    /// One seat's chunk of each of these batches with both paths, coded from the whole batch (rule S7).
+    Shares {
+        /// Whose chunks.
+        seat: ValidatorId,
+        /// The slots, rising.
+        #[serde(deserialize_with = "codec::at_most::<REQUEST_SLOTS, _, _>")]
+        slots: Vec<Slot>,
+        /// Their [`share_weight`] together. The answer is no heavier.
+        bytes: u32,
+    },
 }
 
 impl Question {
@@ -123,7 +142,7 @@ impl Question {
     /// About how long the answer is.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Batches { bytes, .. } => *bytes as usize,
+            Self::Batches { bytes, .. } | Self::Shares { bytes, .. } => *bytes as usize,
             Self::Blocks { first, last } => {
                 let blocks = last.next().minus(first.0).0;
                 blocks.saturating_mul(4096).min(ANSWER_BYTES as u64) as usize
@@ -181,7 +200,10 @@ impl Answer {
     /// The answer in `bytes`. Nothing is allocated unless its kind and its count fit the `question`.
     pub(crate) fn decode(bytes: &[u8], question: &Question) -> Option<Self> {
         let fits = match (codec::decode_start(bytes).ok()?, question) {
-            (Opening::Holdings(count), Question::Batches { slots, .. }) => count == slots.len(),
+            (
+                Opening::Holdings(count),
+                Question::Batches { slots, .. } | Question::Shares { slots, .. },
+            ) => count == slots.len(),
             (Opening::Blocks(count), Question::Blocks { first, last }) => {
                 count <= last.next().minus(first.0).0
             }
@@ -208,7 +230,7 @@ impl Answer {
 pub enum Holding {
     /// Nothing that it can read now. It may be asked again.
     Missing,
-    /// Its own chunk.
+    /// Its own chunk, or the one that it was asked to code.
     Chunk(Chunk),
     /// All its bytes.
     Whole(Bytes),
@@ -216,8 +238,8 @@ pub enum Holding {
     Invalid(Option<Chunk>),
     /// The same for a mended batch. For [`Form::Unclean`], it adds its chunk of the mended bytes.
     Mended(Option<Chunk>, Option<Box<Recoded>>),
-    /// The chunk of this validator with both paths, out of a stand-in.
-    StandIn(ValidatorId, Chunk),
+    /// The chunk of this validator, out of a full share.
+    FullShare(ValidatorId, Chunk),
 }
 
 /// A validator's chunk of a mended batch's own bytes, and what those bytes must give (rule R6).
@@ -242,9 +264,9 @@ pub enum Form {
     /// All that a validator has of an unclean batch: the chunk that it voted for with both paths, and
     /// its chunk of the mended bytes (rule R6).
     Unclean,
-    /// The chunk at this place among the k that a validator keeps of an unclean batch, if it has lost
-    /// its own (rule S7).
-    StandIn(u16),
+    /// The chunk at this place among the k of a full share, or of those by which it has judged an unclean
+    /// batch (rule H10).
+    FullShare(u16),
 }
 
 impl Form {
@@ -260,10 +282,15 @@ impl Form {
         9 + match self {
             Self::Chunk | Self::ChunkOf(_) => chunk,
             Self::Unclean => 2 * chunk + path + 2 * size_of::<Digest>() + 6,
-            Self::StandIn(_) => chunk + path + 6,
+            Self::FullShare(_) => chunk + path + 6,
             Self::Whole => header.length as usize,
         }
     }
+}
+
+/// An upper bound on the encoded size of a chunk of this batch with both paths.
+pub fn share_weight(thresholds: Thresholds, header: &Header) -> usize {
+    Form::FullShare(0).weight(thresholds, header)
 }
 
 /// What a reader may download for an unclean batch however short it is, in both passes (rule R2). That is

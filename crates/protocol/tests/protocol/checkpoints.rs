@@ -53,39 +53,37 @@ fn a_request_for_an_ack_waits_until_the_prefix_is_durable() {
 }
 
 #[test]
-fn f_plus_one_acks_certify_a_checkpoint_and_q_release_its_chunks() {
+fn acks_are_collected_only_for_a_proof_and_f_plus_one_certify_a_checkpoint() {
     let (mut reader, leaf) = (up_to_date(), payment().leaf());
-    assert_eq!(asked(reader.wait(SECOND)), OTHERS);
-    let mut after = |from| {
-        reader.send(from, ack(from, leaf));
-        reader.wait(MOMENT);
-        let certified =
-            find!(&reader.events, Event::Certified(it) => (it.checkpoint, it.acks.len()));
-        (certified, any!(&reader.events, Event::Released(it) if it.checkpoint == checkpoint(leaf)))
-    };
-    let certified = Some((checkpoint(leaf), 2));
-    assert_eq!(
-        [after(1), after(1), after(2)],
-        [(certified, false), (certified, false), (certified, true)]
-    );
+    assert_eq!(asked(reader.wait(60 * SECOND)), [0; 0]);
+    reader.input(Input::Prove(Slot(0)));
+    assert_eq!(asked(reader.wait(MOMENT)), OTHERS);
+    assert!(!any!(&reader.events, Event::Certified(_)));
+
+    reader.send(1, ack(1, leaf));
+    reader.wait(MOMENT);
+    let certified = find!(&reader.events, Event::Certified(it) => (it.checkpoint, it.acks.len()));
+    assert_eq!(certified, Some((checkpoint(leaf), 2)));
 }
 
 #[test]
 fn a_false_ack_and_an_ack_on_another_root_do_not_count() {
     let mut reader = up_to_date();
+    reader.input(Input::Prove(Slot(0)));
     reader.wait(SECOND);
     reader.send(1, ack(3, payment().leaf()));
     reader.send(2, ack(2, invalid()));
     reader.send(4, ack(3, payment().leaf()));
     reader.wait(SECOND);
-    assert!(!any!(&reader.events, Event::Certified(_) | Event::Released(_)));
+    assert!(!any!(&reader.events, Event::Certified(_)));
 }
 
 #[test]
 fn those_that_have_not_signed_are_asked_again_on_a_new_connection_and_after_a_while() {
     let mut reader = up_to_date();
+    reader.input(Input::Prove(Slot(0)));
     reader.wait(MOMENT);
-    reader.send(1, ack(1, payment().leaf()));
+    reader.send(1, ack(1, invalid()));
     [1, 2].into_iter().for_each(|id| reader.input(Input::Connected(ValidatorId(id))));
     assert_eq!(asked(reader.wait(MOMENT)), [2]);
     assert_eq!(asked(reader.wait(60 * SECOND))[..2], [2, 3]);

@@ -10,7 +10,7 @@ use tidelog_store::ReadFault;
 
 use super::nemesis::Theme;
 use crate::lies::Lie;
-use crate::{Conditions, Shape, Signatures};
+use crate::{Conditions, EarlierRelease, Shape, Signatures};
 
 /// One seed in this many, of those with four validators, uses real signatures.
 const REAL_EVERY: u64 = 250;
@@ -93,6 +93,40 @@ pub(super) fn shape_with_payers(seed: u64, accounts: u16, rng: &mut ChaCha8Rng) 
     shape.rules.payers = crate::payers::list(accounts);
     shape.rules.protocol = one_of(rng, [Protocol::UNSIGNED, Protocol::SIGNED]);
     shape
+}
+
+/// A cluster with room for a lost disk beside its liars. At first at least a quorum downloads.
+pub(super) fn restoring_shape(seed: u64, rng: &mut ChaCha8Rng) -> Shape {
+    let (n, liars) = one_of(rng, [(4, 0), (7, 1), (7, 1), (7, 1), (8, 1), (10, 2)]);
+    let shape = self::shape(seed, Some(n), rng);
+    let (all, vote_only) =
+        (shape.thresholds().validators(), rng.random_range(0..=shape.thresholds().f));
+    let liars = all.clone().sample(rng, liars);
+    Shape {
+        vote_only: all.filter(|id| !liars.contains(id)).sample(rng, vote_only),
+        liars,
+        twins: Vec::new(),
+        signatures: Signatures::Modelled,
+        log_budget: one_of(rng, [None, Some(32_000)]),
+        kept_archives: one_of(rng, [None, None, None, Some(1.0), Some(0.7)]),
+        ..shape
+    }
+}
+
+/// A release that all who download have signed, and of which any number have heard.
+pub(super) fn earlier_release(shape: &Shape, rng: &mut ChaCha8Rng) -> EarlierRelease {
+    let thresholds = shape.thresholds();
+    let signers = thresholds.validators().filter(|id| !shape.vote_only.contains(id));
+    let signers = Vec::from_iter(signers.map(|id| id.0));
+    let honest = thresholds.validators().filter(|id| !shape.liars.contains(id)).map(|id| id.0);
+    let count = one_of(rng, [1, thresholds.f, thresholds.f + 2, shape.n, shape.n]);
+    // A release that few know of, and only with the liars' acks, cannot be shown without those (rule H11).
+    let needs_acks = signers.len() - shape.liars.len() < thresholds.q && count < thresholds.f + 2;
+    EarlierRelease {
+        signers,
+        released: honest.sample(rng, count),
+        keeps_acks: needs_acks || rng.random(),
+    }
 }
 
 fn with_small_stores(mut shape: Shape, rng: &mut ChaCha8Rng) -> Shape {

@@ -5,13 +5,17 @@
 //! What makes that dangerous is a certificate that nobody sees until its voters' disks are gone. So
 //! first liars gather some and keep them back, or an honest owner is cut off as it gets its own.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use tidelog_core::{ValidatorId, ValidatorSet};
 
 use super::draw::{self, one_of};
 use super::nemesis::Nemesis;
 use super::topics::Topic;
+use crate::Cluster;
 use crate::lies::Lie;
 use crate::network::Fate;
 
@@ -70,6 +74,26 @@ pub(super) fn replace_disks(nemesis: &mut Nemesis, pass_a_moment: impl Fn(&mut N
         nemesis.cluster.lie(liar, lies.into_iter().chain([Lie::Reveal]));
     }
     (0..MARGIN).for_each(|_| pass_a_moment(nemesis));
+}
+
+/// Has the liars send batches with every kind of flaw for a while, among honest ones.
+pub(super) fn order_unclean_batches(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
+    let (liars, batches_per_s) = (cluster.world.shape.liars.clone(), 5.0);
+    for liar in &liars {
+        let batch_bytes = one_of(rng, [4, 300, 3000]);
+        let lies = [
+            Lie::Miscode { batches_per_s, batch_bytes },
+            Lie::BadEncoding { batches_per_s, batch_bytes },
+        ];
+        let lie = lies.into_iter().choose(rng);
+        cluster.lie(liar.0, lie).start(liar.0);
+    }
+    for at in (0..cluster.world.shape.n as u16).cycle().take(30) {
+        cluster.submit_any(at, 2000);
+        cluster.run_for(Duration::from_millis(100));
+    }
+    liars.iter().for_each(|liar| _ = cluster.lie(liar.0, []));
+    cluster.run_until_quiet();
 }
 
 /// Gives `owner` a batch, and stops all its messages but the offers to `voters`.

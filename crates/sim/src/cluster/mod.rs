@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod impersonation;
 mod settling;
+mod upgrade;
 mod witnesses;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tidelog_node::reading::LogStores;
 use tidelog_protocol::{Input, Summary, retrieval};
 
 pub use self::damage::Cut;
+pub use self::upgrade::EarlierRelease;
 use crate::world::{Host, World};
 use crate::{Outcome, Request, Shape};
 

@@ -25,10 +25,15 @@ impl FalseHoldings {
 
     pub fn note_questions(&mut self, jobs: &[Job], storage: &dyn Storage) {
         for job in jobs {
-            if let Task::Serve(asker, Question::Batches { form, slots, .. }) = job.task() {
-                let header = |slot: &_| Some((*slot, *storage.block_of(*slot)?.header(*slot)?));
-                self.asked.insert(*asker, (*form, slots.iter().map(header).collect()));
-            }
+            let (asker, form, slots) = match job.task() {
+                Task::Serve(asker, Question::Batches { form, slots, .. }) => (asker, *form, slots),
+                Task::Serve(asker, Question::Shares { seat, slots, .. }) => {
+                    (asker, Form::ChunkOf(*seat), slots)
+                }
+                _ => continue,
+            };
+            let header = |slot: &_| Some((*slot, *storage.block_of(*slot)?.header(*slot)?));
+            self.asked.insert(*asker, (form, slots.iter().map(header).collect()));
         }
     }
 

@@ -14,7 +14,6 @@
 //! | releases its coin share | fewer than q proposers have a commit certificate (A5) |
 //! | orders a batch | it has no quorum of votes, without those whose disk has been replaced and restored since (L5, K6) |
 //! | takes a horizon | the instance that it counts from is not decided (K4) |
-//! | drops the chunks that it only voted for | fewer than q have signed the checkpoint (C4) |
 //!
 //! Every quorum here may count on the liars, whether or not they signed.
 
@@ -277,11 +276,6 @@ impl Truth {
         let is_true = match event {
             retrieval::Event::Certified(it) => self.are_acks(&it.checkpoint.statement(), &it.acks),
             retrieval::Event::Proved(it) => self.are_acks(&it.checkpoint.statement(), &it.acks),
-            retrieval::Event::Released(it) => {
-                self.signed.checkpoint_by(it.checkpoint.slots).len() >= self.thresholds.q
-                    && it.acks.len() >= self.thresholds.q
-                    && self.are_acks(&it.checkpoint.statement(), &it.acks)
-            }
             _ => true,
         };
         assert!(is_true, "validator {who} has too few true checkpoint acks for {event:?}");

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use parking_lot::Mutex;
-use tidelog_core::{Slot, Statement, Tip, ValidatorId, ValidatorSet};
+use tidelog_core::{Statement, Tip, ValidatorId, ValidatorSet};
 
 /// Every statement that an honest validator's key has signed, whether or not the signature left.
 /// A key that a liar or a story holds counts as having signed everything.
@@ -13,7 +13,6 @@ pub(crate) struct Signed(Mutex<Record>);
 #[derive(Default)]
 struct Record {
     signers: HashMap<Statement, ValidatorSet>,
-    longest_checkpoints: BTreeMap<ValidatorId, Slot>,
     /// The voters of each batch, each with the number of the disk that it last voted with.
     lane_votes: HashMap<Tip, BTreeMap<ValidatorId, u32>>,
     disks: BTreeMap<ValidatorId, Disks>,
@@ -32,16 +31,9 @@ impl Signed {
     pub fn note(&self, signer: ValidatorId, statement: &Statement) {
         let record = &mut *self.0.lock();
         record.signers.entry(*statement).or_default().insert(signer);
-        match statement {
-            Statement::Checkpoint(checkpoint) => {
-                let longest = record.longest_checkpoints.entry(signer).or_default();
-                *longest = checkpoint.slots.max(*longest);
-            }
-            Statement::Batch { tip, .. } => {
-                let disk = record.disks.entry(signer).or_default().current;
-                record.lane_votes.entry(*tip).or_default().insert(signer, disk);
-            }
-            _ => {}
+        if let Statement::Batch { tip, .. } = statement {
+            let disk = record.disks.entry(signer).or_default().current;
+            record.lane_votes.entry(*tip).or_default().insert(signer, disk);
         }
     }
 
@@ -83,12 +75,5 @@ impl Signed {
         let mut signers = record.signers.get(statement).cloned().unwrap_or_default();
         signers.extend(record.given_away.iter());
         signers
-    }
-
-    /// All who may have signed a checkpoint of at least `slots`.
-    pub fn checkpoint_by(&self, slots: Slot) -> ValidatorSet {
-        let record = self.0.lock();
-        let signers = record.longest_checkpoints.iter().filter(|(_, longest)| **longest >= slots);
-        signers.map(|(id, _)| *id).chain(record.given_away.iter()).collect()
     }
 }

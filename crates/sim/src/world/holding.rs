@@ -1,6 +1,6 @@
-//! Rule S1, checked on the disks: an honest validator can produce every chunk that it voted for,
-//! until the batch is void, or is clean and in its whole log, or a checkpoint of q releases it.
-//! Once its disk is harmed it may lack some, but then it must not say that it is restored (rule S7).
+//! Rules H10 and H11, checked on the disks: an honest validator can produce every chunk that it voted for,
+//! unless the batch is void, or is clean and in its whole log, or an earlier program has released it.
+//! Once its disk is harmed it may lack some shares, but then it must not say that it is restored (rule S7).
 
 use tidelog_core::{Header, Slot};
 use tidelog_protocol::Write;
@@ -18,15 +18,8 @@ pub(crate) struct Holding {
     in_doubt: Vec<(Slot, Header)>,
     /// It was damaged while it ran, so what it writes now may be lost as well.
     pub writes_to_damaged_files: bool,
-    /// The longest prefix that it was ever released from.
-    released: Slot,
-}
-
-impl Holding {
-    pub(super) fn release(&mut self, slots: Slot) {
-        self.released = self.released.max(slots);
-        self.in_doubt.retain(|(slot, _)| *slot >= slots);
-    }
+    /// The prefix that it has signed for an earlier program's release, and whose verdicts it must keep.
+    pub signed: Slot,
 }
 
 impl World {
@@ -50,22 +43,21 @@ impl World {
 
     /// Any of a host's chunks may be gone. For those that are not ordered, it can withdraw its votes.
     pub fn doubt_holding(&mut self, host: HostId) {
-        let Holding { chunks, in_doubt, released, .. } = &mut self.hosts[host].holding;
+        let Holding { chunks, in_doubt, .. } = &mut self.hosts[host].holding;
         let ordered = chunks.drain(..).filter_map(|it| Some((self.truth.slot_of(&it)?, it)));
-        in_doubt.extend(ordered.filter(|(slot, _)| slot >= released));
-        *released = Slot(0);
+        in_doubt.extend(ordered);
     }
 
     /// Looks up every chunk that a host still owes. A read that fails proves nothing.
     pub fn check_holding(&mut self, host: HostId) {
         let (truth, host) = (&self.truth, &mut self.hosts[host]);
         let Some(store) = host.process.as_ref().map(|process| &process.store) else { return };
-        let Holding { chunks, in_doubt, released, .. } = &mut host.holding;
+        let (Holding { chunks, in_doubt, .. }, released) = (&mut host.holding, store.released());
         chunks.retain(|header| {
             let slot = truth.slot_of(header);
             let is_whole = |slot| matches!(store.log().judged(slot), Ok(Some(Judged::Clean)));
             let is_owed = match slot {
-                Some(slot) => slot >= *released && !is_whole(slot),
+                Some(slot) => slot >= released && !is_whole(slot),
                 None => truth.is_unordered(&header.tip()),
             };
             assert!(
@@ -73,10 +65,19 @@ impl World {
                 "validator {} has dropped its chunk of slot {slot:?}: {header:?}",
                 host.id
             );
-            let slot = slot.filter(|slot| !is_owed && slot >= released);
+            let slot = slot.filter(|_| !is_owed);
             in_doubt.extend(slot.map(|slot| (slot, *header)));
             is_owed
         });
+    }
+
+    /// A host takes the first `slots` for released, so that q validators must keep their verdicts from now on.
+    pub(super) fn check_release(&self, host: HostId, slots: Slot) {
+        let may_keep = |it: &&Host| it.misbehaviour.is_some() || it.longest_log >= slots;
+        assert!(
+            self.hosts.iter().filter(may_keep).count() >= self.shape.thresholds().q,
+            "host {host} is released from {slots} slots, which too few have judged"
+        );
     }
 
     /// Reads all that a host owes and may have lost, as its peers might. If anything is missing, it has
@@ -84,7 +85,13 @@ impl World {
     pub fn check_restored(&self, host: HostId) {
         let host = &self.hosts[host];
         let Some(process) = &host.process else { return };
-        let in_doubt = host.holding.in_doubt.iter();
+        let (retrieved, released) = (process.store.log().len(), process.store.released());
+        assert!(
+            retrieved >= host.holding.signed || !host.is_restored(),
+            "validator {} says that it is restored, and lacks verdicts that a release rests on",
+            host.id
+        );
+        let in_doubt = host.holding.in_doubt.iter().filter(|(slot, _)| *slot >= released);
         let missing = in_doubt.filter(|(slot, header)| lacks(&process.store, *slot, header));
         let missing = Vec::from_iter(missing.map(|(slot, _)| slot.0));
         assert!(
@@ -95,7 +102,7 @@ impl World {
     }
 }
 
-/// Whether the stores surely can neither give the chunk of a batch nor code it again, and have no stand-in.
+/// Whether the stores surely can neither give the chunk of a batch nor code it again, and have no full share.
 fn lacks(store: &Store, slot: Slot, header: &Header) -> bool {
     let can_code = |held| match held {
         Some(Held::Whole(entry)) => entry.leaf.contents.is_some() && entry.recoding.is_none(),
@@ -103,5 +110,5 @@ fn lacks(store: &Store, slot: Slot, header: &Header) -> bool {
     };
     matches!(store.chunk(header, slot), Ok(None))
         && store.log().read(slot).is_ok_and(|held| !can_code(held))
-        && store.stand_in(slot).is_ok_and(|chunks| chunks.is_empty())
+        && store.full_share(slot).is_ok_and(|chunks| chunks.is_empty())
 }

@@ -22,7 +22,10 @@ impl World {
     }
 
     pub(super) fn poll_retriever(&mut self, host: HostId) {
-        let Some(process) = &mut self.hosts[host].process else { return };
+        let Host { process: Some(process), longest_log, .. } = &mut self.hosts[host] else {
+            return;
+        };
+        *longest_log = process.store.log().len().max(*longest_log);
         let step = process.retriever.poll(self.now - process.started, &process.stores);
         let deadline = process.started + process.retriever.deadline();
         step.events.iter().for_each(|event| process.stores.note(event));
@@ -83,7 +86,7 @@ impl World {
             stores.note_summary(&summary);
         }
         let Some(process) = &self.hosts[host].process else { return };
-        let [chunks, archive, ..] =
+        let [chunks, archive, shares, ..] =
             Maintenance::ALL.map(|job| process.store.maintain(job).unwrap_or(false));
         if chunks {
             self.check_holding(host);
@@ -92,8 +95,13 @@ impl World {
         if machine.restoring && machine.is_restored() {
             machine.restoring = false;
             self.truth.signed.on_restored(machine.id);
+            self.check_restored(host);
         }
-        let next = self.within(if chunks || archive { CHORES_EVERY / 100 } else { CHORES_EVERY });
+        let next = self.within(if chunks || archive || shares {
+            CHORES_EVERY / 100
+        } else {
+            CHORES_EVERY
+        });
         self.give_turn(next, host, Turn::Maintenance);
     }
 
@@ -129,11 +137,7 @@ impl World {
                 assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false proof");
                 self.audit.on_leaf(proof.leaf);
             }
-            Event::Released(release) => {
-                let slots = release.checkpoint.slots;
-                assert!(slots <= self.audit.ordered, "host {host} is released from {slots} slots");
-                self.hosts[host].holding.release(slots);
-            }
+            Event::Legacy(legacy) => self.check_release(host, legacy.released),
         }
     }
 

@@ -23,7 +23,9 @@ impl Stall {
     fn lateness(&self, task: &Task) -> (f64, Duration) {
         match task {
             Task::Judge(_) => self.judging,
-            Task::Append(_) | Task::Repair(_) | Task::Backfill(_) => self.writing,
+            Task::Append(_) | Task::Repair(_) | Task::KeepShares(_) | Task::Backfill(_) => {
+                self.writing
+            }
             Task::Serve(..) | Task::LookUp(_) => self.reading,
         }
     }

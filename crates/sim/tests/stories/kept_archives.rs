@@ -16,7 +16,7 @@ fn with_kept_archives() -> Shape {
 fn is_download_below(end: Slot) -> impl Fn(&Packet) -> bool {
     move |packet| match packet.envelope().map(|it| &it.message) {
         Some(Message::Request(request)) if packet.from.0 == 0 => {
-            matches!(&request.question, Question::Batches { slots, .. } if slots[0] < end)
+            matches!(&request.question, Question::Batches { slots, .. } | Question::Shares { slots, .. } if slots[0] < end)
         }
         _ => false,
     }
@@ -73,9 +73,6 @@ fn disks_that_are_replaced_in_turn_lose_nothing_though_their_archives_are_incomp
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn nor_does_one_that_only_votes_download_the_batches_of_its_spilled_chunks() {
-    let mut cluster = spilled();
-    cluster.lose(is_download_below(Slot(50))).wipe(0).start(0).run_for(180 * SECOND);
-    assert!(cluster.is_restored(0), "known issue: it waits for batches whose chunks it has");
+fn a_validator_that_only_votes_fetches_none_of_the_shares_that_its_archive_has_kept() {
+    spilled().lose(is_download_below(Slot(50))).replace_disk(0);
 }

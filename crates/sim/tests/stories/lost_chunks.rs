@@ -220,8 +220,8 @@ fn a_summary_from_before_the_fence_never_passes_for_restored() {
         cluster.run_until("it to vote", |it| it.summary(0).state == VotingState::Voting);
         while !cluster.is_restored(0) {
             let posted = cluster.summary(0);
-            let restored = cluster.run_for(MOMENT / 2).stores(0).store().health().restored;
-            let says_restored = posted.unrestored(restored) == 0;
+            let retrieved = cluster.run_for(MOMENT / 2).retrieved(0);
+            let says_restored = cluster.stores(0).unrestored(&posted, retrieved) == 0;
             assert!(!says_restored || cluster.is_restored(0), "{seed}: {:?}", cluster.summary(0));
         }
     }

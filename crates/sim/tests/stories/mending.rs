@@ -3,7 +3,7 @@
 
 use tidelog_core::{LaneRates, Slot, ValidatorId};
 use tidelog_sim::lies::Lie;
-use tidelog_sim::{Cluster, Shape};
+use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::Judged;
 
 use crate::{MOMENT, SECOND};
@@ -62,7 +62,9 @@ fn mend_release_and_thin() -> Cluster {
 
     let unclean =
         [Judged::Mended, Judged::Invalid].map(|it| slots_judged(&cluster, 2, it)).concat();
-    cluster.run_until("all to be released and thinned", |cluster| {
+    let signers = Vec::from_iter(0..5);
+    cluster.upgrade_after(&EarlierRelease { released: signers.clone(), signers, keeps_acks: true });
+    cluster.run_until("all to be thinned", |cluster| {
         cluster.submit_any(2, 20_000);
         cluster.run_for(MOMENT);
         (2..5).all(|id| unclean.iter().all(|slot| has_only_thinned(cluster, id, *slot)))

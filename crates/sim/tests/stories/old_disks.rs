@@ -6,10 +6,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_protocol::VotingState;
+use tidelog_protocol::wire::RecoveryMessage;
 use tidelog_sim::{Cluster, Shape};
 use tidelog_store::{Disk, MemoryDisk};
 
 use crate::SECOND;
+use crate::listening::Listen;
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 const ASKING: VotingState = VotingState::Recovering { horizon: None };
@@ -219,9 +221,11 @@ fn a_copy_votes_at_once_if_its_witness_has_its_last_stamp() {
             }
         }
         start_all(&mut cluster);
+        // Otherwise the last to read its witness could learn a horizon from the first three.
+        cluster.hold(|it| matches!(it.recovery(), Some(RecoveryMessage::Newest(..))));
         ALL.into_iter().for_each(|id| _ = cluster.set_witness_reachable(id, true));
         assert_eq!(states(cluster.run_for(2 * SECOND)), [VotingState::Voting; 4]);
-        pay(&mut cluster, 0);
+        pay(cluster.release(), 0);
     }
 }
 

@@ -3,7 +3,7 @@
 use tidelog_core::View;
 use tidelog_sim::{
     Tally, play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_all_payers,
-    rehearse,
+    play_all_restoring, rehearse,
 };
 
 /// How many kinds of each the seeds draw.
@@ -66,6 +66,15 @@ fn histories_in_which_gateways_pay_keep_every_promise() {
     let others = ["takeover", "paid-key", "cancelled-key", "batch-ahead-of-log", "fork-gateway"];
     for what in batches.iter().map(String::as_str).chain(others) {
         assert!(tally.troubles.get(what) > Some(&20), "{what} is rare");
+    }
+}
+
+#[test]
+fn histories_of_disks_that_are_replaced_while_few_download_keep_every_promise() {
+    let tally = play_all_restoring(0..100);
+    assert_passed(&tally);
+    for trouble in ["replace-disk", "released-slot", "invalid-slot"] {
+        assert!(tally.troubles[trouble] > 300, "{trouble} is rare");
     }
 }
 

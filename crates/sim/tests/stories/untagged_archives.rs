@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidelog_core::{Batch, Digest, Header, Leaf, Recoding, Slot, SlotKind, ValidatorId};
 use tidelog_sim::lies::Lie;
-use tidelog_sim::{Cluster, Shape};
+use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::{
     Archive, FolderArchive, Judged, LogEntry, Maintenance, MemoryDisk, Settings, Store,
 };
@@ -20,7 +20,13 @@ fn thinned_without_tags() -> (Cluster, Vec<Slot>) {
     cluster.run_until("mended batches", |it| slots_judged(it, 1, Judged::Mended).len() >= 3);
     cluster.kill(0).run_for(5 * SECOND).run_until_quiet();
     let mended = slots_judged(&cluster, 1, Judged::Mended);
-    cluster.run_until("all to be released and thinned", |cluster| {
+    let signers = Vec::from_iter(1..7);
+    cluster.upgrade_after(&EarlierRelease {
+        released: signers.clone(),
+        signers,
+        keeps_acks: false,
+    });
+    cluster.kill(0).run_until("all to be thinned", |cluster| {
         cluster.submit_any(2, 20_000);
         cluster.run_for(MOMENT);
         (1..7).all(|id| mended.iter().all(|slot| has_only_thinned(cluster, id, *slot)))

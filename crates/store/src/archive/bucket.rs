@@ -190,11 +190,6 @@ impl Archive for BucketArchive {
         Ok(names)
     }
 
-    fn delete(&self, name: &str) -> io::Result<()> {
-        let (bucket, path) = (self.requests.clone(), Path::from(name));
-        if_present(self.wait(0, async move { bucket.delete(&path).await })?).map(drop)
-    }
-
     fn is_remote(&self) -> bool {
         true
     }

@@ -56,8 +56,4 @@ impl Archive for FolderArchive {
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.disk.list(&path(folder))
     }
-
-    fn delete(&self, name: &str) -> io::Result<()> {
-        if_present(self.disk.remove(&path(name))).map(drop)
-    }
 }

@@ -17,7 +17,7 @@ pub use bucket::BucketArchive;
 use bytes::Bytes;
 pub use folder::FolderArchive;
 
-/// Named objects, with `/` between the parts of a name. Calls may be slow, but must end.
+/// Named objects, with `/` between the parts of a name. None is ever deleted. Calls may be slow, but must end.
 pub trait Archive: Send + Sync {
     /// Stores an object whole or not at all, and returns once it is durable.
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()>;
@@ -30,9 +30,6 @@ pub trait Archive: Send + Sync {
 
     /// The last parts of the names of the objects and folders in a folder, sorted.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
-
-    /// Removes an object, if there is one of this name.
-    fn delete(&self, name: &str) -> io::Result<()>;
 
     /// Whether its objects come over a link, which the validator's peers may need too.
     fn is_remote(&self) -> bool {

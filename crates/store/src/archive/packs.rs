@@ -36,17 +36,17 @@ use crate::{
 };
 
 /// A pack is fetched whole, which suits those who read the archive: they read on in slot order.
-const PACK_BYTES: u64 = 4_000_000;
+pub(crate) const PACK_BYTES: u64 = 4_000_000;
 const CACHED_PACK_BYTES: u64 = 32_000_000;
 const CACHED_LISTINGS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 const PROBE: &str = "probe";
 
-/// The two kinds of thing in the archive.
+/// The two kinds of thing in the archive. Both stay for ever.
 #[derive(Clone, Copy)]
 pub(crate) enum Section {
-    /// Chunks that were pushed out of the chunk store. They stay until they are released.
+    /// Chunks that were pushed out of the chunk store, and restored shares.
     Spilled,
-    /// The old end of the whole log, thinned or not. It stays for ever.
+    /// The old end of the whole log, thinned or not.
     Log,
 }
 
@@ -117,7 +117,7 @@ pub(crate) struct Packs {
 struct Seen {
     listings: LruCache<String, Arc<Listing>>,
     packs: LruCache<String, Arc<Pack>>,
-    /// Rises with each put and delete, so that a read which raced with one is not cached.
+    /// Rises with each put, so that a read which raced with one is not cached.
     changes: u64,
     bytes_put: u64,
     read_fault: Option<String>,
@@ -454,25 +454,6 @@ impl Packs {
         })
     }
 
-    /// Deletes the spilled packs in the folder of `slot` that hold nothing from `released` on.
-    pub fn sweep(&self, slot: Slot, released: Slot) -> Result<()> {
-        let listing = self.listing(Section::Spilled.folder(slot))?;
-        let mut spent = listing.iter().filter(|(name, _)| name.last < released).peekable();
-        let has_work = spent.peek().is_some() || self.spills.is_behind(released);
-        let unlisted = if has_work { self.spills.release(released) } else { Ok(()) };
-        // On a full disk the list cannot be written, and deleting is what makes room. If the validator
-        // stops before it can, it takes these packs for lost until it hears of the release again.
-        if unlisted.as_ref().is_err_and(|error| !error.is_for_want_of_room()) {
-            return unlisted;
-        }
-        for (_, name) in spent {
-            self.seen.lock().doubles.remove(name);
-            self.write("delete", name, || self.archive.delete(name))?;
-            self.seen.lock().unreadable.note_deletion(name);
-        }
-        unlisted
-    }
-
     /// Tries an archive that has failed once more, and ends the alarm if it answers. While there
     /// is `work_waiting`, only that work's success shows that the archive has room.
     pub fn probe(&self, work_waiting: bool) {
@@ -559,8 +540,8 @@ impl Packs {
         Ok(count)
     }
 
-    /// The slot after the last of which `section` may hold anything. Folders that were swept may still
-    /// be there, so it goes back to the last that has a pack.
+    /// The slot after the last of which `section` may hold anything. Folders may have
+    /// been emptied, so it goes back to the last that has a pack.
     pub fn end(&self, section: Section) -> Result<Slot> {
         for outer in self.inside(section.name())?.iter().rev() {
             for folder in self.inside(outer)?.into_iter().rev() {

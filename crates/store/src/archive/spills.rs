@@ -1,4 +1,4 @@
-//! A local catalogue of the packs of spilled chunks that are not yet released.
+//! A local catalogue of the packs of spilled chunks.
 //!
 //! Votes promised those chunks, and a validator does not vote for every batch. So only this can tell
 //! a pack that the archive has lost from one that it never had. Each folder of the archive has a note
@@ -30,7 +30,7 @@ pub(crate) const INDEX: &str = "spilled/index";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Index {
-    /// Packs that end below this slot may have been deleted.
+    /// An earlier program may have deleted the packs that end below this slot.
     released: Slot,
     edition: u64,
     /// The edition of each folder's note.
@@ -41,19 +41,11 @@ struct Index {
     /// [earlier release](crate::unlisted) can say so.
     #[serde(deserialize_with = "default_if_absent")]
     accounts_for_all: bool,
-    /// Whether a release is still to be written.
-    #[serde(skip)]
-    is_behind: bool,
 }
 
 impl Index {
     fn last_folder(&self) -> Option<u64> {
         self.folders.keys().next_back().copied()
-    }
-
-    /// The folders whose slots all lie below `slot`.
-    fn folders_below(&self, slot: Slot) -> impl Iterator<Item = u64> {
-        self.folders.range(..slot.0 / FOLDER_SLOTS).map(|(folder, _)| *folder)
     }
 }
 
@@ -141,22 +133,9 @@ impl Spills {
         self.change(&mut index, |index| (index.edition, index.is_partial) = (edition, true))
     }
 
-    /// Takes the packs below `released` off the list, before any of them is deleted.
-    pub fn release(&self, released: Slot) -> Result<()> {
-        let mut index = self.index.lock();
-        let spent = Vec::from_iter(index.folders_below(released));
-        index.is_behind = true;
-        self.change(&mut index, |index| {
-            (index.released, index.is_behind) = (index.released.max(released), false);
-            spent.iter().for_each(|folder| _ = index.folders.remove(folder));
-        })?;
-        spent.into_iter().try_for_each(|folder| self.files.remove(&path(folder)))
-    }
-
-    /// Whether [`Self::release`] has work to do even if no pack is to be deleted.
-    pub fn is_behind(&self, released: Slot) -> bool {
-        let index = self.index.lock();
-        index.is_behind || index.folders_below(released).next().is_some()
+    /// Takes the packs below `released` off the list, since an earlier program may have deleted them.
+    pub fn set_released(&self, released: Slot) -> Result<()> {
+        self.change(&mut self.index.lock(), |index| index.released = index.released.max(released))
     }
 
     pub fn is_partial(&self) -> bool {

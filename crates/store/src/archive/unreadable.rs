@@ -1,4 +1,4 @@
-//! The packs and folders of the archive that could not be read, each until it has been read or deleted.
+//! The packs and folders of the archive that could not be read, each until it has been read.
 //!
 //! They are named, withhold the cue, and are tried again by maintenance alone. A pack that keeps failing
 //! while the rest of the archive answers is **passed over**: readers take it for an empty one, so what it
@@ -87,11 +87,6 @@ impl Unreadable {
 
     pub fn failed_second_copies(&self) -> impl Iterator<Item = (&String, &Failed)> {
         self.unproven.iter().filter_map(|path| self.paths.get_key_value(path))
-    }
-
-    pub fn note_deletion(&mut self, path: &str) {
-        self.paths.remove(path);
-        self.unproven.remove(path);
     }
 
     /// Counts a step for the paths of one kind, and gives those to try again. Those that have failed least come first.

@@ -3,7 +3,6 @@
 //! | its batch is | the chunk is |
 //! | --- | --- |
 //! | void | deleted |
-//! | covered by a checkpoint with q signers | deleted: k honest validators can produce theirs |
 //! | clean and in the whole log | deleted: encoding the batch gives it back |
 //! | ordered, and unclean or not yet retrieved | spilled to the archive |
 //! | not known to be ordered | copied to the newest segment; lane quotas bound these |
@@ -43,6 +42,19 @@ impl Chunks {
         if !self.is_crowded() || rounds.fruitless >= self.index.lock().charges.len() {
             return Ok(false);
         }
+        let frees_some = self.evict_oldest(blocks, packs, |slot| log.can_encode(slot))?;
+        rounds.fruitless = if frees_some { 0 } else { rounds.fruitless + 1 };
+        Ok(true)
+    }
+
+    /// Evicts the oldest segment, drops the chunks of the slots that are `needless`, and says whether
+    /// that has freed any room.
+    pub fn evict_oldest(
+        &self,
+        blocks: &Blocks,
+        packs: &Packs,
+        needless: impl Fn(Slot) -> Result<bool>,
+    ) -> Result<bool> {
         let segment = self.writer.with(|| self.recover(), Series::close_first)?;
         let is_indexed = |(location, stored): &(Location, Stored)| {
             let (digest, index) = (stored.header.digest(), self.index.lock());
@@ -53,11 +65,11 @@ impl Chunks {
         self.forget_all_but(segment, chunks.iter().map(|it| it.header.digest()).collect());
         let held = self.index.lock().charges.get(&segment).copied().unwrap_or(0);
 
-        let (mut copied, mut spilled, released) = (Vec::new(), BTreeMap::new(), self.released());
+        let (mut copied, mut spilled) = (Vec::new(), BTreeMap::new());
         for (fate, stored) in fates(&chunks, blocks)?.into_iter().zip(chunks) {
             match fate {
                 Fate::Void => {}
-                Fate::Ordered(slot) if slot < released || log.can_encode(slot)? => {}
+                Fate::Ordered(slot) if needless(slot)? => {}
                 Fate::Ordered(slot) => drop(spilled.insert(slot, stored)),
                 Fate::Open(unordered_at) => copied.push(Stored { unordered_at, ..stored }),
             }
@@ -68,8 +80,7 @@ impl Chunks {
 
         let frees_some = self.charge_all(&copied) < held;
         self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))?;
-        rounds.fruitless = if frees_some { 0 } else { rounds.fruitless + 1 };
-        Ok(true)
+        Ok(frees_some)
     }
 
     /// Copying stands in for the archive where that frees enough: a few chunks are not worth

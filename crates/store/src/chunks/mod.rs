@@ -33,7 +33,7 @@ use crate::{
 pub(crate) const FOLDER: &str = "chunks";
 
 /// A frame of the chunk store.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stored {
     pub header: Header,
     /// No block up to this one orders the batch on the strength of this validator's vote.
@@ -43,24 +43,24 @@ pub(crate) struct Stored {
 
 impl Stored {
     /// No block has this number.
-    const STAND_IN: BlockNumber = BlockNumber(u64::MAX);
+    const NO_CHUNK: BlockNumber = BlockNumber(u64::MAX);
 
-    /// What a [stand-in](crate::stand_ins) begins with, in the place of a chunk.
-    pub fn stand_in(header: Header) -> Self {
-        Self { header, unordered_at: Self::STAND_IN, chunk: Chunk::default() }
+    /// What a [full share](crate::share) begins with, in the place of a chunk.
+    pub fn without_chunk(header: Header) -> Self {
+        Self { header, unordered_at: Self::NO_CHUNK, chunk: Chunk::default() }
     }
 
     pub fn is_chunk_of(&self, header: &Header) -> bool {
-        self.header == *header && self.unordered_at != Self::STAND_IN
+        self.header == *header && self.unordered_at != Self::NO_CHUNK
     }
 }
 
 /// What the manifest remembers as of the last eviction.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    /// A checkpoint with q signers covers the slots below.
+    /// The longest [release](crate::legacy) that an earlier program had heard of.
     released: Slot,
-    /// The archive has no spilled chunks in the folders below.
+    /// Unused. Those programs noted here how far they had deleted released packs.
     swept: Slot,
     /// The edition of the [catalogue](crate::archive::spills) that lists all that was evicted.
     #[serde(deserialize_with = "default_if_absent")]
@@ -242,18 +242,12 @@ impl Chunks {
             if let Some(stored) = stored.filter(|stored| index.has_written(location, stored)) {
                 return Ok(Some(stored.chunk));
             }
-            // Unless an eviction has moved it meanwhile, it is damaged. It then comes back, as part
-            // of the whole log, when its batch is retrieved.
+            // Unless an eviction has moved it meanwhile, it is damaged. Its share is then restored.
             if index.locations.get(digest) == Some(&location) {
                 index.locations.remove(digest);
                 self.lose(location.segment);
             }
         }
-    }
-
-    pub fn release(&self, slots: Slot) {
-        let progress = &mut self.index.lock().progress;
-        progress.released = progress.released.max(slots);
     }
 
     /// The oldest edition of the catalogue that can be believed.

@@ -1,9 +1,8 @@
 //! The chunks that were pushed out to the archive.
 //!
 //! A validator that only votes has nearly all its chunks there. So a chunk that the
-//! [catalogue](crate::archive::spills) lists and the archive cannot give is a loss like any other. It
-//! is made up for once its slot is released, is clean and in the whole log, or has a
-//! [stand-in](crate::stand_ins) (rule S7).
+//! [catalogue](crate::archive::spills) lists and the archive cannot give is a loss like any other, and its
+//! share is [restored](crate::restoring) (rule S7).
 //!
 //! Of a pack with gaps, earlier releases noted too little to tell a gap from a forger's theft. So each gap
 //! in such a pack is made up for like a loss (rule S9).
@@ -12,19 +11,16 @@ use std::ops::Range;
 
 use tidelog_core::{Chunk, Header, Slot};
 
-use super::{Chunks, Progress, Stored};
+use super::{Chunks, Stored};
 use crate::{
     Result, Store,
     archive::{
-        name::{FOLDER_SLOTS, PackName},
-        packs::{Contents, Packs, Section},
+        name::PackName,
+        packs::{Contents, Section},
     },
     foreign::is_of_another_log,
     losses::Loss,
 };
-
-/// How many of the archive's folders one sweep looks into.
-const SWEPT_AT_ONCE: usize = 16;
 
 impl Chunks {
     /// The spilled chunk of the batch at `slot`. If there is none and should be, that is a loss.
@@ -32,7 +28,7 @@ impl Chunks {
         let packs = &store.packs;
         let of_this_batch = |stored: Stored| (stored.header == *header).then_some(stored);
         let stored = packs.find_map(Section::Spilled, slot, of_this_batch)?;
-        if stored.is_none() && slot >= self.released() {
+        if stored.is_none() && slot >= store.released() {
             for name in packs.spills.covering(slot)? {
                 self.check_pack(name, slot.0..slot.next().0, store)?;
             }
@@ -67,12 +63,15 @@ impl Chunks {
     /// slots, but not which, so each that it lacks between the first and the last counts. If only a
     /// forger can have taken any, it looks no further than `doubted`, which keeps a read cheap.
     fn check_pack(&self, name: PackName, mut doubted: Range<u64>, store: &Store) -> Result<u64> {
+        // An earlier program may have deleted a pack of released chunks.
+        let released = store.released();
+        if name.last < released {
+            return Ok(0);
+        }
         let fits = |slot, it: &Stored| !is_of_another_log(store.blocks(), slot, &it.header);
         let Contents { slots: held, bytes, is_partly_unread } =
             store.packs.slots_in(Section::Spilled, name, fits)?;
-        // A pack that was swept meanwhile is released by now.
-        let released = self.released();
-        if name.names(&held) || name.last < released {
+        if name.names(&held) {
             return Ok(bytes);
         }
         if !name.may_name(&held) {
@@ -83,26 +82,16 @@ impl Chunks {
         }
         for slot in doubted.map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
             // Whatever takes a slot off the list must also keep it off, or the search would never end.
-            let is_made_up = || {
-                store.log().can_encode(slot).unwrap_or(false)
-                    || store.is_covered(slot).unwrap_or(false)
+            let holds_share = || {
+                let full = store.blocks().containing(slot).ok()??;
+                store.holds_share(slot, full.header(slot)?).ok()
             };
+            let is_made_up =
+                || store.log().can_encode(slot).unwrap_or(false) || holds_share() == Some(true);
             if slot >= released && !is_made_up() {
-                self.losses.add(Loss::Spilled(slot.0..slot.next().0));
+                self.losses.add(Loss::Shares(slot.0..slot.next().0));
             }
         }
         Ok(bytes)
-    }
-
-    /// Deletes spilled chunks that have been released since, and says whether there is more to do.
-    pub fn sweep(&self, packs: &Packs) -> Result<bool> {
-        let Progress { released, swept, .. } = self.index.lock().progress;
-        let mut folders = (swept.0..released.0).step_by(FOLDER_SLOTS as usize).map(Slot);
-        for folder in folders.by_ref().take(SWEPT_AT_ONCE) {
-            packs.sweep(folder, released)?;
-            // Stays one folder behind, because an eviction that is under way may still write there.
-            self.index.lock().progress.swept = swept.max(folder.minus(FOLDER_SLOTS));
-        }
-        Ok(folders.next().is_some())
     }
 }

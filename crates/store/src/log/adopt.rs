@@ -40,6 +40,12 @@ impl WholeLog {
         self.left_to_adopt().filter(|_| !has_failed).map(|left| left.start)
     }
 
+    /// Where the slots end that the log is adopting now, with no download in between.
+    pub(crate) fn adoption_end(&self) -> Slot {
+        let is_adopting = self.download_end().is_some_and(|end| end <= self.len());
+        if is_adopting { self.adoption.lock().left.end } else { Slot(0) }
+    }
+
     /// Has the log adopt what it lacks of the slots below `end`, where its packs end. Without a budget it does not, since
     /// the operator then wants every batch on the disk.
     pub(crate) fn adopt_below(&self, end: Slot) {

@@ -1,7 +1,7 @@
 //! Keeping the whole log within its budget, by moving its oldest segment to the archive.
 //!
-//! A validator that signed a checkpoint over a valid batch must be able to produce its chunk for
-//! ever. So the segment is deleted only once the archive holds, for each slot, the batch or that
+//! The whole log's copy of a clean batch is the validator's share of it (rule H10), and a legacy slot
+//! rests on its signers (rule H11). So the segment is deleted only once the archive holds, for each slot, the batch or that
 //! chunk. Of a mended batch, it is the chunk of the mended bytes (rule S3).
 
 use std::collections::BTreeMap;

@@ -7,7 +7,7 @@ use tidelog_store::{Disk, Held, LogEntry, MemoryDisk, Retention, Settings, Store
 
 use crate::{
     history::{History, settings},
-    machine::{Machine, produce, tidy},
+    machine::{Machine, owe_shares, produce, tidy, wanted_slots},
     whole_log::{BUDGET, thinned},
 };
 
@@ -19,7 +19,7 @@ pub fn lose_all_but_the_archive(machine: &Machine) {
 /// Plays retrieval until the log is complete and repaired, and returns the slots that it downloaded.
 pub fn retrieve(store: &Store, history: &History) -> Vec<u64> {
     store.blocks().backfill(&history.blocks[1..]).unwrap();
-    store.owe_chunks_below(Slot(history.slots.len() as u64));
+    owe_shares(store, Slot(history.slots.len() as u64));
     let (log, mut downloaded) = (store.log(), Vec::new());
     loop {
         tidy(store).unwrap();
@@ -28,7 +28,8 @@ pub fn retrieve(store: &Store, history: &History) -> Vec<u64> {
             log.repair(&[history.entry(damaged.start.0)]).unwrap();
             downloaded.push(damaged.start.0);
         } else if next.0 < history.slots.len() as u64 {
-            assert!(store.health().restored <= next, "it is restored beyond its log");
+            let (owed, unread) = (store.health().lost_shares, history.slots.len() as u64 - next.0);
+            assert!(owed >= unread, "it is restored beyond its log");
             assert!(log.download_end().is_none_or(|end| next < end), "retrieval is held up");
             log.append(&[history.entry(next.0)]).unwrap();
             downloaded.push(next.0);
@@ -55,9 +56,9 @@ fn what_an_archive_has_kept_need_not_be_restored() {
     let empty = Arc::new(MemoryDisk::new(0));
     let (store, _) = Store::open(empty, machine.archive, machine.settings).unwrap();
     store.blocks().backfill(&history.blocks[1..]).unwrap();
-    store.owe_chunks_below(Slot(100));
+    owe_shares(&store, Slot(100));
     tidy(&store).unwrap();
-    assert_eq!(store.health().restored, thinned_below);
+    assert_eq!(store.health().lost_shares, 100 - thinned_below.0);
 }
 
 #[test]
@@ -154,7 +155,7 @@ fn the_verdict_on_an_unclean_batch_comes_back_and_its_chunk_is_still_owed() {
         assert_eq!(store.log().judged(slot).unwrap(), Some(batch.judged));
     }
     assert_eq!(store.log().recoding(Slot(1)).unwrap(), history.entry(1).recoding);
-    assert_eq!(store.wanted_stand_ins(), [Slot(0), Slot(1)]);
+    assert_eq!(wanted_slots(&store), [Slot(0), Slot(1)]);
 }
 
 #[test]

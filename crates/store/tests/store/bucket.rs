@@ -108,7 +108,7 @@ fn variables_complete_the_options_unless_they_are_empty() {
 }
 
 #[test]
-fn a_server_needs_neither_conditional_puts_nor_deletions_in_bulk() {
+fn a_server_needs_no_conditional_puts() {
     let objects = Objects::default();
     let bucket = bucket_at(&serve(move |request| match request.header("if-none-match") {
         Some(_) => request.answer(501, "<Error><Code>NotImplemented</Code></Error>"),
@@ -117,10 +117,6 @@ fn a_server_needs_neither_conditional_puts_nor_deletions_in_bulk() {
     for content in ["first", "second"] {
         bucket.put_if_absent("owner", content.into()).unwrap();
         assert_eq!(bucket.get("owner").unwrap(), Some("first".into()));
-    }
-    for _ in 0..2 {
-        bucket.delete("owner").unwrap();
-        assert_eq!(bucket.get("owner").unwrap(), None);
     }
 }
 

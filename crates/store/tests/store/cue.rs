@@ -266,7 +266,7 @@ fn garbled_rows_of_ordered_slots_still_show_that_those_are_lost() {
         machine.disk.power_cut();
         let (store, _) = machine.try_open().unwrap();
         assert!(store.log().len() < length);
-        assert_eq!(store.lost_up_to(), length, "after a power cut at write {cut}");
+        assert_eq!(store.must_retrieve_below(), length, "after a power cut at write {cut}");
         if is_done {
             break;
         }
@@ -277,7 +277,7 @@ fn garbled_rows_of_ordered_slots_still_show_that_those_are_lost() {
 fn so_they_do_if_the_block_of_those_slots_is_lost_too() {
     let is_old = |path: &str| ["log/", "losses/", "blocks/"].iter().any(|it| path.starts_with(it));
     let (machine, length) = with_garbled_rows(&clean(), 0, is_old);
-    assert_eq!(machine.try_open().unwrap().0.lost_up_to(), length);
+    assert_eq!(machine.try_open().unwrap().0.must_retrieve_below(), length);
 }
 
 /// Starts, meets the damage and restores, with power for so many `writes`. Says whether that was enough.

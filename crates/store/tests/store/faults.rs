@@ -40,9 +40,7 @@ fn the_life_reaches_every_kind_of_write() {
     for folder in ["archive/spilled", "archive/log", "blocks/0000000002"] {
         assert_ne!(machine.files_in(folder), [""; 0], "nothing in {folder}");
     }
-    for deleted in
-        ["chunks/0000000000", "log/0000000000", "archive/spilled/000000/000/0000000000000"]
-    {
+    for deleted in ["chunks/0000000000", "log/0000000000"] {
         assert_eq!(machine.files_in(deleted), [""; 0]);
     }
     assert!(machine.fsck().is_clean());

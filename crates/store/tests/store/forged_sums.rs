@@ -64,7 +64,7 @@ fn misses_what_is_taken(machine: &Machine, path: &str) -> bool {
         taken.retain(|slot| !left.contains(slot));
         frames.retain(|frame| left.contains(&slot_of(frame)));
     });
-    let lost = machine.fsck().lost_spilled;
+    let lost = machine.fsck().lost_shares;
     taken.iter().all(|slot| lost.iter().any(|run| (run.start.0..run.end.0).contains(slot)))
 }
 
@@ -72,7 +72,7 @@ fn misses_what_is_taken(machine: &Machine, path: &str) -> bool {
 fn a_pack_with_fewer_slots_and_the_same_crc_is_a_loss() {
     for missed in [None, Some(7)] {
         let (machine, path) = spilled(missed);
-        assert_eq!(machine.fsck().lost_spilled, []);
+        assert_eq!(machine.fsck().lost_shares, []);
         assert!(misses_what_is_taken(&machine, &path), "it missed the vote for {missed:?}");
     }
 }
@@ -96,22 +96,22 @@ fn spilled_earlier() -> (Machine, String) {
 fn a_gap_in_a_pack_that_an_earlier_release_has_named_is_made_up_for_once() {
     let (machine, path) = spilled_earlier();
     let inspection = machine.fsck();
-    assert_eq!(inspection.lost_spilled, [Slot(7)..Slot(8)]);
+    assert_eq!(inspection.lost_shares, [Slot(7)..Slot(8)]);
     assert!(!inspection.damaged_files.contains(&path));
 
     let store = machine.open();
-    assert_eq!(store.lost_up_to(), Slot(8));
+    assert_eq!(store.health().lost_shares, 1);
     store.log().append(&History::of(4, 300).entries(0..8)).unwrap();
     tidy(&store).unwrap();
     drop(store);
-    assert_eq!(machine.fsck().lost_spilled, []);
+    assert_eq!(machine.fsck().lost_shares, []);
     forge_pack(&machine, (&path, &path), |frames| drop(frames.remove(8)));
-    assert_eq!(machine.fsck().lost_spilled, [Slot(9)..Slot(10)]);
+    assert_eq!(machine.fsck().lost_shares, [Slot(9)..Slot(10)]);
 }
 
 #[test]
 fn nor_can_a_forger_match_the_crc_of_a_pack_with_a_gap_that_an_earlier_release_has_named() {
     let (machine, path) = spilled_earlier();
-    assert_eq!(machine.fsck().lost_spilled, [Slot(7)..Slot(8)]);
+    assert_eq!(machine.fsck().lost_shares, [Slot(7)..Slot(8)]);
     assert!(misses_what_is_taken(&machine, &path), "it counts chunks that are gone");
 }

@@ -76,7 +76,7 @@ fn any_number_in_any_frame_can_be_zero_or_huge() {
                 .log()
                 .append(&workload.history.entries(0..workload.history.slots.len() as u64))
                 .ok();
-            for kind in [Maintenance::Chunks, Maintenance::Archive, Maintenance::UnreadablePacks] {
+            for kind in Maintenance::ALL {
                 store.maintain(kind).ok();
             }
         }

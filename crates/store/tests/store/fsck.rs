@@ -1,6 +1,6 @@
 //! `fsck`: what it finds beyond checksums, and that it changes nothing.
 
-use tidelog_core::{BlockNumber, Checkpoint, Digest, Slot};
+use tidelog_core::{BlockNumber, Slot};
 use tidelog_store::{Disk, LogEntry, ReadFault, Retention, Settings, Store, rebuild};
 
 use crate::{
@@ -170,7 +170,7 @@ fn so_it_does_with_a_pack() {
             let (disk, archive) = (machine.disk.clone(), machine.archive.clone());
             assert!(rebuild(disk, archive, machine.settings).unwrap().has_losses(), "{other}");
             let health = machine.open().health();
-            assert!(health.damaged_slots + health.lost_spilled > 0, "{other} is not listed");
+            assert!(health.damaged_slots + health.lost_shares > 0, "{other} is not listed");
         }
         aged.archive.set_down(true);
         let (disk, archive) = (aged.disk.clone(), aged.archive.clone());
@@ -242,33 +242,6 @@ fn neither_a_rebuild_nor_a_start_that_is_cut_short_hides_that_chunks_are_lost() 
         commit.take_over_chunk_losses(1);
         store.commit(&commit).unwrap();
         assert_eq!(machine.open().chunk_losses(), 0);
-        assert!(machine.fsck().is_clean());
-    }
-}
-
-#[test]
-fn a_rebuild_mends_the_acks_of_a_release_from_their_second_copy_and_hides_no_loss_of_both() {
-    let root = Digest([7; 32]);
-    for damaged_copies in 1..=2 {
-        let machine = Machine::new(settings());
-        let store = machine.open();
-        store.keep_release(Checkpoint { slots: Slot(450), root }, Vec::new());
-        tidy(&store).unwrap();
-        drop(store);
-        let mut file = machine.disk.read("release", 0, 1000).unwrap().to_vec();
-        let copies = Vec::from_iter((0..file.len()).filter(|at| file[*at..].starts_with(&root.0)));
-        [copies[0], copies[copies.len() - 1]][..damaged_copies]
-            .iter()
-            .for_each(|at| file[*at] ^= 1);
-        machine.disk.write("release", 0, &file).unwrap();
-        assert_eq!(machine.fsck().damaged_files, ["release"]);
-
-        let rebuilt = rebuild(machine.disk.clone(), machine.archive.clone(), machine.settings);
-        let is_mended = damaged_copies == 1;
-        assert_eq!([rebuilt.unwrap(), machine.fsck()].map(|it| it.is_clean()), [is_mended; 2]);
-        let store = machine.open();
-        assert_eq!(store.kept_release().is_some(), is_mended);
-        tidy(&store).unwrap();
         assert!(machine.fsck().is_clean());
     }
 }

@@ -141,11 +141,14 @@ impl History {
         }
     }
 
-    /// An entry with as many chunks as a stand-in takes.
-    pub fn entry_with_chunks(&self, slot: u64) -> LogEntry {
-        let Dispersed { header, bytes, .. } = &self.slots[slot as usize];
-        let chunks = thresholds().validators().zip(badly_padded(header, bytes).1);
-        LogEntry { chunks: chunks.take(thresholds().k).collect(), ..self.entry(slot) }
+    /// What retrieval would fetch for a lost share: the own chunk of a clean batch, and k of any other.
+    pub fn share(&self, slot: u64) -> Vec<(ValidatorId, Chunk)> {
+        let batch = &self.slots[slot as usize];
+        if batch.judged == Judged::Clean {
+            return vec![(ME, batch.voted())];
+        }
+        let chunks = thresholds().validators().zip(badly_padded(&batch.header, &batch.bytes).1);
+        chunks.take(thresholds().k).collect()
     }
 
     pub fn entries(&self, slots: std::ops::Range<u64>) -> Vec<LogEntry> {

@@ -91,20 +91,22 @@ fn repairs_of_deleted_packs_are_read_back_though_the_manifest_was_lost() {
 }
 
 #[test]
-fn stand_ins_count_only_once_they_have_been_read_though_their_first_pack_was_deleted() {
+fn restored_shares_count_only_once_they_have_been_read_though_their_first_pack_was_deleted() {
     let history = unreadable::history();
     let (machine, _) = aged(Role::OnlyVotes, &history);
-    let of_chunks = machine.files_in("archive/spilled/");
-    of_chunks.iter().for_each(|pack| delete(&machine, pack));
-    step_to_the_cue(&mut Validator::start(&machine, &history, Role::OnlyVotes, BLOCKS));
-    let of_stand_ins = machine.files_in("archive/spilled/");
-    of_stand_ins.iter().for_each(|pack| delete(&machine, pack));
+    // From the second loss on, the restored packs have the same slots each time.
+    for _ in 0..2 {
+        machine.files_in("archive/spilled/").iter().for_each(|pack| delete(&machine, pack));
+        step_to_the_cue(&mut Validator::start(&machine, &history, Role::OnlyVotes, BLOCKS));
+    }
+    let of_shares = machine.files_in("archive/spilled/");
+    of_shares.iter().for_each(|pack| delete(&machine, pack));
 
     for is_garbled in [false, true] {
         let machine = machine.snapshot();
         match is_garbled {
-            true => machine.archive.set_garbling(&of_stand_ins),
-            false => machine.archive.set_refusing(&of_stand_ins),
+            true => machine.archive.set_garbling(&of_shares),
+            false => machine.archive.set_refusing(&of_shares),
         }
         let mut validator = Validator::start(&machine, &history, Role::OnlyVotes, BLOCKS);
         let has_cue = (0..10 * STEPS_TO_SCRUB).any(|_| {
@@ -163,11 +165,11 @@ fn a_bad_pack_does_not_hide_the_loss_of_its_second_copy() {
 }
 
 #[test]
-fn nor_does_a_bad_pack_of_stand_ins() {
+fn a_bad_pack_of_restored_shares_does_not_hide_the_loss_of_its_second_copy() {
     let history = unreadable::history();
     let (machine, _) = aged(Role::OnlyVotes, &history);
     let mut validator = rested(&machine, &history, Role::OnlyVotes);
-    for _ in 0..2 {
+    for _ in 0..3 {
         machine.archive.set_refusing(&machine.files_in("archive/spilled/"));
         steps(&mut validator, 5 * STEPS_TO_SCRUB);
     }

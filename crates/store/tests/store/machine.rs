@@ -15,7 +15,7 @@ use tidelog_store::{
     Settings, Store,
 };
 
-use crate::history::{Dispersed, ME, thresholds};
+use crate::history::{Dispersed, History, ME, thresholds};
 
 pub struct Machine {
     pub disk: Arc<MemoryDisk>,
@@ -99,10 +99,11 @@ impl Machine {
     }
 }
 
-/// Does the maintenance of the chunks and of the archive until it has nothing more to do.
+/// Does the maintenance of the chunks, the archive and the shares until it has nothing more to do.
 pub fn tidy(store: &Store) -> Result<()> {
     while store.maintain(Maintenance::Chunks)?
         | store.maintain(Maintenance::Archive)?
+        | store.maintain(Maintenance::Shares)?
         | store.maintain(Maintenance::UnreadablePacks)?
     {}
     Ok(())
@@ -112,6 +113,21 @@ pub fn tidy(store: &Store) -> Result<()> {
 pub fn archive_step(store: &Store) -> Result<bool> {
     let has_more = store.maintain(Maintenance::Archive);
     Ok(store.maintain(Maintenance::UnreadablePacks)? | has_more?)
+}
+
+/// Has the store owe a share of every slot below `end`, as after one more loss.
+pub fn owe_shares(store: &Store, end: Slot) {
+    store.learn_legacy(Some(Slot(0)), Slot(0));
+    store.owe_shares_up_to(store.health().owed_up_to.next(), end);
+}
+
+pub fn wanted_slots(store: &Store) -> Vec<Slot> {
+    store.wanted_shares().into_iter().map(|(slot, _)| slot).collect()
+}
+
+/// Gives the store the shares that it wants, as retrieval would.
+pub fn give_shares(store: &Store, history: &History) {
+    wanted_slots(store).into_iter().for_each(|slot| store.keep_share(slot, history.share(slot.0)));
 }
 
 /// The own chunk as a validator would serve it to the reader of a clean batch: stored, or else encoded from the whole batch.
@@ -212,10 +228,6 @@ impl Archive for FickleArchive {
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.reach()?.list(folder)
-    }
-
-    fn delete(&self, name: &str) -> io::Result<()> {
-        self.reach()?.delete(name)
     }
 
     fn is_remote(&self) -> bool {

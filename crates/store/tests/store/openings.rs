@@ -1,6 +1,5 @@
 //! Damage to the first bytes of a file that costs nothing: `fsck` reports what no power cut can have left.
 
-use tidelog_core::{Checkpoint, Digest, Slot};
 use tidelog_store::{Disk, rebuild};
 
 use crate::{
@@ -10,22 +9,14 @@ use crate::{
     workload::Workload,
 };
 
-const NOTES: [&str; 7] = [
-    "owner",
-    "release",
-    "losses/list",
-    "spilled/index",
-    "own/manifest",
-    "chunks/manifest",
-    "blocks/manifest",
-];
+const NOTES: [&str; 6] =
+    ["owner", "losses/list", "spilled/index", "own/manifest", "chunks/manifest", "blocks/manifest"];
 /// A bit in each of a file's two marks.
 const MARKS: [u64; 2] = [8 * 17, 8 * 39];
 
 fn with_all_notes(workload: &Workload) -> Machine {
     let machine = aged(workload);
     let store = machine.open();
-    store.keep_release(Checkpoint { slots: Slot(1), root: Digest([7; 32]) }, Vec::new());
     tidy(&store).unwrap();
     assert!(machine.fsck().is_clean());
     machine
@@ -99,10 +90,10 @@ fn a_power_cut_while_marks_are_mended_loses_nothing_and_begins_no_search() {
 #[test]
 fn a_mark_that_cannot_be_mended_stops_no_start() {
     let machine = with_all_notes(&Workload::new());
-    machine.disk.flip_bit("release", MARKS[0]);
-    machine.disk.fail_writes(Some("draft"));
+    machine.disk.flip_bit("blocks/manifest", MARKS[0]);
+    machine.disk.fail_writes(Some("blocks/draft"));
     assert_eq!(machine.open().health().damaged_files, [""; 0]);
-    assert_eq!(machine.fsck().damaged_files, ["release"]);
+    assert_eq!(machine.fsck().damaged_files, ["blocks/manifest"]);
 }
 
 #[test]

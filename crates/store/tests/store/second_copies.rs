@@ -172,12 +172,12 @@ fn a_whole_pack_that_was_unreadable_for_a_while_is_not_overwritten_by_a_thinned_
 }
 
 #[test]
-fn stand_ins_are_not_put_under_a_name_that_cannot_be_read() {
+fn restored_shares_are_not_put_under_a_name_that_cannot_be_read() {
     let history = History::partly_unclean(2 * BLOCKS + 1, 300);
     let (machine, _) = crate::cue::aged(Role::OnlyVotes, &history);
     let mut validator = rested(&machine, &history, Role::OnlyVotes);
-    // The first round leaves packs of stand-ins. Those that replace them in the second have the same slots.
-    for _ in 0..2 {
+    // The first rounds leave packs of restored shares. Those that replace them in the last have the same slots.
+    for _ in 0..3 {
         machine.archive.set_refusing(&machine.files_in("archive/spilled/"));
         steps(&mut validator, 5 * STEPS_TO_SCRUB);
         assert!(validator.gives_the_cue(), "{:?}", validator.store.health());

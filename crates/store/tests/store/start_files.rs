@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-use tidelog_core::{Checkpoint, Digest, FullBlock, Slot};
+use tidelog_core::{Digest, FullBlock, Slot};
 use tidelog_store::{Commit, Disk, Found, Maintenance, ReadFault, Settings, Store};
 
 use crate::{
@@ -20,9 +20,8 @@ use crate::{
 };
 
 const JOURNAL: &str = "safety/journal";
-const NOTES: [&str; 8] = [
+const NOTES: [&str; 7] = [
     "owner",
-    "release",
     "losses/list",
     "spilled/index",
     "own/manifest",
@@ -58,7 +57,7 @@ struct Running {
 const UNORDERED: Digest = Digest([9; 32]);
 
 fn release(store: &Store, slots: u64) {
-    store.keep_release(Checkpoint { slots: Slot(slots), root: Digest::ZERO }, Vec::new());
+    store.learn_legacy(None, Slot(slots));
     tidy(store).unwrap();
 }
 
@@ -147,7 +146,7 @@ fn each_search_and_each_regular_pass_writes_the_journal_and_the_notes_anew() {
             let mut damaged = store.health().damaged_files;
             damaged.retain(|it| it != "blocks/index");
             assert_eq!((damaged, store.chunk_losses()), (vec![], 0), "{case}");
-            assert_eq!(store.kept_release().unwrap().0.slots, Slot(2), "{case}");
+            assert_eq!(store.released(), running.store.released(), "{case}");
             let is_named = running.store.health().damaged_files.iter().any(|it| it == path);
             assert!(is_named, "{case}");
         }
@@ -238,7 +237,7 @@ fn nor_does_it_if_the_newest_blocks_and_the_end_of_the_log_are_lost_too() {
     store.log().append(&[workload.history.entry(len.0 + 1)]).unwrap_err();
     store.log().append(&[]).unwrap();
     assert_eq!(store.reopen().unwrap(), running.records);
-    assert_eq!((store.log().len(), store.lost_up_to()), (Slot(0), len));
+    assert_eq!((store.log().len(), store.must_retrieve_below()), (Slot(0), len));
 }
 
 /// Until the mending is durable a start finds what the harm left. It never finds anything else, and

@@ -7,7 +7,7 @@ use tidelog_store::{Disk, Maintenance, Settings, Store};
 
 use crate::{
     history::{History, decide, settings, vote},
-    machine::{Machine, produce, tidy},
+    machine::{Machine, give_shares, produce, tidy},
 };
 
 /// More steps of maintenance than pass between two looks, and fewer than the scrub rests for.
@@ -73,6 +73,7 @@ pub fn maintain(store: &Store, steps: usize) {
 
 /// Gives the store what it asks for until it says that it is sound, and holds it to that.
 pub fn restore(store: &Store, history: &History) {
+    store.set_vote_only(true);
     for _ in 0..1000 {
         if is_sound(store) {
             break;
@@ -80,7 +81,11 @@ pub fn restore(store: &Store, history: &History) {
         if let Some(run) = store.log().first_damaged() {
             store.log().repair(&history.entries(run.start.0..run.end.0)).unwrap();
         }
-        store.log().append(&history.entries(store.log().len().0..store.lost_up_to().0)).unwrap();
+        store
+            .log()
+            .append(&history.entries(store.log().len().0..store.must_retrieve_below().0))
+            .unwrap();
+        give_shares(store, history);
         tidy(store).unwrap();
     }
     assert!(is_sound(store), "{:?}", store.health());

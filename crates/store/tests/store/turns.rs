@@ -88,7 +88,7 @@ fn spilled_chunks_do_not_wait_for_the_pass_over_the_thinned_log() {
     let store = machine.open();
     assert!(store.log().thinned_below() > Slot(20));
     (0..10).for_each(|_| step(&store, 1));
-    assert!(store.health().lost_spilled > 0);
+    assert!(store.health().lost_shares > 0);
 }
 
 /// The machine of a validator that has thinned its log, and has only voted since.

@@ -214,7 +214,7 @@ fn a_spilled_pack_that_was_passed_over_is_not_called_damaged() {
     machine.archive.set_refusing(&machine.files_in("archive/spilled/")[..1]);
     (0..STEPS_TO_SCRUB + STEPS_TO_RETRY).for_each(|_| validator.maintain());
     let health = validator.store.health();
-    assert!(health.lost_spilled > 0);
+    assert!(health.lost_shares > 0);
     assert_eq!(health.damaged_files, [""; 0]);
 }
 

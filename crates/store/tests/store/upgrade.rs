@@ -63,7 +63,7 @@ fn spilled_chunks_that_it_lost_before_its_upgrade_are_missed() {
     machine.files_in("archive/spilled").iter().for_each(|path| machine.disk.remove(path).unwrap());
     let store = machine.open();
     tidy(&store).unwrap();
-    assert!(store.health().lost_spilled > 0);
+    assert!(store.health().lost_shares > 0);
 }
 
 /// Its list had room for 4,096 packs. This one has had room for none, and the archive has lost them.
@@ -86,7 +86,7 @@ fn so_are_those_of_packs_that_its_list_had_no_room_for() {
     let store = machine_with_unlisted_losses(0).open();
     tidy(&store).unwrap();
     assert_eq!(store.chunk_losses(), 0, "the list must be sound");
-    assert!(store.health().lost_spilled > 0, "nothing says that they were there");
+    assert!(store.health().lost_shares > 0, "nothing says that they were there");
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn each_of_those_is_owed_wherever_the_power_fails_in_its_upgrade() {
         machine.try_open().ok();
         machine.disk.power_cut();
 
-        let (store, owed) = (machine.open(), machine.fsck().lost_spilled);
+        let (store, owed) = (machine.open(), machine.fsck().lost_shares);
         let batches = (0..).zip(&workload.history.slots).skip(store.released().0 as usize);
         let gone = batches.filter(|(slot, batch)| produce(&store, batch, *slot).is_none());
         let gone = Vec::from_iter(gone.map(|(slot, _)| Slot(slot)));
@@ -130,14 +130,14 @@ fn they_are_owed_once_if_a_release_between_has_opened_the_folder() {
     };
     machine.open();
     forget_losses();
-    assert_eq!(machine.open().health().lost_spilled, 0);
+    assert_eq!(machine.open().health().lost_shares, 0);
 
     forge_pack(&machine, ("spilled/index", "spilled/index"), |copies| {
         copies.iter_mut().for_each(|copy| assert_eq!(copy.pop(), Some(1)));
     });
     let store = machine.open();
     tidy(&store).unwrap();
-    assert!(store.health().lost_spilled > 0 && store.chunk_losses() == 0);
+    assert!(store.health().lost_shares > 0 && store.chunk_losses() == 0);
 }
 
 /// They would take a pack whose name they cannot read for lost, and write the catalogue anew without it.

@@ -1,11 +1,11 @@
 //! A model of a validator around a real store.
 
-use tidelog_core::Slot;
+use tidelog_core::{BlockNumber, Slot, codec};
 use tidelog_store::{Commit, Found, Judged, Maintenance, Result, Store};
 
 use crate::{
     history::{History, decide, record, vote},
-    machine::{Machine, produce, tidy},
+    machine::{Machine, give_shares, produce, tidy},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,7 +26,7 @@ pub struct Validator<'a> {
     /// How many losses of chunks ordering has acted on.
     chunk_losses: u64,
     /// How far its safety records say that it must restore (rule K6).
-    restore_to: Slot,
+    restoration: (BlockNumber, Slot),
 }
 
 impl<'a> Validator<'a> {
@@ -41,8 +41,11 @@ impl<'a> Validator<'a> {
         decided: usize,
     ) -> Result<Self> {
         let (store, found) = machine.try_open()?;
-        let (chunk_losses, restore_to) = (0, Slot(0));
-        let mut it = Self { machine, history, role, store, decided, chunk_losses, restore_to };
+        store.set_vote_only(role == Role::OnlyVotes);
+        // As its peers would tell it.
+        store.learn_legacy(Some(Slot(0)), Slot(0));
+        let (chunk_losses, restoration) = Default::default();
+        let mut it = Self { machine, history, role, store, decided, chunk_losses, restoration };
         it.begin_ordering(found)?;
         Ok(it)
     }
@@ -62,8 +65,8 @@ impl<'a> Validator<'a> {
         self.chunk_losses = 0;
         match found {
             Found::Intact(records) => {
-                let restore_to = records.get(&b"restore"[..]).map(|it| str::from_utf8(it).unwrap());
-                self.restore_to = Slot(restore_to.map_or(0, |it| it.parse().unwrap()));
+                let restoration = records.get(&b"restore"[..]).map(|it| codec::decode(it).unwrap());
+                self.restoration = restoration.unwrap_or_default();
             }
             Found::Empty | Found::Damaged => self.withdraw()?,
         }
@@ -74,8 +77,11 @@ impl<'a> Validator<'a> {
     }
 
     fn withdraw(&mut self) -> Result<()> {
-        (self.chunk_losses, self.restore_to) = (self.store.chunk_losses(), self.end());
-        let mut commit = record("restore", &self.restore_to.0.to_string());
+        // Each fence is later than all before.
+        let block = self.store.health().owed_up_to.max(self.restoration.0).next();
+        (self.chunk_losses, self.restoration) = (self.store.chunk_losses(), (block, self.end()));
+        let mut commit = Commit::default();
+        commit.put_record("restore", codec::encode(&self.restoration));
         commit.take_over_chunk_losses(self.chunk_losses);
         self.commit(&commit)
     }
@@ -116,7 +122,7 @@ impl<'a> Validator<'a> {
 
     fn download(&self) {
         let end = match self.role {
-            Role::OnlyVotes => self.restore_to.max(self.store.lost_up_to()),
+            Role::OnlyVotes => self.store.must_retrieve_below(),
             Role::Downloads | Role::Thins => self.end(),
         };
         let log = self.store.log();
@@ -138,7 +144,7 @@ impl<'a> Validator<'a> {
         if self.store.chunk_losses() > self.chunk_losses {
             self.withdraw()?;
         }
-        self.store.owe_chunks_below(self.restore_to);
+        self.store.owe_shares_up_to(self.restoration.0, self.restoration.1);
         for number in self.store.blocks().lost_decisions() {
             self.commit(&decide(&self.history.blocks[number.0 as usize]))?;
         }
@@ -149,25 +155,20 @@ impl<'a> Validator<'a> {
         if let Some(run) = self.store.log().first_damaged() {
             self.store.log().repair(&self.history.entries(run.start.0..run.end.0)).ok();
         }
-        let wanted = self.store.wanted_stand_ins().into_iter();
-        let recalled = wanted.map(|slot| self.history.entry_with_chunks(slot.0));
-        self.store.keep_stand_ins(&Vec::from_iter(recalled)).ok();
+        give_shares(&self.store, self.history);
         self.download();
         Ok(())
     }
 
     pub fn maintain(&mut self) {
-        self.store.maintain(Maintenance::Chunks).ok();
-        self.store.maintain(Maintenance::Archive).ok();
-        self.store.maintain(Maintenance::StartFiles).ok();
-        self.store.maintain(Maintenance::UnreadablePacks).ok();
+        Maintenance::ALL.into_iter().for_each(|kind| _ = self.store.maintain(kind));
     }
 
     /// What `status` makes of the stores.
     pub fn gives_the_cue(&self) -> bool {
         let (health, log) = (self.store.health(), self.store.log());
         self.store.chunk_losses() == self.chunk_losses
-            && health.restored >= self.restore_to
+            && health.owed_up_to >= self.restoration.0
             && health.lost_slots(log.len()) == 0
             && !health.is_searching
             && !health.has_failed_reads
@@ -184,8 +185,8 @@ impl<'a> Validator<'a> {
     fn serves(&self, slot: u64) -> bool {
         let (store, batch) = (&self.store, &self.history.slots[slot as usize]);
         let has_chunk = || produce(store, batch, slot).as_ref() == Some(&batch.chunk);
-        let has_stand_in = || !store.stand_in(Slot(slot)).unwrap().is_empty();
-        let keeps_its_vote = || !Self::has_voted_for(slot) || has_chunk() || has_stand_in();
+        let has_full_share = || !store.full_share(Slot(slot)).unwrap().is_empty();
+        let keeps_its_vote = || !Self::has_voted_for(slot) || has_chunk() || has_full_share();
         let keeps_its_verdict = || {
             self.role == Role::OnlyVotes
                 || store.log().recoding(Slot(slot)).unwrap() == self.history.entry(slot).recoding

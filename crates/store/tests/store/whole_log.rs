@@ -1,7 +1,7 @@
 //! The whole log: its tree, its budget, and repair.
 
 use tidelog_core::{BlockNumber, Leaf, Slot};
-use tidelog_store::{Disk, Error, Held, LogEntry, Maintenance, Retention, Settings, Store};
+use tidelog_store::{Disk, Error, Held, LogEntry, Retention, Settings, Store};
 
 use crate::{
     history::{History, decide, settings},
@@ -84,12 +84,11 @@ fn a_lost_tree_or_index_is_rebuilt_without_any_peer() {
     }
 }
 
-/// Restoring reads only verdicts, and stops at one that is missing.
 #[test]
 fn a_verdict_that_is_found_missing_is_listed_as_a_loss() {
     let (machine, store, _) = retrieved(40);
     machine.disk.remove("log/index").unwrap();
-    store.maintain(Maintenance::Chunks).unwrap();
+    assert_eq!(store.log().judged(Slot(0)).unwrap(), None);
     assert_eq!(store.log().first_damaged(), Some(Slot(0)..Slot(1)));
     assert!(store.health().is_searching);
 }

@@ -18,7 +18,6 @@ enum Step {
     Vote(Vec<Dispersed>),
     Decide(Arc<FullBlock>),
     Retrieve(Vec<LogEntry>),
-    Release(Slot),
     Tidy,
 }
 
@@ -50,7 +49,7 @@ impl Workload {
             steps.extend([Step::Decide(history.order(&batches)), Step::Tidy]);
             if round >= 10 {
                 steps.push(Step::Retrieve(history.entries(retrieved..retrieved + 6)));
-                steps.extend([Step::Release(Slot(retrieved / 6)), Step::Tidy]);
+                steps.extend([Step::Tidy, Step::Tidy]);
                 retrieved += 6;
             }
         }
@@ -84,10 +83,6 @@ impl Workload {
                 commit
             }
             Step::Retrieve(entries) => return store.log().append(entries),
-            Step::Release(slots) => {
-                store.release(*slots);
-                return Ok(());
-            }
             Step::Tidy => return tidy(store),
         };
         commit.put_record([step as u8 % 4], vec![step as u8; 20]);
@@ -109,8 +104,7 @@ impl Workload {
 
     /// Asserts that the store holds all that the first `done` steps were told is durable.
     pub fn assert_kept(&self, store: &Store, done: usize) {
-        let released = |step: &Step| if let Step::Release(slots) = step { slots.0 } else { 0 };
-        let released = self.steps[..done].iter().map(released).max().unwrap_or(0);
+        let released = store.released().0;
         for step in &self.steps[..done] {
             match step {
                 Step::Vote(batches) => {
@@ -141,7 +135,7 @@ impl Workload {
                         ));
                     }
                 }
-                Step::Release(_) | Step::Tidy => {}
+                Step::Tidy => {}
             }
         }
         self.assert_nothing_wrong_is_served(store);

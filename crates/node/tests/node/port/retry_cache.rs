@@ -184,17 +184,21 @@ async fn nor_after_a_failed_write_at_a_validator_that_only_votes() {
     assert_eq!(positions(&save(&cluster.pinned(0), &sent).await), saved);
 }
 
-/// Restarts validator 0 with garbage in place of the payment, without what `lost` held, and unable to
+/// Restarts validator 0 with garbage in place of the payment, without its whole log, and unable to
 /// add to its log until the flag is cleared.
 async fn restart_with_a_stuck_download(
     cluster: &mut Cluster,
-    lost: &str,
+    vote_only: bool,
 ) -> (Position, Arc<AtomicBool>) {
     let first = submit(cluster, PAYMENT).await;
     submit(cluster, "last").await;
+    // One that only votes downloads again only what it once had.
+    let (client, has_it) = (cluster.pinned(0), |it: &Status| it.retrieved > first.slot.0);
+    eventually(async || client.status(ValidatorId(0)).await.ok().filter(has_it)).await;
+    cluster.restart_as(0, vote_only);
     cluster.stop(0);
     damage(cluster, &[PAYMENT.into()]);
-    std::fs::remove_dir_all(cluster.data_folder(0).join(lost)).unwrap();
+    std::fs::remove_dir_all(cluster.data_folder(0).join("log")).unwrap();
     let is_stuck = Arc::new(AtomicBool::new(true));
     let (fails, has_failed) = (is_stuck.clone(), Once::new());
     let hooks = unless_refused(move |access, path| {
@@ -225,7 +229,7 @@ async fn until_status_says(cluster: &Cluster, they_wait: bool) {
 #[tokio::test]
 async fn a_validator_whose_submissions_wait_for_a_batch_says_so_and_is_not_ready() {
     let mut cluster = Cluster::start();
-    let (first, is_stuck) = restart_with_a_stuck_download(&mut cluster, "log").await;
+    let (first, is_stuck) = restart_with_a_stuck_download(&mut cluster, false).await;
     until_status_says(&cluster, true).await;
     let answer = get(&cluster, "/readyz").await;
     assert_eq!(answer.status(), StatusCode::SERVICE_UNAVAILABLE);
@@ -240,8 +244,7 @@ async fn a_validator_whose_submissions_wait_for_a_batch_says_so_and_is_not_ready
 #[tokio::test]
 async fn one_that_only_votes_takes_the_batch_from_a_download_that_cannot_be_stored() {
     let mut cluster = Cluster::start();
-    cluster.restart_as(0, true);
-    let (first, _) = restart_with_a_stuck_download(&mut cluster, "chunks").await;
+    let (first, _) = restart_with_a_stuck_download(&mut cluster, true).await;
     assert_eq!(submit(&cluster, PAYMENT).await, first);
     let status = cluster.pinned(0).status(ValidatorId(0)).await.unwrap();
     assert!(status.retrieved <= first.slot.0, "slot {} is in its log: {status:?}", first.slot);
@@ -258,7 +261,7 @@ async fn a_damaged_own_batch_holds_up_no_submission_while_the_archives_of_the_pe
     let end = positions(&save(&cluster.pinned(1), &filler(0..60, 1_000_000)).await)[59].slot;
     let client = cluster.roaming();
     for id in (1..4).map(ValidatorId) {
-        let is_thinned = |it: &Status| it.released > end.0 && it.whole_log_bytes < 12_000_000;
+        let is_thinned = |it: &Status| it.retrieved > end.0 && it.whole_log_bytes < 12_000_000;
         eventually(async || client.status(id).await.ok().filter(is_thinned)).await;
     }
     (0..4).for_each(|id| cluster.stop(id));
@@ -266,7 +269,7 @@ async fn a_damaged_own_batch_holds_up_no_submission_while_the_archives_of_the_pe
     cluster.run(0);
     for id in 1..4 {
         let hooks = unless_refused(|_, path| {
-            // In a longer log, the segment with the released chunk would be gone by now.
+            // In a longer log, the segment with that chunk would be gone by now.
             let is_gone = path.starts_with("chunks/")
                 && std::thread::current().name().is_some_and(|it| it.starts_with("serving"));
             if is_gone || path.starts_with("archive/log/") {

@@ -46,12 +46,23 @@ pub mod search {
         (Duration::from_millis(50), Duration::from_millis(1600));
     /// Rounds in which a peer that gave its chunk is not asked for more, which it would have to code.
     pub const OWN_CHUNK_ROUNDS: u32 = 3;
-    /// One round in so many asks for stand-ins. Those are rare, and a clean batch has none.
-    pub const STAND_IN_ROUNDS: u32 = 6;
+    /// One round in so many asks for full shares. Only the batches of liars have those.
+    pub const FULL_SHARE_ROUNDS: u32 = 6;
     /// The pause after no peer had a block or a leaf, or the disk did not take a write.
     pub const RETRY: Duration = Duration::from_millis(500);
     /// How long f + 1 peers get to agree on a block's hash, before a gap is filled from its end.
     pub const HASH_TIMEOUT: Duration = Duration::from_secs(3);
+}
+
+/// Asking helpers for lost shares.
+pub mod helpers {
+    /// The batches of one request have about this many bytes at most, since the helper codes them all
+    /// before it answers.
+    pub const CODED_BYTES: usize = 8 << 20;
+    /// A helper is sent no request while it owes this many, so that the last is not late.
+    pub const REQUESTS: usize = 4;
+    /// The part of what is asked for ahead that may be shares. The rest is left to downloads and rebuilding.
+    pub const PART_OF_AHEAD: f64 = 0.5;
 }
 
 /// How often the rules repeat their work.
@@ -70,6 +81,4 @@ pub mod schedule {
     pub const ACK_RESEND: Duration = Duration::from_millis(125);
     /// The least n for that, which makes it a second.
     pub const ACK_RESEND_LEAST_N: usize = 8;
-    /// Chunks are released once in this many of those intervals. Nobody waits for that.
-    pub const RESENDS_PER_RELEASE: u32 = 2;
 }

@@ -1,5 +1,6 @@
 //! The whole interface of retrieval's policy. Another policy needs these methods and no more.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Range;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use tidelog_core::{BlockNumber, Header, Slot, Thresholds, ValidatorId, Validator
 
 use super::downloads::Downloads;
 use super::fetches::{BlockFetch, LeafFetches};
+use super::helpers::Helpers;
 use super::interface::{Action, Reply};
 use super::readers::RecentBlocks;
 use super::sources::{End, Report, Sources};
@@ -20,6 +22,7 @@ pub struct RetrievalPolicy {
     downloads: Downloads,
     blocks: BlockFetch,
     leaves: LeafFetches,
+    helpers: Helpers,
     recent: RecentBlocks,
 }
 
@@ -31,6 +34,7 @@ impl RetrievalPolicy {
             downloads: Downloads::new(thresholds),
             blocks: BlockFetch::default(),
             leaves: LeafFetches::default(),
+            helpers: Helpers::new(me, thresholds),
             recent: RecentBlocks::default(),
         }
     }
@@ -72,6 +76,7 @@ impl RetrievalPolicy {
             Question::Batches { slots, .. } => {
                 !slots.iter().any(|it| self.downloads.searches.contains_key(it))
             }
+            Question::Shares { slots, .. } => !slots.iter().any(|it| self.helpers.is_wanted(*it)),
             Question::Leaf { slot, .. } => !self.leaves.is_wanted(*slot),
             Question::Blocks { .. } | Question::BlockHash(_) => false,
         });
@@ -151,6 +156,27 @@ impl RetrievalPolicy {
         self.downloads.poll(retrieved, &mut self.sources, timer);
     }
 
+    /// This validator's shares of these batches are wanted, and perhaps were before.
+    pub fn want_shares(&mut self, wanted: &BTreeMap<Slot, Header>) {
+        self.helpers.want(wanted);
+    }
+
+    /// The share of `slot` is wanted no more.
+    pub fn cancel_share(&mut self, slot: Slot) {
+        self.helpers.forget(slot);
+    }
+
+    /// Asks helpers for the wanted shares, as far as it is time to.
+    pub fn fetch_shares(&mut self, now: Duration) {
+        self.helpers.poll(now, &mut self.sources);
+    }
+
+    /// The oldest slot for whose share the batch should be rebuilt. It is named again after the next
+    /// [`Self::want_shares`].
+    pub fn next_to_rebuild(&mut self) -> Option<Slot> {
+        self.helpers.unhelped.pop_first()
+    }
+
     /// Asks every peer for the hash of a block.
     pub fn fetch_hash(&mut self, now: Duration, number: BlockNumber) {
         for forecast in self.sources.forecasts(now).iter().filter(|it| it.room > 0) {
@@ -192,6 +218,7 @@ impl RetrievalPolicy {
                 Question::Batches { slots, .. } => self.downloads.report(peer, slots, end),
                 Question::Blocks { last, .. } => self.blocks.report(peer, *last, end),
                 Question::Leaf { slot, .. } => self.leaves.report(peer, *slot, end),
+                Question::Shares { slots, .. } => self.helpers.report(peer, slots),
                 Question::BlockHash(_) => {}
             }
             if end == End::Answered {
@@ -203,6 +230,11 @@ impl RetrievalPolicy {
     /// An answer had a lie in it.
     pub fn handle_lie(&mut self, now: Duration, from: ValidatorId) {
         self.sources.lied(now, from);
+    }
+
+    /// An answer had shares that were wanted.
+    pub fn handle_shares(&mut self, from: ValidatorId) {
+        self.helpers.handle_shares(from);
     }
 
     /// An answer had blocks that were wanted. It `is_full` if they were all that fit.

@@ -12,11 +12,13 @@
 //! | `overdue` | keeps the few late requests whose answers still count |
 //! | `downloads`, `search`, `plan` | choose when to ask for each batch, and whom |
 //! | `fetches` | chooses whom to ask for blocks and leaves |
+//! | `helpers` | chooses whom to ask for lost shares, and when to rebuild their batches instead |
 //! | `readers` | says which peers to serve first |
 
 mod downloads;
 mod facade;
 mod fetches;
+mod helpers;
 mod interface;
 mod overdue;
 mod plan;

@@ -23,7 +23,9 @@ impl RecentBlocks {
 
     /// Blocks and leaves are small, and whoever asks for them can do nothing else meanwhile.
     pub fn is_urgent(&self, question: &Question) -> bool {
-        let Question::Batches { slots, .. } = question else { return true };
+        let (Question::Batches { slots, .. } | Question::Shares { slots, .. }) = question else {
+            return true;
+        };
         slots.first() >= self.0.front().map(|(_, first_slot)| first_slot)
     }
 }

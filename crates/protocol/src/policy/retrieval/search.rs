@@ -37,12 +37,12 @@ pub(super) struct Search {
     late: usize,
     whole: WholeRequest,
     is_unclean: bool,
-    /// The place of the next chunk in each peer's stand-in.
-    stand_in_places: BTreeMap<ValidatorId, u16>,
+    /// The place of the next chunk in each peer's full share.
+    full_share_places: BTreeMap<ValidatorId, u16>,
     /// Whose latest request was for such a chunk.
-    asked_for_stand_in: ValidatorSet,
+    asked_for_full_share: ValidatorSet,
     /// Who has just given one and has more. It is asked for the next, though the round may have ended.
-    giving_stand_in: ValidatorSet,
+    giving_full_share: ValidatorSet,
     round: u32,
     /// How often the timeouts of this round are doubled, and those of the next.
     pub patience: u32,
@@ -61,9 +61,9 @@ impl Search {
             late: 0,
             whole: WholeRequest::Possible,
             is_unclean: false,
-            stand_in_places: BTreeMap::new(),
-            asked_for_stand_in: ValidatorSet::default(),
-            giving_stand_in: ValidatorSet::default(),
+            full_share_places: BTreeMap::new(),
+            asked_for_full_share: ValidatorSet::default(),
+            giving_full_share: ValidatorSet::default(),
             round: 0,
             patience: 0,
             next_patience: 0,
@@ -97,10 +97,10 @@ impl Search {
     /// What to ask `peer` for. It is asked to code a chunk again only once stored ones have proved
     /// scarce, and for another's only once it has given its own.
     pub fn form(&self, thresholds: Thresholds, peer: ValidatorId) -> Form {
-        if self.round % STAND_IN_ROUNDS == STAND_IN_ROUNDS - 1
-            || self.giving_stand_in.contains(peer)
+        if self.round % FULL_SHARE_ROUNDS == FULL_SHARE_ROUNDS - 1
+            || self.giving_full_share.contains(peer)
         {
-            return Form::StandIn(self.stand_in_places.get(&peer).copied().unwrap_or(0));
+            return Form::FullShare(self.full_share_places.get(&peer).copied().unwrap_or(0));
         }
         if self.is_unclean {
             return Form::Unclean;
@@ -122,10 +122,10 @@ impl Search {
 
     pub fn asked(&mut self, peer: ValidatorId, form: Form) {
         self.open.insert(peer);
-        self.giving_stand_in.remove(peer);
+        self.giving_full_share.remove(peer);
         match form {
-            Form::StandIn(_) => _ = self.asked_for_stand_in.insert(peer),
-            _ => self.asked_for_stand_in.remove(peer),
+            Form::FullShare(_) => _ = self.asked_for_full_share.insert(peer),
+            _ => self.asked_for_full_share.remove(peer),
         }
         if form == Form::Whole {
             self.whole = WholeRequest::Awaited;
@@ -140,12 +140,12 @@ impl Search {
         self.held.insert(owner);
         // A peer that gave another's chunk has the whole batch, and can give more.
         let mut has_more = owner != peer;
-        if self.asked_for_stand_in.contains(peer) {
-            let place = self.stand_in_places.entry(peer).or_default();
+        if self.asked_for_full_share.contains(peer) {
+            let place = self.full_share_places.entry(peer).or_default();
             *place = (*place + 1) % thresholds.k as u16;
             has_more = *place > 0;
             if has_more {
-                self.giving_stand_in.insert(peer);
+                self.giving_full_share.insert(peer);
             }
         }
         if has_more {
@@ -182,13 +182,13 @@ mod tests {
 
     /// While peers are late a search wants more than it can ask for, and so ends each round at once.
     #[test]
-    fn a_stand_in_is_fetched_to_its_end_though_each_round_ends_before_its_answer() {
+    fn a_full_share_is_fetched_to_its_end_though_each_round_ends_before_its_answer() {
         let (thresholds, peer) = (Thresholds::of(7), ValidatorId(1));
         let mut search = Search::new(Header::opening(ValidatorId(6), Generation(1)));
-        (1..STAND_IN_ROUNDS).for_each(|_| _ = search.next_round());
+        (1..FULL_SHARE_ROUNDS).for_each(|_| _ = search.next_round());
         for place in 0..thresholds.k as u16 {
-            assert_eq!(search.form(thresholds, peer), Form::StandIn(place));
-            search.asked(peer, Form::StandIn(place));
+            assert_eq!(search.form(thresholds, peer), Form::FullShare(place));
+            search.asked(peer, Form::FullShare(place));
             search.next_round();
             search.got_chunk(thresholds, peer, ValidatorId(place));
         }

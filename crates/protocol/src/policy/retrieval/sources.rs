@@ -92,7 +92,7 @@ pub(super) struct Forecast {
     /// In seconds: when it will have answered all that it has been asked.
     busy_for: f64,
     rate: f64,
-    is_suspect: bool,
+    pub is_suspect: bool,
     /// Whether it is a suspect that has rested.
     pub is_due_for_trial: bool,
     /// How many more requests it may be sent.
@@ -202,6 +202,12 @@ impl Sources {
     /// Whether `peer` owes the answer to a question that is `meant`.
     pub fn owes(&self, peer: ValidatorId, meant: impl Fn(&Question) -> bool) -> bool {
         self.sources[peer.index()].open.iter().any(|it| meant(&it.question))
+    }
+
+    /// How many bytes all peers were asked for, in the open questions that are `meant`.
+    pub fn owed(&self, meant: impl Fn(&Question) -> bool) -> usize {
+        let questions = self.sources.iter().flat_map(|it| &it.open).map(|open| &open.question);
+        questions.filter(|it| meant(it)).map(Question::bytes).sum()
     }
 
     /// Whether it has been silent about one for so long that the request was repeated.

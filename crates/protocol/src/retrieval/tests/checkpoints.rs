@@ -44,13 +44,13 @@ impl Collector {
         let checkpoint = Checkpoint { slots: Slot(slots), root: Digest::ZERO };
         for key in signers.iter().map(|id| &self.keys[*id]) {
             let signature = key.sign(&checkpoint.statement());
-            self.checkpoints.handle_ack(key.id(), checkpoint, signature, &mut Step::default());
+            self.checkpoints.handle_ack(key.id(), checkpoint, signature);
         }
     }
 
-    fn poll(&mut self, ordered: u64, retrieved: u64) -> Vec<Event> {
+    fn poll(&mut self, retrieved: u64) -> Vec<Event> {
         let mut step = Step::default();
-        self.checkpoints.poll(Slot(ordered), Slot(retrieved), &mut at(self.second), &mut step);
+        self.checkpoints.poll(Slot(retrieved), &mut at(self.second), &mut step);
         step.events
     }
 
@@ -75,7 +75,7 @@ fn a_prefix_is_collected_once_and_until_f_plus_one_have_signed() {
     it.ack(&[1], 5);
     assert!(it.open().is_empty() && !it.collect(5));
 
-    assert!(matches!(it.poll(0, 5)[..], [Event::Certified(_)]));
+    assert!(matches!(it.poll(5)[..], [Event::Certified(_)]));
     assert_eq!(it.checkpoints.announced(), Slot(5));
     assert_eq!([4, 5, 6].map(|slots| it.collect(slots)), [false, false, true]);
     it.second -= 1;
@@ -83,32 +83,11 @@ fn a_prefix_is_collected_once_and_until_f_plus_one_have_signed() {
 }
 
 #[test]
-fn of_sixteen_collections_the_longest_makes_way_for_a_shorter_unless_it_releases_chunks() {
+fn of_sixteen_collections_the_longest_makes_way_for_a_shorter() {
     let mut it = Collector::new();
-    it.poll(100, 0);
-    assert!((11..=25).all(|slots| it.collect(slots)));
-    assert_eq!([it.collect(26), it.collect(10)], [false, true]);
-    assert_eq!(it.open(), Vec::from_iter((10..=24).chain([100])));
-}
-
-#[test]
-fn one_collection_at_a_time_goes_on_to_q_and_announces_nothing_twice() {
-    let mut it = Collector::new();
-    it.collect(5);
-    it.ack(&[0, 1], 5);
-    assert_eq!(it.poll(5, 5).len(), 1);
-    it.ack(&[0, 1], 5);
-    it.second += 1;
-    assert!(it.poll(6, 5).is_empty());
-    assert_eq!(it.open(), [5]);
-
-    it.ack(&[2], 5);
-    it.poll(5, 5);
-    assert!(it.open().is_empty());
-    it.poll(6, 5);
-    it.ack(&[0, 1, 2], 6);
-    it.poll(7, 5);
-    assert!(it.open().is_empty(), "the next is not due yet");
+    assert!((11..=26).all(|slots| it.collect(slots)));
+    assert_eq!([it.collect(27), it.collect(10)], [false, true]);
+    assert_eq!(it.open(), Vec::from_iter(10..=25));
 }
 
 #[test]

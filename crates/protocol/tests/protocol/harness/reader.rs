@@ -142,7 +142,7 @@ impl Reader {
     }
 
     pub fn send(&mut self, from: u16, message: Message) {
-        let envelope = Envelope { whole: self.peers_have_whole.clone(), message };
+        let envelope = Envelope { whole: self.peers_have_whole.clone(), ..message.into() };
         self.input(Input::Message { from: ValidatorId(from), envelope });
     }
 
@@ -192,7 +192,9 @@ impl Reader {
                 self.log.entries.extend(entries.into_iter().filter(|_| !self.appends_fail));
                 Outcome::Appended(Slot(self.log.entries.len() as u64))
             }
-            Task::Serve(..) | Task::Repair(_) | Task::Backfill(_) => panic!("unexpected {task:?}"),
+            Task::Serve(..) | Task::Repair(_) | Task::KeepShares(_) | Task::Backfill(_) => {
+                panic!("unexpected {task:?}")
+            }
         }
     }
 }

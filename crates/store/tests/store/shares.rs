@@ -1,13 +1,13 @@
-//! The chunks of unclean batches, which no download gives back, beside damaged disks and archives.
+//! Restoring shares beside damaged disks and archives, above all those that no download gives back.
 
-use tidelog_core::{Digest, Hasher, Slot};
-use tidelog_store::{Disk, LogEntry, Maintenance, Settings, Store};
+use tidelog_core::{BlockNumber, Digest, Hasher, Slot};
+use tidelog_store::{Disk, Maintenance, Result, Settings, Store};
 
 use crate::{
     forged_sums::{crc, slot_of},
     forgery::forge_pack,
-    history::{History, decide, settings, thresholds, vote},
-    machine::{Machine, archive_step, tidy},
+    history::{History, ME, decide, settings, thresholds, vote},
+    machine::{Machine, archive_step, give_shares, owe_shares, produce, tidy, wanted_slots},
 };
 
 const BLOCKS: usize = 40;
@@ -40,15 +40,14 @@ fn delete(machine: &Machine, paths: impl IntoIterator<Item = String>) {
     paths.into_iter().for_each(|path| machine.disk.remove(&path).unwrap());
 }
 
-/// Downloads the log, and gives the store the stand-ins that it wants for as long as a search may take.
+/// Downloads the log, and gives the store the shares that it wants for as long as a search may take.
 fn restore(store: &Store, history: &History) {
     store.log().append(&history.entries(0..history.slots.len() as u64)).unwrap();
     for _ in 0..100 {
         store.maintain(Maintenance::Chunks).unwrap();
+        store.maintain(Maintenance::Shares).unwrap();
         archive_step(store).unwrap();
-        let recalled =
-            store.wanted_stand_ins().into_iter().map(|it| history.entry_with_chunks(it.0));
-        store.keep_stand_ins(&Vec::from_iter(recalled)).unwrap();
+        give_shares(store, history);
     }
 }
 
@@ -76,7 +75,7 @@ fn an_unclean_chunk_that_outlived_the_disk_in_the_archive_is_missed_when_that_lo
     delete(&machine, machine.files_in("").into_iter().filter(|it| !it.starts_with("archive/")));
     let store = machine.open();
     store.blocks().backfill(&history.blocks[1..]).unwrap();
-    store.owe_chunks_below(Slot(history.slots.len() as u64));
+    owe_shares(&store, Slot(history.slots.len() as u64));
     let kept = machine.files_in("archive/spilled/");
     restore(&store, &history);
     let (header, slot) = (&history.slots[INVALID].header, Slot(INVALID as u64));
@@ -86,7 +85,7 @@ fn an_unclean_chunk_that_outlived_the_disk_in_the_archive_is_missed_when_that_lo
     // The scrub rests for 600 steps.
     (0..7).for_each(|_| restore(&store, &history));
     assert!(is_restored(&store) && store.chunk(header, slot).unwrap().is_none());
-    assert!(!store.stand_in(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
+    assert!(!store.full_share(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
 }
 
 /// The disk is lost, and the forger renames a pack by `sum` of its slots but [`INVALID`]. It takes that chunk
@@ -111,7 +110,7 @@ fn misses_a_chunk_that_the_name_leaves_out(sum: impl Fn(&[u64]) -> u128) {
 
     let store = machine.open();
     store.blocks().backfill(&history.blocks[1..]).unwrap();
-    store.owe_chunks_below(Slot(history.slots.len() as u64));
+    owe_shares(&store, Slot(history.slots.len() as u64));
     restore(&store, &history);
     assert!(is_restored(&store), "{:?}", store.health());
     drop(store);
@@ -120,7 +119,7 @@ fn misses_a_chunk_that_the_name_leaves_out(sum: impl Fn(&[u64]) -> u128) {
     let store = machine.open();
     restore(&store, &history);
     assert!(is_restored(&store), "{:?}", store.health());
-    assert!(!store.stand_in(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
+    assert!(!store.full_share(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
 }
 
 #[test]
@@ -139,7 +138,7 @@ fn a_hash_that_is_taken_from_the_bucket_hides_no_loss() {
 
 /// The cluster was founded anew with the same keys. Before its blocks are back, nothing shows that.
 #[test]
-fn a_spilled_chunk_of_an_earlier_log_neither_makes_up_for_a_lost_one_nor_hides_its_stand_in() {
+fn a_spilled_chunk_of_an_earlier_log_neither_makes_up_for_a_lost_one_nor_hides_its_full_share() {
     let (machine, store, earlier) = spilled(None);
     drop(store);
     delete(&machine, machine.files_in("").into_iter().filter(|it| !it.starts_with("archive/")));
@@ -148,13 +147,13 @@ fn a_spilled_chunk_of_an_earlier_log_neither_makes_up_for_a_lost_one_nor_hides_i
     assert_eq!(store.archived_header(slot).unwrap(), Some(earlier.slots[INVALID].header));
 
     store.blocks().backfill(&history.blocks[1..]).unwrap();
-    store.owe_chunks_below(slot.next());
+    owe_shares(&store, slot.next());
     store.log().append(&history.entries(0..slot.next().0)).unwrap();
-    store.maintain(Maintenance::Chunks).unwrap();
-    assert!(store.wanted_stand_ins().contains(&slot));
-    let entry = history.entry_with_chunks(slot.0);
-    store.keep_stand_ins(std::slice::from_ref(&entry)).unwrap();
-    assert_eq!(store.stand_in(slot).unwrap(), entry.chunks);
+    tidy(&store).unwrap();
+    assert!(wanted_slots(&store).contains(&slot));
+    give_shares(&store, &history);
+    tidy(&store).unwrap();
+    assert_eq!(store.full_share(slot).unwrap(), history.share(slot.0));
 }
 
 /// A history whose first slot is of `lane`. All other slots are the same for any `lane`.
@@ -193,7 +192,7 @@ fn with_forged_pack(history: &History, forged: &History) -> Machine {
 fn a_spilled_chunk_of_another_batch_among_true_ones_is_a_loss() {
     let history = beginning_with(2);
     let machine = with_forged_pack(&history, &beginning_with(3));
-    assert_eq!(machine.fsck().lost_spilled, [Slot(0)..Slot(1)]);
+    assert_eq!(machine.fsck().lost_shares, [Slot(0)..Slot(1)]);
     let store = machine.open();
     assert_eq!(store.chunk(&history.slots[0].header, Slot(0)).unwrap(), None);
     assert_eq!(store.health().lost_slots(store.log().len()), 1);
@@ -202,26 +201,99 @@ fn a_spilled_chunk_of_another_batch_among_true_ones_is_a_loss() {
 }
 
 #[test]
-fn a_stand_in_counts_only_with_k_true_chunks() {
+fn a_full_share_counts_only_with_k_true_chunks() {
     let (machine, store, history) = spilled(None);
     drop(store);
     delete(&machine, machine.files_in("archive/spilled/"));
-    let (slot, entry) = (Slot(INVALID as u64), history.entry_with_chunks(INVALID as u64));
-    let of_another_batch = history.entry_with_chunks(slot.0 - 2).chunks;
-    let mut without_a_row = entry.chunks.clone();
+    let (slot, share) = (Slot(INVALID as u64), history.share(INVALID as u64));
+    let (of_another_batch, mut without_a_row) = (history.share(slot.0 - 2), share.clone());
     without_a_row[1].1.row_path.clear();
-    for chunks in [of_another_batch, vec![entry.chunks[0].clone(); thresholds().k], without_a_row] {
+    let own_without_a_row = vec![(ME, history.slots[INVALID].chunk.clone())];
+    let repeated = vec![share[0].clone(); thresholds().k];
+    for chunks in [of_another_batch, repeated, without_a_row, own_without_a_row] {
         let store = machine.snapshot().open();
         store.log().append(&history.entries(0..history.slots.len() as u64)).unwrap();
-        assert_eq!(store.chunk(&entry.header, slot).unwrap(), None);
+        assert_eq!(store.chunk(&history.slots[INVALID].header, slot).unwrap(), None);
         tidy(&store).unwrap();
-        assert!(store.wanted_stand_ins().contains(&slot));
-        store.keep_stand_ins(&[LogEntry { chunks, ..entry.clone() }]).unwrap();
+        assert!(wanted_slots(&store).contains(&slot));
+        store.keep_share(slot, chunks);
+        give_shares(&store, &history);
         tidy(&store).unwrap();
-        assert!(store.wanted_stand_ins().contains(&slot), "the forgery has made up for the loss");
+        assert!(wanted_slots(&store).contains(&slot), "the forgery has made up for the loss");
         restore(&store, &history);
-        assert!(is_restored(&store) && store.stand_in(slot).unwrap() == entry.chunks);
+        assert!(is_restored(&store) && store.full_share(slot).unwrap() == share);
     }
+}
+
+/// An empty disk with all the blocks of `history`, which owes a share of each slot.
+fn new_disk(machine: &Machine, history: &History, is_vote_only: bool) -> Result<Store> {
+    let (store, _) = machine.try_open()?;
+    store.set_vote_only(is_vote_only);
+    store.blocks().backfill(&history.blocks[1..])?;
+    store.learn_legacy(Some(Slot(0)), Slot(0));
+    store.owe_shares_up_to(BlockNumber(1), Slot(history.slots.len() as u64));
+    Ok(store)
+}
+
+fn fetch_all(store: &Store, history: &History) -> Result<()> {
+    tidy(store)?;
+    while !store.wanted_shares().is_empty() {
+        give_shares(store, history);
+        tidy(store)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_share_is_struck_off_before_it_is_durable_wherever_the_power_fails() {
+    let history = History::partly_unclean(6, 300);
+    for cut in 0.. {
+        let machine = Machine::seeded(settings(), cut);
+        machine.disk.cut_power_after(cut);
+        let is_done =
+            new_disk(&machine, &history, true).and_then(|it| fetch_all(&it, &history)).is_ok();
+        machine.disk.power_cut();
+
+        let store = new_disk(&machine, &history, true).unwrap();
+        fetch_all(&store, &history).unwrap();
+        assert_eq!((store.health().lost_shares, store.log().len()), (0, Slot(0)));
+        for (slot, batch) in (0..).zip(&history.slots) {
+            let has_chunk = produce(&store, batch, slot).as_ref() == Some(&batch.chunk);
+            assert!(has_chunk || store.full_share(Slot(slot)).unwrap() == history.share(slot));
+        }
+        if is_done {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_validator_that_downloads_fetches_the_shares_that_lie_far_beyond_its_log() {
+    let (machine, history) = (Machine::new(settings()), History::of(2100, 10));
+    let store = new_disk(&machine, &history, false).unwrap();
+    tidy(&store).unwrap();
+    assert_eq!(wanted_slots(&store), Vec::from_iter((4096..4200).map(Slot)));
+
+    store.log().append(&history.entries(0..4096)).unwrap();
+    tidy(&store).unwrap();
+    assert_eq!((store.health().lost_shares, wanted_slots(&store)), (104, Vec::new()));
+}
+
+#[test]
+fn while_the_archive_takes_nothing_shares_stay_owed_and_wait_within_a_bound() {
+    let (machine, history) = (Machine::new(settings()), History::of(50, 1_000_000));
+    let (store, mut given) = (new_disk(&machine, &history, true).unwrap(), 0);
+    machine.archive.set_full(true);
+    for _ in 0..100 {
+        tidy(&store).unwrap();
+        given += store.wanted_shares().len();
+        give_shares(&store, &history);
+    }
+    assert!((1..=65).contains(&given) && store.health().lost_shares == 100, "{given} were fetched");
+
+    machine.archive.set_full(false);
+    fetch_all(&store, &history).unwrap();
+    assert_eq!(store.health().lost_shares, 0);
 }
 
 /// A reader needs that path if the batch turns out to be unclean.
@@ -231,6 +303,6 @@ fn a_spilled_chunk_whose_row_path_was_taken_away_is_a_loss() {
     for row_path in [Vec::new(), vec![Digest::ZERO; 2]] {
         let mut forged = beginning_with(2);
         forged.slots[0].row_path = row_path;
-        assert_eq!(with_forged_pack(&history, &forged).fsck().lost_spilled, [Slot(0)..Slot(1)]);
+        assert_eq!(with_forged_pack(&history, &forged).fsck().lost_shares, [Slot(0)..Slot(1)]);
     }
 }

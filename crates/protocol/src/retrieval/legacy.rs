@@ -1,0 +1,118 @@
+//! Learning from peers how far the slots go that earlier programs may have released (rule H11).
+//!
+//! Every envelope says what its sender knows. One honest word is enough to show a release, but to show
+//! that there is none beyond some slot takes the word of so many that one of them would have signed it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidelog_core::{Slot, Thresholds, ValidatorId, ValidatorSet, Verifier, verify_acks};
+
+use super::step::{Certified, Event, Step, Storage};
+use crate::wire::retrieval::{Legacy, Message};
+
+pub struct LegacyBounds {
+    me: ValidatorId,
+    verifier: Arc<dyn Verifier>,
+    /// What each validator has said last, with the length of its retrieved prefix.
+    claims: BTreeMap<ValidatorId, (Legacy, Slot)>,
+    /// Who has been sent this validator's acks of a release, on its present connection.
+    told: ValidatorSet,
+    /// Who has sent its own. Checking them is dear, so a connection buys one check.
+    has_told: ValidatorSet,
+    unchecked: BTreeMap<ValidatorId, Certified>,
+}
+
+impl LegacyBounds {
+    pub fn new(me: ValidatorId, verifier: Arc<dyn Verifier>) -> Self {
+        let (claims, told, has_told, unchecked) = Default::default();
+        Self { me, verifier, claims, told, has_told, unchecked }
+    }
+
+    pub fn handle_connected(&mut self, peer: ValidatorId) {
+        self.told.remove(peer);
+        self.has_told.remove(peer);
+    }
+
+    pub fn handle_claim(&mut self, from: ValidatorId, legacy: Legacy, retrieved: Slot) {
+        self.claims.insert(from, (legacy, retrieved));
+    }
+
+    pub fn handle_release(&mut self, from: ValidatorId, release: Certified) {
+        if self.has_told.insert(from) {
+            self.unchecked.insert(from, release);
+        }
+    }
+
+    /// Tells the stores what the peers have shown, whatever f of them say, if that is news.
+    pub fn poll(&mut self, retrieved: Slot, storage: &dyn Storage, step: &mut Step) {
+        let known = storage.legacy();
+        self.handle_claim(self.me, known, retrieved);
+        let shown =
+            Legacy { end: self.end(known.end), released: self.released(known.released, storage) };
+        if shown != known {
+            step.events.push(Event::Legacy(shown));
+        }
+        if let Some(Certified { checkpoint, acks }) = storage.acked_release() {
+            for (peer, (legacy, _)) in &self.claims {
+                if legacy.released < checkpoint.slots && self.told.insert(*peer) {
+                    step.send(*peer, Message::Released(checkpoint, acks.clone()));
+                }
+            }
+        }
+    }
+
+    /// The `own` end, moved towards the k-th highest of all. Of the q signers of any release, k are honest,
+    /// and none of those names an end before it. So no release goes beyond the k-th highest.
+    fn end(&self, own: Option<Slot>) -> Option<Slot> {
+        let kth =
+            |unknown| self.highest(self.verifier.thresholds().k, unknown, |legacy, _| legacy.end);
+        let (at_least, at_most) = (kth(Slot(0)), kth(Slot(u64::MAX)));
+        let learned = (at_most.0 < u64::MAX).then_some(at_most);
+        own.map(|own| own.clamp(at_least, at_most)).or(learned)
+    }
+
+    /// The longest prefix whose verdicts q validators are known to keep for good.
+    fn released(&mut self, own: Slot, storage: &dyn Storage) -> Slot {
+        let Thresholds { f, q, .. } = self.verifier.thresholds();
+        let mut released = own.max(self.highest(f + 1, Slot(0), |legacy, _| Some(legacy.released)));
+        // Proofs ask for acks only on the end of a block (rule C5), so nothing else is ever released.
+        let judged = self.highest(q, Slot(0), |legacy, retrieved| Some(legacy.end?.min(retrieved)));
+        if judged > released
+            && let Some(full) = storage.block_of(judged.minus(1))
+        {
+            let is_end = full.block.end_slot() == judged;
+            released = released.max(if is_end { judged } else { full.block.first_slot });
+        }
+        self.unchecked.retain(|_, Certified { checkpoint, acks }| {
+            if checkpoint.slots <= released {
+                return false;
+            }
+            if storage.ends_block(checkpoint.slots) {
+                if acks.len() == q
+                    && verify_acks(&*self.verifier, &checkpoint.statement(), acks).is_ok()
+                {
+                    released = checkpoint.slots;
+                }
+                return false;
+            }
+            // Its block may be missing still.
+            true
+        });
+        released
+    }
+
+    /// The highest `value` that at least `count` validators reach, if those that give none have `unknown`.
+    fn highest(
+        &self,
+        count: usize,
+        unknown: Slot,
+        value: impl Fn(Legacy, Slot) -> Option<Slot>,
+    ) -> Slot {
+        let of =
+            |id| self.claims.get(&id).and_then(|(legacy, retrieved)| value(*legacy, *retrieved));
+        let all = self.verifier.thresholds().validators();
+        let mut values = Vec::from_iter(all.map(|id| of(id).unwrap_or(unknown)));
+        *values.select_nth_unstable_by(count - 1, |a, b| b.cmp(a)).1
+    }
+}

@@ -1,0 +1,116 @@
+//! Unclean batches whose chunks an earlier program has released and deleted (rule H11).
+
+use tidelog_core::{Slot, ValidatorId};
+use tidelog_sim::lies::Lie;
+use tidelog_sim::{Cluster, EarlierRelease, Shape};
+use tidelog_store::Judged;
+
+use crate::listening::Listen;
+use crate::mending::slots_judged;
+use crate::restoring::{fill, read_with_a_new_disk};
+use crate::{MOMENT, SECOND};
+
+const LIAR: u16 = 6;
+const HONEST: [u16; 6] = [0, 1, 2, 3, 4, 5];
+
+/// Two of seven only vote. The liar has unclean batches ordered, signs a release with the four others, and
+/// is gone after the upgrade. With `is_sparing`, only validators 0 to 3 get its chunks. Returns an invalid
+/// slot too.
+fn upgraded(released: &[u16], keeps_acks: bool, is_sparing: bool) -> (Cluster, Slot) {
+    let (vote_only, log_budget) = ((0..2).map(ValidatorId).collect(), Some(32_000));
+    let mut cluster = Cluster::of(Shape { vote_only, log_budget, ..Shape::of(7).with_liar(LIAR) });
+    cluster.lose(move |it| is_sparing && it.from.0 == LIAR && it.offer().is_some() && it.to.0 >= 4);
+    cluster.lie(LIAR, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }]);
+    cluster.run_until("unclean batches", |cluster| {
+        [Judged::Mended, Judged::Invalid].iter().all(|it| slots_judged(cluster, 2, *it).len() > 2)
+    });
+    cluster.lie(LIAR, []).run_for(5 * SECOND);
+    fill(cluster.release(), 20, 8000);
+    cluster.run_for(10 * SECOND);
+
+    let (signers, released) = ((2..7).collect(), released.to_vec());
+    let invalid = cluster.invalid_slots()[0];
+    assert!(cluster.upgrade_after(&EarlierRelease { signers, released, keeps_acks }) > invalid);
+    cluster.kill(LIAR);
+    (cluster, invalid)
+}
+
+/// How many honest validators have their own chunk of the batch at `slot`.
+fn holders(cluster: &Cluster, slot: Slot) -> usize {
+    let block = cluster.stores(3).store().blocks().containing(slot).unwrap().unwrap();
+    let chunk_at = |id| cluster.stores(id).store().chunk(block.header(slot).unwrap(), slot);
+    (0..LIAR).filter(|id| chunk_at(*id).unwrap().is_some()).count()
+}
+
+/// In the end no disk has seen the earlier program, and nobody has downloaded since.
+#[test]
+fn released_batches_outlive_every_disk_though_all_only_vote_after_the_upgrade() {
+    for keeps_acks in [true, false] {
+        let (mut cluster, invalid) = upgraded(&HONEST, keeps_acks, false);
+        assert_eq!(holders(&cluster, invalid), 0);
+        let upgraded_at = cluster.ordered();
+        HONEST.into_iter().for_each(|id| _ = cluster.set_vote_only(id, true).start(id));
+        fill(cluster.run_until_quiet(), 30, 8000);
+        for id in [2, 3, 4, 5, 0, 1, 2] {
+            let retrieved = cluster.replace_disk(id).retrieved(id);
+            assert!(invalid < retrieved && retrieved <= upgraded_at, "it has {retrieved} slots");
+        }
+
+        HONEST.into_iter().for_each(|id| _ = cluster.cut_power(id));
+        HONEST.into_iter().for_each(|id| _ = cluster.start(id));
+        cluster.run_until("all to be restored", |it| HONEST.iter().all(|id| it.is_restored(*id)));
+        read_with_a_new_disk(&mut cluster, 3);
+    }
+}
+
+/// The disk is lost before the new program has run for a moment.
+#[test]
+fn a_signer_that_begins_the_new_program_with_an_empty_disk_gets_its_verdicts_back() {
+    let (mut cluster, invalid) = upgraded(&HONEST, false, false);
+    cluster.set_vote_only(2, true).replace_disk(2);
+    assert!(cluster.retrieved(2) > invalid);
+}
+
+/// Fewer than k chunks are left, and no more than f validators have heard of the release.
+fn after_a_release_of_a_few(keeps_acks: bool) -> Cluster {
+    let (cluster, invalid) = upgraded(&[0, 1], keeps_acks, true);
+    assert_eq!(holders(&cluster, invalid), 2);
+    cluster
+}
+
+#[test]
+fn a_release_that_only_a_few_have_heard_of_is_shown_by_its_acks() {
+    after_a_release_of_a_few(true).replace_disk(5).replace_disk(0).replace_disk(1).replace_disk(4);
+}
+
+#[test]
+fn without_its_acks_it_is_shown_once_q_have_retrieved_its_slots() {
+    let mut cluster = after_a_release_of_a_few(false);
+    cluster.run_for(MOMENT).wipe(5).start(5).run_for(180 * SECOND);
+    assert!(cluster.retrieved(5) >= cluster.summary(5).restore_to && !cluster.is_restored(5));
+
+    cluster.set_vote_only(0, false).start(0);
+    cluster.run_until("it to be restored", |cluster| cluster.is_restored(5));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_release_of_77a5a8b_that_only_a_few_have_heard_of_holds_up_no_new_disk() {
+    let mut cluster = after_a_release_of_a_few(false);
+    cluster.wipe(5).start(5).run_for(180 * SECOND);
+    assert!(
+        cluster.is_restored(5),
+        "known issue: nothing shows the release while a signer is away"
+    );
+}
+
+#[test]
+fn a_cluster_that_no_earlier_program_has_run_has_no_legacy_slots() {
+    let mut cluster = Cluster::new(4);
+    fill(&mut cluster, 10, 1000);
+    (0..4).for_each(|id| _ = cluster.restart(id).run_until_quiet().replace_disk(id));
+    cluster.run_for(5 * SECOND);
+    for store in (0..4).map(|id| cluster.stores(id).store()) {
+        assert_eq!((store.legacy_end(), store.released()), (Some(Slot(0)), Slot(0)));
+    }
+}
