@@ -119,7 +119,10 @@ impl Offers {
     pub fn hedge(&mut self, env: &mut Env, votes: &impl Votes) -> Vec<BatchId> {
         let waiting =
             uncertified(&mut self.batches, votes).filter(|it| it.0.plan.needed.is_empty());
-        waiting.filter_map(|(batch, count)| batch.hedge(env, count).then_some(batch.id)).collect()
+        let peers = &self.peers;
+        waiting
+            .filter_map(|(batch, count)| batch.hedge(env, count, peers).then_some(batch.id))
+            .collect()
     }
 
     /// Plans new offers to the `silent` peers, unless one may still be on its way.
@@ -231,7 +234,7 @@ impl Schedule {
     /// When the `votes` are late, plans offers to as many new peers as votes are missing, and to
     /// twice as many each further time: too many at once would add to the queues that made them
     /// late. When no new peers are left, says whether it is time to ask everybody again.
-    fn hedge(&mut self, env: &mut Env, votes: usize) -> bool {
+    fn hedge(&mut self, env: &mut Env, votes: usize, peers: &PeerSelection) -> bool {
         let Plan { needed, optional, reserve } = &mut self.plan;
         if optional.is_empty() && reserve.is_empty() {
             return self.again.due(env);
@@ -240,10 +243,13 @@ impl Schedule {
         let wait = if votes > env.thresholds.f { Duration::ZERO } else { OFFER_AGAIN };
         if env.reached(self.due + wait) {
             let missing = env.thresholds.q.saturating_sub(votes).max(1);
-            let others =
-                std::iter::from_fn(|| optional.pop_front().or_else(|| reserve.pop_front()));
+            // Offers travel in order. One to a peer that is behind with earlier ones would only keep it behind.
+            let (now, is_any_welcome) = (env.now, env.reached(self.due + OFFER_AGAIN));
+            let may_help = |peer: &ValidatorId| is_any_welcome || !peers.is_behind(now, *peer);
+            let others = optional.iter().chain(&*reserve).copied().filter(may_help);
             needed.extend(others.take(missing << self.hedges.min(10)));
-            self.hedges += 1;
+            [optional, reserve].into_iter().for_each(|it| it.retain(|peer| !needed.contains(peer)));
+            self.hedges += u32::from(!needed.is_empty());
         }
         false
     }

@@ -155,6 +155,11 @@ impl PeerSelection {
         self.peers[to.index()].unanswered.iter().any(|(it, at)| *it == id && now < *at + LOST)
     }
 
+    /// Whether the peer's vote on some offer is long overdue.
+    pub fn is_behind(&self, now: Duration, peer: ValidatorId) -> bool {
+        self.peers[peer.index()].unanswered.front().is_some_and(|(_, at)| now >= *at + OVERDUE)
+    }
+
     pub fn on_connected(&mut self, peer: ValidatorId) {
         self.peers[peer.index()].unanswered.clear();
     }
