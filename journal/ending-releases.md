@@ -40,13 +40,19 @@ What is left is a release of 77a5a8b that at most f have heard of, while a signe
 - While its archive is down, a validator fills its chunk store and stops voting for batches. Releases used to make room.
 - Each restored share is read back from the archive once, so restoring into a bucket moves the bytes twice.
 
+## A story that it tipped over
+
+Fewer messages moved the simulator's random stream, and a story about thin peers began to fail. Retrieval has no part in it. Every seed begins by overloading those peers, and hedged offers then kept them
+overloaded: with the test's seed for over 25 s. Owners now wait before they hedge to a peer that is behind with earlier offers (D3). After 10 s, 13 of 16 seeds have recovered, where 7 had. That was not measured on real links.
+
 ## Shown
 
 In the simulator, with 16 validators, k = 6 and a log of 6 MB in batches of 100 KB. The bytes are those of all answers to the new disk, blocks included.
 
 | who has the batches | fetched | kept |
 | --- | --- | --- |
-@@TABLE@@
+| one validator | 1,067,296 bytes, or 18% | 1,027,814 bytes |
+| nobody | 6,107,439 bytes, or 102% | the same |
 
 On real processes, with folders that the released programs wrote:
 
