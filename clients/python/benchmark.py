@@ -1,7 +1,7 @@
 """How fast one Python process gets transactions saved, with every proof verified, and reads them back.
 
     cargo build --release && pip install ./clients/python
-    python clients/python/benchmark.py [--nodes 4] [--count 500000] [--rate 10000] [--payments]
+    python clients/python/benchmark.py [--nodes 4] [--count 500000] [--rate 10000]
 
 It runs a cluster of its own on this machine. Without `--rate` it sends as fast as it can.
 """
@@ -28,7 +28,6 @@ def main() -> None:
     parser.add_argument("--bytes", type=int, default=250, help="of each transaction")
     parser.add_argument("--rate", type=float, help="transactions a second to offer")
     parser.add_argument("--compact", action="store_true", help="ask for compact receipts")
-    parser.add_argument("--payments", action="store_true", help="each with a key and a topic")
     args = parser.parse_args()
 
     with TemporaryDirectory() as folder:
@@ -61,20 +60,16 @@ def measure(client: Client, args: argparse.Namespace) -> None:
             if due > now:
                 time.sleep(max(due - now, 0.001))
             offered.append(due)
-            data = os.urandom(args.bytes)
-            if args.payments:
-                data = client.payment(str(number), data, topics=[f"firm-{number % 40}"]).envelope
-            yield data
+            yield os.urandom(args.bytes)
 
-    for number, saved in enumerate(client.stream(transactions(), compact=args.compact)):
-        assert saved.counts
+    for number, _ in enumerate(client.stream(transactions(), compact=args.compact)):
         latencies.append(time.perf_counter() - offered[number])
     report("saved", args.count, start, processor)
     percentiles = quantiles(latencies, n=100)
     print(f"latency: p50 {percentiles[49]:.3f} s, p99 {percentiles[98]:.3f} s")
 
     start, processor = time.perf_counter(), time.process_time()
-    log = client.entries(first.slot + 1)
+    log = client.follow(first.slot + 1)
     for _ in range(args.count):
         next(log)
     report("read", args.count, start, processor)

@@ -9,8 +9,7 @@ from pathlib import Path
 import jsonpatch
 import pytest
 
-from tidelog import Cluster, Entry, Payment, Unproven, verify, verify_payment
-from tidelog.counting import outcome
+from tidelog import Cluster, Entry, Unproven, UnsignedPayment, verify, verify_payment
 from tidelog.order import barrier_slot
 from tidelog.proofs import Run, by_checkpoint, by_pages
 from tidelog.reads import Slots
@@ -44,11 +43,11 @@ def payment(cluster, receipt):
 
 
 def never(cluster, value):
-    payment = Payment.parse(b64decode(value["payment"]))
-    first = payment.valid_slots.start
-    slots = topic_page(cluster, first, payment.first_topic, value["page"])
-    status = outcome(lambda _, until: [slots[: until - first]], payment, first + len(slots))
-    require(status.state == "expired", "it may count")
+    payment = UnsignedPayment.parse(b64decode(value["payment"]))
+    valid, first_topic = payment.valid_slots, min(payment.topics, default=b"")
+    slots = topic_page(cluster, valid.start, first_topic, value["page"])[: len(valid)]
+    copies = [it for held in slots for it in held.entries if it.data == payment.envelope]
+    require(len(slots) == len(valid) and not copies, "it may count")
     return []
 
 

@@ -4,14 +4,13 @@ import signal
 import threading
 import time
 from hashlib import sha256
-from itertools import count
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
 from test_hostile_ports import OK, client, port
 from test_proxies import once, page
 
-from tidelog import Client, Expired, Gateway, Payment, Refused
+from tidelog import Client, Expired, Gateway, Refused
 
 UNKNOWN = "outcome is unknown.* 401 "
 CALLS = [lambda it: client(it).submit(b"x"), lambda it: Gateway(it).pay("invoice", b"x")]
@@ -52,20 +51,6 @@ def test_so_is_that_of_a_read():
 def test_a_gateway_s_verdict_on_the_key_holds_for_all_attempts(status, error):
     with once(problem(504), problem(status)) as gateway, pytest.raises(error):
         Gateway(gateway).pay("invoice", b"x")
-
-
-def test_a_payer_that_may_not_look_up_a_late_copy_does_not_know_its_outcome(cluster, monkeypatch):
-    def deny(_):
-        raise Refused(401, "who is this?")
-
-    payer = Client(cluster)
-    payment = Payment.after(payer.head(), "invoice", b"x", lifetime=1)
-    for number in count():
-        if payer.submit(b"%d" % number).slot > payment.expiry:
-            break
-    monkeypatch.setattr(payer, "outcome", deny)
-    with pytest.raises(TimeoutError, match=UNKNOWN):
-        payer.pay(payment)
 
 
 def test_a_stream_whose_access_is_withdrawn_says_what_is_unknown(local):

@@ -1,13 +1,13 @@
-"""Submit to a Tidelog cluster, follow its log, and verify its receipts."""
+"""Pay through a Tidelog gateway, follow the log, and verify its receipts."""
 
 from .client import Client
 from .cluster import Cluster
 from .entries import Counted
 from .envelopes import SignedPayment
 from .errors import Expired, Refused, UnknownPayer, Unproven
-from .gateway import Gateway, Paid
-from .payments import Payment, Status
+from .gateway import Gateway, Paid, Status
 from .proofs import Entry, Saved, verify, verify_payment
+from .unsigned import UnsignedPayment
 
 __all__ = [
     "Client",
@@ -17,7 +17,7 @@ __all__ = [
     "Expired",
     "Gateway",
     "Paid",
-    "Payment",
+    "UnsignedPayment",
     "Refused",
     "Saved",
     "SignedPayment",

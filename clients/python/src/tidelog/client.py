@@ -1,8 +1,6 @@
 """Talking straight to validators, and believing only what they prove."""
 
-import math
 import os
-import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -11,21 +9,16 @@ from typing import Any
 
 from .batch import check_size
 from .cluster import Cluster
-from .counting import outcome
 from .entries import Counted, all_entries, signed_entries
-from .errors import Expired, Refused, in_doubt
 from .log import scan
 from .memos import Memos
 from .order import barrier_slot
-from .payments import Payment, Status, as_bytes
 from .proofs import Entry, Saved, by_receipt
 from .servers import Servers
 from .stream import stream
 from .trust import refuse_ports_that_can_pose, refuse_ports_that_can_sign
 from .untrusted import require
 
-# How long new payments share one head. That much of their lifetime may be gone.
-HEAD_SECONDS = 10
 # The proof of a head is under 256 KB before it is turned into JSON.
 MOST_HEAD_BYTES = 1 << 20
 
@@ -44,7 +37,7 @@ class Client:
 
     What gets no answer is sent again. A validator knows such a retry for as long as it is in its retry
     cache: its newest 64 MB, 400,000 transactions or 8,192 batches. Later, or at another validator,
-    the same bytes can be saved twice. What must count only once should be a `Payment`.
+    the same bytes can be saved twice. What must count only once is paid through a `Gateway`.
     """
 
     def __init__(
@@ -72,7 +65,6 @@ class Client:
             refuse_ports_that_can_pose(context)
         contexts = {cluster.addresses[it].rstrip("/"): own for it, own in (tls or {}).items()}
         self._cluster = cluster
-        self._head = -math.inf, 0
         addresses = [cluster.addresses[it] for it in nodes]
         self._servers = Servers(
             addresses, token, contexts, timeout, vet=refuse_ports_that_can_pose, f=cluster.f
@@ -155,7 +147,7 @@ class Client:
         other raises `Refused` if it begins there. For those payments it first looks back, for up to 32,768
         slots. Given a folder of its own for `memos`, it keeps that progress across restarts.
         """
-        wanted = None if topic is None else as_bytes(topic)
+        wanted = topic.encode() if isinstance(topic, str) else topic
         read = partial(scan, self._cluster, self._servers, wanted)
         if not unsigned:
             return signed_entries(self._cluster, read, slot)
@@ -168,55 +160,3 @@ class Client:
         check = partial(barrier_slot, self._cluster, challenge)
         path = f"/v1/head?challenge={challenge.hex()}"
         return self._servers.ask(path, check, most_bytes=MOST_HEAD_BYTES)
-
-    def payment(
-        self, key: str | bytes, data: bytes, *, topics: Iterable[str | bytes] = ()
-    ) -> Payment:
-        """A new payment with the longest lifetime. Nothing is sent: store its `envelope`, and then `pay`."""
-        asked, head = self._head
-        if time.monotonic() > asked + HEAD_SECONDS:
-            asked, head = self._head = time.monotonic(), self.head()
-        return Payment.after(head, key, data, topics=topics)
-
-    def pay(self, payment: Payment) -> Saved:
-        """Waits for a receipt which shows that `payment` counts, there or at an earlier copy.
-
-        Calling this again with the same payment is always safe, at any validator and however late.
-        It raises `Expired` if the payment will never count.
-        """
-        deadline = time.monotonic() + self._servers.timeout
-        saved = self.submit(payment.envelope)
-        try:
-            return self._conclude(payment, saved, deadline)
-        except Expired:
-            raise
-        except Refused as refusal:
-            raise in_doubt(refusal, "a copy that counts") from refusal
-
-    def _conclude(self, payment: Payment, saved: Saved, deadline: float) -> Saved:
-        """The rest of `pay`, once a copy is `saved`."""
-        first = payment.valid_slots.start
-        while saved.slot < first:
-            # Anybody can have sent that copy, and its validator takes this for a retry.
-            if (head := self.head()) + 1 < first:
-                raise ValueError(f"the payment is valid only from slot {first} on")
-            if head >= payment.expiry or time.monotonic() > deadline:
-                break
-            self._servers.leave(self._servers.choose({}))
-            saved = self.submit(payment.envelope)
-        if saved.counts:
-            return saved
-        match self.outcome(payment):
-            case Status(slot=int(slot), index=int(index)):
-                return self.receipt(slot, index)
-            case Status(state="expired"):
-                raise Expired(410, f"no copy was ordered up to its expiry, slot {payment.expiry}")
-        raise TimeoutError("the only receipt is for a copy that is not valid")
-
-    def outcome(self, payment: Payment) -> Status:
-        """Where `payment` counts, or that it never will, or neither so far. It has no `receipt`.
-
-        This reads the slots in which the payment is valid, by its first topic.
-        """
-        read = partial(scan, self._cluster, self._servers, payment.first_topic)
-        return outcome(read, payment, self.head())

@@ -8,8 +8,8 @@ from .envelopes import Envelope
 from .kinds import meaning
 from .log import Scan
 from .memos import Memos
-from .payments import LONGEST_LIFETIME, Deduplicator, Payment, Status, ValidCopy
 from .proofs import Entry, Held
+from .unsigned import LONGEST_LIFETIME, Deduplicator, UnsignedPayment, ValidCopy
 
 # The most payments that a reader remembers, but for one page. That is about a gigabyte.
 MOST_REMEMBERED = 8_000_000
@@ -20,7 +20,7 @@ class Meant(NamedTuple):
 
     entry: Entry
     kind: int
-    meaning: Envelope | Payment | Literal["plain"]
+    meaning: Envelope | UnsignedPayment | Literal["plain"]
 
 
 def meanings(page: list[Held]) -> Iterator[Meant]:
@@ -92,7 +92,7 @@ def _begins(parsed: Iterable[Meant], latest: int) -> int:
 
 def _judged(parsed: Iterable[Meant], counts: Callable[[ValidCopy], bool]) -> Iterator[Meant]:
     for it in parsed:
-        if not isinstance(it.meaning, Payment):
+        if not isinstance(it.meaning, UnsignedPayment):
             yield it
         elif (valid := ValidCopy.of(it.entry.slot, it.meaning)) and counts(valid):
             yield it
@@ -113,15 +113,5 @@ def _copies(page: list[Held]) -> list[ValidCopy]:
     return [valid for it in _unsigned(meanings(page)) if (valid := ValidCopy.of(*it))]
 
 
-def _unsigned(parsed: Iterable[Meant]) -> Iterator[tuple[int, Payment]]:
-    return ((at.slot, it) for at, _, it in parsed if isinstance(it, Payment))
-
-
-def outcome(read: Scan, payment: Payment, end: int) -> Status:
-    """What the slots before `end` say of `payment` (rule E4)."""
-    valid = payment.valid_slots
-    for page in read(valid.start, min(valid.stop, end)):
-        for entry, _, meant in meanings(page):
-            if meant == payment:
-                return Status("saved", entry.slot, entry.index)
-    return Status("pending" if valid and end < valid.stop else "expired")
+def _unsigned(parsed: Iterable[Meant]) -> Iterator[tuple[int, UnsignedPayment]]:
+    return ((at.slot, it) for at, _, it in parsed if isinstance(it, UnsignedPayment))

@@ -10,8 +10,8 @@ from .errors import Refused
 from .kinds import LEGACY
 from .log import Scan
 from .memos import Memos
-from .payments import Payment
 from .proofs import signed_payment
+from .unsigned import UnsignedPayment
 
 BEFORE_CUT_OVER = (
     "the read begins before the cut-over to signed payments; add `unsigned=True` to get the "
@@ -25,7 +25,7 @@ class Counted(NamedTuple):
     slot: int
     index: int  # type: ignore[assignment]
     data: bytes
-    payment: SignedPayment | Payment | None
+    payment: SignedPayment | UnsignedPayment | None
 
     @property
     def payer(self) -> str | None:
@@ -66,7 +66,7 @@ def _shown(cluster: Cluster, meant: Meant) -> Iterator[Counted]:
         case Envelope(is_cancellation=False) as envelope:
             paid = signed_payment(cluster, meant.kind, envelope)
             yield Counted(slot, index, paid.data, paid)
-        case Payment() as unsigned:
+        case UnsignedPayment() as unsigned:
             yield Counted(slot, index, unsigned.data, unsigned)
         case "plain":
             yield Counted(*meant.entry, None)

@@ -50,16 +50,11 @@ def key_topics_and_data(
             topics.append(transaction[first:at])
     except IndexError:
         return None
-    if at > len(transaction) or not fits(key, tuple(topics)):
-        return None
-    return key, tuple(topics), transaction[at:]
-
-
-def fits(key: bytes, topics: tuple[bytes, ...]) -> bool:
-    """Whether an envelope can have this key and these topics, in this order."""
-    return (
-        1 <= len(key) <= MAX_KEY_BYTES
+    fits = (
+        at <= len(transaction)
+        and 1 <= len(key) <= MAX_KEY_BYTES
         and len(topics) <= MAX_TOPICS
         and all(1 <= len(it) <= MAX_TOPIC_BYTES for it in topics)
         and all(one < other for one, other in pairwise(topics))
     )
+    return (key, tuple(topics), transaction[at:]) if fits else None

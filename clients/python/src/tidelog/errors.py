@@ -37,4 +37,4 @@ def in_doubt(refusal: Refused, what: str = "an earlier attempt") -> TimeoutError
 
 
 class Expired(Refused):
-    """The payment has not counted, and never will. It is safe to make a new one."""
+    """The payment is cancelled, and will never count. It is safe to pay under a new key."""

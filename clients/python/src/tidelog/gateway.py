@@ -6,21 +6,21 @@ from base64 import b64decode
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from ssl import SSLContext
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from .entries import Counted
-from .envelopes import SignedPayment
+from .envelopes import Envelope, SignedPayment
 from .errors import Expired, Refused
-from .payments import Payment, Status, as_topics
 from .servers import PAUSE_SECONDS, Servers
+from .unsigned import UnsignedPayment
 from .untrusted import Json
 
 CHANGED_BY_HTTP = (
     "an idempotency key must have no ASCII control character, and no space at either end; "
     "HTTP trims such spaces, so the trimmed key may have been paid"
 )
-# What the gateway knows of a key holds for all attempts: it has expired, or is another payment's.
+# What the gateway knows of a key holds for all attempts: it is cancelled, or is another payment's.
 VERDICTS = {410, 422}
 # A slot that no log reaches.
 BEYOND_THE_LOG = 2**53 - 1
@@ -47,6 +47,16 @@ class Paid:
     receipt: Json = field(repr=False)
 
 
+@dataclass(frozen=True)
+class Status:
+    """What has become of a payment. Only a saved one has a position and a receipt."""
+
+    state: Literal["pending", "saved", "cancelled"]
+    slot: int | None = None
+    index: int | None = None
+    receipt: Json | None = field(default=None, repr=False)
+
+
 class Gateway:
     """A client of the gateway at `address`, which by default is that of `tidelog dev`.
 
@@ -69,16 +79,19 @@ class Gateway:
     def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
         """Waits until the payment is saved. Calling this again with the same key is always safe.
 
-        It raises `Expired` if the payment will never count, and `Refused` with the status 422 if the key
+        It raises `Expired` if the gateway has cancelled it, and `Refused` with the status 422 if the key
         was used for other data or topics. A key has 1 to 255 bytes in UTF-8, no ASCII control
         character, and no space at either end. Any other is refused with the status 400.
         """
+        # One string would pass for a list of its letters.
+        if isinstance(topics, str | bytes):
+            raise TypeError(f"topics are a list: write topics=[{topics!r}]")
         # Of a file or an iterator, a retry would send only what the last attempt has left.
         data = bytes(memoryview(data))
         if key != key.strip(" \t") or not {"\r", "\n", "\0"}.isdisjoint(key):
             raise Refused(400, CHANGED_BY_HTTP)
         self._refuse_if_paid_in_latin_1(key, data)
-        path = "/v1/transactions?" + urlencode([("topic", topic) for topic in as_topics(topics)])
+        path = "/v1/transactions?" + urlencode([("topic", topic) for topic in topics])
 
         def paid(answer: Any) -> Paid:
             return Paid(answer["slot"], answer["index"], answer["receipt"])
@@ -154,8 +167,9 @@ class Gateway:
         if other == key or self.status(key) or not (earlier := self.status(other)):
             return
         # Without a receipt its data is unknown.
-        payment = earlier.receipt and Payment.parse(b64decode(earlier.receipt["transaction"]))
-        if earlier.state != "expired" and (not payment or payment.data == data):
+        transaction = b64decode(earlier.receipt["transaction"]) if earlier.receipt else b""
+        payment = Envelope.parse(transaction) or UnsignedPayment.parse(transaction)
+        if earlier.state in ("pending", "saved") and (not payment or payment.data == data):
             raise Refused(
                 409,
                 f"an earlier version of this package may have paid this under the key {other!r}; "

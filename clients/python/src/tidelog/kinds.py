@@ -3,7 +3,7 @@
 from typing import Any, Literal
 
 from .envelopes import Envelope
-from .payments import Payment
+from .unsigned import UnsignedPayment
 from .untrusted import Json, as_number, as_object, require
 
 # A kind is its number. That of a counted slot is COUNTED plus the account that pays in it.
@@ -29,10 +29,10 @@ def kind_of(block: Json, header: Json, is_marked: bool) -> int:
     return PLAIN if "accounts_root" in block else LEGACY
 
 
-def meaning(kind: int, transaction: bytes) -> Envelope | Payment | Literal["plain"] | None:
+def meaning(kind: int, transaction: bytes) -> Envelope | UnsignedPayment | Literal["plain"] | None:
     """What `transaction` is in a slot of that kind, or None if readers pass over it."""
     if envelope := Envelope.parse(transaction):
         return envelope if kind >= COUNTED else None
-    if unsigned := Payment.parse(transaction):
+    if unsigned := UnsignedPayment.parse(transaction):
         return unsigned if kind == LEGACY else None
     return None if kind == STALE else "plain"

@@ -16,7 +16,7 @@ from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
-from .payments import LONGEST_LIFETIME, ValidCopy
+from .unsigned import LONGEST_LIFETIME, ValidCopy
 
 # How much reading a sudden end of the process can undo.
 MEMO_SECONDS = 1

@@ -16,7 +16,7 @@ from .hashing import ZERO, Branch, join, path_root, whole_branch
 from .kinds import COUNTED, LEGACY, kind_in, meaning
 from .order import check_acks, ordered_header
 from .pages import Pages
-from .payments import Payment
+from .unsigned import UnsignedPayment
 from .untrusted import (
     Json,
     as_base64,
@@ -68,8 +68,8 @@ class Saved:
 
     @property
     def counts(self) -> bool:
-        """False for a copy of a payment that is not valid here. `Client.outcome` can tell more."""
-        payment = Payment.parse(self.data)
+        """False for a copy of an unsigned payment that is not valid here."""
+        payment = UnsignedPayment.parse(self.data)
         return payment is None or self.slot in payment.valid_slots
 
     @property
@@ -95,7 +95,9 @@ def verify(cluster: Cluster, receipt: Json | str | bytes) -> Entry:
     return _verified(cluster, receipt).entry
 
 
-def verify_payment(cluster: Cluster, receipt: Json | str | bytes) -> SignedPayment | Payment:
+def verify_payment(
+    cluster: Cluster, receipt: Json | str | bytes
+) -> SignedPayment | UnsignedPayment:
     """The payment that a receipt shows to count, with its `payer` and its `key`.
 
     One from before the cut-over has None for a payer, and may count at an earlier copy (rule E4).
@@ -108,7 +110,7 @@ def verify_payment(cluster: Cluster, receipt: Json | str | bytes) -> SignedPayme
             if envelope.is_cancellation:
                 raise Unproven(f"{payment.payer} has cancelled that key, and pays nothing")
             return payment
-        case Payment() as unsigned:
+        case UnsignedPayment() as unsigned:
             require(saved.counts, f"the payment is not valid in slot {saved.slot}")
             return unsigned
     raise Unproven("the transaction is plain, and no payment")

@@ -1,15 +1,12 @@
-"""Envelopes (rule E1), their validity (rule E2), and which copy counts (rule E3)."""
+"""The unsigned payments from before the cut-over: their form (rule E1), validity (E2) and copies (E3)."""
 
 import struct
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from hashlib import sha256
 from heapq import heappop, heappush
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
-from .batch import check_size
-from .envelopes import MAX_KEY_BYTES, MAX_TOPIC_BYTES, MAX_TOPICS, fits, key_topics_and_data
-from .untrusted import Json
+from .envelopes import key_topics_and_data
 
 MAGIC = b"\xfftidepay"
 # The magic, the expiry, the lifetime, and the length of the key.
@@ -18,12 +15,8 @@ LONGEST_LIFETIME = 32_768
 
 
 @dataclass(frozen=True, slots=True)
-class Payment:
-    """A transaction that counts once, however often its `envelope` is sent, and only up to slot `expiry`.
-
-    What makes two copies one payment is all of their bytes, and not the key. So store the envelope
-    before sending it, and after a crash `parse` that, instead of making a new one.
-    """
+class UnsignedPayment:
+    """A payment that counts at its first valid copy, up to slot `expiry`. It is all of its `envelope`."""
 
     key: bytes
     topics: tuple[bytes, ...]
@@ -35,34 +28,7 @@ class Payment:
     payer: None = field(default=None, init=False, repr=False)
 
     @classmethod
-    def after(
-        cls,
-        head: int,
-        key: str | bytes,
-        data: bytes,
-        *,
-        topics: Iterable[str | bytes] = (),
-        lifetime: int = LONGEST_LIFETIME,
-    ) -> "Payment":
-        """A payment that is valid in the `lifetime` slots after `head`. Text is taken as UTF-8."""
-        key, names = as_bytes(key), tuple(sorted(set(map(as_bytes, as_topics(topics)))))
-        if not 1 <= lifetime <= LONGEST_LIFETIME:
-            raise ValueError(f"a lifetime is 1 to {LONGEST_LIFETIME:,} slots, not {lifetime:,}")
-        if not fits(key, names):
-            raise ValueError(
-                f"a payment has a key of 1 to {MAX_KEY_BYTES:,} bytes, "
-                f"and up to {MAX_TOPICS} topics of 1 to {MAX_TOPIC_BYTES} bytes"
-            )
-        start, listed = (
-            START.pack(MAGIC, head + lifetime, lifetime, len(key)),
-            [bytes([len(it)]) + it for it in names],
-        )
-        envelope = b"".join([start, key, bytes([len(names)]), *listed, data])
-        check_size(envelope)
-        return cls(key, names, data, head + lifetime, lifetime, envelope)
-
-    @classmethod
-    def parse(cls, transaction: bytes) -> "Payment | None":
+    def parse(cls, transaction: bytes) -> "UnsignedPayment | None":
         """The payment that `transaction` is, or None if it is plain."""
         if not transaction.startswith(MAGIC):
             return None
@@ -72,26 +38,11 @@ class Payment:
         return cls(*parts, expiry, lifetime, transaction)
 
     @property
-    def first_topic(self) -> bytes:
-        """The first topic under which a batch lists it (rule E5)."""
-        return self.topics[0] if self.topics else b""
-
-    @property
     def valid_slots(self) -> range:
         """The slots in which a copy is valid."""
         if self.lifetime > LONGEST_LIFETIME:
             return range(0)
         return range(max(0, self.expiry - self.lifetime + 1), self.expiry + 1)
-
-
-@dataclass(frozen=True)
-class Status:
-    """What has become of a payment. Only a saved one has a position and a receipt."""
-
-    state: Literal["pending", "saved", "expired"]
-    slot: int | None = None
-    index: int | None = None
-    receipt: Json | None = field(default=None, repr=False)
 
 
 class ValidCopy(NamedTuple):
@@ -102,7 +53,7 @@ class ValidCopy(NamedTuple):
     id: bytes
 
     @classmethod
-    def of(cls, slot: int, payment: Payment) -> "ValidCopy | None":
+    def of(cls, slot: int, payment: UnsignedPayment) -> "ValidCopy | None":
         """None if `payment` is not valid in `slot`."""
         if slot not in payment.valid_slots:
             return None
@@ -142,14 +93,3 @@ class Deduplicator:
         """Drops the payments that are no longer valid at `slot`."""
         while self._expiries and self._expiries[0] < slot:
             self._count -= len(self._seen.pop(heappop(self._expiries)))
-
-
-def as_bytes(name: str | bytes) -> bytes:
-    return name.encode() if isinstance(name, str) else name
-
-
-def as_topics(topics: Iterable[str | bytes]) -> Iterable[str | bytes]:
-    # One string would pass for a list of its letters.
-    if isinstance(topics, str | bytes):
-        raise TypeError(f"topics are a list: write topics=[{topics!r}]")
-    return topics
