@@ -84,7 +84,7 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
     let Args { from, limit, follow, current, .. } = *args;
     args.topic.iter().try_for_each(|topic| Envelope::check_topic(topic.as_bytes()))?;
     let topic = args.topic.clone().map(Into::into);
-    let unsigned = args.unsigned || args.topic.is_none() || Select::default().unsigned;
+    let unsigned = args.unsigned || args.topic.is_none();
     let select = Select { from: from.slot, topic, follow, current, unsigned, verify: true };
     let (mut reader, mut left, mut end) = (client.entries(select), limit.unwrap_or(u64::MAX), None);
     while left > 0

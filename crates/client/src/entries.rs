@@ -60,7 +60,7 @@ impl Default for Select {
             topic: None,
             follow: false,
             current: false,
-            unsigned: true,
+            unsigned: false,
             verify: true,
         }
     }

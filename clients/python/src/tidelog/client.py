@@ -135,7 +135,7 @@ class Client:
         slot: int = 0,
         *,
         topic: str | bytes | None = None,
-        unsigned: bool = True,
+        unsigned: bool = False,
         memos: str | os.PathLike[str] | None = None,
     ) -> Iterator[Counted]:
         """Yields each payment once, with its `payer` and its `key`, and waits for more at the end.

@@ -128,7 +128,7 @@ class Gateway:
         *,
         topic: str | None = None,
         current: bool = False,
-        unsigned: bool = True,
+        unsigned: bool = False,
     ) -> Iterator[Counted]:
         """Yields each payment once, with its payer, from `slot` to the end of what the gateway can read now.
 
@@ -149,7 +149,7 @@ class Gateway:
                 time.sleep(PAUSE_SECONDS)
 
     def follow(
-        self, slot: int = 0, *, topic: str | None = None, unsigned: bool = True
+        self, slot: int = 0, *, topic: str | None = None, unsigned: bool = False
     ) -> Iterator[Counted]:
         """Yields the same from `slot` on, and waits for more at the end."""
         while True:

@@ -154,8 +154,7 @@ impl Export<'_> {
     ) -> Result<Slot> {
         let Range { start: first, end: from } = watch.over(self.table.open(connection)).await?;
         // A table that has begun before the cut-over goes on across it.
-        self.unsigned |=
-            self.table.source.topic.is_none() || first < from || Select::default().unsigned;
+        self.unsigned |= self.table.source.topic.is_none() || first < from;
         if self.follow {
             STDERR.line(format_args!("exporting to {} from slot {from}", self.table.names.rows));
         }

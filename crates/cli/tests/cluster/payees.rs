@@ -12,7 +12,7 @@ use tidelog_node::port::Tamper;
 
 use crate::gateway::harness::{App, insist, start, tampered};
 use crate::harness::Cluster;
-use crate::signing::{Writer, block_on, cancellation, payment};
+use crate::signing::{Writer, before_the_cut_over, block_on, cancellation, payment, unsigned};
 
 const KEY: &str = "invoice 1/é";
 
@@ -143,6 +143,44 @@ fn a_cluster_file_that_lacks_a_payer_ends_a_read_or_a_check_with_the_remedy() {
         let refusal = cluster.refusal(&[command, &["--cluster", "outdated.toml"]].concat());
         assert!(refusal.contains("account 1") && refusal.contains("current file"), "{refusal}");
     }
+}
+
+#[test]
+fn a_read_that_begins_before_the_cut_over_is_refused_unless_it_takes_unsigned_entries() {
+    let cluster = before_the_cut_over();
+    for node in ["1", "2"] {
+        cluster.piped(&["submit", "-", "--node", node], &unsigned("old", "bravo", "1"));
+    }
+    let story = Story::told(&cluster);
+    cluster.submit(1, "plain");
+    let (_gateway, app) = start(&cluster, &[]);
+    let port = validator(&cluster);
+
+    assert!(cluster.refusal(&["read", "--topic", "bravo"]).contains("--unsigned"));
+    for (app, query) in [(&app, "from=0"), (&app, "topic=bravo"), (&port, "topic=bravo")] {
+        let (status, problem) = get(app, &format!("/v1/log?current=true&{query}"));
+        assert!(status == 400 && problem.to_string().contains("unsigned=true"), "{problem}");
+    }
+    let refused = over_grpc(&app, api::ReadRequest::default()).unwrap_err();
+    assert_eq!(refused.code(), tonic::Code::InvalidArgument);
+
+    let payers = |entries: Vec<Value>| json!(Vec::from_iter(entries.iter().map(|it| &it["payer"])));
+    let (of_topic, all) =
+        (json!([null, "payer-0", "payer-1"]), json!([null, "payer-0", "payer-1", null]));
+    assert_eq!(payers(read(&cluster, &["--topic", "bravo", "--unsigned"])), of_topic);
+    assert_eq!(payers(over_http(&app, "topic=bravo&unsigned=true")), of_topic);
+    assert_eq!(payers(read(&cluster, &[])), all);
+    assert_eq!(payers(over_http(&app, "unsigned=true")), all);
+    let request = api::ReadRequest { unsigned: true, ..api::ReadRequest::default() };
+    assert_eq!(over_grpc(&app, request).unwrap().len(), 4);
+    // A validator's own reads have every copy.
+    assert_eq!(over_http(&port, "topic=bravo&unsigned=true").len(), 4);
+
+    // The gateway has kept the cursors of those reads, and must not take them for this one's.
+    let from = story.paid[0];
+    let (_, page) = get(&app, "/v1/log?unsigned=true&limit=2&current=true");
+    assert_eq!(over_http(&app, &format!("from={}", page["next"])), story.entries()[1..]);
+    assert_eq!(over_http(&app, &format!("from={from}")), story.entries());
 }
 
 /// Gives each payment to the other payer.

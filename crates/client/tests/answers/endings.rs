@@ -184,8 +184,11 @@ async fn a_follower_leaves_a_validator_that_trickles() {
 #[tokio::test]
 async fn a_payee_that_polls_is_not_held_by_a_home_that_trickles() {
     let home = Script::Stream(Box::new(|request| trickle(request).take(1).boxed()));
-    let mut reader =
-        beside_honest_ones(home).entries(Select { verify: false, ..Select::default() });
+    let mut reader = beside_honest_ones(home).entries(Select {
+        verify: false,
+        unsigned: true,
+        ..Select::default()
+    });
     let catch_up = async {
         loop {
             match reader.next().await {

@@ -74,7 +74,7 @@ fn client(log: &Log, remembered_payments: usize) -> Client {
 }
 
 pub fn open(client: &Client, from: u64) -> EntryReader {
-    client.entries(Select { from: Slot(from), verify: false, ..Select::default() })
+    client.entries(Select { from: Slot(from), verify: false, unsigned: true, ..Select::default() })
 }
 
 pub async fn next_positions(reader: &mut EntryReader) -> Option<Vec<Position>> {

@@ -86,14 +86,7 @@ async fn read(
     let api::ReadRequest { from, limit, topic, follow, current, parts, from_index, unsigned } =
         only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());
-    let select = Select {
-        from: Slot(from),
-        topic,
-        follow,
-        current,
-        unsigned: unsigned || Select::default().unsigned,
-        verify: true,
-    };
+    let select = Select { from: Slot(from), topic, follow, current, unsigned, verify: true };
     // An application that stops reading then holds up no connection but this read's own.
     let cursor = Cursor::new(&shared.reads.client.separate(), select, from_index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };

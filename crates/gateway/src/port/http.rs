@@ -160,7 +160,7 @@ async fn read(
         from: Slot(query.one("from")?.unwrap_or(0)),
         topic: query.one::<String>("topic")?.map(Into::into),
         current: must_be_current,
-        unsigned: query.one("unsigned")?.unwrap_or(true),
+        unsigned: query.one("unsigned")?.unwrap_or(false),
         ..Select::default()
     };
     wait_for_room(&permit).await?;

@@ -71,6 +71,18 @@ fn the_table_of_an_earlier_release_keeps_its_rows_and_goes_on_across_the_cut_ove
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
+fn a_new_table_of_a_topic_begins_before_the_cut_over_only_if_that_is_asked_for() {
+    let cluster = before_the_cut_over();
+    let postgres = Postgres::running(cluster.spare_port());
+    cluster.piped(&["submit", "-"], &unsigned("old", "bravo", "1"));
+    Writer::new(&cluster, 0).extend(&[payment("new", "bravo", "2")]);
+    assert!(refusal(&cluster, &postgres, &["--topic", "bravo"]).contains("--unsigned"));
+    export(&cluster, &postgres, &["--topic", "bravo", "--unsigned"]);
+    assert_eq!(rows(&postgres, "tidelog"), ["|old|999|1", "payer-0|new||2"]);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
 fn a_table_that_cannot_be_migrated_is_left_alone_and_the_remedy_works() {
     let cluster = before_the_cut_over();
     let postgres = Postgres::running(cluster.spare_port());

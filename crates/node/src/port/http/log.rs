@@ -113,7 +113,7 @@ pub async fn read(
     let (from, current) = (range.from.unwrap_or(0), range.current.unwrap_or(false));
     let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
     let proofs = range.proofs.unwrap_or(false);
-    let unsigned = range.unsigned.unwrap_or(true);
+    let unsigned = range.unsigned.unwrap_or(false);
     let topic = range.0.topic.and(request.uri.query().and_then(topic_in));
     let request = ReadRequest { from, limit, current, proofs, topic, ..ReadRequest::default() };
     let (budget, services) = (permit.answers().clone(), shared.services()?);
