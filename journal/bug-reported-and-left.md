@@ -5,7 +5,7 @@ A fourth report, of [delays that keep growing](bug-growing-delays.md), was a bug
 
 ## Liars can make a slow lane's payments expire
 
-Within their quotas they can [shorten a payment's life](../docs/payments.md#the-rule) to under a minute, and a lane that takes longer has all its payments expire.
+Within their quotas they can [shorten a payment's life](../docs/payments.md#before-the-cut-over) to under a minute, and a lane that takes longer has all its payments expire.
 
 The lane is not starved: its batches are ordered however late they are, and their bytes are saved (G5). That a payment is ordered *before it expires* is
 [expressly not promised](../docs/guarantees.md), and no system without a bound on delays could promise it. What is promised holds: a gateway's key "becomes `saved` or `expired`", the latter only on proof,
