@@ -183,6 +183,24 @@ fn a_read_that_begins_before_the_cut_over_is_refused_unless_it_takes_unsigned_en
     assert_eq!(over_http(&app, &format!("from={from}")), story.entries());
 }
 
+/// After a restart a validator has no index in memory. Only a batch that is large for its topics has an outline.
+#[test]
+fn a_validator_that_has_restarted_still_names_the_payers_of_a_topic() {
+    let mut cluster = Cluster::running(4);
+    for (number, bytes) in [(0, 1), (1, 100_000)] {
+        let other = payment("other", "carol", &"7".repeat(bytes));
+        Writer::new(&cluster, number).extend(&[other, payment(KEY, "bravo", "1000")]);
+    }
+    let of_topic = ["--topic", "bravo", "--node", "1"];
+    let before = read(&cluster, &of_topic);
+    assert_eq!(json!([before[0]["payer"], before[1]["payer"]]), json!(["payer-0", "payer-1"]));
+    cluster.terminate(1);
+    cluster.start(1);
+    cluster.until_voting(1);
+    assert_eq!(over_http(&validator(&cluster), "topic=bravo"), before);
+    assert_eq!(read(&cluster, &of_topic), before);
+}
+
 /// Gives each payment to the other payer.
 struct SwapsPayers;
 
