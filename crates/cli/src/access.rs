@@ -361,7 +361,7 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::Unavailable { ref reason, .. } if reason.contains(UNTRUSTED) => {
             "the port's certificate must name its host, be no authority's, and be trusted by --ca"
         }
-        Error::Unavailable { .. } | Error::Timeout { .. } | Error::Unpaid { .. } => {
+        Error::Unavailable { .. } | Error::Timeout { .. } => {
             "make sure that enough validators run; `tidelog dev` starts a local cluster"
         }
         Error::FalseAnswer { .. } => {
@@ -370,7 +370,6 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::VoteOnly { .. } => {
             "leave --node out, or name one that `tidelog status` shows reading"
         }
-        Error::Expired(_) => "to pay after all, give a new --key",
         Error::BeforeCutOver => "add --unsigned to get those too, which name no payer",
         Error::Size(_) => "send at least one byte, and split what is larger",
         _ => return error.into(),

@@ -112,9 +112,7 @@ impl Auditor {
         let transactions = batch.iter().flat_map(|batch| {
             batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
         });
-        let content =
-            SlotContent::new(slot, header.digest(), kind, batch.is_some(), transactions.collect());
-        Ok(SlotContent { batch, ..content })
+        Ok(SlotContent::new(slot, header.digest(), kind, batch.is_some(), transactions.collect()))
     }
 
     /// All that the slots from `first` on list under `topic`.

@@ -64,19 +64,12 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         validators: Validators,
-        first: ValidatorId,
         saved: mpsc::UnboundedSender<Result<Saved, Error>>,
         trouble: Arc<Mutex<Option<Error>>>,
     ) -> Self {
         let (now, home) = (Instant::now(), validators.home());
         let router = if validators.options.failover {
-            let first = validators.require_member(first).map_or(home, |()| first);
-            Router::roaming(
-                now,
-                first,
-                validators.committee.thresholds().n as u16,
-                &mut rand::rng(),
-            )
+            Router::roaming(now, home, validators.committee.thresholds().n as u16, &mut rand::rng())
         } else {
             Router::pinned(now, home)
         };

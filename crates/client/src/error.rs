@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
-use tidelog_core::{Account, MAX_TRANSACTION_BYTES, ProofError, Slot, ValidatorId};
+use tidelog_core::{Account, MAX_TRANSACTION_BYTES, ProofError, ValidatorId};
 use tonic::Code;
 
 use crate::text;
@@ -21,7 +21,7 @@ pub enum Error {
     #[error("an envelope pays only in its payer's signed batch; pay through a gateway")]
     Envelope,
     /// The validator does not know this client, or does not let it do this. A submission ends so only if
-    /// none of what is unsaved has left. Otherwise this is the `trouble` of a `Timeout` or an `Unpaid`.
+    /// none of what is unsaved has left. Otherwise this is the `trouble` of a `Timeout`.
     #[error("validator {validator} denies access: {reason}")]
     Denied {
         /// Who said so.
@@ -71,25 +71,6 @@ pub enum Error {
         /// The last thing that went wrong on the way.
         trouble: Option<Box<Error>>,
     },
-    /// No receipt of a payment came in time, or before something else ended the call. It is always safe to
-    /// send the same payment again.
-    #[error(
-        "no receipt after {after:?}{}, so the outcome is unknown; send the same payment again, to \
-         any validator, and it counts at most once",
-        trouble.as_ref().map(|trouble| format!(" ({trouble})")).unwrap_or_default()
-    )]
-    Unpaid {
-        /// How long was waited.
-        after: Duration,
-        /// The last thing that went wrong on the way.
-        trouble: Option<Box<Error>>,
-    },
-    /// A payment does not count, and never will. This is proven.
-    #[error("the payment expired at slot {0} and will never count; it is safe to make a new one")]
-    Expired(Slot),
-    /// A payment's validity was not counted from a true head, and has not begun.
-    #[error("the payment is not valid before slot {0}; send it again once the log is that long")]
-    Early(Slot),
     /// A read of signed payments has met a slot in which unsigned ones count, and would have missed those.
     #[error(
         "the read begins before the cut-over to signed payments, and would miss the unsigned ones \

@@ -1,7 +1,7 @@
-//! The head of the log, from which a payer counts a payment's lifetime (rule E4).
+//! The head of the log: a slot that was ordered just now (rule O6).
 //!
-//! Acks show that a slot is not too high. But a liar could show an old one, and payments would then be
-//! made that have already expired. So a head is the slot of a barrier that answers this client's
+//! Acks show that a slot is not too high. But a liar could show an old one.
+//! So a head is the slot of a barrier that answers this client's
 //! challenge, and its age is counted from when that challenge was drawn.
 
 use std::sync::Arc;
@@ -30,7 +30,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone, Default)]
 pub(crate) struct Head {
     known: Arc<Mutex<Option<(Instant, Slot)>>>,
-    /// Held by whoever renews it, so that many payers share one barrier.
+    /// Held by whoever renews it, so that many callers share one barrier.
     renewing: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -49,21 +49,21 @@ impl Head {
         let _renewing = self.renewing.lock().await;
         match self.younger_than(OLDEST) {
             Some(slot) => Ok(slot),
-            None => Ok(self.fresh(validators).await?.0),
+            None => self.fresh(validators).await,
         }
     }
 
-    /// A slot after all that was saved before this call, and who has proved it.
-    pub async fn fresh(&self, validators: &Validators) -> Result<(Slot, ValidatorId), Error> {
+    /// A slot after all that was saved before this call.
+    pub async fn fresh(&self, validators: &Validators) -> Result<Slot, Error> {
         let (mut trouble, patience) = (None, validators.options.timeout);
         let Ok(answer) = timeout(patience, ask_in_turn(validators, &mut trouble)).await else {
             let silent = || Error::unavailable(validators.home(), "nothing was ordered");
             return Err(trouble.unwrap_or_else(silent));
         };
-        let (validator, (asked, slot)) = answer?;
+        let (asked, slot) = answer?;
         let mut known = self.known.lock();
         *known = known.max(Some((asked, slot)));
-        Ok((slot, validator))
+        Ok(slot)
     }
 
     fn younger_than(&self, age: Duration) -> Option<Slot> {
@@ -75,7 +75,7 @@ impl Head {
 async fn ask_in_turn(
     validators: &Validators,
     trouble: &mut Option<Error>,
-) -> Result<(ValidatorId, (Instant, Slot)), Error> {
+) -> Result<(Instant, Slot), Error> {
     let (mut waiting, mut asked) = (validators.candidates(), FuturesUnordered::new());
     loop {
         if !waiting.is_empty() {
@@ -83,7 +83,7 @@ async fn ask_in_turn(
             asked.push(async move { (validator, ask(validators, validator).await) });
         }
         match timeout(ASK_ANOTHER, asked.next()).await {
-            Ok(Some((validator, Ok(answer)))) => return Ok((validator, answer)),
+            Ok(Some((_, Ok(answer)))) => return Ok(answer),
             Ok(Some((validator, Err(error @ Error::Unavailable { .. })))) => {
                 *trouble = Some(error);
                 waiting.push(validator);

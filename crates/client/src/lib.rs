@@ -3,29 +3,24 @@
 //! dies costs it time, and never a wrong answer.
 //!
 //! ```no_run
-//! # async fn pay(committee: std::sync::Arc<tidelog_core::Committee>, addresses: Vec<String>)
+//! # async fn read(committee: std::sync::Arc<tidelog_core::Committee>, addresses: Vec<String>)
 //! # -> Result<(), Box<dyn std::error::Error>> {
 //! use tidelog_client::{Client, Options, Select};
-//! use tidelog_core::{Payment, Validity};
 //!
 //! let client = Client::new(committee, addresses, Options::default())?;
-//! let validity = Validity::after(client.head().await?, Validity::LONGEST);
-//! let payment = Payment::new(validity, b"acme/invoice-17", ["alice"], b"pay alice 10")?;
-//! let receipt = client.pay(&payment).await?; // however often this is repeated, it counts once
-//! println!("saved at {} with {} acks", receipt.position(), receipt.acks().len());
-//!
 //! let topic = Some("alice".into());
 //! let mut reader = client.entries(Select { topic, current: true, ..Select::default() });
 //! while let Some(page) = reader.next().await {
 //!     for entry in page?.entries {
-//!         println!("{} {:?}", entry.position, entry.data());
+//!         println!("{} {:?} {:?} {:?}", entry.position, entry.payer(), entry.key(), entry.data());
 //!     }
 //! }
 //! # Ok(()) }
 //! ```
 //!
-//! For more than a few transactions a second, use [`Client::pipeline`]. [`Client::submit`] and
-//! [`Client::read`] work on plain bytes, of which a retry can leave two copies in the log.
+//! To pay, use a gateway, which sends its signed batches through [`Client::chains`]. [`Client::submit`] saves
+//! plain bytes, which name no payer, and of which a retry can leave two copies in the log. For more than a
+//! few of those a second, use [`Client::pipeline`].
 //!
 //! The library is pure Rust. For TLS it uses the rustls provider that the program has installed as
 //! its default, or else Graviola, which needs a 64-bit ARM or x86 processor of about 2014 or later.
@@ -48,7 +43,6 @@ mod lag;
 mod look_back;
 mod memos;
 mod options;
-mod outcomes;
 mod page;
 mod page_timer;
 mod pipeline;
@@ -57,7 +51,7 @@ mod repeats;
 mod rotation;
 pub mod routing;
 mod saved;
-mod search;
+mod scan;
 mod source;
 pub mod text;
 mod tls;
@@ -74,11 +68,10 @@ pub use entry::{Entry, Origin};
 pub use error::Error;
 pub use key::{KeyError, MAX_KEY_BYTES, check_key};
 pub use options::{Options, Receipts};
-pub use outcomes::Outcome;
 pub use page::{Page, SlotContent};
 pub use pipeline::{Saves, Sender};
 pub use read::{Read, Reader};
 pub use saved::Saved;
-pub use search::{FirstCopies, Scan, Search};
+pub use scan::Scan;
 pub use tidelog_api::{Overview, RETRY_ADVICE, State, Status};
 pub use tls::Identity;

@@ -29,7 +29,7 @@ pub struct Options {
     /// The validator to use first.
     pub home: ValidatorId,
     /// Whether to use others while that one is slow, overloaded, down or lying. A transaction that
-    /// was sent to two validators can be in the log twice, and only a payment then counts once.
+    /// was sent to two validators can be in the log twice.
     pub failover: bool,
     /// Which receipts to ask for.
     pub receipts: Receipts,
@@ -40,7 +40,7 @@ pub struct Options {
     pub timeout: Duration,
     /// How much a pipeline holds that is not yet saved, before [`Sender::send`](crate::Sender::send) waits.
     pub pipeline_bytes: u32,
-    /// How many payments the [`EntryReader`](crate::EntryReader)s of a client and its clones remember between
+    /// How many unsigned payments the [`EntryReader`](crate::EntryReader)s of a client and its clones remember between
     /// them, at up to 40 bytes each. Each may also have a 64th of this, and one page. With more payments valid at
     /// once they read parts of the log several times, and so get slower.
     pub remembered_payments: usize,

@@ -1,7 +1,7 @@
 //! What a read returns.
 
 use bytes::Bytes;
-use tidelog_core::{Batch, Digest, Meaning, Payment, Position, Slot, SlotKind, ValidatorId};
+use tidelog_core::{Digest, Meaning, Payment, Position, Slot, SlotKind, ValidatorId};
 
 /// Consecutive slots of the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,8 +78,6 @@ pub struct SlotContent {
     /// If asked for: the index of each of them that is a repeat, in rising order, with the latest
     /// earlier position of the same bytes.
     pub repeats: Vec<(u32, Position)>,
-    /// The batch whose bytes `transactions` share, if it is valid and was verified.
-    pub(crate) batch: Option<Batch>,
 }
 
 impl SlotContent {
@@ -91,8 +89,8 @@ impl SlotContent {
         valid: bool,
         transactions: Vec<Bytes>,
     ) -> Self {
-        let (first_index, repeats, batch) = Default::default();
-        Self { slot, header, valid, kind, first_index, transactions, repeats, batch }
+        let (first_index, repeats) = Default::default();
+        Self { slot, header, valid, kind, first_index, transactions, repeats }
     }
 
     /// Every transaction with its position. Empty indices are left out.

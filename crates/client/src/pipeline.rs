@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{Envelope, MAX_TRANSACTION_BYTES, ValidatorId};
+use tidelog_core::{Envelope, MAX_TRANSACTION_BYTES};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::driver::Driver;
@@ -19,13 +19,13 @@ use crate::{Error, Saved};
 /// Counted for each transaction beside its bytes, so that tiny ones are bounded too.
 const OVERHEAD_BYTES: usize = size_of::<Bytes>();
 
-pub(crate) fn start(validators: Validators, first: ValidatorId) -> (Sender, Saves) {
+pub(crate) fn start(validators: Validators) -> (Sender, Saves) {
     let (runs, submitted) = mpsc::unbounded_channel();
     let (report, saved) = mpsc::unbounded_channel();
     let capacity = (validators.options.pipeline_bytes as usize).max(4 * MAX_TRANSACTION_BYTES);
     let room = Arc::new(Semaphore::new(capacity));
     let trouble = Arc::new(Mutex::new(None));
-    tokio::spawn(Driver::new(validators, first, report, trouble.clone()).run(submitted));
+    tokio::spawn(Driver::new(validators, report, trouble.clone()).run(submitted));
     (Sender { runs, room: room.clone(), next: 0 }, Saves { saved, room, trouble })
 }
 

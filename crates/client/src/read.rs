@@ -14,9 +14,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tidelog_api::{self as api, ReadRequest, digest, kind, present};
-use tidelog_core::{CheckpointProof, Position, Slot, ValidatorId};
+use tidelog_core::{Position, Slot, ValidatorId};
 use tokio::time::Instant;
 use tonic::Streaming;
 
@@ -85,8 +84,6 @@ pub(crate) struct Scope {
     pub first: Option<ValidatorId>,
     /// The read fails once no page has been on its way for this long, whoever is left to ask.
     pub longest_lull: Option<Duration>,
-    /// Whether a read by topic keeps the proof of its first slot, for [`Reader::first_leaf`].
-    pub keeps_first_leaf: bool,
 }
 
 /// One request to one validator.
@@ -110,8 +107,6 @@ pub struct Reader {
     rotation: Rotation,
     timer: PageTimer,
     answer: Option<Answer>,
-    /// That of the latest answer.
-    arrived: Arc<Mutex<Arrived>>,
     next: Slot,
     remaining: u64,
     /// The verified barrier's slot.
@@ -125,8 +120,6 @@ pub struct Reader {
     /// Whether home has let an attempt run out with no page, and nobody has given one since.
     was_home_silent: bool,
     ended: bool,
-    /// Verified, if its scope asks for it.
-    pub(crate) first_leaf: Option<CheckpointProof>,
 }
 
 impl Reader {
@@ -142,14 +135,12 @@ impl Reader {
             auditor: Auditor::new(validators.committee.clone()),
             repeats: read.mark_repeats.map(Repeats::new),
             answer: None,
-            arrived: Arc::default(),
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
             remaining: read.limit.unwrap_or(u64::MAX),
             barrier: None,
             interruptions: 0,
             was_home_silent: false,
             ended: false,
-            first_leaf: None,
             validators,
             read,
             scope,
@@ -206,12 +197,6 @@ impl Reader {
         None
     }
 
-    /// Tells how many bytes of the latest answer have come, also while a page is waited for.
-    pub fn meter(&self) -> impl Fn() -> u64 + use<> {
-        let arrived = self.arrived.clone();
-        move || arrived.lock().bytes()
-    }
-
     /// Closes the stream, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
         (self.answer, self.ended) = (None, false);
@@ -241,7 +226,6 @@ impl Reader {
                     (self.validators.stub(validator), self.request(&challenge));
                 let response = answered(validator, limit, stub.read(request)).await?;
                 let arrived: Arrived = response.extensions().get().cloned().unwrap_or_default();
-                *self.arrived.lock() = arrived.clone();
                 self.answer.insert(Answer {
                     arrived,
                     pages: response.into_inner(),
@@ -284,9 +268,7 @@ impl Reader {
         if self.latest_end.is_none() && self.answer.is_some() && self.began.elapsed() > TURN {
             let (end, validators) =
                 (self.latest_end.insert(Arc::default()).clone(), self.validators.clone());
-            tokio::spawn(async move {
-                end.set(Head::default().fresh(&validators).await.map(|(slot, _)| slot))
-            });
+            tokio::spawn(async move { end.set(Head::default().fresh(&validators).await) });
         }
         let end = self.latest_end.as_ref()?.get()?.as_ref().ok().copied();
         if end.is_none() {
@@ -366,9 +348,6 @@ impl Reader {
         let (next, has_legacy) = if self.read.verify {
             let Some(proof) = page.topic.take() else { return Ok((matches, false)) };
             let proven = self.auditor.topic(self.next, topic, proof)?;
-            if self.scope.keeps_first_leaf && self.first_leaf.is_none() {
-                self.first_leaf = Some(proven.prove_first(self.next, topic)?);
-            }
             for (offset, slot) in (0..).zip(&proven.slots) {
                 for (position, bytes) in slot.payments(self.next.plus(offset)) {
                     matches.push(Match { position, transaction: bytes.clone(), kind: slot.kind });

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::Branch;
 use crate::{
-    Ack, Checkpoint, CheckpointProof, Contents, Digest, Leaf, Position, ProofError, Slot, SlotKind,
-    TopicIndex, TopicProof,
+    Ack, Checkpoint, Contents, Digest, Leaf, Position, ProofError, Slot, SlotKind, TopicIndex,
+    TopicProof,
 };
 
 /// All that some consecutive slots list under one topic.
@@ -79,22 +79,14 @@ impl TopicPage {
     /// Checks that these are the slots from `first` on, and all that they list under `topic`. The caller
     /// must verify the acks.
     pub fn verify_paths(&self, first: Slot, topic: &[u8]) -> Result<(), ProofError> {
-        self.branch(first, topic).map(drop)
-    }
-
-    /// The proof of the leaf of its `first` slot, as a compact receipt has it. The caller must verify the acks.
-    pub fn prove_first(&self, first: Slot, topic: &[u8]) -> Result<CheckpointProof, ProofError> {
-        let path = self.branch(first, topic)?.path(first.0 as usize);
-        let leaf = self.slots.first().ok_or(ProofError::Elsewhere)?.leaf(first, topic)?;
-        Ok(CheckpointProof { checkpoint: self.checkpoint, acks: self.acks.clone(), leaf, path })
-    }
-
-    fn branch(&self, first: Slot, topic: &[u8]) -> Result<Branch, ProofError> {
         let leaves = (0..).zip(&self.slots).map(|(offset, it)| it.leaf(first.plus(offset), topic));
         let leaves = leaves.map(|leaf| Ok(leaf?.hash())).collect::<Result<_, ProofError>>()?;
         let place = usize::try_from(first.0).ok().zip(self.checkpoint.slots.0.try_into().ok());
         let branch = place.and_then(|(first, size)| Branch::new(first, leaves, size, &self.path));
-        branch.filter(|it| it.root() == self.checkpoint.root).ok_or(ProofError::Path("slots"))
+        branch
+            .filter(|it| it.root() == self.checkpoint.root)
+            .map(drop)
+            .ok_or(ProofError::Path("slots"))
     }
 
     /// Its payments with their positions, if it starts at `first`.

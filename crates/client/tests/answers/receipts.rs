@@ -7,7 +7,7 @@ use tidelog_api::receipt::{self, ByCheckpoint, ByPages};
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{self as api, Numbers, Placement, SavedCompact, SavedPages};
 use tidelog_client::{Error, Receipts, Saved};
-use tidelog_core::{Pages, Position, Slot, ValidatorId, Verifier};
+use tidelog_core::{Pages, Position, Slot, Verifier};
 
 use crate::assert_false;
 use crate::log::{COMMITTEE, INVALID, Log, SLOTS, batch, bytes};
@@ -188,16 +188,5 @@ async fn a_receipt_that_is_asked_for_must_be_of_that_position() {
         assert_eq!(receipt("3.1").await.unwrap().transaction, "a");
         assert_false(receipt("3.0").await, why);
         assert_false(receipt("1.1").await, "another position");
-
-        // With the batch, that one receipt proves all of its slot.
-        let saved = client
-            .saved_slot(ValidatorId(0), "3.1".parse().unwrap(), Duration::ZERO)
-            .await
-            .unwrap();
-        assert_eq!(saved.transactions(), bytes(SLOTS[3]));
-        for offset in 0..SLOTS[3].len() {
-            assert_eq!(saved.receipt(offset).position().to_string(), format!("3.{offset}"));
-            assert_eq!(saved.receipt(offset).verify(&**COMMITTEE), Ok(()));
-        }
     }
 }

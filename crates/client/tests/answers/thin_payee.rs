@@ -33,7 +33,7 @@ async fn a_payee_whose_topic_nearly_fills_its_link_works_off_a_backlog_in_time()
     let topic = Some(page_of_topic(&batch, b"member-17", SLOTS_PER_PAGE));
     let page = Page { topic, ..Page::default() };
     let client = Script::Read(Box::new(move |_| vec![Ok(page.clone())])).client(false);
-    let page = client.follow_topic("member-17".into(), Slot(0)).next().await.unwrap().unwrap();
+    let page = client.scan(b"member-17", Slot(0)..Slot(1000)).next().await.unwrap().unwrap();
     assert_eq!(page.entries().count(), SLOTS_PER_PAGE * PAYMENTS_PER_BATCH / TOPICS);
 
     let on_the_link = client.traffic()[0].received_bytes as f64 / LINK_BYTES_PER_SECOND;

@@ -28,7 +28,7 @@ pub enum Script {
     Stream(Box<dyn Fn(ReadRequest) -> BoxStream<'static, Result<Page>> + Send + Sync>),
     /// Reads as that does, but denies the head until it has been asked for it that often.
     Headless(Box<Script>, AtomicI32),
-    /// Gives this for any position, and reads truly.
+    /// Gives this for any position.
     Receipt(Box<Receipt>),
     /// Refuses any receipt in this way.
     NoReceipt(tonic::Code),
@@ -90,9 +90,6 @@ impl Tidelog for Script {
             Self::Read(pages) => stream::iter(pages(request.into_inner())).boxed(),
             Self::Stream(pages) => pages(request.into_inner()),
             Self::Headless(script, _) => return script.read(request).await,
-            Self::Receipt(_) => {
-                stream::iter([Ok(Log::new(&[]).page(request.get_ref().from))]).boxed()
-            }
             _ => return Err(unscripted()),
         };
         // An error that is ready together with the pages before it could overtake them.

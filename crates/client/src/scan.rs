@@ -1,10 +1,9 @@
-//! Searching the log for the first valid copies of some payments (rule E4).
+//! Reading all that some slots list under a topic, as the import of an old outbox must (rules E4 and X17).
 //!
 //! A read by topic downloads least, but its proof waits until f + 1 validators have downloaded the slots (E7).
-//! So while that is late, the search reads the same slots whole. That needs only one validator that has
+//! So while that is late, a scan reads the same slots whole. That needs only one validator that has
 //! them (O7), and finds the same copies.
 
-use std::collections::HashMap;
 use std::future::ready;
 use std::ops::Range;
 use std::time::Duration;
@@ -13,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use tidelog_api::{MAX_SMALL_RESPONSE_BYTES, StatusRequest};
-use tidelog_core::{Payment, Position, Slot, ValidatorId, Validity};
+use tidelog_core::{Position, Slot, ValidatorId};
 use tokio::time::Instant;
 
 use crate::read::Scope;
@@ -28,24 +27,10 @@ const MOST_PATIENCE: u32 = 8;
 const ASKED_AT_ONCE: usize = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What a search has found in some consecutive slots.
-pub struct FirstCopies {
-    /// Where payments count, in the log's order, with their bytes. There may be none.
-    pub copies: Vec<(Position, Bytes)>,
-    /// Who served those slots.
-    pub validator: ValidatorId,
-}
-
-/// A search in progress.
-pub struct Search {
-    missing: HashMap<Bytes, Validity>,
-    scan: Scan,
-}
-
 /// A read of some slots, whose pages have at least every copy that is listed under a topic.
 pub struct Scan {
     validators: Validators,
-    topic: Option<Bytes>,
+    topic: Bytes,
     /// The slots that are left.
     next: Slot,
     until: Slot,
@@ -58,50 +43,13 @@ pub struct Scan {
     patience: u32,
 }
 
-impl Search {
-    pub(crate) fn new<'a>(
-        validators: Validators,
-        topic: Option<&[u8]>,
-        payments: impl Iterator<Item = &'a Payment>,
-        head: Slot,
-        witness: ValidatorId,
-    ) -> Self {
-        let missing: HashMap<_, _> =
-            payments.map(|it| (it.bytes().clone(), it.validity())).collect();
-        let from = missing.values().map(|it| it.first()).min().unwrap_or_default();
-        let until = missing.values().map(|it| it.expiry).max().unwrap_or_default().min(head).next();
-        Self { missing, scan: Scan::new(validators, topic, from..until, witness) }
-    }
-
-    /// What the next slots hold, or `None` at the end. After an error it can go on where it was.
-    pub async fn next(&mut self) -> Result<Option<FirstCopies>, Error> {
-        if self.missing.is_empty() {
-            return Ok(None);
-        }
-        let Some(page) = self.scan.next().await? else { return Ok(None) };
-        let first_copy = |(position, payment): (Position, Payment)| {
-            let bytes = payment.bytes();
-            self.missing.get(bytes).filter(|validity| validity.contains(position.slot))?;
-            self.missing.remove_entry(bytes).map(|(bytes, _)| (position, bytes))
-        };
-        let copies = page.unsigned_copies().filter_map(first_copy).collect();
-        Ok(Some(FirstCopies { copies, validator: page.validator }))
-    }
-
-    /// Whether the payment `envelope` is searched for, and has no valid copy in the slots so far.
-    pub fn is_missing(&self, envelope: &Bytes) -> bool {
-        self.missing.contains_key(envelope)
-    }
-}
-
 impl Scan {
     pub(crate) fn new(
         validators: Validators,
-        topic: Option<&[u8]>,
+        topic: &[u8],
         Range { start: next, end: until }: Range<Slot>,
-        witness: ValidatorId,
     ) -> Self {
-        let topic = topic.map(Bytes::copy_from_slice);
+        let (topic, witness) = (Bytes::copy_from_slice(topic), validators.home());
         Self {
             validators,
             topic,
@@ -129,8 +77,8 @@ impl Scan {
             self.reader = None;
         }
         let began = Instant::now();
-        if self.topic.is_some() && self.whole_since.is_none() {
-            match self.read(self.topic.clone(), ATTEMPT_TIMEOUT).await {
+        if self.whole_since.is_none() {
+            match self.read(Some(self.topic.clone()), ATTEMPT_TIMEOUT).await {
                 Ok(page) => return Ok(page),
                 // The error is only the last validator's. One before it may have waited for the proof.
                 Err(_) => self.whole_since = Some(Instant::now()),
@@ -150,13 +98,8 @@ impl Scan {
         let mut reader = self.reader.take().unwrap_or_else(|| {
             let read = Read { from: Position { slot: from, index: 0 }, ..Read::default() };
             let longest_lull = Some(limit.saturating_mul(self.patience));
-            let scope = Scope {
-                topic,
-                until: Some(self.until),
-                first: Some(witness),
-                longest_lull,
-                ..Scope::default()
-            };
+            let scope =
+                Scope { topic, until: Some(self.until), first: Some(witness), longest_lull };
             Reader::new(self.validators.clone(), read, scope)
         });
         let page = loop {
