@@ -39,8 +39,8 @@ class Local:
         self.spawn(node, "node", "--config", f".tidelog/node-{node}/node.toml")
 
     def start_gateway(self, *args: object) -> None:
-        new = [] if (self.folder / "outbox").exists() else ["--new"]
-        self.spawn("gateway", "gateway", "--dir=outbox", f"--listen={self.gateway}", *new, *args)
+        key = "--payer-key=.tidelog/payer-0/payer.key"
+        self.spawn("gateway", "gateway", "--dir=outbox", f"--listen={self.gateway}", key, *args)
 
     def spawn(self, name: object, *args: object) -> None:
         command = [TIDELOG, *map(str, args), "--stop-with-input"]

@@ -2,13 +2,14 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from io import BytesIO
 from itertools import islice
 from pathlib import Path
 
 import pytest
 
-from tidelog import Client, Expired, Gateway, Refused, Status, verify_payment
+from tidelog import Client, Expired, Gateway, Refused, SignedPayment, Status, verify_payment
 
 KEYS = Path(__file__).parents[3] / "crates/cli/tests/cluster/gateway/keys.json"
 
@@ -19,8 +20,8 @@ def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_ver
     assert gateway.status(key) is None
     paid = gateway.pay(key, b"\0pay bob 10", topics=["bob", "a&b é"])
     payment = verify_payment(local.cluster, paid.receipt)
-    assert (payment.key, payment.data) == (key.encode(), b"\0pay bob 10")
-    assert {b"bob", "a&b é".encode()} <= set(payment.topics)
+    topics = "a&b é".encode(), b"bob"
+    assert payment == SignedPayment("payer-0", key.encode(), topics, b"\0pay bob 10")
 
     local.kill("gateway")
     local.start_gateway()
@@ -30,7 +31,8 @@ def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_ver
         gateway.pay(key, b"pay bob 11")
     assert refusal.value.status == 422
     [entry] = gateway.read(topic="a&b é", current=True)
-    assert entry[:3] == (paid.slot, paid.index, payment.data)
+    assert entry == (paid.slot, paid.index, payment.data, payment)
+    assert (entry.payer, entry.key) == ("payer-0", key)
     assert [*gateway.read(topic="carol", current=True)] == []
 
 
@@ -50,18 +52,41 @@ def test_payers_and_a_follower_outlast_kills_of_the_gateway(local):
     assert sorted(it.data.decode() for it in entries) == sorted(keys)
     assert [*gateway.read(current=True)] == entries
     # This reader trusts no gateway.
-    direct = islice(Client(local.cluster).entries(topic="bob"), 200)
-    assert [it[:3] for it in direct] == [it[:3] for it in entries]
+    assert [*islice(Client(local.cluster).entries(topic="bob"), 200)] == entries
 
 
-def test_a_payment_that_expires_is_told_apart_from_other_refusals(local):
-    local.start_gateway("--lifetime=1")
-    gateway = Gateway(local.gateway)
+def test_a_plain_transaction_is_read_only_if_unsigned_entries_are_asked_for(local):
+    local.start_gateway()
+    gateway, client = Gateway(local.gateway), Client(local.cluster)
+    client.submit(b"plain")
+    gateway.pay("invoice", b"10")
+    for unsigned, expected in (
+        (False, [("payer-0", b"10")]),
+        (True, [(None, b"plain"), ("payer-0", b"10")]),
+    ):
+        direct = islice(client.entries(unsigned=unsigned), len(expected))
+        for entries in gateway.read(current=True, unsigned=unsigned), direct:
+            assert [(it.payer, it.data) for it in entries] == expected
+
+
+def test_a_payment_that_is_cancelled_is_told_apart_from_other_refusals(local):
+    local.start_gateway()
+    gateway = Gateway(local.gateway, timeout=120)
+    gateway.pay("in time", b"10")
+    for name in "gateway", *range(4):
+        local.kill(name)
+    local.start_gateway("--deadline=1s")
+    while not gateway.status("late"):
+        with suppress(TimeoutError):
+            Gateway(local.gateway, timeout=1).pay("late", b"10")
+    # What has been pending since before a start is past its deadline.
+    local.kill("gateway")
+    local.start_gateway("--deadline=1s")
+    for node in range(4):
+        local.start(node)
     with pytest.raises(Expired):
-        for number in range(100):
-            Client(local.cluster).submit(b"this takes the slot after the gateway's head")
-            gateway.pay(str(number), b"too late")
-    assert gateway.status(str(number)) == Status("expired")
+        gateway.pay("late", b"10")
+    assert gateway.status("late") == Status("cancelled")
 
 
 def test_a_key_is_paid_as_it_is_or_refused_and_never_called_unknown(local):

@@ -105,7 +105,7 @@ impl Rules {
     /// The defaults for `n` validators.
     pub fn for_size(n: usize) -> Self {
         let (default_quota, lane_rates) = (Quota::for_size(n), BTreeMap::new());
-        let (protocol, payers) = (Protocol::UNSIGNED, Payers::NONE);
+        let (protocol, payers) = (Protocol::SIGNED, Payers::NONE);
         Self { protocol, window: 4, leader_views: 3, default_quota, lane_rates, payers }
     }
 

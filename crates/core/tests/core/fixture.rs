@@ -11,7 +11,8 @@ use tidelog_core::*;
 pub fn cluster(n: usize, seed: u64) -> (Arc<Committee>, Vec<Keyring>) {
     let mut rng = ChaCha20Rng::seed_from_u64(seed);
     // The published vectors do not follow the defaults.
-    let rules = Rules { leader_views: 2, ..Rules::for_size(n) };
+    let rules =
+        Rules { protocol: tidelog_core::Protocol::UNSIGNED, leader_views: 2, ..Rules::for_size(n) };
     let (committee, secrets) = deal(n, rules, &mut rng).unwrap();
     let committee = Arc::new(committee);
     let keys = secrets.iter().map(|it| Keyring::new(committee.clone(), it).unwrap()).collect();

@@ -55,7 +55,12 @@ pub struct Log {
 impl Log {
     pub fn new(n: usize) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(n as u64);
-        let rules = Rules { window: 4, leader_views: 2, ..Rules::for_size(n) };
+        let rules = Rules {
+            protocol: tidelog_core::Protocol::UNSIGNED,
+            window: 4,
+            leader_views: 2,
+            ..Rules::for_size(n)
+        };
         let (committee, secrets) = deal(n, rules, &mut rng).unwrap();
         let (committee, thresholds) = (Arc::new(committee), Thresholds::of(n));
         let slots = slots(thresholds, &mut rng);
