@@ -257,7 +257,7 @@ async fn a_slow_page_arrives_if_only_home_admits_the_reader() {
 #[tokio::test]
 async fn a_slow_stranger_does_not_hold_a_reader_whom_all_others_deny() {
     let mut addresses = vec![locked_port(); 4];
-    addresses[1] = slow_port(Log::new(&[]).page(0), 20).await;
+    addresses[1] = slow_port(Log::new(&[]).page(0), 60).await;
     let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
     let mut search = client.scan(b"alice", Slot(0)..Slot(2));
     let answer = timeout(DEADLINE, search.next()).await.unwrap().map(drop);

@@ -42,13 +42,13 @@ async fn each_retry_of_a_read_goes_on_where_the_last_was_left() {
     let validity = Validity::after(payer.head().await.unwrap(), Validity::LONGEST);
     let [repeated, new] =
         [b"1", b"2"].map(|key| Payment::new(validity, key, ["bob"], key).unwrap());
-    payer.pay(&repeated).await.unwrap();
+    payer.submit(repeated.bytes().clone()).await.unwrap();
     let mut from = Slot(0);
     for filler in 0..PAGES {
         from = payer.submit(vec![filler; 600_000].into()).await.unwrap().position.slot.next();
     }
-    direct(&cluster, 2).pay(&repeated).await.unwrap();
-    let paid = payer.pay(&new).await.unwrap().position();
+    direct(&cluster, 2).submit(repeated.bytes().clone()).await.unwrap();
+    let paid = payer.submit(new.bytes().clone()).await.unwrap().position;
 
     let (_gateway, app) = start_with(&cluster, 0, &["--via", "0", "--dir", "memos"]);
     for _ in 0..RETRIES {

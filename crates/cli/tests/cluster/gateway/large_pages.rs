@@ -185,7 +185,7 @@ async fn reads_do_not_hold_a_batch_of_many_tiny_transactions_while_they_look_bac
     let payer = direct(&cluster, 1);
     let validity = Validity::after(payer.head().await.unwrap(), Validity::LONGEST);
     let repeated = Payment::new(validity, b"1", ["bob"], b"1").unwrap();
-    payer.pay(&repeated).await.unwrap();
+    payer.submit(repeated.bytes().clone()).await.unwrap();
     let from = direct(&cluster, 0).submit(repeated.bytes().clone()).await.unwrap().position.slot;
     let (gateway, app) = start_with(&cluster, 0, &["--via", "0"]);
     let request = ReadRequest { from: from.0, follow: true, ..all_entries() };
