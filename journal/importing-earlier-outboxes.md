@@ -20,9 +20,9 @@ We did not read the old index. It was derived, and needed the insides of its lib
 ## Pending payments
 
 The old outbox stored a draft, and then a stamp from which the exact envelope could be made again with its seal and salt. We do not make it again. A valid copy with the
-same key and data, and at least the draft's topics, is what a payee has booked, whoever sent it. That drops the seals' MACs from the import altogether.
+same key and data, and at least the draft's topics, is what a payee has booked, whoever sent it.
 
-The search reads only the slots in which a stamped payment was valid, so an outbox with nothing pending needs none. It ends at the gateway's first takeover, which is
+The search reads only the slots in which a stamped payment was valid, and ends at the gateway's first takeover, which is
 beyond the cut-over. What it does not find is paid through the chain. That step is recorded when it ends, since offering those payments at every start would pay them again
 once the chain had forgotten their keys.
 
@@ -32,8 +32,14 @@ We first wanted to take every payment in the outbox's name from the log, which w
 would then make a healthy gateway say "saved" for a payment that it never made. So that is done only where the folder is known to lack keys: its own release had marked it
 as outdated, a closed segment is damaged, or `settled/` is shorter than `pending/` remembers. There a planted key is the lesser harm.
 
-**What remains.** Starting this release on an unmarked backup is the operator's word that it is the newest. And an expired key in a damaged segment has left nothing in the log,
-so its retry would be paid.
+That left an unmarked backup to a sentence in the manual, although 190bdfcc itself would have stopped on it. An independent review imported a backup that was five seconds old,
+and the applications' retries paid 7,600 of 23,200 keys twice, with no warning. So the import now makes that release's own check once: it reads the outbox's seals from where the folder
+had stopped, and a seal with a true MAC that the folder has not made shows that it lacks keys. A stranger cannot make one. The cost is that new keys wait for that one read.
+
+A folder that lacks keys may also lack the word that one of its pending payments had expired. It therefore pays none of them unasked.
+
+**What remains.** 77a5a8b made no seals, so its backups pass, as they did under that release. So does a machine that was resumed with its memory and stopped again before it had read
+its original's seals, if it has reached their numbers. And a missing key that had expired has left nothing in the log, so its retry would be paid.
 
 ## `submit --key`
 

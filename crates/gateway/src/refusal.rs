@@ -56,7 +56,7 @@ pub enum Refusal {
     Behind(Slot),
 
     #[error(
-        "the earlier release's outbox lacks keys, and the log is being searched for them; try again \
+        "the earlier release's outbox may lack keys, and the log is being searched for them; try again \
          later with the same key"
     )]
     Importing,

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use serde_json::{Map, Value};
+use tidelog_core::{Payment, Slot, Validity};
 use tidelog_store::{FolderDisk, RecordLog};
 
 use crate::gateway::harness::{App, insist, position, start_in};
@@ -144,21 +145,42 @@ async fn an_import_that_began_with_no_validator_answers_settled_keys_and_ends_af
     assert_eq!(counted(&cluster), each_once(&cluster));
 }
 
-#[tokio::test]
-async fn the_keys_that_an_earlier_outbox_has_lost_are_taken_from_the_log() {
-    let cluster = upgraded("190bdfcc");
-    fs::remove_dir_all(cluster.path(OUTBOX).join("settled")).unwrap();
+/// Puts an empty log in the place of one of the outbox's.
+fn emptied(cluster: &Cluster, log: &'static str) -> RecordLog {
+    fs::remove_dir_all(cluster.path(OUTBOX).join(log)).unwrap();
     let disk = Arc::new(FolderDisk::open(cluster.path(OUTBOX)).unwrap());
-    RecordLog::open(disk, "settled", u64::MAX).unwrap();
+    RecordLog::open(disk, log, u64::MAX).unwrap()
+}
 
-    let (_gateway, app) = gateway(&cluster);
-    for (key, answer) in earlier_answers(&cluster) {
+async fn assert_retries_count_once(cluster: &Cluster) {
+    let (_gateway, app) = gateway(cluster);
+    for (key, answer) in earlier_answers(cluster) {
         assert_eq!(position(&pay(&app, &key).await), position(&answer));
     }
     for key in ["in-the-log", "lost", "never-sent"] {
         pay(&app, key).await;
     }
-    assert_eq!(counted(&cluster), each_once(&cluster));
+    assert_eq!(counted(cluster), each_once(cluster));
+}
+
+#[tokio::test]
+async fn the_keys_that_an_earlier_outbox_has_lost_are_taken_from_the_log() {
+    let cluster = upgraded("190bdfcc");
+    emptied(&cluster, "settled");
+    assert_retries_count_once(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_an_earlier_outbox_pays_no_key_again_and_none_unasked() {
+    let cluster = upgraded("190bdfcc");
+    emptied(&cluster, "settled");
+    // All that it holds is one draft, of which its original may have said since that it never counts.
+    let draft = Payment::new(Validity::after(Slot(0), 1), b"expired", ["bob"], b"10").unwrap();
+    let (mut pending, kind_of_drafts) = (emptied(&cluster, "pending"), 0_u32);
+    pending.push(&(kind_of_drafts, vec![draft.bytes()])).unwrap();
+    pending.sync().unwrap();
+    drop(pending);
+    assert_retries_count_once(&cluster).await;
 }
 
 #[test]

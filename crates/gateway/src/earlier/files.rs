@@ -13,6 +13,7 @@ use tidelog_core::{Digest, Payment, Slot, Validity};
 use tidelog_store::{Disk, Error, Location, RecordLog};
 
 use super::error::ImportError;
+use super::seals::{Made, Sealer, Serial};
 use super::settlement::Settlement;
 
 const LABELS: &str = "identity";
@@ -25,6 +26,10 @@ const SEALED: u32 = 5;
 const UNSEALED: u32 = 1;
 /// No earlier release knows this one, so none can change an outbox whose import has begun.
 const IMPORTED: u32 = 6;
+
+/// The first bytes of the outbox's own topics, after which each has its name.
+const TOPIC_OF_PAYMENTS: u8 = 0xff;
+const TOPIC_OF_SEALS: u8 = 0xfe;
 
 /// A record of `settled/`: the outbox's time, and what was settled then.
 pub(super) type Settled = (u64, Settlement);
@@ -48,7 +53,7 @@ struct Owner {
 #[derive(Deserialize)]
 struct SealedLabel {
     _owner: Owner,
-    _secret: [u8; 32],
+    secret: [u8; 32],
     _home: (u64, Option<Duration>),
     /// Where the log has shown that a copy paid.
     outdated_at: Option<Slot>,
@@ -70,8 +75,10 @@ const IMITATED: u32 = 2;
 pub(super) struct Label {
     /// The topic that all its payments have.
     pub topic: Bytes,
-    /// Whether its own release had found that it lacks keys.
-    pub lacks_keys: bool,
+    /// Where its own release had found a payment that it lacks.
+    pub lacks_key_at: Option<Slot>,
+    /// `None` if it has made no seals.
+    pub sealer: Option<Sealer>,
 }
 
 impl Label {
@@ -91,13 +98,15 @@ impl Label {
             return Err(ImportError::Foreign { found: owner.cluster, expected: cluster });
         }
         let mut log = open(disk, LABELS)?;
-        let lacks_keys = match owner.format {
-            UNOPENED | UNSEALED => false,
+        let topic = |kind| Bytes::from([&[kind][..], &owner.name.to_be_bytes()].concat());
+        let (lacks_key_at, sealer) = match owner.format {
+            UNOPENED | UNSEALED => (None, None),
             SEALED => {
-                let SealedLabel { outdated_at, conversion, .. } = log.read(location)?;
-                let is_suspect =
-                    |it: Conversion| it.suspect_at.is_some() && it.assurance != IMITATED;
-                outdated_at.is_some() || conversion.is_some_and(is_suspect)
+                let SealedLabel { secret, outdated_at, conversion, .. } = log.read(location)?;
+                let suspect_at =
+                    conversion.filter(|it| it.assurance != IMITATED).and_then(|it| it.suspect_at);
+                let sealer = Sealer { topic: topic(TOPIC_OF_SEALS), secret };
+                (outdated_at.into_iter().chain(suspect_at).min(), Some(sealer))
             }
             other => return Err(ImportError::Format(other)),
         };
@@ -105,8 +114,7 @@ impl Label {
             log.push(&Owner { format: IMPORTED, ..owner })?;
             log.sync()?;
         }
-        let topic = [&[0xff][..], &owner.name.to_be_bytes()].concat().into();
-        Ok(Some(Self { topic, lacks_keys }))
+        Ok(Some(Self { topic: topic(TOPIC_OF_PAYMENTS), lacks_key_at, sealer }))
     }
 }
 
@@ -125,8 +133,10 @@ enum Record {
     Progress {
         _time: u64,
         settled_end: (u32, u64),
+        unread: Slot,
+        serials: Vec<Serial>,
     },
-    StampWithSeal(Stamp),
+    StampWithSeal(Stamp, Serial),
 }
 
 #[derive(Deserialize)]
@@ -144,6 +154,7 @@ pub(super) struct Pending {
     pub payments: BTreeMap<Vec<u8>, (Payment, Option<Range<Slot>>)>,
     /// The last segment of `settled/` and its size, as far as they are known to have come.
     pub settled_end: (u32, u64),
+    pub seals: Made,
 }
 
 impl Pending {
@@ -154,13 +165,19 @@ impl Pending {
             |group: Vec<Bytes>| Vec::from_iter(group.into_iter().filter_map(Payment::parse));
         for segment in log.segments() {
             for (location, record) in log.scan(segment)? {
+                if let Record::StampWithSeal(_, serial) = record {
+                    pending.seals.add(serial);
+                }
                 match record {
                     Record::Drafts(group) => unstamped.push((location, parse(group))),
                     Record::Kept(group) => pending.add(parse(group), |it| Some(it.validity())),
-                    Record::Progress { settled_end, .. } => pending.settled_end = settled_end,
+                    Record::Progress { settled_end, unread, serials, .. } => {
+                        (pending.settled_end, pending.seals.unread) = (settled_end, unread);
+                        serials.into_iter().for_each(|it| pending.seals.add(it));
+                    }
                     Record::Stamp(stamp)
                     | Record::StampWithUnboundSeal(stamp)
-                    | Record::StampWithSeal(stamp) => {
+                    | Record::StampWithSeal(stamp, _) => {
                         let Stamp { through, expiry, lifetime } = stamp;
                         let groups = unstamped.partition_point(|(group, _)| *group <= through);
                         for (_, group) in unstamped.drain(..groups) {

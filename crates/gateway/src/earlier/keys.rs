@@ -14,6 +14,7 @@ use tidelog_store::{Disk, Error, Location, RecordLog};
 
 use super::error::ImportError;
 use super::files::{self, Label, Pending, SETTLED, Settled};
+use super::seals::{Made, Sealer};
 use super::settlement::Settlement;
 use crate::key_header::key_in_header;
 
@@ -44,14 +45,33 @@ enum Record {
 /// How far the import has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Step {
-    Listed {
-        /// Those that may hold an unsettled payment.
-        slots: Range<Slot>,
-        /// Whether they may also hold keys that the outbox does not know.
-        lacks_keys: bool,
-    },
+    /// Its keys are listed, and the log has yet to show whether it is a backup.
+    Unchecked(Search, Sealer, Made),
+    Listed(Search),
     Searched,
     Paid,
+}
+
+/// What to look for in the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Search {
+    /// Those that may hold an unsettled payment.
+    pub slots: Option<Range<Slot>>,
+    /// Whether they may also hold keys that the outbox does not know.
+    lacks_keys: bool,
+}
+
+impl Search {
+    fn include(&mut self, more: Range<Slot>) {
+        let slots = self.slots.get_or_insert(more.clone());
+        *slots = slots.start.min(more.start)..slots.end.max(more.end);
+    }
+
+    /// Makes it take every payment that the outbox lacks, of those that were valid in `slot` or later.
+    pub fn include_missing(&mut self, slot: Slot) {
+        self.include(slot.minus(Validity::LONGEST.into())..Slot(u64::MAX));
+        self.lacks_keys = true;
+    }
 }
 
 /// What has become of an earlier payment.
@@ -184,8 +204,9 @@ impl Earlier {
     }
 
     /// Whether no key can be called new until the search has ended.
-    pub fn lacks_keys(&self) -> bool {
-        matches!(self.step(), Step::Listed { lacks_keys: true, .. })
+    pub fn may_lack_keys(&self) -> bool {
+        let step = &self.progress.lock().step;
+        matches!(step, Some(Step::Unchecked(..) | Step::Listed(Search { lacks_keys: true, .. })))
     }
 
     /// The payment with `key`. Earlier releases took outer spaces and quotes for part of a key, and such a
@@ -236,7 +257,7 @@ impl Earlier {
         let known = |(_, (payment, position)): (_, &(Payment, Option<Position>))| {
             let fate = match (position, &progress.step) {
                 (Some(position), _) => Fate::Saved(*position),
-                (None, Some(Step::Listed { .. })) => Fate::Undecided,
+                (None, Some(Step::Unchecked(..) | Step::Listed(_))) => Fate::Undecided,
                 (None, _) => Fate::Signed(signed(payment)),
             };
             Known { fate, payment: payment.clone(), settlement: None }
@@ -266,15 +287,16 @@ impl Earlier {
 
     /// Takes note of a valid copy of `payment`. Copies must come in the log's order.
     pub(super) fn note(&self, position: Position, payment: Payment) -> Result<(), ImportError> {
+        let is_missing = self.may_lack_keys() && payment.topics().any(|it| it == self.topic);
         let is_news =
             match self.get(payment.key(), None)?.filter(|it| it.payment.key() == payment.key()) {
                 // Seals and salts were added when it was sent, so it may have more topics than its draft.
                 Some(Known { fate: Fate::Undecided, payment: draft, .. }) => {
-                    draft.data() == payment.data()
-                        && draft.topics().all(|topic| payment.topics().any(|it| it == topic))
+                    let has = |topic| payment.topics().any(|it| it == topic);
+                    is_missing || (draft.data() == payment.data() && draft.topics().all(has))
                 }
                 Some(_) => false,
-                None => self.lacks_keys() && payment.topics().any(|it| it == self.topic),
+                None => is_missing,
             };
         if is_news {
             self.add(Record::Unsettled(vec![(payment.bytes().clone(), Some(position))]))?;
@@ -282,8 +304,14 @@ impl Earlier {
         Ok(())
     }
 
+    pub(super) fn mark_checked(&self, search: Search) -> Result<(), ImportError> {
+        Ok(self.write(Record::Reached(Step::Listed(search)))?)
+    }
+
+    /// An outbox that lacks keys may also lack the word that a payment has expired. So it pays only on a retry.
     pub(super) fn mark_searched(&self) -> Result<(), ImportError> {
-        Ok(self.write(Record::Reached(Step::Searched))?)
+        let step = if self.may_lack_keys() { Step::Paid } else { Step::Searched };
+        Ok(self.write(Record::Reached(step))?)
     }
 
     /// For a record that the search would make again, from the same log, if it were lost.
@@ -309,7 +337,7 @@ fn list(
     settled: &RecordLog,
     log: &mut RecordLog,
 ) -> Result<(), Error> {
-    let Pending { mut payments, settled_end } = Pending::read(disk)?;
+    let Pending { mut payments, settled_end, seals } = Pending::read(disk)?;
     log.push(&Record::Begun)?;
     // The slot of the last settlement before any that is missing.
     let (mut reached, mut gap, mut count) = (Slot(0), None, 0);
@@ -341,19 +369,21 @@ fn list(
         log.sync()?;
     }
     let is_cut_short = (*settled.segments().end(), settled.last_size()) < settled_end;
-    let gap = gap.or((label.lacks_keys || is_cut_short).then_some(reached));
+    let marked = label.lacks_key_at.map(|slot| slot.min(reached));
+    let gap = [gap, marked, is_cut_short.then_some(reached)].into_iter().flatten().min();
 
     let unsettled = Vec::from_iter(payments.values().map(|(it, _)| (it.bytes().clone(), None)));
     for some in unsettled.chunks(PER_RECORD) {
         log.push(&Record::Unsettled(some.to_vec()))?;
     }
-    let missing = gap.map(|slot| slot.minus(Validity::LONGEST.into())..Slot(u64::MAX));
-    let ranges = payments.into_values().filter_map(|(_, slots)| slots).chain(missing);
-    let slots = ranges.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end));
-    let lacks_keys = gap.is_some();
-    log.push(&Record::Reached(
-        slots.map_or(Step::Searched, |slots| Step::Listed { slots, lacks_keys }),
-    ))?;
+    let mut search = Search::default();
+    payments.into_values().filter_map(|(_, slots)| slots).for_each(|slots| search.include(slots));
+    gap.into_iter().for_each(|slot| search.include_missing(slot));
+    log.push(&Record::Reached(match label.sealer.clone() {
+        Some(sealer) => Step::Unchecked(search, sealer, seals),
+        None if search.slots.is_some() => Step::Listed(search),
+        None => Step::Searched,
+    }))?;
     log.sync()
 }
 

@@ -4,8 +4,8 @@
 //! The outbox's records stay where they are, and are imported once, in three steps that a crash only repeats:
 //!
 //! 1. [`Earlier::open`] lists its keys, and marks it so that its own release refuses it.
-//! 2. [`Import::search`] looks in the log for the payments that were still pending. That is final only up
-//!    to a slot beyond the cut-over, after which no unsigned payment can count.
+//! 2. [`Import::search`] looks in the log for the payments that were still pending, and for any that the
+//!    folder lacks. That is final only up to a slot beyond the cut-over, after which no unsigned payment can count.
 //! 3. Those that never counted are [paid](Import::unpaid) through the chain, under their keys.
 //!
 //! This module is all that the gateway knows of the earlier formats.
@@ -14,6 +14,7 @@ mod answers;
 mod error;
 mod files;
 mod keys;
+mod seals;
 mod search;
 mod settlement;
 
