@@ -54,6 +54,12 @@ A retry is known by 16 bytes of its envelope's hash, so its position needs no ba
 Pending keys are written to a journal although their batch is written too. Without it, a key that was shown as `pending` could be lost while it waited for a batch.
 The journal is synced when a batch is signed or a key is shown, and not for each request. A batch then costs three syncs, and a payment none.
 
+## When a key is unknown
+
+A gateway first said 404 from its index alone. An independent review deleted the newest file of `links/`, and got 404 for keys that the same gateway had called saved. A backup and a standby
+did the same. `submit --lines` asks where its known lines end, and so paid a moved line twice. Refusing only after a second of known lag left out the start, where the lag is not known yet.
+So an unknown key now costs a poll, and the reading of whatever that shows. It is one validator's word, and a 404 is still no "never". The price is that a gateway with no validator says 503.
+
 ## What is left
 
 - Coding and signing run on the machine's thread, which the design reckons at 3 µs a payment. That would be most of a core at 250,000 a second. Coding does not depend on the chain hash, so it can move to other threads.

@@ -77,6 +77,7 @@ pub struct Payer {
     back_off: BackOff,
     yields_until: Duration,
     is_asked_to_write: bool,
+    asked_to_poll_at: Option<Duration>,
 }
 
 impl Payer {
@@ -107,6 +108,7 @@ impl Payer {
             back_off: BackOff::default(),
             yields_until: Duration::ZERO,
             is_asked_to_write: false,
+            asked_to_poll_at: None,
         }
     }
 
@@ -125,6 +127,12 @@ impl Payer {
     pub fn handle_claim(&mut self, now: Duration) {
         self.handle_timeout(now);
         self.is_asked_to_write = true;
+    }
+
+    /// Makes it ask soon whether the chain has grown, until [`polled_at`](Self::polled_at) is `now` or later.
+    pub fn handle_doubt(&mut self, now: Duration) {
+        self.handle_timeout(now);
+        self.asked_to_poll_at = Some(now);
     }
 
     /// Names the validator that it should use when it can, if that was not known at the start.
@@ -347,7 +355,7 @@ impl Payer {
     fn poll(&mut self) {
         if self.reader.is_idle() {
             let (query, is_idle) = (self.reader.poll(self.tip()), self.unanswered() == 0);
-            let failure_at = self.carriers.failure_at();
+            let failure_at = self.carriers.failure_at().max(self.asked_to_poll_at);
             self.polls.advance(self.now, &mut self.network, query, is_idle, failure_at);
         }
     }

@@ -19,8 +19,8 @@ use crate::metrics::Metrics;
 use crate::receipts::Receipts;
 use crate::request::{self, repeats};
 
-/// How long a single request waits for an empty folder to read the chain.
-const START_WAIT: Duration = Duration::from_secs(5);
+/// How long a single request waits for the chain to be read.
+const READ_WAIT: Duration = Duration::from_secs(5);
 /// A gateway is not ready once it has been reading another's batches for this long without catching up.
 const LONGEST_BEHIND: Duration = Duration::from_secs(10);
 
@@ -160,7 +160,9 @@ impl Payments {
     /// Waits for the outcome of each, or says why it gets none.
     pub async fn outcomes(&self, accepted: Accepted) -> Result<Vec<Reply>, Refusal> {
         let (Accepted { mut replies, settled, since, earlier }, mut failure) = (accepted, None);
-        for Settled { place, record, other } in settled.await.map_err(|_| self.driver.halted())? {
+        for Settled { place, record, other } in
+            settled.await.map_err(|_| self.driver.why_dropped())?
+        {
             replies[place] = Some(match other {
                 Some(request) => self.compare(record, &request, &mut failure).await,
                 None => Ok(record.into()),
@@ -196,12 +198,24 @@ impl Payments {
     }
 
     async fn status_in_chain(&self, key: &[u8]) -> Result<Status, Refusal> {
-        let known = self.patiently(Wait::Briefly, || self.driver.status(KeyHash::of(key)));
-        Ok(match known.await?.ok_or(Refusal::UnknownKey)? {
+        Ok(match self.look_up(KeyHash::of(key)).await? {
             Known::Pending => Status::Pending,
             Known::Settled(Record { content: None, .. }) => Status::Cancelled,
             Known::Settled(record) => Status::Saved(Box::new(self.receipts.of(record).await?)),
         })
+    }
+
+    /// A folder may be old or damaged, and another copy may pay. So the chain is read before a key is called unknown.
+    async fn look_up(&self, key: KeyHash) -> Result<Known, Refusal> {
+        let ask = || self.patiently(Wait::Briefly, || self.driver.status(key));
+        if let Some(known) = ask().await? {
+            return Ok(known);
+        }
+        let refusal = match timeout(READ_WAIT, self.driver.catch_up()).await {
+            Ok(read) => read.map(|()| Refusal::UnknownKey)?,
+            Err(_) => Refusal::Behind(self.driver.condition().map_err(Refusal::Halted)?.next_slot),
+        };
+        ask().await?.ok_or(refusal)
     }
 
     /// Decides what an earlier outbox had left pending, and pays what has not counted (rule X17).
@@ -281,7 +295,7 @@ impl Payments {
                 }
                 (Err(starting @ Refusal::Starting(_)), Wait::Briefly) => {
                     let started = self.driver.wait_for(|it| it.role != Role::Starting);
-                    timeout(START_WAIT, started).await.map_err(|_| starting)??;
+                    timeout(READ_WAIT, started).await.map_err(|_| starting)??;
                 }
                 (result, _) => return result,
             }

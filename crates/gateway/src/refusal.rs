@@ -50,8 +50,8 @@ pub enum Refusal {
     )]
     Starting(Slot),
     #[error(
-        "the gateway is still reading what another one has paid from its account, and has got to slot {0}. If \
-         that number does not rise, see that a validator lets it read"
+        "the gateway is still reading what may have been paid from its account, and has got to slot {0}. If \
+         that number does not rise, see that it reaches a validator that lets it read"
     )]
     Behind(Slot),
 

@@ -70,6 +70,12 @@ impl Handle {
         }
     }
 
+    /// Waits until it has read all that a validator, asked from now on, says the chain has.
+    pub async fn catch_up(&self) -> Result<(), Refusal> {
+        let asked_at = self.call(Message::Doubt).await?;
+        self.wait_for(|state| state.read_at >= Some(asked_at)).await.map(drop)
+    }
+
     /// Waits for a state that `is_wanted`. It fails if the folder is halted.
     pub async fn wait_for(&self, is_wanted: impl Fn(&State) -> bool) -> Result<State, Refusal> {
         let mut condition = self.condition.clone();
@@ -82,8 +88,11 @@ impl Handle {
     }
 
     /// What to tell somebody whose request the thread has dropped.
-    pub fn halted(&self) -> Refusal {
-        Refusal::Halted(self.condition().err().unwrap_or("its disk has just failed".into()))
+    pub fn why_dropped(&self) -> Refusal {
+        match self.condition() {
+            Ok(State { role: Role::CutOff, .. }) => Refusal::CutOff,
+            other => Refusal::Halted(other.err().unwrap_or("its disk has just failed".into())),
+        }
     }
 
     async fn call<T>(
@@ -91,8 +100,8 @@ impl Handle {
         message: impl FnOnce(oneshot::Sender<Result<T, Refusal>>) -> Message,
     ) -> Result<T, Refusal> {
         let (reply, result) = oneshot::channel();
-        self.messages.send(message(reply)).await.map_err(|_| self.halted())?;
-        result.await.map_err(|_| self.halted())?
+        self.messages.send(message(reply)).await.map_err(|_| self.why_dropped())?;
+        result.await.map_err(|_| self.why_dropped())?
     }
 }
 

@@ -20,8 +20,6 @@ use crate::{Error, Refusal};
 
 /// How often it does what no event asks for.
 const TICK: Duration = Duration::from_millis(250);
-/// A gateway that has had another's batches to read for this long calls no key unknown.
-const FAR_BEHIND: Duration = Duration::from_secs(1);
 
 /// All that a session is made from.
 pub struct Setup {
@@ -53,6 +51,7 @@ pub struct Session {
     opened: (Duration, Instant),
     ticked_at: Duration,
     caught_up_at: Duration,
+    read_at: Option<Duration>,
     counted_moves: u64,
     /// What this round tells callers, once it is committed.
     releases: Vec<Release>,
@@ -81,6 +80,7 @@ impl Session {
             opened: (now, Instant::now()),
             ticked_at: now,
             caught_up_at: now,
+            read_at: None,
             counted_moves: 0,
             releases: Vec::new(),
             has_shown_pending: false,
@@ -99,6 +99,10 @@ impl Session {
             let before = report.send_replace(Ok(state));
             announce(before.ok(), state);
             self.releases.drain(..).for_each(|release| release());
+            if state.role == Role::CutOff {
+                // Only a gateway that has the spare can end their keys.
+                self.waiting = Waiting::default();
+            }
 
             let due =
                 self.payer.poll_timeout().into_iter().fold(self.ticked_at + TICK, Duration::min);
@@ -149,6 +153,11 @@ impl Session {
             Message::Claim(reply) => {
                 self.payer.handle_claim(self.now());
                 Box::new(|| drop(reply.send(Ok(()))))
+            }
+            Message::Doubt(reply) => {
+                let now = self.now();
+                self.payer.handle_doubt(now);
+                Box::new(move || drop(reply.send(Ok(now))))
             }
         };
         self.releases.push(release);
@@ -204,10 +213,9 @@ impl Session {
             self.has_shown_pending = true;
             return Ok(Ok(Some(Known::Pending)));
         }
-        let State { role, behind, next_slot, .. } = self.state();
+        let State { role, next_slot, .. } = self.state();
         Ok(match self.look_up(key)? {
             Ok(None) if role == Role::Starting => Err(Refusal::Starting(next_slot)),
-            Ok(None) if behind >= FAR_BEHIND => Err(Refusal::Behind(next_slot)),
             found => found,
         })
     }
@@ -247,7 +255,7 @@ impl Session {
             self.folder.make_room(now)?;
         }
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
-            self.caught_up_at = now;
+            (self.caught_up_at, self.read_at) = (now, self.payer.polled_at());
         }
         let moves = self.payer.moves();
         self.metrics.moves.inc_by(moves - std::mem::replace(&mut self.counted_moves, moves));
@@ -296,6 +304,7 @@ impl Session {
             carrier: self.payer.carrier(),
             next_slot: self.payer.tip().map_or(Slot(0), |tip| tip.next_slot),
             behind: self.now() - self.caught_up_at,
+            read_at: self.read_at,
         }
     }
 }

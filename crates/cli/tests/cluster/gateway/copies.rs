@@ -1,10 +1,14 @@
 //! Several gateways for one account: standbys, copies, backups, resumed machines and spare keys.
 
 use futures::future::join_all;
+use futures::stream;
 use rustix::process::Signal;
+use tidelog_gateway::api::SubmitRequest;
+use tokio::time::timeout;
 
+use super::grpc::payment;
 use super::harness::*;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, TIMEOUT};
 
 /// Leaves "outbox" and its copy "copy", which both have paid the key "before".
 async fn with_a_copy() -> Cluster {
@@ -120,6 +124,54 @@ async fn a_spare_key_cuts_a_thief_off_unasked_and_knows_what_was_paid() {
     assert_eq!(position(&app.pay("1", "", "10").await), paid);
     app.pay("3", "", "10").await;
     assert!(counted(&cluster, 2).await.keys().eq(["1", "3"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whoever_waits_at_a_gateway_that_is_cut_off_is_sent_to_the_spare() {
+    let (mut cluster, old, app) = start_alone(&[]).await;
+    let waiting = tokio::spawn({
+        let request = SubmitRequest { payments: vec![payment("pending", "10")] };
+        let mut stub = app.grpc();
+        async move { stub.submit(stream::iter([request])).await?.into_inner().message().await }
+    });
+    app.state("pending").await;
+    old.signal(Signal::STOP);
+    cluster.start_all();
+    let (_gateway, spare) = start_in(&cluster, "spare", 1, &SPARE);
+    spare.pay("other", "", "10").await;
+    old.signal(Signal::CONT);
+    let refusal = timeout(TIMEOUT, waiting).await.expect("it waits for ever").unwrap().unwrap_err();
+    assert!(refusal.message().contains("a spare key"), "{refusal}");
+    spare.pay("pending", "", "10").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_calls_no_key_unknown_before_it_has_read_the_log() {
+    let mut cluster = with_a_copy().await;
+    let (gateway, app) = start(&cluster, &[]);
+    let paid = position(&app.pay("since", "", "10").await);
+    drop(gateway);
+    (0..4).for_each(|node| cluster.kill(node));
+
+    let (_gateway, app) = start_in(&cluster, "copy", 0, &[]);
+    let (status, problem) = send(app.get("/v1/transactions/since")).await;
+    assert!(status == 503 && problem.to_string().contains("still reading"), "{problem}");
+    cluster.start_all();
+    assert_eq!(position(&app.state("since").await), paid);
+    assert_eq!(insist(app.get("/v1/transactions/never")).await.0, 404);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_knows_a_key_as_soon_as_its_validator_has_called_it_saved() {
+    let cluster = Cluster::running(4);
+    let (_writer, app) = start(&cluster, &["--via", "0"]);
+    let (_standby, standby) = start_in(&cluster, "standby", 1, &["--via", "0"]);
+    for key in 0..5 {
+        let paid = position(&app.pay(&key.to_string(), "", "10").await);
+        let (status, state) = insist(standby.get(&format!("/v1/transactions/{key}"))).await;
+        assert_eq!(status, 200, "{state}");
+        assert_eq!(position(&state), paid);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

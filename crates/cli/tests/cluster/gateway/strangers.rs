@@ -46,7 +46,7 @@ async fn idle_sockets_make_way_for_an_application() {
     lone.bind("127.0.0.2:0".parse().unwrap()).unwrap();
     let lone = lone.connect(connect(&app).peer_addr().unwrap()).await.unwrap().into_std().unwrap();
     let idle = Vec::from_iter((0..8400).map(|_| connect(&app)));
-    assert_eq!(send(app.get("/v1/transactions/1")).await.0, 404);
+    assert_eq!(send(app.post("empty", "", "")).await.0, 400);
     assert_eq!((&idle[0]).read(&mut [0]).unwrap(), 0, "the oldest is closed");
     assert!(is_waiting(&lone), "the request waited for a time-out");
 }

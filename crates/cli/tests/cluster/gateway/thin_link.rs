@@ -47,7 +47,7 @@ async fn a_slow_upload_is_saved() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_old_folder_reads_a_batch_that_is_slow_to_come_and_says_so_meanwhile() {
+async fn an_old_folder_reads_a_batch_that_is_slow_to_come_and_calls_no_key_unknown_meanwhile() {
     let (cluster, data) = (Cluster::running(4), "1".repeat(900_000));
     let (gateway, app) = start(&cluster, &[]);
     assert_eq!(send(app.get("/v1/transactions/large")).await.0, 404);
@@ -55,12 +55,7 @@ async fn an_old_folder_reads_a_batch_that_is_slow_to_come_and_says_so_meanwhile(
     let paid = position(&app.pay("large", "", &data).await);
     drop(gateway);
     let (_gateway, app) = start_in(&cluster, "old", 0, &["--via", &link(&cluster).await]);
-    let (status, problem) = loop {
-        match send(app.get("/v1/transactions/large")).await {
-            (404, _) => tokio::time::sleep(Duration::from_millis(50)).await,
-            answer => break answer,
-        }
-    };
-    assert!(status == 503 && problem.to_string().contains("still reading"), "{problem}");
+    let (status, state) = insist(app.get("/v1/transactions/large")).await;
+    assert_eq!(status, 200, "{state}");
     assert_eq!(position(&app.pay("large", "", &data).await), paid);
 }
