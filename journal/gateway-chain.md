@@ -32,6 +32,21 @@ for good reason. So the journal notes up to which slot its keys are known to be 
 Seven rules were each taken out once: n in the digest, a takeover's hash, the mark, the 32 batches that do not count, an empty folder's refusal, the slot above,
 and that a dead batch is no cancellation. Each time a story in `tests/chain/traps.rs` failed. The random schedules alone caught two of the seven, so the stories are needed.
 
+## Reading fast enough
+
+To ask for each batch's own proof was a wrong guess at first. An independent check found that a copy read about 37 small batches a second, no faster than one writer made them,
+so a standby that started late never caught up. A validator has to ask its peers for the acks on an old block, and may do so 20 times a second.
+
+| option | |
+| --- | --- |
+| Raise that rate. | Each block costs every validator a signature, and the reader f + 1 checks. |
+| Leave slots unproven until a key is retried. | A false slot is then found only when an application waits, and the tip's slot is no longer known. |
+| **Prove an old block by its descendants.** | One set of acks covers 256 blocks of about 200 bytes each. Every slot stays proven, and the machine is unchanged. Acks are fetched for a batch's first receipt. |
+
+With that, an empty folder read 1,219 such batches in under 3 s, and a standby kept up with 80 a second. That was one run of a debug build, on a machine that was far too busy for exact figures.
+
+Another check kept a standby behind with one validator that answered each question after a second, which was just in time. A slow question now goes to a second validator too, which takes over if it is twice as quick.
+
 ## The folder
 
 A day of 3,750 payments a second is 324 million keys, and 50 GB allow 154 bytes for each.

@@ -372,3 +372,17 @@ impl TryFrom<SlotProof> for core::SlotProof {
         })
     }
 }
+
+impl crate::OrderedBatch {
+    /// The answer to a request for descendants.
+    pub fn of_descendants(blocks: &[core::Block], acks: &[core::Ack]) -> Self {
+        let descendants = blocks.iter().map(Block::from).collect();
+        Self { descendants, descendant_acks: write_acks(acks), ..Self::default() }
+    }
+
+    /// Its descendants, and the acks on the last.
+    pub fn into_descendants(self) -> Result<(Vec<core::Block>, Vec<core::Ack>), Malformed> {
+        let blocks = self.descendants.into_iter().map(core::Block::try_from);
+        Ok((blocks.collect::<Result<_, _>>()?, read_acks(self.descendant_acks)?))
+    }
+}

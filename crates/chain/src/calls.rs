@@ -30,7 +30,8 @@ pub enum Question {
     Batch(Slot),
 }
 
-/// The answer to the [`Question`] of the same name. The acks of its order proof have been verified.
+/// The answer to the [`Question`] of the same name. The block of its order proof is known to be true: by its acks,
+/// or else by those on a later block.
 #[derive(Clone, Debug)]
 pub enum Answer {
     /// `None` is only the validator's word that it knows no such batch.

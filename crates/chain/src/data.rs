@@ -92,7 +92,7 @@ impl Tip {
 /// The next batch of the chain, proven to count. Its keys have their outcomes for good.
 #[derive(Clone, Debug)]
 pub struct Link {
-    /// Its marked order proof.
+    /// Its marked order proof, which lacks acks if its answer did.
     pub proof: OrderProof,
     /// Its transactions, of which an invalid batch has none.
     pub batch: Batch,

@@ -21,7 +21,7 @@
 //!
 //! 1. **An index.** It keeps the keys of every [`Link`], and looks a key up there before it offers it.
 //! 2. **Order.** What [`Output`] says to store is durable before any later output takes effect.
-//! 3. **Verified answers.** It checks the acks of each order proof, and judges each batch (rule F6).
+//! 3. **Verified answers.** It proves the block of each order proof, and judges each batch (rule F6).
 
 mod calls;
 mod data;

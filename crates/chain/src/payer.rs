@@ -179,8 +179,7 @@ impl Payer {
         self.handle_timeout(now);
         self.carriers.fail(now, &mut self.network, call);
         self.polls.fail(now, &mut self.network, call);
-        if self.questions.get(call).is_some() {
-            self.questions.change_source(now, &mut self.network);
+        if self.questions.fail(now, &mut self.network, call) {
             self.reader.forget_list();
         }
     }
@@ -203,10 +202,14 @@ impl Payer {
     /// When [`handle_timeout`](Self::handle_timeout) is due, once all output has been taken.
     pub fn poll_timeout(&self) -> Option<Duration> {
         let overdue = self.oldest_signed_payment().and_then(|it| self.pending().taken_at(it));
-        let own = [self.questions.timeout(), Some(self.yields_until)];
-        let own =
-            own.into_iter().flatten().chain(overdue.zip(self.deadline).map(|(at, it)| at + it));
-        let all = own.chain(self.network.timeouts()).chain(self.polls.timeouts());
+
+        let own = [self.yields_until]
+            .into_iter()
+            .chain(overdue.zip(self.deadline).map(|(at, it)| at + it));
+        let all = own
+            .chain(self.network.timeouts())
+            .chain(self.polls.timeouts())
+            .chain(self.questions.timeouts());
         all.chain(self.carriers.timeouts(self.unsigned_since())).filter(|at| *at > self.now).min()
     }
 

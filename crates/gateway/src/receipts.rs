@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tidelog_client::{Chains, Client, JudgedBatch};
-use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot, Thresholds};
+use tidelog_client::{Chains, Client};
+use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot, Thresholds, ValidatorId};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -68,44 +68,60 @@ impl Receipts {
     }
 
     async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
-        let (evidence, thresholds) = (self.evidence.clone(), self.thresholds);
-        let code = move |order: OrderProof, batch: Batch| Coded {
-            pages: Pages::under(thresholds, &order.header, &batch),
-            order,
-            batch,
-        };
-        let permit = self.reading.clone().acquire_owned().await;
-        let read = move || {
-            let (_held, (order, bytes)) = (permit, evidence.read(&record)?);
-            let batch = order
-                .as_ref()
-                .zip(bytes)
-                .and_then(|(it, bytes)| Batch::framed(&it.header, bytes).ok());
-            let coded = order.clone().zip(batch).map(|(order, batch)| code(order, batch));
-            Ok::<_, crate::Error>((order, coded.filter(|it| it.pages.is_some())))
-        };
-        let read = blocking(read).await?.map_err(|error| Refusal::ReadFailed(error.to_string()))?;
-        let stored_order = match read {
-            (_, Some(coded)) => return Ok(Arc::new(coded)),
-            (order, None) => order,
-        };
-        let _held = self.fetching.acquire().await;
-        let JudgedBatch { order, batch, .. } = self.fetch(record.position.slot).await?;
+        let (evidence, slot) = (self.evidence.clone(), record.position.slot);
+        let turn = self.reading.clone().acquire_owned().await;
+        let read = blocking(move || (evidence.read(&record), turn).0).await?;
+        let (stored, bytes) = read.map_err(|error| Refusal::ReadFailed(error.to_string()))?;
+        let batch = stored
+            .as_ref()
+            .zip(bytes)
+            .and_then(|(it, bytes)| Batch::framed(&it.header, bytes).ok());
         // The stored proof has the acks of the first answer.
-        blocking(move || Arc::new(code(stored_order.unwrap_or(order), batch.unwrap_or_default())))
-            .await
+        let (order, batch) = match (stored, batch) {
+            (Some(order), Some(batch)) if !order.acks.is_empty() => (order, batch),
+            (_, Some(batch)) => {
+                let order = self.fetch(|validator| self.chains.order(validator, slot)).await?;
+                (self.with_kept_acks(record, order).await?, batch)
+            }
+            (stored, None) => {
+                let fetched = self.fetch(|validator| self.chains.batch(validator, slot)).await?;
+                let order = match stored.filter(|it| !it.acks.is_empty()) {
+                    Some(order) => order,
+                    None => self.with_kept_acks(record, fetched.order).await?,
+                };
+                (order, fetched.batch.unwrap_or_default())
+            }
+        };
+        let (thresholds, _turn) = (self.thresholds, self.reading.acquire().await);
+        let code =
+            move || Coded { pages: Pages::under(thresholds, &order.header, &batch), order, batch };
+        blocking(code).await.map(Arc::new)
     }
 
-    /// Asks the next validator whenever one has failed or is slow, and takes the first batch that comes.
-    async fn fetch(&self, slot: Slot) -> Result<JudgedBatch, Refusal> {
+    async fn with_kept_acks(
+        &self,
+        record: Record,
+        order: OrderProof,
+    ) -> Result<OrderProof, Refusal> {
+        let (evidence, acks) = (self.evidence.clone(), order.acks.clone());
+        let kept = blocking(move || evidence.keep_acks(&record, acks)).await?;
+        Ok(OrderProof { acks: kept.map_err(|error| Refusal::Halted(error.to_string()))?, ..order })
+    }
+
+    /// Asks the next validator whenever one has failed or is slow, and takes the first answer that comes.
+    async fn fetch<T, F>(&self, ask: impl Fn(ValidatorId) -> F) -> Result<T, Refusal>
+    where
+        F: Future<Output = Result<T, tidelog_client::Error>>,
+    {
+        let _turn = self.fetching.acquire().await;
         let (mut validators, mut first_failure) = (self.chains.candidates().into_iter(), None);
         let mut asked = FuturesUnordered::new();
         loop {
             if asked.len() < MOST_ASKED {
-                asked.extend(validators.next().map(|it| self.chains.batch(it, slot)));
+                asked.extend(validators.next().map(&ask));
             }
             match timeout(ASK_ANOTHER_AFTER, asked.next()).await {
-                Ok(Some(Ok(judged))) => return Ok(judged),
+                Ok(Some(Ok(answer))) => return Ok(answer),
                 Ok(Some(Err(error))) => _ = first_failure.get_or_insert(error),
                 Ok(None) => return Err(first_failure.expect("there is a validator").into()),
                 Err(_) => {}

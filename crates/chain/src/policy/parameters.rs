@@ -47,6 +47,9 @@ pub const FIRST_POLLS: usize = 3;
 pub const FIRST_POLLS_WAIT: Duration = Duration::from_millis(500);
 /// The most batches that are fetched at once.
 pub const MOST_FETCHES: usize = 16;
+/// How long a question waits before another validator may be asked too, and the longest time between two such tries.
+pub const RIVAL_AFTER: Duration = Duration::from_millis(150);
+pub const LONGEST_RIVAL_PAUSE: Duration = Duration::from_secs(5);
 
 /// How long a validator is left alone after a failure. That doubles with each further one, up to the longest.
 pub const REST: Duration = Duration::from_millis(50);

@@ -2,6 +2,7 @@
 
 mod copy;
 mod log;
+mod reading;
 mod schedules;
 mod timing;
 mod traps;

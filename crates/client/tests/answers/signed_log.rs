@@ -48,7 +48,7 @@ fn unsigned(key: &str) -> Payment {
 }
 
 pub struct SignedLog {
-    blocks: Vec<FullBlock>,
+    pub blocks: Vec<FullBlock>,
     pub batches: Vec<Batch>,
 }
 

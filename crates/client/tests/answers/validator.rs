@@ -28,6 +28,8 @@ pub enum Script {
     Stream(Box<dyn Fn(ReadRequest) -> BoxStream<'static, Result<Page>> + Send + Sync>),
     /// Reads as that does, but denies the head until it has been asked for it that often.
     Headless(Box<Script>, AtomicI32),
+    /// Answers `GetBatch` in this way.
+    Batch(Box<dyn Fn(BatchRequest) -> OrderedBatch + Send + Sync>),
     /// Gives this for any position.
     Receipt(Box<Receipt>),
     /// Refuses any receipt in this way.
@@ -108,8 +110,9 @@ impl Tidelog for Script {
         Err(unscripted())
     }
 
-    async fn get_batch(&self, _: Request<BatchRequest>) -> Result<Response<OrderedBatch>> {
-        Err(unscripted())
+    async fn get_batch(&self, request: Request<BatchRequest>) -> Result<Response<OrderedBatch>> {
+        let Self::Batch(answer) = self else { return Err(unscripted()) };
+        Ok(Response::new(answer(request.into_inner())))
     }
 
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Result<Response<Receipt>> {

@@ -146,7 +146,7 @@ async fn ask(chains: &Chains, validator: ValidatorId, question: Question) -> Res
         Question::List(query) => Answer::List(chains.list(validator, query).await?.map(Box::new)),
         Question::Order(slot) => Answer::Order(chains.order(validator, slot).await?.into()),
         Question::Batch(slot) => {
-            let judged = chains.batch(validator, slot).await?;
+            let judged = chains.batch_among_many(validator, slot).await?;
             Answer::Batch(judged.order.into(), judged.batch)
         }
     })

@@ -4,6 +4,9 @@
 //! and then has each batch's order proof, its keys and the tip after it, in one record. So the keys and the
 //! chain hash that covers them are stored together or not at all. At a gap the history is cut back, and the
 //! rest is read from the log again. A batch's bytes are needed only for receipts, and may be missing.
+//!
+//! The proof of another gateway's old batch comes without acks. Those are fetched for its first receipt, and
+//! kept in the same segment of `acks/`, so that later receipts are the same.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
@@ -12,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_chain::{KeyRecord, Link, Tip};
-use tidelog_core::{OrderProof, Position, Slot};
+use tidelog_core::{Ack, OrderProof, Position, Slot};
 
 use super::frames::{Appender, Files, numbered};
 use super::index::Index;
@@ -22,6 +25,7 @@ use crate::Error;
 
 const LINKS: &str = "links";
 const BATCHES: &str = "batches";
+const ACKS: &str = "acks";
 /// A segment ends with the batch that takes it to this many keys, since those are in memory.
 const SEGMENT_KEYS: usize = 250_000;
 
@@ -177,7 +181,9 @@ impl History {
         label::write(&self.files, self.owner, Some((number, opening.tip.hash)))?;
         self.segments.pop_front();
         self.index.forget_before(number)?;
-        [LINKS, BATCHES].iter().try_for_each(|it| self.files.remove(&numbered(it, number - 1)))
+        [LINKS, BATCHES, ACKS]
+            .iter()
+            .try_for_each(|it| self.files.remove(&numbered(it, number - 1)))
     }
 }
 
@@ -188,10 +194,33 @@ pub fn evidence(
 ) -> Result<(Option<OrderProof>, Option<Bytes>), Error> {
     let (segment, offset) = record.place;
     let link = files.record::<StoredLink>(&numbered(LINKS, segment), offset.into())?;
-    let Some(link) = link.filter(|it| it.proof.slot == record.position.slot) else {
+    let Some(mut link) = link.filter(|it| it.proof.slot == record.position.slot) else {
         return Ok((None, None));
     };
+    if link.proof.acks.is_empty() {
+        link.proof.acks = find_acks(files, record)?.0.unwrap_or_default();
+    }
     Ok((Some(link.proof), files.record(&numbered(BATCHES, segment), link.batch_offset)?))
+}
+
+/// Keeps `acks` for the block of a key, unless others are kept already, and returns those that are. Calls must take turns.
+pub fn keep_acks(files: &Files, record: &Record, acks: Vec<Ack>) -> Result<Vec<Ack>, Error> {
+    let (kept, end) = find_acks(files, record)?;
+    if let Some(kept) = kept {
+        return Ok(kept);
+    }
+    let mut file = Appender::open(files, numbered(ACKS, record.place.0), end)?;
+    file.push(&(record.position.slot, &acks))?;
+    file.sync().map(|()| acks)
+}
+
+/// The acks that are kept for the block of a key, or else where the next record goes.
+fn find_acks(files: &Files, record: &Record) -> Result<(Option<Vec<Ack>>, u64), Error> {
+    let path = numbered(ACKS, record.place.0);
+    let mut scan = files.scan(&path)?;
+    let mut records = std::iter::from_fn(|| scan.next::<(Slot, Vec<Ack>)>()).flatten();
+    let found = records.find(|(slot, _)| *slot == record.position.slot);
+    Ok((found.map(|(_, acks)| acks), scan.offset()))
 }
 
 /// Makes an index of the runs that fit, and of the segments that have none. It cuts `segments` back to the first gap.
@@ -240,7 +269,7 @@ fn fill_index(
 
 fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Error> {
     let kept = segments.front().map_or(0..0, |it| it.number..it.number + segments.len() as u32);
-    for folder in [LINKS, BATCHES] {
+    for folder in [LINKS, BATCHES, ACKS] {
         for number in files.numbers(folder)?.into_iter().filter(|it| !kept.contains(it)) {
             // The newest file can be the torn beginning of a segment, and older ones were being forgotten.
             if folder == LINKS && number > kept.end {

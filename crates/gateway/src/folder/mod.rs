@@ -6,6 +6,7 @@
 //! | `journal/` | pending keys and signed batches | those keys are paid when they are retried |
 //! | `links/` | each batch's order proof and keys | they are read from the log again |
 //! | `keys/` | an index of those keys | it is made again from `links/` |
+//! | `acks/` | the acks that some of those proofs came without | they are fetched again |
 //! | `batches/` | the batches, while there is room | they are fetched when a receipt is asked for |
 //!
 //! One invariant makes all of that safe: **the index has every key from the history's beginning to its tip.**
@@ -25,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_chain::{Backlog, KeyHash, Link, Pending, Signing, Tip};
-use tidelog_core::{Envelope, OrderProof};
+use tidelog_core::{Ack, Envelope, OrderProof};
 use tidelog_store::Disk;
 
 use self::frames::Files;
@@ -82,19 +83,28 @@ pub struct Folder {
     usage: Usage,
 }
 
-/// Reads what receipts are made of, on any thread.
+/// Has what receipts are made of, on any thread.
 #[derive(Clone)]
-pub struct Evidence(Files);
+pub struct Evidence {
+    files: Files,
+    writing: Arc<parking_lot::Mutex<()>>,
+}
 
 impl Evidence {
     /// For the folder on `disk`.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self(Files(disk))
+        Self { files: Files(disk), writing: Arc::default() }
     }
 
     /// The order proof and the batch of a key, as far as the folder still has them.
     pub fn read(&self, record: &Record) -> Result<(Option<OrderProof>, Option<Bytes>), Error> {
-        history::evidence(&self.0, record)
+        history::evidence(&self.files, record)
+    }
+
+    /// Keeps `acks` for a key whose order proof has none. It returns those that were kept first.
+    pub fn keep_acks(&self, record: &Record, acks: Vec<Ack>) -> Result<Vec<Ack>, Error> {
+        let _turn = self.writing.lock();
+        history::keep_acks(&self.files, record, acks)
     }
 }
 

@@ -143,7 +143,7 @@ async fn get_batch(
 ) -> Result<Response, Failed> {
     let mut permit = Permit::of(request.extensions())?.for_paying();
     let asked: BatchRequest = only_message(request, &permit).await?;
-    if asked.body {
+    if asked.body || asked.descendants {
         permit = permit.require(Right::Read)?;
     }
     let mut bill = permit.bill();

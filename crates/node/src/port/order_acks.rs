@@ -76,6 +76,12 @@ impl OrderAcks {
         }
     }
 
+    /// Whether the acks on `block` would have to wait for a turn.
+    pub fn are_scarce(&self, block: &Block, newest: BlockNumber) -> bool {
+        is_old(block, newest)
+            && !matches!(self.known.lock().peek(&block.number), Some(Known::Acked(_)))
+    }
+
     /// Asks the orderer, unless somebody else has done so while this waited for its turn.
     async fn ask(
         &self,
@@ -83,7 +89,7 @@ impl OrderAcks {
         newest: BlockNumber,
         permit: &Permit,
     ) -> Result<(), Rejection> {
-        if block.number.plus(RECENT_BLOCKS) < newest {
+        if is_old(block, newest) {
             let _turn = permit.turn().await;
             if !self.must_ask(block.number) {
                 return Ok(());
@@ -105,4 +111,8 @@ impl OrderAcks {
             None => true,
         }
     }
+}
+
+fn is_old(block: &Block, newest: BlockNumber) -> bool {
+    block.number.plus(RECENT_BLOCKS) < newest
 }

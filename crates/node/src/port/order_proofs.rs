@@ -60,6 +60,30 @@ impl OrderProofs {
         full.prove(slot, acks).ok_or_else(Rejection::away)
     }
 
+    /// The same, but with no acks if they would have to wait for a turn.
+    pub async fn slot_sparingly(
+        &self,
+        slot: Slot,
+        permit: &Permit,
+    ) -> Result<OrderProof, Rejection> {
+        let (full, newest) = self.find(move |store| block_of(store, slot)).await?;
+        let is_spared = self.acks.are_scarce(&full.block, newest);
+        let acks =
+            if is_spared { Vec::new() } else { self.acks.on(&full.block, newest, permit).await? };
+        full.prove(slot, acks).ok_or_else(Rejection::away)
+    }
+
+    /// The block of `slot` and those after it, with the acks on the last.
+    pub async fn descendants(
+        &self,
+        slot: Slot,
+        permit: &Permit,
+    ) -> Result<(Vec<Block>, Vec<Ack>), Rejection> {
+        let (blocks, newest) = self.find(move |store| descendants(store, slot)).await?;
+        let acks = self.acks.on(&blocks[blocks.len() - 1], newest, permit).await?;
+        Ok((blocks, acks))
+    }
+
     /// Chooses the next chain of a read, and waits for its acks.
     pub async fn span(&self, wanted: Wanted, permit: &Permit) -> Result<Span, Rejection> {
         let (first, last, newest) = self.find(move |store| plan(store, wanted)).await?;
@@ -96,6 +120,15 @@ fn block(store: &Store, number: BlockNumber) -> Option<Arc<FullBlock>> {
 /// The block that holds `slot`, and the number of the newest.
 fn block_of(store: &Store, slot: Slot) -> Option<(Arc<FullBlock>, BlockNumber)> {
     Some((store.blocks().containing(slot).ok()??, store.blocks().newest_number()?))
+}
+
+/// The block of `slot` and those after it, of which the last has a slot, and the number of the newest.
+fn descendants(store: &Store, slot: Slot) -> Option<(Vec<Block>, BlockNumber)> {
+    let (first, newest) = block_of(store, slot)?;
+    let blocks = std::iter::successors(Some(first), |full| block(store, full.block.number.next()));
+    let mut blocks = Vec::from_iter(blocks.take(CHAIN_BLOCKS).map(|full| full.block));
+    blocks.truncate(blocks.iter().rposition(|it| it.slot_count > 0)? + 1);
+    Some((blocks, newest))
 }
 
 /// The first block of the next chain, its last, which has a slot, and the number of the newest.

@@ -185,3 +185,26 @@ async fn a_folder_goes_on_with_a_spare_key_and_finishes_its_pending_keys() {
     app.until_metric("pending", 0).await;
     assert_eq!(app.state("pending").await["state"], "saved");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_batches_are_read_without_their_acks_and_still_give_one_receipt_for_good() {
+    let mut cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    let paid = position(&app.pay("0", "", "10").await);
+    for key in 1..30 {
+        app.pay(&key.to_string(), "", "10").await;
+    }
+    drop(gateway);
+
+    // This validator has never gathered acks on those blocks.
+    let (gateway, app) = start_in(&cluster, "empty", 0, &["--via", "2"]);
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    let answer = app.pay("0", "", "10").await;
+    assert_eq!(position(&answer), paid);
+    proven(&committee(&cluster), &answer);
+    assert!(cluster.path("empty/acks/0000000000").exists());
+    drop(gateway);
+    (0..4).for_each(|node| cluster.kill(node));
+    let (_gateway, app) = start_in(&cluster, "empty", 0, &[]);
+    assert_eq!(app.pay("0", "", "10").await, answer);
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidelog_api::{BatchRequest, OrderedBatch};
-use tidelog_core::{ChainPage, ChainQuery, Counting, OrderProof, Slot, SlotProof};
+use tidelog_core::{Block, ChainPage, ChainQuery, Counting, Slot, SlotProof};
 use tokio::time::timeout;
 
 use crate::ordering::{MissingBlock, list_chain};
@@ -42,19 +42,30 @@ pub async fn chain(
     let Some((newest, earlier)) = off_runtime(list).await?.map_err(missing)? else {
         return Ok(None);
     };
-    Ok(Some(ChainPage { newest: order(services, permit, newest.slot).await?, earlier }))
+    let newest = in_time(newest.slot, services.order.slot(newest.slot, permit)).await?;
+    Ok(Some(ChainPage { newest, earlier }))
 }
 
-/// The answer, and the room that its body takes if it has one.
+/// The answer, and the room that it takes if it has a body or blocks.
 pub async fn batch(
     services: &Services,
     permit: &Permit,
     request: BatchRequest,
 ) -> Result<(OrderedBatch, Option<ReceiptRoom>), Rejection> {
-    let proof = order(services, permit, Slot(request.slot)).await?;
-    let (slot, header, order) = (proof.slot, proof.header, Some((&proof).into()));
+    let slot = Slot(request.slot);
+    if request.descendants {
+        let (blocks, acks) = in_time(slot, services.order.descendants(slot, permit)).await?;
+        let answer = OrderedBatch::of_descendants(&blocks, &acks);
+        return Ok((answer, Some(permit.answer_room(blocks.len() * size_of::<Block>()).await)));
+    }
+    let proof = if request.spare_acks {
+        in_time(slot, services.order.slot_sparingly(slot, permit)).await?
+    } else {
+        in_time(slot, services.order.slot(slot, permit)).await?
+    };
+    let (header, order) = (proof.header, Some((&proof).into()));
     if !request.body {
-        return Ok((OrderedBatch { order, body: None }, None));
+        return Ok((OrderedBatch { order, ..OrderedBatch::default() }, None));
     }
     let room = permit.answer_room(WORKING_COPIES * header.length as usize).await;
     let rebuild = async {
@@ -64,10 +75,13 @@ pub async fn batch(
     let late = |_| Rejection::Unavailable(format!("slot {slot} could not be rebuilt in time"));
     let body = timeout(BODY_TIMEOUT, rebuild).await.map_err(late)??;
     let body = Some((&SlotProof { chain: None, header, body }).into());
-    Ok((OrderedBatch { order, body }, Some(room)))
+    Ok((OrderedBatch { order, body, ..OrderedBatch::default() }, Some(room)))
 }
 
-async fn order(services: &Services, permit: &Permit, slot: Slot) -> Result<OrderProof, Rejection> {
+async fn in_time<T>(
+    slot: Slot,
+    proof: impl Future<Output = Result<T, Rejection>>,
+) -> Result<T, Rejection> {
     let late = |_| Rejection::Unavailable(format!("this validator cannot prove slot {slot} yet"));
-    timeout(ORDER_TIMEOUT, services.order.slot(slot, permit)).await.map_err(late)?
+    timeout(ORDER_TIMEOUT, proof).await.map_err(late)?
 }
