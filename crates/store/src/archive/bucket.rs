@@ -7,7 +7,7 @@ use std::{
     error::Error as _,
     io, iter,
     sync::{Arc, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -19,13 +19,12 @@ use object_store::{
 };
 use tokio::runtime::{Builder, Runtime};
 
-use super::{Archive, bucket_settings};
+use super::{
+    Archive, bucket_settings,
+    patience::{Patience, SILENCE, longest_wait},
+};
 use crate::{Error, Result};
 
-/// How long a server may be silent when it is its turn.
-const SILENCE: Duration = Duration::from_secs(30);
-/// The slowest transfer that is waited for. An upload shows no progress, so this is all that ends one.
-const LEAST_BYTES_PER_S: usize = 16_000;
 /// More than any pack or listing has.
 const LARGEST_ANSWER: usize = 16_000_000;
 
@@ -35,6 +34,7 @@ pub struct BucketArchive {
     requests: Arc<dyn ObjectStore>,
     /// That limit would count the whole of an upload as silence, so this client has none.
     uploads: Arc<dyn ObjectStore>,
+    patience: Patience,
     /// Whether the operator has set `timeout`, which then takes the place of the limits here.
     has_timeout: bool,
     /// A runtime of its own, so that callers need none. It is `None` only while this is dropped.
@@ -87,19 +87,17 @@ impl BucketArchive {
         let (requests, uploads) = (client(requests)?, client(uploads)?);
         let mut runtime = Builder::new_multi_thread();
         let runtime = runtime.worker_threads(1).thread_name("archive").enable_all().build()?;
-        Ok(Self { requests, uploads, has_timeout, runtime: Some(runtime) })
+        let patience = Patience::default();
+        Ok(Self { requests, uploads, patience, has_timeout, runtime: Some(runtime) })
     }
 
-    /// Waits for a `call` that moves up to so many `bytes`. The outer error is that it took too long.
+    /// Waits for a `call` up to its `limit`. The outer error is that it took too long.
     fn wait<T: Send + 'static>(
         &self,
-        bytes: usize,
+        limit: Duration,
         call: impl Future<Output = object_store::Result<T>> + Send + 'static,
     ) -> io::Result<object_store::Result<T>> {
-        let limit = match self.has_timeout {
-            true => Duration::MAX,
-            false => SILENCE + Duration::from_secs((bytes / LEAST_BYTES_PER_S) as u64),
-        };
+        let limit = if self.has_timeout { Duration::MAX } else { limit };
         let (answer, answered) = mpsc::channel();
         if let Some(runtime) = &self.runtime {
             runtime.spawn(async move { answer.send(tokio::time::timeout(limit, call).await).ok() });
@@ -116,9 +114,12 @@ impl BucketArchive {
         mode: PutMode,
     ) -> io::Result<object_store::Result<()>> {
         let (bucket, path) = (self.uploads.clone(), Path::from(name));
-        self.wait(bytes.len(), async move {
+        let (size, began) = (bytes.len(), Instant::now());
+        let outcome = self.wait(self.patience.limit(size), async move {
             bucket.put_opts(&path, bytes.into(), mode.into()).await.map(drop)
-        })
+        });
+        self.patience.note(size, matches!(outcome, Ok(Ok(()))).then(|| began.elapsed()));
+        outcome
     }
 }
 
@@ -171,15 +172,14 @@ impl Archive for BucketArchive {
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
         let (bucket, path) = (self.requests.clone(), Path::from(name));
-        if_present(
-            self.wait(LARGEST_ANSWER, async move { bucket.get(&path).await?.bytes().await })?,
-        )
+        let download = async move { bucket.get(&path).await?.bytes().await };
+        if_present(self.wait(longest_wait(LARGEST_ANSWER), download)?)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let (bucket, path) = (self.requests.clone(), Path::from(folder));
         let listing = async move { bucket.list_with_delimiter(Some(&path)).await };
-        let found = self.wait(LARGEST_ANSWER, listing)?.map_err(with_root_cause)?;
+        let found = self.wait(longest_wait(LARGEST_ANSWER), listing)?.map_err(with_root_cause)?;
         let paths =
             found.objects.iter().map(|object| &object.location).chain(&found.common_prefixes);
         // Consoles, and servers that keep objects as files, list an empty object for the folder itself.

@@ -8,6 +8,7 @@ mod folder;
 pub(crate) mod name;
 pub(crate) mod ownership;
 pub(crate) mod packs;
+mod patience;
 pub(crate) mod spills;
 mod unreadable;
 

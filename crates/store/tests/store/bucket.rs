@@ -169,3 +169,16 @@ fn a_transfer_may_take_over_30_s_and_a_silence_may_not() {
         scope.spawn(|| timed_out(bucket.put("silent", "small".into()).unwrap_err()));
     });
 }
+
+#[test]
+fn a_pack_that_hangs_is_given_up_sooner_at_a_bucket_that_has_been_fast() {
+    let bucket = bucket_at(&serve(|request| match request.line() {
+        (_, "/acme/tidelog/hangs") => loop {
+            thread::park();
+        },
+        _ => request.answer(200, ""),
+    }));
+    bucket.put("passes", vec![7; 4_000_000].into()).unwrap();
+    let failure = bucket.put("hangs", vec![7; 4_000_000].into()).unwrap_err().to_string();
+    assert!(failure.contains("timed out after") && !failure.contains("280s"), "{failure}");
+}
