@@ -21,6 +21,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// How often a stamp is written again unchanged, in case the witness has lost it.
 const REFRESH: Duration = Duration::from_secs(60);
+/// A call to a mount whose server is gone never returns, so one counts as failed while it lasts longer.
+const HANGS_AFTER: Duration = Duration::from_secs(10);
 const TOPIC: &str = "witness";
 
 /// The orderer's end of the witness. Dropping this writes the last stamp, and waits for that.
@@ -90,7 +92,7 @@ impl Keeper {
     /// Tries `call` until it succeeds, or the validator stops.
     fn repeat<T>(&self, action: &str, call: impl Fn() -> io::Result<T>) -> Option<T> {
         loop {
-            let outcome = self.report(action, call());
+            let outcome = self.attempt(action, &call);
             if outcome.is_some() || self.stops_within(INTERVAL) {
                 return outcome;
             }
@@ -105,8 +107,9 @@ impl Keeper {
             let is_there =
                 |it| written.is_some_and(|(last, at)| last == it && began - at < REFRESH);
             if let Some(stamp) = stamp.filter(|it| !is_there(*it)) {
-                written =
-                    self.report("write to", self.witness.write(&stamp)).map(|()| (stamp, began));
+                written = self
+                    .attempt("write to", || self.witness.write(&stamp))
+                    .map(|()| (stamp, began));
                 pause = INTERVAL.saturating_sub(began.elapsed());
             }
             if is_last {
@@ -120,14 +123,31 @@ impl Keeper {
         self.stopped.recv_timeout(time) != Err(RecvTimeoutError::Timeout)
     }
 
-    /// Has the status show a failure until the next success, and logs the beginning and the end of that.
-    fn report<T>(&self, action: &str, outcome: io::Result<T>) -> Option<T> {
-        let warning = outcome.is_err().then(|| format!("it cannot {action} its witness"));
-        match (&outcome, self.board.set_warning(TOPIC, warning)) {
-            (Err(error), false) => tracing::warn!("cannot {action} the witness: {error}"),
-            (Ok(_), true) => tracing::info!("the witness works again"),
-            _ => {}
-        }
-        outcome.ok()
+    /// Makes `call`, and reports how it ends. Another thread reports meanwhile if it hangs.
+    fn attempt<T>(&self, action: &str, call: impl FnOnce() -> io::Result<T>) -> Option<T> {
+        let (board, (under_way, ended)) = (&*self.board, mpsc::channel::<()>());
+        let watch = move || {
+            if ended.recv_timeout(HANGS_AFTER) == Err(RecvTimeoutError::Timeout) {
+                let silence = format!("it has not answered for {HANGS_AFTER:?}");
+                report::<T>(board, action, Err(io::Error::other(silence)));
+            }
+        };
+        let outcome = thread::scope(|scope| {
+            let _under_way = under_way;
+            thread::Builder::new().name("witness-watch".into()).spawn_scoped(scope, watch)?;
+            call()
+        });
+        report(board, action, outcome)
     }
+}
+
+/// Has the status show a failure until the next success, and logs the beginning and the end of that.
+fn report<T>(board: &StatusBoard, action: &str, outcome: io::Result<T>) -> Option<T> {
+    let warning = outcome.is_err().then(|| format!("it cannot {action} its witness"));
+    match (&outcome, board.set_warning(TOPIC, warning)) {
+        (Err(error), false) => tracing::warn!("cannot {action} the witness: {error}"),
+        (Ok(_), true) => tracing::info!("the witness works again"),
+        _ => {}
+    }
+    outcome.ok()
 }

@@ -17,7 +17,7 @@ use crate::{Archive, ArchiveKey, Owner, disk::if_present, durable};
 
 const MAC_BYTES: usize = 32;
 
-/// A validator's witness. Calls may be slow, but end.
+/// A validator's witness. A call may take any time.
 pub struct Witness {
     place: Place,
     /// It names the cluster and the validator, so that any number of witnesses can share a place.

@@ -72,9 +72,12 @@ fn require_in_rows(rows: &[Row], Thresholds { n, f, q, .. }: Thresholds) -> Resu
     let voting = statuses.clone().filter(|it| it.state() == State::Voting).count();
     let working = statuses.clone().filter(|it| is_working(it)).count();
     // A recovery needs q others that vote, so waiting mends nothing.
-    let remedy = match statuses.filter(|it| it.state() == State::Recovering).count() > f {
-        true => TOO_MANY_RECOVER,
-        false => "bring back those that are away, with their disks as they are",
+    let remedy = if statuses.clone().filter(|it| it.state() == State::Recovering).count() > f {
+        TOO_MANY_RECOVER
+    } else if statuses.count() == n {
+        "none is away, so see what their notes say"
+    } else {
+        "bring back those that are away, with their disks as they are"
     };
     ensure!(
         working >= q,

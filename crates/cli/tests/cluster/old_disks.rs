@@ -237,6 +237,56 @@ fn a_start_waits_for_its_witness_and_serves_meanwhile_but_a_later_outage_only_ra
 }
 
 #[test]
+fn a_witness_that_hangs_raises_the_alarm() {
+    let mut cluster = running(true);
+    pay_and_stop(&mut cluster, "before");
+    // Nobody writes to these pipes, so a read of one never returns.
+    for note in fs::read_dir(cluster.path("witnesses")).unwrap().collect::<Vec<_>>() {
+        let note = note.unwrap().path();
+        fs::remove_file(&note).unwrap();
+        assert!(Command::new("mkfifo").arg(note).status().unwrap().success());
+    }
+    ALL.into_iter().for_each(|node| cluster.start(node));
+    until("it says so", || cluster.logged(3).contains("witness: it has not answered"));
+    assert!(cluster.has_metric(3, "tidelog_alarm 1"));
+    until("status refers to the notes", || cluster.refusal(&["status"]).contains("none is away"));
+    stop_all(&mut cluster);
+}
+
+/// A mount whose server never answers. Whoever looks into it waits until this is dropped.
+struct DeadMount(PathBuf, Option<fs::File>);
+
+impl DeadMount {
+    fn at(folder: PathBuf) -> Self {
+        let device = fs::File::options().read(true).write(true).open("/dev/fuse").unwrap();
+        let mut mount = Command::new("mount");
+        mount.args(["-i", "-t", "fuse", "-o", "fd=0,rootmode=40000,user_id=0,group_id=0", "dead"]);
+        assert!(mount.arg(&folder).stdin(device.try_clone().unwrap()).status().unwrap().success());
+        Self(folder, Some(device))
+    }
+}
+
+impl Drop for DeadMount {
+    fn drop(&mut self) {
+        self.1.take();
+        _ = Command::new("umount").arg("-l").arg(&self.0).status();
+    }
+}
+
+#[test]
+#[ignore = "needs root and mount, for a mount that hangs"]
+fn a_validator_that_does_not_wait_votes_though_the_mount_of_its_witness_hangs() {
+    let mut cluster = Cluster::created(4);
+    fs::create_dir(cluster.path("mount")).unwrap();
+    let _dead = DeadMount::at(cluster.path("mount"));
+    let table = "[witness]\nfolder = '../../mount/witnesses'\nwait = false\n[limits]";
+    cluster.edit(&config(3), "[limits]", table);
+    cluster.start_all();
+    until("it says so", || cluster.detail(3).contains("cannot read its witness"));
+    pay_and_stop(&mut cluster, "goes on");
+}
+
+#[test]
 fn a_founding_on_empty_volumes_names_its_remedy_which_works() {
     let mut cluster = Cluster::created(4);
     let founded = |cluster: &Cluster, node| cluster.path(&format!("founded-{node}"));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{self, Component, Path, PathBuf};
 
 use tidelog_core::{Cluster, ValidatorId, Verifier};
 use tidelog_protocol::Tuning;
@@ -88,13 +88,28 @@ fn archive(Archive { bucket, options, .. }: &Archive) -> Checked {
     }
 }
 
+/// This goes by the folder's name alone. To look at it could take for ever, on a mount whose server is gone.
 fn witness(file: &NodeFile) -> Checked {
-    let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
-    if file.witness.folder.as_ref().is_some_and(|it| real(it).starts_with(real(&file.data))) {
+    let Some(folder) = file.witness.folder.as_deref().map(normalized) else { return Ok(()) };
+    if folder.starts_with(normalized(&file.data))
+        || file.data.canonicalize().is_ok_and(|data| folder.starts_with(data))
+    {
         let remedy = "name a folder on another disk, which no backup of this one includes";
         return wrong("`witness.folder` is inside the data folder", remedy);
     }
     Ok(())
+}
+
+/// The absolute form of `path` without `..`, as if it had no links.
+fn normalized(path: &Path) -> PathBuf {
+    let mut normal = PathBuf::new();
+    for part in path::absolute(path).as_deref().unwrap_or(path).components() {
+        match part {
+            Component::ParentDir => _ = normal.pop(),
+            _ => normal.push(part),
+        }
+    }
+    normal
 }
 
 fn endpoint(url: &str) -> Checked {

@@ -104,6 +104,12 @@ fn each_mistake_is_refused_with_its_file_and_its_key() {
             "[witness]\nfolder = 'data/w'\n[limits]",
             "`witness.folder`",
         ),
+        (
+            "node/node.toml",
+            "[limits]",
+            "[witness]\nfolder = '../node/data'\n[limits]",
+            "`witness.folder`",
+        ),
         ("node/node.toml", "= 1024", "= 1", "`limits.chunk_store_mb`"),
         ("node/node.toml", "[archive]", "[archive]\nbucket = '/mnt'", "`archive.bucket`"),
         ("node/node.toml", "[limits]", "[dial]\n4 = 'vpn:1'\n[limits]", "`dial.4`"),
