@@ -43,3 +43,20 @@ That is what `wait = false` risks, and the documents name it.
 
 Creating the draft early moved every later write of the store's fault tests by one, and one of them then failed for an older reason. A put to a folder archive that failed after its rename left an object that could be read
 but was not durable. The next put now syncs that folder first.
+
+## What an independent review found
+
+It ran four real validators under load, and held every receipt against the log.
+
+| tried | result |
+| --- | --- |
+| One disk or all put back by `cp`, `cp` onto the old files, `rsync`, `rsync --inplace` and `tar`, with no witness, a folder and a bucket, and killed four times while starting | 29 of 30 runs were right. In the other, all four had no witness, and a backup from the same incarnation was copied onto the old files. It forked, as the guarantees say. |
+| Images of ext4, also without times of birth: a remount, power cuts, and all devices put back | Nobody recovered without cause. Witnesses exposed all four snapshots, and without witnesses the log forked. |
+| Buckets that fail, hang, are emptied, forged or shared, and an upgrade with a move | Nobody recovered, and all went on once the bucket did. |
+| A witness's folder on a frozen file system | **No alarm, for as long as it lasted.** Only a bucket's calls had a time limit. A call that lasts 10 s now counts as failed. |
+| A witness's folder on a mount whose server is gone | **No start, even with `wait = false`, and SIGTERM was ignored.** The check that the folder is outside the data folder resolved its links. It now goes by the name, and so misses a link into the data folder. |
+
+The simulator's `--old-disks` histories came from that review. They are a family of their own, so that the other seeds keep their histories.
+
+An upload that hung was given up after 280 s, since the S3 library shows no progress and a slow link had to be allowed for. A short limit that doubles would fail a slow link's first four uploads.
+So the limit follows the speed of the last large upload, and is the old one at first and after a failure.

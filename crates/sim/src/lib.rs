@@ -11,6 +11,7 @@
 //! | let a seed replace disks and keep their archives | [`play_kept_archives`], [`play_all_kept_archives`], or `tidelog-sim --kept-archives` |
 //! | let gateways pay with signed batches meanwhile | [`play_payers`], [`play_all_payers`], or `tidelog-sim --payers` |
 //! | let a seed replace disks while few download | [`play_restoring`], [`play_all_restoring`], or `tidelog-sim --restoring` |
+//! | let a seed move folders, and put back disks and witnesses | [`play_old_disks`], [`play_all_old_disks`], or `tidelog-sim --old-disks` |
 //! | try a very large committee | [`rehearse`] |
 //! | make a validator lie, here or on a real network | [`lies`] |
 //!
@@ -40,13 +41,16 @@ mod witness;
 mod world;
 
 pub use audit::{Outcome, Request};
-pub use chaos::{History, play, play_ailing, play_kept_archives, play_payers, play_restoring};
+pub use chaos::{
+    History, play, play_ailing, play_kept_archives, play_old_disks, play_payers, play_restoring,
+};
 pub use cluster::{Cluster, Cut, EarlierRelease};
 pub use keys::Signatures;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;
 pub use scheduler::Foresight;
 pub use seeds::{
-    Tally, play_all, play_all_ailing, play_all_kept_archives, play_all_payers, play_all_restoring,
+    Tally, play_all, play_all_ailing, play_all_kept_archives, play_all_old_disks, play_all_payers,
+    play_all_restoring,
 };
 pub use shape::Shape;

@@ -5,8 +5,9 @@ use std::process::ExitCode;
 use clap::{ArgAction, Parser, Subcommand};
 use tidelog_core::Thresholds;
 use tidelog_sim::{
-    play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_all_payers,
-    play_all_restoring, play_kept_archives, play_payers, play_restoring,
+    play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_all_old_disks,
+    play_all_payers, play_all_restoring, play_kept_archives, play_old_disks, play_payers,
+    play_restoring,
 };
 use tracing::Level;
 
@@ -42,6 +43,11 @@ struct Arguments {
     // ordinary histories. Turn it on after a change to restoring. See journal/ending-releases.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers"])]
     restoring: bool,
+    /// Plays the histories in which witnesses fail, folders are moved, and disks are put back.
+    // Tries rules X18 and X19 amid other faults. Off because it replaces the ordinary histories. Turn it on
+    // after a change to recovery or to the journal. See journal/the-witness.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring"])]
+    old_disks: bool,
 }
 
 #[derive(Subcommand)]
@@ -73,7 +79,8 @@ fn committee_size(text: &str) -> Result<usize, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, nodes, ailing, kept_archives, payers, restoring } = Arguments::parse();
+    let Arguments { command, nodes, ailing, kept_archives, payers, restoring, old_disks } =
+        Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
             let seeds = from..from.saturating_add(seeds);
@@ -82,6 +89,7 @@ fn main() -> ExitCode {
                 (_, true) => play_all_kept_archives(seeds),
                 _ if payers => play_all_payers(seeds),
                 _ if restoring => play_all_restoring(seeds),
+                _ if old_disks => play_all_old_disks(seeds),
                 _ => play_all(seeds, nodes),
             };
             print!("{tally}");
@@ -96,6 +104,7 @@ fn main() -> ExitCode {
                 (_, true) => play_kept_archives(seed),
                 _ if payers => play_payers(seed),
                 _ if restoring => play_restoring(seed),
+                _ if old_disks => play_old_disks(seed),
                 _ => play(seed, nodes),
             };
             println!("{history:?}");

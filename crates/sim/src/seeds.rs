@@ -9,7 +9,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidelog_core::View;
 
-use crate::{History, play, play_ailing, play_kept_archives, play_payers, play_restoring};
+use crate::{
+    History, play, play_ailing, play_kept_archives, play_old_disks, play_payers, play_restoring,
+};
 
 /// After this many failures the remaining seeds are not played.
 const MOST_FAILURES: usize = 20;
@@ -63,6 +65,11 @@ pub fn play_all_payers(seeds: Range<u64>) -> Tally {
 /// Like [`play_all`], for the histories of [`play_restoring`].
 pub fn play_all_restoring(seeds: Range<u64>) -> Tally {
     tally(seeds, " --restoring", play_restoring)
+}
+
+/// Like [`play_all`], for the histories of [`play_old_disks`].
+pub fn play_all_old_disks(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --old-disks", play_old_disks)
 }
 
 /// `flags` make the command replay a history of `play`.

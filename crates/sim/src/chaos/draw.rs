@@ -137,6 +137,12 @@ fn with_small_stores(mut shape: Shape, rng: &mut ChaCha8Rng) -> Shape {
     shape.with_least_chunk_budget()
 }
 
+/// A cluster for [old disks](super::old_disks). Most have witnesses.
+pub(super) fn shape_for_old_disks(seed: u64, rng: &mut ChaCha8Rng) -> Shape {
+    let n = one_of(rng, [4, 4, 4, 5, 7]);
+    Shape { has_witnesses: rng.random_ratio(3, 4), ..self::shape(seed, Some(n), rng) }
+}
+
 pub(super) fn theme(shape: &Shape, rng: &mut ChaCha8Rng) -> Theme {
     let is_cheap = shape.n <= 16 && shape.signatures == Signatures::Modelled;
     let has_spare = shape.liars.len() < shape.thresholds().f;

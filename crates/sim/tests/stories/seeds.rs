@@ -2,8 +2,8 @@
 
 use tidelog_core::View;
 use tidelog_sim::{
-    Tally, play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_all_payers,
-    play_all_restoring, rehearse,
+    Tally, play, play_ailing, play_all, play_all_ailing, play_all_kept_archives,
+    play_all_old_disks, play_all_payers, play_all_restoring, rehearse,
 };
 
 /// How many kinds of each the seeds draw.
@@ -75,6 +75,16 @@ fn histories_of_disks_that_are_replaced_while_few_download_keep_every_promise() 
     assert_passed(&tally);
     for trouble in ["replace-disk", "released-slot", "invalid-slot"] {
         assert!(tally.troubles[trouble] > 300, "{trouble} is rare");
+    }
+}
+
+#[test]
+fn histories_of_witnesses_moves_and_old_disks_keep_every_promise() {
+    let tally = play_all_old_disks(0..300);
+    assert_passed(&tally);
+    let of_witnesses = ["witness-outage", "witness-put-back", "witness-damage"];
+    for trouble in ["move", "move-unannounced", "put-back"].into_iter().chain(of_witnesses) {
+        assert!(tally.troubles[trouble] > 100, "{trouble} is rare");
     }
 }
 
