@@ -19,8 +19,7 @@ use crate::{
 };
 
 const VERSION: u32 = 2;
-const FRESH_COPY: &str =
-    "get a fresh copy of the file: only names, contacts, addresses and quotas may be edited";
+const FRESH_COPY: &str = "get a fresh copy of the file: only validators' names, contacts, addresses and quotas may be edited";
 const IF_MISSING: &str = "name the cluster file that you were given, or make a local cluster with \
                           `tidelog dev`";
 
@@ -238,7 +237,7 @@ impl Cluster {
         let (version, payer) = (VERSION, payers.into());
         let file = ClusterFile { version, fingerprint, epoch, coin_key, rules, validator, payer };
         format!(
-            "# A Tidelog cluster. It holds no secret. Only names, contacts, addresses and quotas may be edited.\n\n{}",
+            "# A Tidelog cluster. It holds no secret. Only validators' names, contacts, addresses and quotas may be edited.\n\n{}",
             toml::to_string(&file).expect("the file is made of strings, numbers and tables")
         )
     }

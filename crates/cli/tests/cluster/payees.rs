@@ -237,3 +237,14 @@ fn a_home_that_lies_about_payers_is_found_out_and_left() {
         assert_eq!(over_http(&app, query), story.entries());
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_reader_with_another_list_of_payers_names_no_wrong_payer() {
+    let cluster = Cluster::running(4);
+    Writer::new(&cluster, 0).extend(&[payment(KEY, "bravo", "1000")]);
+    cluster.edit(".tidelog/cluster.toml", "\"payer-0\"", "\"another\"");
+    let read = cluster.run(&["read", "--current", "--json"], b"");
+    let is_misnamed = String::from_utf8_lossy(&read.stdout).contains("another");
+    assert!(!is_misnamed, "known issue: nothing compares a reader's payers with the validators'");
+}
