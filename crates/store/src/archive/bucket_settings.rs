@@ -69,11 +69,7 @@ pub(super) fn builder<'a>(
         RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
     // The library would give any transfer 30 s, whatever its size.
     let client = ClientOptions::new().with_timeout_disabled().with_connect_timeout(CONNECT_TIMEOUT);
-    let mut builder = AmazonS3Builder::new()
-        .with_retry(retry)
-        .with_client_options(client)
-        // It would delete even one object with a request for many, which not every server has.
-        .with_config(Key::DisableBulkDelete, "true");
+    let mut builder = AmazonS3Builder::new().with_retry(retry).with_client_options(client);
 
     let options = options.into_iter().map(|(key, value)| Ok((key.parse()?, value)));
     let options = options.collect::<io::Result<Vec<_>>>()?;
