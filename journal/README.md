@@ -145,7 +145,7 @@ the code, flags and documents that they name may not exist in this one. Of its w
 ## Bugs
 
 One page for each bug that was found in 77a5a8b or in its fixes: how it showed, its cause, the fix and the test. Those that are
-still open are in the README's [known issues](../README.md#known-issues).
+still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 
 **Agreement, recovery and catching up**
 

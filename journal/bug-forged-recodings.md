@@ -32,7 +32,7 @@ Bytes that belong to no transaction are under no leaf (P1). A forger of k bucket
 
 `a_forged_recoding_misleads_nobody_however_many_give_it` and `k_forged_archives_mislead_no_new_disk_and_are_repaired` fail without the check of the leaf.
 `a_forged_recoding_in_the_place_of_one_that_never_had_a_tag_is_repaired_once_and_for_all` fails without the repair. `untagged_archives.rs` also upgrades a whole cluster at once.
-`nor_do_they_change_the_bytes_that_belong_to_no_transaction` shows what is open.
+`forged_packs_do_not_change_the_padding_of_a_mended_batch` shows what is open.
 
 ## Cost
 

@@ -19,7 +19,7 @@ None.
 ## What is left
 A tester's sweep of every file also passed with `blocks/index` harmed or gone while it had only rows of the last segment, with a bit flipped in a file's marks, and with a segment gone that had no frames.
 None of that loses anything. Those rows are synced only when their segment is full, so a power cut may leave them torn or gone, and must pass. Syncing them with each block
-would narrow that to the last row, and cost every block a sync. That was not tried. `so_is_an_index_that_has_only_rows_of_the_last_segment` is expected to fail.
+would narrow that to the last row, and cost every block a sync. That was not tried. `fsck_reports_a_damaged_index_that_has_only_rows_of_the_last_segment` is expected to fail.
 
 The same goes for the last segment's part of `log/index` and `log/tree`, and for one mark of a file that is appended to or overwritten in place.
 

@@ -23,7 +23,7 @@ The victims' links are now really flooded there. Before, the test had them lie t
 A stamp uses one more bit of its flags, so the wire has version 4, and all validators must be upgraded together.
 
 **Still open:** liars that flood f honest peers can now *hide* a queue, since the stamps of the two cases are the same. In the model a full uplink then kept
-about 200 ms of its 250, and was fully used (`nor_do_liars_that_flood_f_others_hide_one`). That is the lesser harm, as the old fault nearly stopped reading.
+about 200 ms of its 250, and was fully used (`liars_that_flood_f_others_do_not_hide_a_queue`). That is the lesser harm, as the old fault nearly stopped reading.
 An independent review tried to have a used-up link yield to a doubtful queue for 0.4 s in every 2. That left 27 to 70 ms, but 200 again once the link had fallen, so it was not kept.
 
 Also open: a victim's word waits behind the flood on its uplink. With floods that were on and off for 2 s each, a downlink of 200 Mbps that carried 6 was taken for 4. Saying "full" for 0.5 s longer did not help.

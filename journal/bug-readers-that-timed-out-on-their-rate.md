@@ -42,9 +42,9 @@ Some waits are still silent, and can time out. They do not lengthen the wait for
 - A gateway answers over HTTP only once it has a whole page. At 100,000 bytes a second and with batches of 4 MB, three applications had 7 timeouts in 200 s, and one got nothing.
 - The receipt of a position waits for its turn, and is too small to trickle for long. Beside one reader of such a backlog, none of 124 came in time.
 
-`nor_does_one_that_waits_for_the_receipt_of_a_position` shows the last of these, and is expected to fail.
+`a_client_that_waits_for_its_rate_for_a_receipt_does_not_time_out` shows the last of these, and is expected to fail.
 
 What a page has read and its `limit` leaves out is not charged, so one client at 100,000 bytes a second had 800 MB read a second. To count that as waste would slow honest readers with small limits, and was not built.
-`nor_does_a_limit_that_leaves_out_a_large_batch` is expected to fail.
+`a_rate_bounds_the_disk_reads_of_a_limit_that_leaves_out_a_large_batch` is expected to fail.
 
 Nor is a batch charged in time that is read, dropped for want of memory, and read again. With batches of 3.7 MB, 250 readers that hung up still had up to 1 GB read, where it was 1.5, and their client then waited 78 to 94 s. No test has that case.

@@ -24,6 +24,6 @@ The search for an unclean batch's chunks is charged and takes a turn, but goes o
 
 ## What is left
 Slots that too few validators can give keep their room for as long as their clients ask. Seven clients with five runs each fill it, and so can two with long runs. Another client's recall then waits, though its slot could be had.
-An independent review found that by reading, and `nor_do_those_of_many_clients_together` shows it and is expected to fail. It takes more than f validators that do not answer, since any slot can be had otherwise (R8).
+An independent review found that by reading, and `many_clients_recalling_lost_slots_do_not_block_other_reads` shows it and is expected to fail. It takes more than f validators that do not answer, since any slot can be had otherwise (R8).
 
 A stuck run could be made to give up its turn. But from outside it looks like a large batch on a thin link, which would then be begun again and again, with no fault at all. That was judged the greater harm, and was not built.

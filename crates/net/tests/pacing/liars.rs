@@ -213,7 +213,7 @@ fn nor_an_uplink_without_downloads() {
 /// A victim's word that its uplink is full waits behind the flood.
 #[test]
 #[should_panic(expected = "known issue")]
-fn nor_a_downlink_without_downloads_by_floods_that_come_and_go() {
+fn floods_that_come_and_go_do_not_make_an_idle_downlink_look_slow() {
     let mbps = mbps_of_an_unused_link(Down, ON_AND_OFF);
     assert!(mbps > 100.0, "known issue: 200 Mbps are taken for {mbps:.1}");
 }
@@ -251,7 +251,7 @@ fn liars_that_flood_fewer_than_f_others_do_not_hide_a_queue() {
 /// The stamps are then just those of an idle link in gloom, with liars and honest peers exchanged.
 #[test]
 #[should_panic(expected = "known issue")]
-fn nor_do_liars_that_flood_f_others_hide_one() {
+fn liars_that_flood_f_others_do_not_hide_a_queue() {
     let mut cluster = beside_deniers();
     run_with_floods(&mut cluster, 7, Up, DENIAL, RISING);
     let seen = cluster.watch(Up, 3);

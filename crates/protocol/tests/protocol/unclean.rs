@@ -181,7 +181,7 @@ fn forged_recodings_that_give_the_true_leaf_change_no_transaction() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn nor_do_they_change_the_bytes_that_belong_to_no_transaction() {
+fn forged_packs_do_not_change_the_padding_of_a_mended_batch() {
     let (stored, read) = with_forged_filler();
     assert_eq!(read, stored.batch, "known issue: no leaf covers those bytes");
 }

@@ -215,7 +215,7 @@ fn junk_behind_the_index_of_an_idle_log_does_not_withhold_the_cue() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn nor_does_it_beside_a_lost_journal() {
+fn junk_behind_the_index_is_not_waited_for_beside_a_lost_journal() {
     let (history, role) = (clean(), Role::Downloads);
     let has_cue_while_idle = |junk: usize| {
         let (machine, _) = aged(role, &history);

@@ -115,7 +115,7 @@ fn so_is_the_end_of_the_blocks() {
 /// A power cut can leave just the same, since those rows are not synced.
 #[test]
 #[should_panic(expected = "known issue")]
-fn so_is_an_index_that_has_only_rows_of_the_last_segment() {
+fn fsck_reports_a_damaged_index_that_has_only_rows_of_the_last_segment() {
     let (machine, history) = (Machine::new(settings()), History::of(1, 100));
     machine.open().commit(&decide(&history.blocks[1])).unwrap();
     machine.disk.remove("blocks/index").unwrap();

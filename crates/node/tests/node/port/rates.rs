@@ -103,7 +103,7 @@ async fn a_reader_that_waits_for_its_rate_does_not_time_out() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn nor_does_one_that_waits_for_the_receipt_of_a_position() {
+async fn a_client_that_waits_for_its_rate_for_a_receipt_does_not_time_out() {
     let (cluster, position) = with_large_batch(20_000).await;
     let auditor =
         cluster.client(Options { timeout: Duration::from_secs(5), ..known_as("auditor") });
@@ -157,7 +157,7 @@ async fn nor_does_asking_many_times_at_once() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn nor_does_a_limit_that_leaves_out_a_large_batch() {
+async fn a_rate_bounds_the_disk_reads_of_a_limit_that_leaves_out_a_large_batch() {
     let auditor = ClientEntry { read_bytes_per_s: Some(100_000), ..client("auditor") };
     let cluster = Cluster::start_at(own_address(), listing([auditor, client("free")]), None);
     let free = cluster.client(known_as("free"));

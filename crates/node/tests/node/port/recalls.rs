@@ -143,7 +143,7 @@ async fn recalls_that_cannot_end_hold_up_no_other_client() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn nor_do_those_of_many_clients_together() {
+async fn many_clients_recalling_lost_slots_do_not_block_other_reads() {
     let mut log = Thinned::new().await;
     (1..4).for_each(|id| log.cluster.stop(id));
     let crowd = || join_all(CROWD.map(|it| join_all(log.scattered().map(|at| log.read(it, at)))));
