@@ -2,7 +2,6 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from io import BytesIO
 from itertools import islice
 from pathlib import Path
@@ -76,16 +75,16 @@ def test_a_payment_that_is_cancelled_is_told_apart_from_other_refusals(local):
     for name in "gateway", *range(4):
         local.kill(name)
     local.start_gateway("--deadline=1s")
-    while not gateway.status("late"):
-        with suppress(TimeoutError):
-            Gateway(local.gateway, timeout=1).pay("late", b"10")
-    # What has been pending since before a start is past its deadline.
-    local.kill("gateway")
-    local.start_gateway("--deadline=1s")
-    for node in range(4):
-        local.start(node)
-    with pytest.raises(Expired):
-        gateway.pay("late", b"10")
+    with ThreadPoolExecutor(1) as payer:
+        late = payer.submit(gateway.pay, "late", b"10")
+        assert gateway.status("late") == Status("pending")
+        # What has been pending since before a start is past its deadline.
+        local.kill("gateway")
+        local.start_gateway("--deadline=1s")
+        for node in range(4):
+            local.start(node)
+        with pytest.raises(Expired):
+            late.result()
     assert gateway.status("late") == Status("cancelled")
 
 

@@ -120,7 +120,7 @@ async fn readers_of_topics_do_not_wait_for_as_long_again_once_the_archive_answer
     const HANG: Duration = Duration::from_secs(15);
     let (mut cluster, _) = thinned().await;
     let hang = Hang::begin(&mut cluster).await;
-    let read = || get(&cluster, "/v1/log?limit=1&topic=4");
+    let read = || get(&cluster, "/v1/log?limit=1&topic=4&unsigned=true");
     hang.spares(read(), sleep(HANG)).await;
     let answer = timeout(HANG - Duration::from_secs(1), read()).await.expect("its thread rests");
     assert_eq!(answer.status(), StatusCode::OK);
@@ -156,7 +156,8 @@ async fn a_read_of_a_thinned_slot_ends_while_the_peers_are_gone_and_works_once_t
     eventually(async || client.status(ValidatorId(0)).await.ok().filter(serves)).await;
 
     let first = old.iter().min().unwrap().slot;
-    let paths = ["", "&topic=4"].map(|topic| format!("/v1/log?limit=1&from={first}{topic}"));
+    let paths =
+        ["", "&topic=4&unsigned=true"].map(|topic| format!("/v1/log?limit=1&from={first}{topic}"));
     let refused = async |path: &String| {
         eventually(async || {
             let answer = get(&cluster, path).await;
