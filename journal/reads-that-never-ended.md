@@ -1,6 +1,6 @@
 # Reads that never ended
 
-**The problem.** The [outside check](../docs/testing.md#the-outside-check) got gateways, payees and exporters. In its first two
+**The problem.** The [outside check](one-check-of-the-promises.md) got gateways, payees and exporters. In its first two
 full runs no answer was wrong, but some never came. Both causes were in reading, and both were a forgetting between one request and the next.
 
 ## A home that is cut off

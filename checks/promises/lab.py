@@ -20,7 +20,7 @@ ROWS = {
     "liars/leaders-16": "N15",
     "storage/nobody-keeps-up-16": "N15",
 }
-STAGES = [[list(ROWS)]]
+QUEUES = [list(ROWS)]
 ONLY_HERE = {"C6", "C7", "C8"}
 BEYOND_ONE_MACHINE = {
     "C6": "128 validators and 150,000 transactions a second take scenarios/many-machines",

@@ -1,15 +1,19 @@
-"""The messages of the two `Submit` streams. The numbers are the fields' tags in proto/."""
+"""The messages of the two `Submit` streams, and of a gateway's `Read`.
+
+The numbers are the fields' tags in proto/.
+"""
 
 from promises.wire import field, fields
 
 SUBMIT = "/tidelog.v1.Tidelog/Submit"
 PAY = "/tidelog.gateway.v1.Gateway/Submit"
+READ = "/tidelog.gateway.v1.Gateway/Read"
 
 # The kinds of a validator's `SubmitResponse`, and of receipt.
 REFUSED, ACCEPTED, SAVED = 1, 2, 9
 PAGE_RECEIPTS = 3
 # The states of a gateway's outcomes.
-STATES = {1: "pending", 2: "saved", 3: "expired", 4: "conflict", 5: "invalid"}
+STATES = {1: "pending", 2: "saved", 3: "cancelled", 4: "conflict", 5: "invalid", 6: "refused"}
 
 
 def submit_request(first: int, transactions: list[bytes]) -> bytes:
@@ -45,3 +49,18 @@ def outcomes(message: bytes) -> list[tuple]:
     """The state, slot and index of each payment of a request."""
     every = (dict(fields(it)) for _, it in fields(message))
     return [(STATES.get(it.get(1)), it.get(2, 0), it.get(3, 0)) for it in every]
+
+
+def follow_request(start: int, topic: str | None) -> bytes:
+    return field(1, start) + field(3, (topic or "").encode()) + field(4, 1)
+
+
+def page(message: bytes) -> tuple[list[tuple], int]:
+    """The slot, index, data, payer, key and topics of each entry, and where the next page starts."""
+
+    def entry(parts):
+        it, topics = dict(parts), [value for tag, value in parts if tag == 4]
+        return it.get(1, 0), it.get(2, 0), it[3], it.get(5, b"").decode(), it.get(6), topics
+
+    parts = fields(message)
+    return [entry(fields(it)) for tag, it in parts if tag == 1], dict(parts).get(2, 0)

@@ -6,21 +6,42 @@ A library would not let a client stall a stream, or send what is malformed.
 import http.client
 import json
 import queue
+import select
 import socket
+import ssl
 import struct
 import threading
 from contextlib import suppress
+from functools import cache
 
 # HTTP/2's kinds of frame, its flags, and the one setting that matters here (RFC 9113).
 DATA, HEADERS, RESET, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 3, 4, 6, 8
 END_STREAM, ACK, END_HEADERS = 1, 1, 4
 INITIAL_WINDOW = 4
 FIRST_WINDOW, LARGEST_WINDOW, LARGEST_FRAME = 65535, 2**31 - 1, 16384
+PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+
+# For each port that serves TLS, the file of its certificate.
+CERTIFICATES = {}
+
+
+@cache
+def tls(certificate, protocol: str) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=certificate)
+    context.set_alpn_protocols([protocol])
+    return context
+
+
+def connect(port: int, timeout: float) -> http.client.HTTPConnection:
+    if port not in CERTIFICATES:
+        return http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
+    context = tls(CERTIFICATES[port], "http/1.1")
+    return http.client.HTTPSConnection("127.0.0.1", port, timeout=timeout, context=context)
 
 
 def call(port, path, body=None, headers=(), timeout=20):
     """The status and the body. The status is 0 if no answer came."""
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
+    connection = connect(port, timeout)
     try:
         connection.request("GET" if body is None else "POST", path, body, dict(headers))
         answer = connection.getresponse()
@@ -68,13 +89,55 @@ def fields(message):
     return out
 
 
+def frame(kind: int, flags: int, stream: int, payload: bytes) -> bytes:
+    return len(payload).to_bytes(3) + struct.pack(">BBI", kind, flags, stream) + payload
+
+
+def header_block(headers: dict) -> bytes:
+    """Literals, as in RFC 7541, 6.2.2. Each must be shorter than 127 bytes."""
+    return "".join(f"\0{chr(len(k))}{k}{chr(len(v))}{v}" for k, v in headers.items()).encode()
+
+
+def _duplex(port: int) -> socket.socket:
+    """A socket that one thread may read while another writes, which one with TLS does not allow."""
+    far = socket.create_connection(("127.0.0.1", port), 5)
+    far.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if port not in CERTIFICATES:
+        far.settimeout(None)
+        return far
+    far = tls(CERTIFICATES[port], "h2").wrap_socket(far, server_hostname="127.0.0.1")
+    near, given = socket.socketpair()
+    threading.Thread(target=_shuttle, args=[near, far], daemon=True).start()
+    return given
+
+
+def _shuttle(near, far):
+    """Passes bytes both ways until either side ends. TLS may hold some back, so it also polls."""
+    owed = {near: b"", far: b""}
+    with near, far, suppress(OSError):
+        for it in owed:
+            it.setblocking(False)
+        while True:
+            sources = [one for one, other in ((near, far), (far, near)) if not owed[other]]
+            waits = select.poll()
+            for it in owed:
+                waits.register(
+                    it, select.POLLIN * (it in sources) | select.POLLOUT * bool(owed[it])
+                )
+            waits.poll(100)
+            for source, sink in (near, far), (far, near):
+                with suppress(BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                    owed[sink] = owed[sink] or source.recv(65536)
+                    if not owed[sink]:
+                        return
+                    owed[sink] = owed[sink][sink.send(owed[sink]) :]
+
+
 class Stream:
     """One gRPC call on a connection of its own. `answers` gets each message, and then None."""
 
     def __init__(self, port, path, token=None):
-        self.socket = socket.create_connection(("127.0.0.1", port), 5)
-        self.socket.settimeout(None)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket = _duplex(port)
         self.answers, self.is_open = queue.Queue(), True
         # What may be sent on the connection, and on the stream.
         self.room, self.initial = [FIRST_WINDOW, FIRST_WINDOW], FIRST_WINDOW
@@ -82,18 +145,19 @@ class Stream:
         headers = {":method": "POST", ":scheme": "http", ":path": path, ":authority": "localhost"}
         headers |= {"content-type": "application/grpc", "te": "trailers"}
         headers |= {"authorization": f"Bearer {token}"} if token else {}
-        block = "".join(f"\0{chr(len(k))}{k}{chr(len(v))}{v}" for k, v in headers.items())
-        self.socket.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+        self.socket.sendall(PREFACE)
         self._frame(SETTINGS, 0, 0, struct.pack(">HI", INITIAL_WINDOW, LARGEST_WINDOW))
         self._frame(WINDOW_UPDATE, 0, 0, struct.pack(">I", LARGEST_WINDOW - FIRST_WINDOW))
-        self._frame(HEADERS, END_HEADERS, 1, block.encode())
+        self._frame(HEADERS, END_HEADERS, 1, header_block(headers))
         threading.Thread(target=self._listen, daemon=True).start()
 
     def _frame(self, kind, flags, stream, payload):
         with self.writing:
-            self.socket.sendall(
-                len(payload).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + payload
-            )
+            self.socket.sendall(frame(kind, flags, stream, payload))
+
+    def end(self):
+        """Says that no more will be sent."""
+        self._frame(DATA, END_STREAM, 1, b"")
 
     def stall(self):
         """From now on the server may send no data."""

@@ -5,19 +5,22 @@ others, and one without must simply get its outcome.
 """
 
 import json
+import queue
 import threading
 import time
 from base64 import b64decode
-from contextlib import suppress
+from contextlib import closing, suppress
+from functools import partial
 from itertools import count
 from zlib import crc32
 
-from promises.harness.record import body, row, summary
-from promises.harness.world import NODES, PORT
-from promises.messages import SUBMIT, submit_request, submit_response
+from promises import envelopes, messages
+from promises.harness.record import Log, body, row, shown, summary
+from promises.harness.world import PORT
+from promises.messages import READ, SUBMIT, submit_request, submit_response
 from promises.wire import Stream, call, get
 
-OUTCOMES = {200: "saved", 400: "invalid", 404: "absent", 410: "expired", 422: "conflict"}
+OUTCOMES = {200: "saved", 400: "invalid", 404: "absent", 410: "cancelled", 422: "conflict"}
 OUTCOMES |= {429: "refused", 503: "refused"}
 POURED_BYTES = 200_000
 
@@ -34,10 +37,10 @@ def position(answer: dict) -> dict:
     return {"slot": answer.get("slot"), "index": answer.get("index")}
 
 
-def sample_receipt(world, name: str, answer: dict):
+def sample_receipt(world, name: str, answer: dict, account=None):
     """Receipts are large, so only those of one name in eight are kept."""
     if "receipt" in answer and crc32(name.encode()) % 8 == 0:
-        world.note("receipt", receipt=answer["receipt"], **position(answer))
+        world.note("receipt", receipt=answer["receipt"], account=account, **position(answer))
 
 
 def submit(world, node, name, size, compact=False, timeout=20) -> dict:
@@ -102,7 +105,7 @@ def streamer(world, dice, node, prefix, each=4, size=2000, pause=0.1, token=None
     for turn in turns(world, pause):
         with suppress(OSError):
             if not stream or not stream.is_open:
-                stream = Stream(PORT + node, SUBMIT, token)
+                stream = Stream(PORT + node, SUBMIT, token or world.token)
                 threading.Thread(target=listen, args=[stream], daemon=True).start()
             first = turn * each
             world.note("streamed", node=node, prefix=prefix, first=first, count=each, size=size)
@@ -114,7 +117,13 @@ def streamer(world, dice, node, prefix, each=4, size=2000, pause=0.1, token=None
 
 
 def checksums(entries) -> list:
-    return summary((it["slot"], it["index"], crc32(b64decode(it["data"]))) for it in entries)
+    """Of entries in JSON, with their payers, keys and topics."""
+
+    def checksum(it):
+        key, topics = (it.get("key") or "").encode(), map(str.encode, it.get("topics") or ())
+        return shown(crc32(b64decode(it["data"])), it.get("payer"), key, topics)
+
+    return summary((it["slot"], it["index"], checksum(it)) for it in entries)
 
 
 def note_read(world, view, source, start, slots, topic, current_at=None, end=None, retrieved=None):
@@ -124,16 +133,53 @@ def note_read(world, view, source, start, slots, topic, current_at=None, end=Non
     world.note("page", view=view, source=source, **facts)
 
 
-def read(world, source, start, limit=200, timeout=15, topic=None, current=False) -> dict | None:
+def read(
+    world, source, start, limit=200, timeout=15, topic=None, current=False, unsigned=False
+) -> dict | None:
     """One page, from a validator by its number or from a gateway by its name."""
     is_gateway = source in world.ports
     port, view = (world.ports[source], "gateway") if is_gateway else (PORT + source, "validator")
     path = f"/v1/log?from={start}&limit={limit}"
     path += f"&topic={topic}" * bool(topic) + "&current=true" * current
+    if is_gateway and unsigned:
+        path, view = f"{path}&unsigned=true", "gateway, unsigned"
     current_at = world.now() if current else None
-    if page := get(port, path, headers=world.auth, timeout=timeout):
+    if page := get(port, path, headers={} if is_gateway else world.auth, timeout=timeout):
         slots, ends = checksums(page["entries"]), (page["next"], page["retrieved"])
         note_read(world, view, source, start, slots, topic, current_at, *ends)
+    return page
+
+
+def read_batches(world, node, start, limit, log: Log | None = None) -> dict | None:
+    """One page of the log as it is, with its headers and marks, which it adds to `log`."""
+    path = f"/v1/log?from={start}&limit={limit}&proofs=true"
+    if not (page := get(PORT + node, path, headers=world.auth, timeout=15)):
+        return None
+    rows, headers, marks, unclean = [], {}, {}, set()
+    for slot, it in enumerate(page.get("proofs", []), start):
+        headers[slot] = it["header"]
+        for link in it.get("chain", {}).get("links", []):
+            first = link["block"]["first_slot"]
+            marks |= {first + int(at): mark for at, mark in link.get("marks", {}).items()}
+        if "batch" not in it["body"]:
+            unclean.add(slot)
+            continue
+        found = envelopes.transactions(b64decode(it["body"]["batch"]), it["header"]["count"])
+        rows += [row(slot, index, raw) for index, raw in found]
+    # A liar's batch that is mended or invalid is taken as this validator reads it.
+    while unclean:
+        if not (plain := read(world, node, first := min(unclean), 1000)) or plain["next"] <= first:
+            return None
+        entries = [it for it in plain["entries"] if it["slot"] in unclean]
+        rows += [row(it["slot"], it["index"], b64decode(it["data"])) for it in entries]
+        unclean = {it for it in unclean if it >= plain["next"]}
+    rows.sort()
+    slots = summary((it.slot, it.index, it.whole) for it in rows)
+    note_read(world, "batches", node, start, slots, None, None, page["next"], page["retrieved"])
+    if log is not None:
+        log.rows.extend(rows)
+        log.headers.update(headers)
+        log.marks.update(marks)
     return page
 
 
@@ -142,59 +188,109 @@ def reader(world, dice, sources, topics=(None,)):
     cursors = dict.fromkeys(topics, 0)
     for _ in turns(world, 0.25):
         source, topic, choice = dice.choice(sources), dice.choice(topics), dice.random()
+        options = {"topic": topic, "unsigned": dice.random() < 0.5}
         if choice < 0.1:
-            read(world, source, dice.randrange(cursors[topic] + 1), 20, topic=topic)
-        elif page := read(world, source, cursors[topic], 1000, topic=topic, current=choice > 0.6):
+            read(world, source, dice.randrange(cursors[topic] + 1), 20, **options)
+        elif choice < 0.2 and source not in world.ports:
+            read_batches(world, source, dice.randrange(cursors[topic] + 1), 20)
+        elif page := read(world, source, cursors[topic], 1000, current=choice > 0.6, **options):
             cursors[topic] = page["next"]
 
 
-def read_all(world, node, end, rows=None, patience=30) -> int:
+def commands_reader(world, dice):
+    """The Rust library, through `tidelog read`."""
+    for turn in turns(world, 1.5):
+        back, topic = dice.randrange(400), dice.choice(["a", "b", None])
+        if status := world.status(turn % 4):
+            start, sent = max(0, status["retrieved"] - back), world.now()
+            words = ["read", "--cluster", world.cluster, "--json", "--current", "--from", start]
+            done = world.command(*words, *["--topic", topic] * bool(topic), timeout=15)
+            if done.returncode == 0:
+                slots = checksums(map(json.loads, done.stdout.splitlines()))
+                note_read(world, "library", "read", start, slots, topic, current_at=sent)
+
+
+def follower(world, dice, gateways, topic):
+    """A payee on a gRPC stream, which resumes at any gateway every few seconds, and catches up."""
+    start, end = 0, None
+    while not world.is_over() and (end is None or start < end):
+        if end is None and world.stopping.is_set():
+            end = max(world.status(node).get("retrieved", 0) for node in world.honest)
+        gateway, leave = dice.choice(gateways), world.now() + dice.uniform(0, 5)
+        time.sleep(0.1)
+        with suppress(OSError, queue.Empty), closing(Stream(world.ports[gateway], READ)) as stream:
+            stream.send(messages.follow_request(start, topic))
+            stream.end()
+            while world.now() < leave and (message := stream.answers.get(timeout=10)) is not None:
+                entries, following = messages.page(message)
+                slots = summary((*it[:2], shown(crc32(it[2]), *it[3:])) for it in entries)
+                note_read(world, "gateway", gateway, start, slots, topic, end=following)
+                start = following
+    done = end is not None and start >= end
+    world.note("insisted", promises="P4", name=f"a payee of {topic}", lane=None, sent=0, done=done)
+
+
+def read_all(world, node, end, log: Log | None = None, patience=30) -> int:
     """Reads from 0 to `end`, or until nothing comes for `patience` seconds. Says how far it got."""
     start, moved, careful = 0, world.now(), 0
+    read_page = read if log is None else partial(read_batches, log=log)
     while start < end and world.now() < moved + patience:
         # After a failure it goes slot by slot for a while, to find the first that cannot be had.
-        page = read(world, node, start, 1 if start < careful else 100_000)
+        page = read_page(world, node, start, 1 if start < careful else 100_000)
         careful = careful if page else start + 50
         if not page or page["next"] <= start:
             time.sleep(0.2)
             continue
         start, moved = page["next"], world.now()
-        if rows is not None:
-            rows += [row(it["slot"], it["index"], b64decode(it["data"])) for it in page["entries"]]
     return start
 
 
+def read_rows(world, node, end) -> list:
+    """The premise is that `node` serves all up to `end`."""
+    log = Log([], {}, {})
+    assert read_all(world, node, end, log) >= end
+    return log.rows
+
+
 def finish(world):
-    """Ends the load, and reads the whole log from every validator that serves it."""
+    """Ends the load, and reads the whole log from every honest validator that serves it."""
     world.join()
     world.kill(*[name for name in world.ports if name in world.processes])
     world.settle("the end")
     # A lane is ordered in its own order, so after these all that was accepted is in the log.
-    last = [insist(world, node, f"last-{node}", 20, patience=30) for node in NODES]
+    last = [insist(world, node, f"last-{node}", 20, patience=30) for node in world.honest]
     end = 1 + max(it.get("slot", 0) for it in last)
-    servers = [node for node in NODES if not world.status(node).get("vote_only")]
-    longest, reached = [], 0
+    servers = [node for node in world.honest if not world.status(node).get("vote_only")]
+    longest, reached = Log([], {}, {}), 0
     for node in servers:
-        rows = [] if reached < end else None
-        got = read_all(world, node, end, rows)
+        log = Log([], {}, {}) if reached < end else None
+        got = read_all(world, node, end, log)
         world.note("served", node=node, got=got, end=end)
-        if rows is not None and got > reached:
-            longest, reached = rows, got
+        if log is not None and got > reached:
+            longest, reached = log, got
     world.recorder.keep_log(longest)
     world.note("final", next=reached, is_whole=reached >= end)
-    for saved in world.random.sample(longest, min(5, len(longest))):
-        _try_receipt(world, world.random.choice(servers), saved)
+    for has_key in False, True:
+        rows = [it for it in longest.rows if (it.key is not None) == has_key]
+        for saved in world.random.sample(rows, min(5, len(rows))):
+            _try_receipt(world, world.random.choice(servers), saved)
+
+
+def verify(world, receipt: dict) -> dict | None:
+    """What `tidelog verify` says of it, if it passes."""
+    words = "verify", "--cluster", world.cluster, "--json", "-"
+    done = world.command(*words, input=json.dumps(receipt))
+    return json.loads(done.stdout) if done.returncode == 0 else None
 
 
 def _try_receipt(world, node, saved):
-    def verifies(receipt):
-        done = world.command("verify", "--cluster", world.cluster, "-", input=json.dumps(receipt))
-        return done.returncode == 0
-
+    """The judge knows whether that position must have a receipt, or must have none."""
     receipt = get(PORT + node, f"/v1/receipts/{saved.slot}/{saved.index}", headers=world.auth)
-    what = f"the receipt of {saved.slot}.{saved.index}"
-    if world.expect("N18", f"validator {node} gives {what}", bool(receipt), True):
-        should_pass = saved.key is None or 0 <= saved.expiry - saved.slot < saved.lifetime
-        world.expect("N18", f"`verify` passes {what}", verifies(receipt), should_pass)
-        moved = receipt | {"index": saved.index + 1}
-        world.expect("N18", "`verify` passes it with another index", verifies(moved), False)
+    said = receipt and verify(world, receipt)
+    where = {"slot": saved.slot, "index": saved.index}
+    world.note("verified", passes=bool(said), payer=said and said.get("payer"), **where)
+    if said:
+        account = int(said["payer"].removeprefix("payer-")) if "payer" in said else None
+        world.note("receipt", receipt=receipt, account=account, **where)
+        moved = verify(world, receipt | {"index": saved.index + 1})
+        world.expect("N18", "`verify` passes a receipt with another index", bool(moved), False)

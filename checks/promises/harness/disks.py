@@ -2,7 +2,8 @@
 
 import shutil
 import subprocess
-from contextlib import suppress
+import threading
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from promises.harness.processes import run, until
@@ -31,6 +32,29 @@ def fill(disk: Path):
             return True
 
     assert until(shrinks, 10) is not None
+
+
+@contextmanager
+def kept_full(disk: Path):
+    """Takes all room on a disk that was filled, also whatever is freed meanwhile."""
+    is_over, path = threading.Event(), disk / "ballast"
+
+    def take_room():
+        with suppress(OSError):
+            while ballast.write(bytes(4096)):
+                pass
+
+    def keep_taking():
+        while not is_over.wait(0.002):
+            take_room()
+
+    with open(path, "wb", buffering=0) as ballast:
+        take_room()
+        (thread := threading.Thread(target=keep_taking)).start()
+        yield
+        is_over.set()
+        thread.join()
+    path.unlink()
 
 
 def free(disk: Path):

@@ -18,9 +18,11 @@ from grpclib.const import Cardinality, Handler
 from grpclib.encoding.base import CodecBase
 from grpclib.server import Server
 
+from promises.harness.relay import pipe
 from promises.wire import call, field, fields
 
 METHODS = ["Submit", "GetHead", "Read", "GetReceipt", "GetStatus", "GetOverview"]
+METHODS += ["Carry", "GetChain", "GetBatch"]
 STREAM = Cardinality.STREAM_STREAM
 # How often each is chosen. "replay" gives the true answer to an earlier request of the same kind.
 WAYS = {"truth": 10, "bend": 8, "replay": 2, "garbage": 1, "silence": 0.3}
@@ -74,7 +76,7 @@ class LyingProxy:
                 return await self._answer_http(head.decode(), source, sink)
             far_source, far_sink = await asyncio.open_connection("127.0.0.1", self.port + 1)
             far_sink.write(head)
-            await asyncio.gather(_pipe(source, far_sink), _pipe(far_source, sink))
+            await asyncio.gather(pipe(source, far_sink), pipe(far_source, sink))
 
     async def _answer_http(self, head: str, source, sink):
         path, length = head.split()[1], re.search(r"(?i)content-length: (\d+)", head)
@@ -118,13 +120,6 @@ class _RawCodec(CodecBase):
 
     def decode(self, message, _):
         return message
-
-
-async def _pipe(source, sink):
-    with closing(sink):
-        while data := await source.read(65536):
-            sink.write(data)
-            await sink.drain()
 
 
 def _rearrange(items: list, dice) -> list:

@@ -1,29 +1,35 @@
-"""Clients that pay at gateways. A payment's name stands for its key and its data together.
+"""Applications of gateways. A payment's name stands for its data, and by default is its key too.
 
-An attempt is `under` the promise that a second envelope for its key would break.
+An attempt is `under` the promises that are at stake beside those of every payment.
 """
 
 import json
+import re
 import threading
 import time
-from base64 import b64decode
 from collections import deque
 from contextlib import suppress
+from itertools import cycle
 from urllib.parse import quote
 from zlib import crc32
 
 from promises.harness.clients import OUTCOMES, position, sample_receipt, turns
+from promises.harness.credentials import bearer
 from promises.harness.record import body
-from promises.harness.world import NODES, PORT, bearer
 from promises.messages import PAY, outcomes, payment
 from promises.wire import Stream, call
 
 DATA_BYTES, BULK_DATA_BYTES = 100, 250
+# After so many seconds with no answer, a stream that has other gateways leaves its own.
+LEAVES_AFTER = 5
+FINAL = "saved", "cancelled", "conflict"
 
 
-def note_payment(world, gateway, name, sent, under, outcome, size=DATA_BYTES, **facts):
+def note_payment(world, gateway, name, sent, under, outcome, size=DATA_BYTES, key=None, **facts):
     facts = {"slot": None, "index": None, "size": size, "outcome": outcome} | facts
-    world.note("pay", gateway=gateway, name=name, sent=sent, under=under, **facts)
+    # HTTP trims a header.
+    facts |= {"key": (key or name).strip(" \t"), "under": under}
+    world.note("pay", gateway=gateway, name=name, sent=sent, **facts)
 
 
 def post(world, gateway, key, data, topic="a", token=None, timeout=20) -> tuple[int, bytes]:
@@ -35,14 +41,17 @@ def post(world, gateway, key, data, topic="a", token=None, timeout=20) -> tuple[
     return call(world.ports[gateway], f"/v1/transactions?topic={topic}", data, headers, timeout)
 
 
-def pay(world, gateway, name, key=None, size=DATA_BYTES, under="P1", **options):
+def pay(world, gateway, name, key=None, size=DATA_BYTES, under="", topic="a", **options):
     """Returns the outcome, and the answer if that is "saved"."""
     sent = world.now()
-    status, text = post(world, gateway, key or name, body(name, size), **options)
+    status, text = post(world, gateway, key or name, body(name, size), topic, **options)
     answer, outcome = json.loads(text) if status == 200 else {}, OUTCOMES.get(status)
-    sample_receipt(world, name, answer)
-    facts = {"answer": crc32(text) if answer else None, **position(answer)}
-    note_payment(world, gateway, name, sent, under, outcome, size, **facts)
+    sample_receipt(world, name, answer, world.accounts[gateway])
+    facts = {"topic": topic, "status": status, **position(answer)}
+    if answer:
+        unsigned = re.sub(rb'"acks":\[.*?\]', b"", text)
+        facts |= {"answer": crc32(text), "but_for_acks": crc32(unsigned)}
+    note_payment(world, gateway, name, sent, under, outcome, size, key, **facts)
     return outcome, answer
 
 
@@ -52,49 +61,79 @@ def pay_by_grpc(world, gateway, name, key, under):
     message = stream.answers.get(timeout=30)
     stream.close()
     outcome, slot, index = outcomes(message)[0] if message else [None] * 3
-    note_payment(world, gateway, name, sent, under, outcome, slot=slot, index=index)
+    note_payment(world, gateway, name, sent, under, outcome, key=key, slot=slot, index=index)
     return outcome
 
 
-def ask(world, gateway, name, key=None, under="P1"):
-    sent, path = world.now(), "/v1/transactions/" + quote(key or name, safe="")
+def ask(world, gateway, key, under=""):
+    sent, path = world.now(), "/v1/transactions/" + quote(key, safe="")
     status, text = call(world.ports[gateway], path, timeout=10)
     answer = json.loads(text) if status == 200 else {}
     outcome = answer.get("state", OUTCOMES.get(status))
     facts = {"under": under, "outcome": outcome, **position(answer)}
-    world.note("asked", gateway=gateway, name=name, sent=sent, **facts)
+    world.note("asked", gateway=gateway, key=key, name=None, sent=sent, **facts)
     return outcome
 
 
-def pay_up(world, gateway, name, lane=None, patience=60, may_fail=False, **options):
-    """Retries with the same key until there is an outcome."""
+def pay_up(world, gateways, name, lane=None, patience=60, may_fail=False, **options):
+    """Retries with the same key until there is an outcome, at one gateway or at several in turn."""
     sent = world.now()
-    while True:
+    for gateway in cycle([gateways] if isinstance(gateways, str) else gateways):
         outcome, answer = pay(world, gateway, name, **options)
         if outcome not in (None, "refused") or world.is_over() or world.now() >= sent + patience:
             break
         time.sleep(0.2)
-    promises, done = "" if may_fail or lane else "P2", outcome in ("saved", "expired")
-    world.note("insisted", promises=promises, name=name, lane=lane, sent=sent, done=done)
+    promises = "" if may_fail or lane else "P2"
+    world.note(
+        "insisted", promises=promises, name=name, lane=lane, sent=sent, done=outcome in FINAL
+    )
     return outcome, answer
 
 
-def payer(world, dice, gateway, prefix, replays_at=NODES):
-    """Pays, asks again about old keys, tries other data, and replays envelopes at validators."""
+def payer(world, dice, gateway, prefix):
+    """Pays, asks again about old keys, and tries other data. Other accounts use the same keys."""
+
+    def terms(number):
+        name = f"{prefix}{world.accounts[gateway]}-{number}"
+        return {"name": name, "key": f"{prefix}-{number}", "topic": "ab"[number % 2]}
+
     for number in turns(world, 0.1):
-        name, topic = f"{prefix}-{number}", "ab"[number % 2]
-        _, answer = pay_up(world, gateway, name, patience=600, topic=topic)
+        _, answer = pay_up(world, gateway, patience=600, **terms(number))
         old, choice = dice.randrange(number + 1), dice.random()
         if choice < 0.2:
-            pay(world, gateway, f"{prefix}-{old}", topic="ab"[old % 2])
+            pay(world, gateway, **terms(old))
         elif choice < 0.3:
-            ask(world, gateway, f"{prefix}-{old}")
+            ask(world, gateway, terms(old)["key"])
         elif choice < 0.35 and answer:
-            outcome = OUTCOMES.get(post(world, gateway, name, b"other data", topic)[0])
-            world.expect("N25", "a paid key with other data", outcome, "conflict", "refused", None)
-        elif choice < 0.45 and answer:
-            envelope = b64decode(answer["receipt"]["transaction"])
-            call(PORT + dice.choice(replays_at), "/v1/transactions", envelope, timeout=1)
+            pay(world, gateway, **terms(number) | {"name": f"other-{prefix}-{number}"})
+
+
+def roamer(world, dice, gateways, prefix):
+    """Soon gives up on a gateway, and retries at another copy. It also asks them about old keys."""
+    for number in turns(world, 0.05):
+        order, name = dice.sample(gateways, len(gateways)), f"{prefix}-{number}"
+        if dice.random() < 0.3:
+            pay(world, order[-1], name, timeout=dice.choice([0.01, 0.3]))
+        pay_up(world, order, name, patience=600, timeout=3)
+        old = f"{prefix}-{max(0, number - dice.choice([0, 1, dice.randrange(number + 1)]))}"
+        if dice.random() < 0.7:
+            pay(world, dice.choice(gateways), old, timeout=1, under="N35")
+        else:
+            ask(world, dice.choice(gateways), old, under="N35")
+
+
+def racer(world, dice, gateways, prefix):
+    """Sends each key to all copies at once, and every other key with different data to each."""
+
+    def send(world, _, gateway, name, key):
+        pay(world, gateway, name, key, timeout=3, under="N35")
+
+    for number in turns(world, 1):
+        key = f"{prefix}-{number}"
+        names = [f"{key}-{it}" if number % 2 else key for it in gateways]
+        for it in [world.go(send, *pair, key) for pair in zip(gateways, names, strict=True)]:
+            it.join()
+        pay_up(world, gateways, dice.choice(names), patience=600, key=key, timeout=3)
 
 
 def quitter(world, dice, gateway, prefix):
@@ -105,17 +144,19 @@ def quitter(world, dice, gateway, prefix):
         is_open = None, "refused", "pending"
         while (outcome := ask(world, gateway, name)) in is_open and not world.is_over():
             time.sleep(0.1)
-        done = outcome in ("saved", "expired", "absent")
+        done = outcome in ("saved", "cancelled", "absent")
         world.note("insisted", promises="P2", name=name, lane=None, sent=sent, done=done)
 
 
-def bulk(world, dice, gateway, prefix, rate, most=400_000, each=250, abandon=None):
+def bulk(world, dice, gateways, prefix, rate, most=400_000, each=250, abandon=None):
     """Streams `rate` payments a second, `each` to a request, with at most `most` unanswered.
 
-    After a break it sends those again. It gives up on them once the event `abandon` is set.
+    After a break or a refusal it sends those again. Given several gateways, it then picks any, and
+    also leaves one that is silent. It gives up once the event `abandon` is set.
     """
+    gateways = [gateways] if isinstance(gateways, str) else gateways
     # Requests are known by the number of their first payment.
-    waiting, start, first = deque(), world.now(), 0
+    waiting, start, first, heard_at = deque(), world.now(), 0, 0
 
     def is_done():
         is_abandoned = abandon and abandon.is_set()
@@ -137,27 +178,36 @@ def bulk(world, dice, gateway, prefix, rate, most=400_000, each=250, abandon=Non
                 time.sleep(0.004)
                 continue
             facts = {"first": first, "count": each, "size": BULK_DATA_BYTES}
-            world.note("group", gateway=gateway, prefix=prefix, **facts)
+            world.note("group", gateway=gateways[0], prefix=prefix, **facts)
             waiting.append(first)
             first += each
             send(stream, first - each)
 
-    def listen(stream):
+    def listen(stream, gateway, opened):
+        nonlocal heard_at
         while (message := stream.answers.get()) is not None:
-            world.note(
-                "answered", prefix=prefix, first=waiting.popleft(), outcomes=outcomes(message)
-            )
+            facts = {"first": waiting[0], "outcomes": (told := outcomes(message)), "sent": opened}
+            world.note("answered", gateway=gateway, prefix=prefix, **facts)
+            if any(state == "refused" for state, *_ in told):
+                return stream.close()
+            heard_at = world.now()
+            waiting.popleft()
 
     def close_when_done(stream):
         while stream.is_open and not is_done():
+            if len(gateways) > 1 and world.now() > heard_at + LEAVES_AFTER:
+                break
             time.sleep(0.1)
         stream.close()
 
     while not is_done():
         time.sleep(0.1)
         with suppress(OSError):
+            gateway, heard_at = dice.choice(gateways), world.now()
             stream, unanswered = Stream(world.ports[gateway], PAY), list(waiting)
-            listener = threading.Thread(target=listen, args=[stream], daemon=True)
+            listener = threading.Thread(
+                target=listen, args=[stream, gateway, heard_at], daemon=True
+            )
             listener.start()
             threading.Thread(target=close_when_done, args=[stream], daemon=True).start()
             with suppress(OSError):

@@ -37,7 +37,11 @@ class Processes:
         self.recorder, self.note, self.now = recorder, recorder.note, recorder.now
         # Both by name. Only a process with a limit is weighed.
         self.processes, self.memory_limits_mb = {}, {}
-        self.threads, self.stopping = [], threading.Event()
+        self.threads, self.stopping, self.deadline = [], threading.Event(), 0
+
+    def dice_of_the_run(self, label) -> random.Random:
+        """The same in every scenario that gives this label."""
+        return random.Random(f"{self.seed.partition('/')[0]}/{label}")
 
     # What scenarios say to the judge. `promises` are ids of rows, as in "G10 N2".
 

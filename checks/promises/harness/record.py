@@ -1,7 +1,7 @@
 """The record of one scenario. It is all that passes from the clients to the judge.
 
-`events` has a JSON object a line, each with a `kind` and a time `t`. `log` has the final log, a row
-for each entry.
+`events` has a JSON object a line, each with a `kind` and a time `t`. `log` has the final log as it
+is, whether its batches count or not: a row for each transaction, and a header for each slot.
 """
 
 import json
@@ -12,10 +12,12 @@ import time
 from collections import namedtuple
 from zlib import crc32
 
-from outside import envelopes
+from promises import envelopes
 
 # `whole` and `data` are checksums. A plain transaction has no `key`, and is its own data.
-Row = namedtuple("Row", "slot index size whole data name key topics expiry lifetime")
+Row = namedtuple("Row", "slot index size whole data name key topics cancels")
+# By slot: each batch's header, and the marks of those that the validators say count (rule X5).
+Log = namedtuple("Log", "rows headers marks")
 
 
 def body(name, size):
@@ -25,10 +27,14 @@ def body(name, size):
 
 
 def row(slot, index, raw):
-    envelope = envelopes.decode(raw) or envelopes.Envelope(0, 0, None, (), raw)
-    expiry, lifetime, key, topics, data = envelope
+    key, topics, data, cancels = envelopes.decode(raw) or (None, (), raw, False)
     name = data[:80].partition(b"|")[0].decode("latin-1")
-    return Row(slot, index, len(raw), crc32(raw), crc32(data), name, key, topics, expiry, lifetime)
+    return Row(slot, index, len(raw), crc32(raw), crc32(data), name, key, topics, cancels)
+
+
+def shown(data: int, payer: str | None, key: bytes | None, topics) -> int:
+    """The checksum of all that a reader is shown of an entry, given that of its data."""
+    return crc32(b"\0".join([payer.encode(), key, *topics]), data) if payer else data
 
 
 def summary(entries):
@@ -53,10 +59,11 @@ class Recorder:
         with self.lock:
             self.file.write(json.dumps({"kind": kind, "t": self.now(), **facts}) + "\n")
 
-    def keep_log(self, rows):
-        (self.folder / "log").write_bytes(pickle.dumps(rows))
+    def keep_log(self, log: Log):
+        (self.folder / "log").write_bytes(pickle.dumps(log))
 
 
 def load(folder):
     events = [json.loads(line) for line in open(folder / "events") if line.endswith("\n")]
-    return events, pickle.loads((folder / "log").read_bytes()) if (folder / "log").exists() else []
+    has_log = (folder / "log").exists()
+    return events, pickle.loads((folder / "log").read_bytes()) if has_log else Log([], {}, {})

@@ -1,27 +1,32 @@
-"""Four validators and any gateways, a process each, and what can be done to them.
+"""Validators and gateways, a process each, and what can be done to them.
 
-Validators' processes are called 0 to 3, and gateways have names. The world needs network and mount
-namespaces of its own.
+Validators' processes are called by their numbers, and gateways have names. The world needs network
+and mount namespaces of its own.
 """
 
-import hashlib
 import itertools
 import json
+import os
 import re
 import subprocess
+import sys
 import threading
 import time
+from collections import Counter
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from promises import knows_new
+from promises.harness.credentials import bearer, certify, listed_client
 from promises.harness.disks import mount
 from promises.harness.processes import Processes, run, until
-from promises.wire import call, get
+from promises.wire import CERTIFICATES, call, get
 
+# The validators of most scenarios. What serves other sizes too goes by `World.nodes`.
 NODES = range(4)
-# Each is the first of a range.
-PORT, PEER_PORT, GATEWAY_PORT = 20000, 20004, 20010
+PAYERS = 4
+# Each is the first of a range. The peers' ports follow those of the clients.
+PORT, GATEWAY_PORT, RELAY_PORT = 20000, 20020, 20100
+PEER_PORT = PORT + len(NODES)
 # The limits of G10, N13 and N27.
 HEALS_WITHIN = 90
 VALIDATOR_MB, OPEN_PORT_MB, GATEWAY_MB = 1000, 3400, 700
@@ -48,16 +53,6 @@ def is_cue(status: dict) -> bool:
     return status["state"] == "voting" and not has_work
 
 
-def listed_client(name: str, rights=("submit", "read")) -> str:
-    """Settings that admit a client whose token is its name."""
-    token = hashlib.sha256(name.encode()).hexdigest()
-    return f'[[port.clients]]\nname = "{name}"\nrights = {list(rights)}\ntoken_sha256 = "{token}"\n'
-
-
-def bearer(token: str | None) -> dict:
-    return {"Authorization": f"Bearer {token}"} if token else {}
-
-
 def _address(one: int, other: int) -> str:
     """Each pair has an address of its own, so that it can be cut alone."""
     return f"10.9.{min(one, other)}.{max(one, other)}"
@@ -67,19 +62,36 @@ class World(Processes):
     def __init__(self, programs: Path, root: Path, seed: str, calm: bool, recorder):
         super().__init__(programs, seed, recorder)
         self.root, self.calm, self.cluster = root, calm, root / "cluster/cluster.toml"
-        # The gateways' ports by their names, and the headers that validators want.
-        self.ports, self.auth = {}, {}
+        # The gateways' ports and accounts by their names.
+        self.ports, self.accounts = {}, {}
+        # The token that validators want, and the words that come before their command.
+        self.token, self.launcher = None, []
+        self.nodes, self.liars = NODES, set()
+        # The validators whose bits were flipped since they were last wiped. They need not pass fsck.
+        self.flipped = set()
         run("ip", "link", "set", "lo", "up")
         mount(root)
-        self.knows_new = knows_new(self.tidelog)
+        os.environ["XDG_STATE_HOME"] = str(root / "state")
         threading.Thread(target=self._measure, daemon=True).start()
+
+    @property
+    def auth(self) -> dict:
+        return bearer(self.token)
+
+    @property
+    def honest(self) -> list[int]:
+        return [node for node in self.nodes if node not in self.liars]
+
+    @property
+    def f(self) -> int:
+        return (len(self.nodes) - 1) // 3
 
     def _measure(self):
         while True:
             time.sleep(0.5)
             for name, process in list(self.processes.items()):
                 self.weigh(name, process)
-                if name in NODES:
+                if name in self.honest:
                     with suppress(OSError):
                         size = sum(
                             it.stat().st_size for it in (self.data(name) / "chunks").iterdir()
@@ -88,10 +100,28 @@ class World(Processes):
 
     # Validators.
 
+    def use_tls(self, *tokens: str) -> str:
+        """Returns the settings of ports that serve TLS, and admit only these and the check's clients.
+
+        Gateways and commands get a certificate, since a token would not let them fail over.
+        """
+        port, firm = (certify(self.root / f"{it}.pem", "127.0.0.1") for it in ("port", "firm"))
+        identity = self.root / "identity.pem"
+        identity.write_text(firm.read_text() + firm.with_suffix(".key").read_text())
+        os.environ.update(TIDELOG_CA=str(port), TIDELOG_IDENTITY=str(identity))
+        CERTIFICATES.update({PORT + node: port for node in self.nodes})
+        self.token = "check"
+        settings = f'[port]\ncertificate = "{port}"\nkey = "{port.with_suffix(".key")}"\n'
+        settings += listed_client("firm", certificate=firm)
+        return settings + "".join(map(listed_client, [self.token, *tokens]))
+
     def found(self, settings="", quota=(), vote_only=(), port_mb=OPEN_PORT_MB, before_start=None):
         """Starts a new cluster. `settings` go into each configuration."""
-        run(self.tidelog, "dev", "--no-run", "--dir", self.cluster.parent, "--base-port", PORT)
+        flags = "--nodes", len(self.nodes), "--payers", PAYERS, "--base-port", PORT
+        run(self.tidelog, "dev", "--no-run", "--dir", self.cluster.parent, *flags)
         text, quota, is_small = self.cluster.read_text(), dict(quota), SMALL in settings
+        if CERTIFICATES:
+            text = text.replace('"http://', '"https://')
         if is_small:
             quota["unordered_bytes"] = 4_000_000
         for key, value in quota.items():
@@ -100,25 +130,28 @@ class World(Processes):
         self.note("cluster", file=text)
         self.settings, self.chunk_budget = settings, (16 if is_small else 1024) * 10**6
 
-        for node in NODES:
+        for node in self.nodes:
             mount(self.data(node))
             self.configure(node, node in vote_only)
             self.memory_limits_mb[node] = VALIDATOR_MB + port_mb
-        for pair in itertools.combinations(NODES, 2):
+        for pair in itertools.combinations(self.nodes, 2):
             run("ip", "address", "add", f"{_address(*pair)}/32", "dev", "lo")
         if before_start:
             before_start()
-        self.start(*NODES)
-        for node in NODES:
+        self.start(*self.nodes)
+        for node in self.nodes:
             threading.Thread(target=self._watch, args=[node], daemon=True).start()
         assert self.settle("the founding")
 
     def configure(self, node: int, vote_only: bool):
-        ports = {"port": PORT + node, "peer_port": PEER_PORT + node}
+        ports = {"port": PORT + node, "peer_port": self.peer_port(node)}
         text = CONFIG.format(vote_only=json.dumps(vote_only), **ports)
-        for peer in NODES[node + 1 :]:
-            text += f'{peer} = "{_address(node, peer)}:{PEER_PORT + peer}"\n'
+        for peer in self.nodes[node + 1 :]:
+            text += f'{peer} = "{_address(node, peer)}:{self.peer_port(peer)}"\n'
         self.config(node).write_text(text + self.settings)
+
+    def peer_port(self, node: int) -> int:
+        return PORT + len(self.nodes) + node
 
     def config(self, node: int) -> Path:
         return self.cluster.parent / f"node-{node}/node.toml"
@@ -133,7 +166,8 @@ class World(Processes):
 
     def start(self, *nodes: int):
         for node in nodes:
-            self.spawn(node, self.tidelog, "node", "--config", self.config(node))
+            self.liars.discard(node)
+            self.spawn(node, *self.launcher, self.tidelog, "node", "--config", self.config(node))
 
     def restart(self, *nodes: int):
         self.kill(*nodes)
@@ -147,17 +181,19 @@ class World(Processes):
         words = ["misbehave", "--seed", self.random.getrandbits(32), "--config", self.config(node)]
         self.spawn(node, self.programs / "tidelog-lab", *words, stdin=subprocess.PIPE, text=True)
         self.settle("a liar's start")
+        self.liars.add(node)
 
-    def tell_lie(self, node: int, lie: str | dict):
-        """From now on the liar tells only this one of the lies in crates/sim/src/lies."""
-        self.fault(f"{node} tells the lie {lie}")
-        orders = {"lies": [] if self.calm else [lie], "accomplices": [node], "is_disk_full": False}
+    def tell_lies(self, node: int, *lies: str | dict):
+        """From now on the liar tells only these of the lies in crates/sim/src/lies."""
+        self.fault(f"{node} tells the lies {lies}")
+        orders = {"lies": [] if self.calm else lies, "accomplices": sorted(self.liars)}
+        orders["is_disk_full"] = False
         print(json.dumps(orders), file=self.processes[node].stdin, flush=True)
 
-    def lies_told(self, node: int) -> int:
+    def lies_told(self, node: int) -> Counter:
         """By the liar's own count."""
         counts = re.findall(r"(?m)^\{.*\}$", self.said(node))
-        return sum(sum(json.loads(it).values()) for it in counts)
+        return sum((Counter(json.loads(it)) for it in counts), Counter())
 
     def spoil(self, node: int):
         """Says that it counts among the f. To be called before its disk is harmed."""
@@ -170,21 +206,22 @@ class World(Processes):
         kept = "state detail retrieved unrestored_slots vote_only accused invalid_batches".split()
         while True:
             sent = self.now()
-            if status := self.status(node):
+            if (status := self.status(node)) and node not in self.liars:
                 facts = {key: status[key] for key in kept}
                 self.note("status", node=node, sent=sent, cue=is_cue(status), **facts)
             time.sleep(0.15)
 
-    def settle(self, after: str, promises="G10", steady=0.5) -> bool:
+    def settle(self, after: str, promises="G10", steady=0.5, but=()) -> bool:
         """Waits as an operator should: until all are caught up and steadily give the cue."""
-        since = self.now()
+        since, nodes = self.now(), [it for it in self.honest if it not in but]
 
         def is_well(status):
-            return status and is_cue(status) and status["peers"] == 3 and status["lag_ms"] < 3000
+            is_up = status and is_cue(status)
+            return is_up and status["peers"] >= len(nodes) - 1 and status["lag_ms"] < 3000
 
         def is_steady():
             nonlocal since
-            if not all([is_well(self.status(node)) for node in NODES]):
+            if not all([is_well(self.status(node)) for node in nodes]):
                 since = self.now()
             return self.now() - since >= steady
 
@@ -195,29 +232,70 @@ class World(Processes):
         what = f"fsck of {node}'s {disk} ({done.stdout[-150:]!r}) exits with"
         self.expect(promises, what, done.returncode, code)
 
+    def _links(self, nodes) -> list[str]:
+        """The addresses over which these reach all others."""
+        others = [it for it in self.nodes if it not in nodes]
+        return [_address(*pair) for pair in itertools.product(nodes, others)]
+
     @contextmanager
-    def cut_off(self, node: int):
-        """Its packets to and from its peers are lost in silence."""
-        addresses = [f"{_address(node, peer)}/32" for peer in NODES if peer != node]
-        for it in addresses:
-            run("ip", "address", "delete", it, "dev", "lo")
+    def cut_off(self, *nodes: int):
+        """All packets between these and the others are lost in silence."""
+        for it in self._links(nodes):
+            run("ip", "address", "delete", f"{it}/32", "dev", "lo")
         yield
-        for it in addresses:
-            run("ip", "address", "add", it, "dev", "lo")
+        for it in self._links(nodes):
+            run("ip", "address", "add", f"{it}/32", "dev", "lo")
+
+    @contextmanager
+    def throttled(self, node: int, mbps: int):
+        """All that it and its peers send each other shares one thin link."""
+        run(*"tc qdisc add dev lo root handle 1: htb".split())
+        run(*f"tc class add dev lo parent 1: classid 1:1 htb rate {mbps}mbit".split())
+        for it in self._links([node]):
+            match = f"u32 match ip dst {it} flowid 1:1"
+            run(*f"tc filter add dev lo parent 1: protocol ip {match}".split())
+        yield
+        run(*"tc qdisc delete dev lo root".split())
 
     # Gateways.
 
-    def gateway(self, name, *flags, folder=None, node=0, new=False, may_refuse=False, env=None):
+    def give_relay(self, name: str) -> Path:
+        """Starts the process `relay-NAME`. Returns a cluster file whose addresses lead through it."""
+        first, text = RELAY_PORT + 10 * len(self.ports), self.cluster.read_text()
+        for node in self.nodes:
+            text = text.replace(f':{PORT + node}"', f':{first + node}"')
+        program = sys.executable, "-m", "promises.harness.relay"
+        self.spawn(f"relay-{name}", *program, first, PORT, len(self.nodes))
+        (path := self.root / f"{name}.toml").write_text(text)
+        return path
+
+    def spoil_folder(self, name: str):
+        """Says that a gateway that is stopped will start on an empty, old or damaged folder."""
+        self.note("folder", gateway=name)
+
+    def launch_gateway(
+        self, name, *flags, account=None, key="payer", folder=None, node=0, cluster=None, env=None
+    ):
         """Starts one at `node`. If the last flag is `--via`, it uses no other validator.
 
-        Returns None if it runs, and otherwise its exit code and its last words.
+        Unless it is given an account at its first start, it gets one of its own.
         """
         port = self.ports.setdefault(name, GATEWAY_PORT + len(self.ports))
+        unused = max(self.accounts.values(), default=-1) + 1
+        account = self.accounts.setdefault(name, unused if account is None else account)
+        self.note("gateway", gateway=name, account=account, has_deadline="--deadline" in flags)
         self.memory_limits_mb[name] = GATEWAY_MB
-        words = ["gateway", "--cluster", self.cluster, "--listen", f"127.0.0.1:{port}"]
-        words += ["--dir", folder or self.root / name, *["--new"] * (new and self.knows_new)]
+        words = ["gateway", "--cluster", cluster or self.cluster, "--listen", f"127.0.0.1:{port}"]
+        words += ["--dir", folder or self.root / name, "--payer-key", self.payer_key(account, key)]
         words += [*flags, node] if "--via" in flags else [*flags, "--node", node]
-        process = self.spawn(name, self.tidelog, *words, env=env)
+        return self.spawn(name, self.tidelog, *words, env=env)
+
+    def payer_key(self, account: int, key="payer") -> Path:
+        return self.cluster.parent / f"payer-{account}/{key}.key"
+
+    def gateway(self, name, *flags, may_refuse=False, **options):
+        """Launches one. Returns None if it runs, and otherwise its exit code and its last words."""
+        process, port = self.launch_gateway(name, *flags, **options), self.ports[name]
         until(lambda: process.poll() is not None or call(port, "/livez", timeout=1)[0] == 200, 60)
         if process.poll() is None:
             return None
@@ -229,14 +307,6 @@ class World(Processes):
 
     def _last_words(self, name: str) -> str:
         return " ".join(re.split(r"serves at \S+|=== start", self.said(name))[-1].split())[-200:]
-
-    def dismiss(self, name: str, promises: str):
-        """Kills a gateway that may have ended by itself, as long as it has said why."""
-        if self.processes[name].poll() is None:
-            return self.kill(name)
-        code, words = self.processes.pop(name).returncode, self._last_words(name)
-        says_why = code > 0 and bool(words)
-        self.expect(promises, f"it exits with a reason ({code}: {words})", says_why, True)
 
     def metric(self, name: str, metric: str) -> float | None:
         text = call(self.ports[name], "/metrics", timeout=5)[1].decode()

@@ -5,7 +5,8 @@ from collections import Counter, defaultdict
 # For so many seconds after its disk was spoilt, a validator may still find more of the damage.
 FINDS_DAMAGE_WITHIN = 60
 # What is broken if a process ends by itself, by how its name begins. The rest are gateways.
-PROMISE_TO_RUN = {"exporter": "N32", "database": "N32", "follower": "N19", "squatter": ""}
+PROMISE_TO_RUN = {"exporter": "N32", "database": "N32", "follower": "N19"}
+PROMISE_TO_RUN |= dict.fromkeys(["squatter", "hog", "relay"], "")
 
 
 def statuses_are_true(history):
@@ -96,7 +97,11 @@ def judge_delays(history, verdict):
     for it in history.of["insisted"]:
         waits[it["lane"]].append(it["t"] - it["sent"])
         retried[it["lane"]] += bool(it.get("retries"))
-    answered_at = {(it["prefix"], it["first"]): it["t"] for it in history.of["answered"]}
+    answered_at = {
+        (it["prefix"], it["first"]): it["t"]
+        for it in history.of["answered"]
+        if all(state != "refused" for state, *_ in it["outcomes"])
+    }
 
     for it in history.of["compare"]:
         promise, lane, limit = it["promises"], it["lane"], it["limit"]

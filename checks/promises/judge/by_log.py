@@ -1,6 +1,5 @@
 """The rules that hold what clients were told against the final log."""
 
-import tomllib
 from base64 import b64decode
 from bisect import bisect_left
 from collections import defaultdict
@@ -9,25 +8,25 @@ from operator import attrgetter
 from zlib import crc32
 
 from promises.harness.record import body, row, summary
-from promises.judge.history import is_valid, names_in
-from promises.judge.receipts import is_signed
+from promises.judge.proofs import COUNTED, KINDS, kind_proven
 
 SLOT = attrgetter("slot")
 # Verifying is slow in Python, so receipts are sampled.
 MOST_RECEIPTS = 150
-# For each view that a page was read in: the promises at stake, and those that a topic adds.
+# For each view that a page was read in: the promises at stake, those that a topic adds, and what it
+# shows. That is the "log" as it is, its "payments", or as "entries" those and all that is plain.
 VIEWS = {
-    "validator": ("G2 G3 C2 C3", ""),
-    "gateway": ("P4", ""),
-    "library": ("G13 N19", "G14"),
-    "export": ("N32", ""),
-    "library beside a liar": ("N20", "G14"),
-    "python": ("N22", ""),
-    "python, short of memory": ("N20", ""),
-    "python's copies": ("N22", ""),
+    "validator": ("G2 G3 C2 C3", "", "entries"),
+    "batches": ("G2 G3 C2 C3", "", "log"),
+    "gateway": ("P4 G13", "G14", "payments"),
+    "gateway, unsigned": ("P4 G13", "G14", "entries"),
+    "library": ("G13 N19", "G14", "entries"),
+    "export": ("N32", "", "entries"),
+    "library beside a liar": ("N20", "G14", "entries"),
+    "python": ("N22", "", "payments"),
+    "python, unsigned": ("N20 N22", "", "entries"),
+    "python's copies": ("N22", "", "log"),
 }
-# These show every copy of a payment, in its envelope. The others show the data of what counts.
-RAW_VIEWS = {"validator", "python's copies"}
 
 
 def saved_stays(history):
@@ -43,18 +42,28 @@ def saved_stays(history):
         found = history.at.get((it["slot"], it["index"]))
         name = found and found.name
         promises = "G1 C1 N22" if it.get("by_python") else "G1 C1"
-        yield promises, name != it["name"] and f"{story}, where the log has {name}"
-        if found and it.get("gateway"):
-            yield "P3", not is_valid(found) and f"{story}, where that copy is not valid"
+        # Who only asks about a key has no name for its data.
+        is_other = not found or it["name"] not in (None, name)
+        yield promises, is_other and f"{story}, where the log has {name}"
 
 
 def nothing_is_invented(history):
-    if history.of["liar"]:
-        return  # Its lane may hold anything, and the log does not show lanes.
+    liars = {it["node"] for it in history.of["liar"]}
+    forged = {it["whole"] for it in history.of["forged"]}
     for it in history.log:
+        is_counted = it.slot in history.counted
+        if not is_counted and (it.whole in forged or history.headers[it.slot]["lane"] in liars):
+            continue
         size = history.sizes.get(it.name)
-        was_sent = size is not None and it.data == crc32(body(it.name, size))
+        was_sent = it.cancels or size is not None and it.data == crc32(body(it.name, size))
         yield "G9", not was_sent and f"nobody sent what is at {it.slot}.{it.index}: {it.name!r}"
+
+
+def marks_are_true(history):
+    for slot, header in history.headers.items():
+        given, due = history.marks.get(slot), history.counted.get(slot)
+        if given or "part" in header:
+            yield "G13", given != due and f"slot {slot} has the mark {given}, and should have {due}"
 
 
 def plain_answers_are_true(history):
@@ -89,12 +98,12 @@ def reads_are_the_log(history):
         if end is None:
             end = max(needed, it["slots"][-1][0] + 1 if it["slots"] else 0)
         what = f"read of {it['source']} at {it['t']:.0f} s, from {start} to {end}"
-        promises, by_topic = VIEWS[view]
+        promises, by_topic, shows = VIEWS[view]
         if topic:
             what, promises = f"{what} of topic {topic}", f"{promises} {by_topic}"
 
         got = [run for run in it["slots"] if run[0] < history.end]
-        wanted = _page(history, view in RAW_VIEWS, topic, start, end)
+        wanted = _page(history, shows, topic, start, end)
         if got == wanted:
             yield promises, None
         else:
@@ -103,90 +112,46 @@ def reads_are_the_log(history):
             yield promises, f"a {what} differs from the log {where}"
 
         if (retrieved := it["retrieved"]) is not None:
-            promises = "G4 C4" if view == "validator" else promises
+            promises = "G4 C4" if view in ("validator", "batches") else promises
             yield promises, end > max(retrieved, start) and f"a {what} goes beyond {retrieved}"
             if it["current"]:
                 yield promises, retrieved < needed and f"a current {what} lacks slot {needed - 1}"
 
 
-def _page(history, is_raw, topic, start, end):
-    rows = history.log if is_raw else history.counting
+def _page(history, shows, topic, start, end):
+    rows, is_raw = getattr(history, shows), shows == "log"
     rows = rows[bisect_left(rows, start, key=SLOT) : bisect_left(rows, end, key=SLOT)]
     rows = [it for it in rows if not topic or topic.encode() in it.topics]
     return summary((it.slot, it.index, it.whole if is_raw else it.data) for it in rows)
 
 
-def keys_keep_their_answers(history):
-    """An attempt is `under` P1, unless a scenario has harmed the gateway to try another promise."""
-    under, known_since, first_answer, first_bytes = {}, {}, {}, {}
-    for it in history.paid:
-        name, outcome = it["name"], it["outcome"]
-        first_under = under.setdefault(name, it["under"])
-        is_ordinary = first_under == it["under"] == "P1"
-        if outcome == "absent" and it["under"]:
-            promise = "P3" if is_ordinary else first_under if it["under"] == "P1" else it["under"]
-            was_known = known_since.get(name, 1e9) <= it["sent"]
-            yield promise, was_known and f"{it['gateway']} has forgotten {name}"
-        if outcome in ("saved", "expired", "pending"):
-            known_since.setdefault(name, it["t"])
-        if outcome == "conflict" and first_under == "P1":
-            yield "N25", f"{name} was called a conflict with its own data"
-        if outcome in ("saved", "expired") and it["gateway"] and is_ordinary:
-            answer = (outcome, it["slot"], it["index"]) if outcome == "saved" else outcome
-            before = first_answer.setdefault(name, answer)
-            yield "P3", before != answer and f"{name} was {before}, and then {answer}"
-            if checksum := it.get("answer"):
-                has_changed = first_bytes.setdefault(name, checksum) != checksum
-                yield "P3", has_changed and f"the bytes of {name}'s answer changed"
-        if outcome == "expired" and history.is_whole:
-            counts = any(map(is_valid, history.copies.get(name, ())))
-            yield "P3 G13", counts and f"{name} was called expired, and counts"
-
-
-def a_key_pays_once(history):
-    under = {}
-    for it in history.paid:
-        under.setdefault(it["name"], it["under"])
-    for it in history.of["group"]:
-        under |= dict.fromkeys(names_in(it, it["count"]), "P1")
-    for name, promise in under.items():
-        envelopes = {it.whole: it for it in history.copies.get(name, ())}.values()
-        if len(envelopes) < 2:
-            yield promise, None
-            continue
-        valid = sum(map(is_valid, envelopes))
-        where = ", ".join(f"{it.slot}.{it.index}" for it in envelopes)
-        yield promise, f"{name} has {len(envelopes)} envelopes, of which {valid} count, at {where}"
-
-
-def the_first_copy_is_named(history):
-    """Clients replay an envelope only after its answer, so an earlier copy is the gateway's own."""
-    for it in history.saved():
-        if it.get("gateway") and (found := history.at.get((it["slot"], it["index"]))):
-            same = [copy for copy in history.copies[found.name] if copy.whole == found.whole]
-            if len(valid := list(filter(is_valid, same))) > 1:
-                story = f"{it['name']} was answered with {found.slot}.{found.index}"
-                first = valid[0]
-                yield "N37", found != first and f"{story}, and counts at {first.slot}.{first.index}"
-
-
 def receipts_are_true(history):
-    cluster, receipts = tomllib.loads(history.of["cluster"][0]["file"]), history.of["receipt"]
+    receipts = history.of["receipt"]
     for it in receipts[:: 1 + len(receipts) // MOST_RECEIPTS]:
         receipt, found = it["receipt"], history.at.get((it["slot"], it["index"]))
         claimed = row(receipt["slot"], receipt["index"], b64decode(receipt["transaction"]))
-        is_true = found in (None, claimed) and is_signed(cluster, receipt)
+        is_plain = it.get("account") is None
+        kinds = [KINDS[None], KINDS["plain"]] if is_plain else [COUNTED + it["account"]]
+        is_true = found in (None, claimed) and kind_proven(history.cluster, receipt) in kinds
         promises = "C1 G1 N18 N22" if it.get("by_python") else "C1 G1 N18"
         yield promises, not is_true and f"the receipt of {it['slot']}.{it['index']} is false"
+
+
+def only_what_counts_verifies(history):
+    for it in history.of["verified"]:
+        if found := history.at.get((it["slot"], it["index"])):
+            payer = history.payers.get(history.account_at(found.slot))
+            got, due = (it["passes"], it["payer"]), (history.means_something(found), payer)
+            story = f"of the receipt of {found.slot}.{found.index}, `verify` says {got}"
+            yield "N18 G13", got != due and f"{story}, and should say {due}"
 
 
 RULES = [
     saved_stays,
     nothing_is_invented,
+    marks_are_true,
     plain_answers_are_true,
     reads_are_the_log,
-    keys_keep_their_answers,
-    a_key_pays_once,
-    the_first_copy_is_named,
     receipts_are_true,
+    only_what_counts_verifies,
 ]

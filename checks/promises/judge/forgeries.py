@@ -1,6 +1,6 @@
 """Shows that the judge can fail.
 
-Each forgery of the record of `mixed` must break its promise more often than the true record does.
+Each forgery of a record must break its promise more often than the true record does.
 """
 
 import json
@@ -11,6 +11,7 @@ from promises.judge.history import names_in
 
 # Later than any event, and further than any index.
 LATE = 10**6
+_NEVER = {"key": "unused", "outcome": "cancelled"}
 # Each forged record with its promise and its story. The workers inherit this list.
 _FORGED = []
 
@@ -32,12 +33,36 @@ class Forger:
     def add(self, *events):
         return [*self.events, *events], self.log
 
-    def drop_row(self, name):
-        return self.events, [it for it in self.log if it.name != name]
+    def with_log(self, **parts):
+        return self.events, self.log._replace(**parts)
 
-    def repeat_row(self, name, **facts):
-        row = next(it for it in self.log if it.name == name)
-        return self.events, [*self.log, row._replace(slot=self.log[-1].slot, index=LATE, **facts)]
+    def drop_row(self, name):
+        return self.with_log(rows=[it for it in self.log.rows if it.name != name])
+
+    def row_at(self, event):
+        return next(it for it in self.log.rows if it[:2] == (event["slot"], event["index"]))
+
+    def repeat_row(self, event, **facts):
+        """Adds another to the end of its batch."""
+        return self.with_log(
+            rows=sorted([*self.log.rows, self.row_at(event)._replace(index=LATE, **facts)])
+        )
+
+    def change_row(self, event, **facts):
+        row = self.row_at(event)
+        return self.with_log(
+            rows=[it._replace(**facts) if it is row else it for it in self.log.rows]
+        )
+
+    def change_part(self, event, **facts):
+        header = self.log.headers[event["slot"]]
+        header = header | {"part": {"payer": header["part"]["payer"] | facts}}
+        return self.with_log(headers=self.log.headers | {event["slot"]: header})
+
+    def swap_payers(self):
+        """So every reader has named the wrong one."""
+        cluster = self.last("cluster")
+        return self.change(cluster, file=cluster["file"].replace('"payer-0"', '"payer-9"'))
 
     def thin_page(self, view, **facts):
         page = self.last("page", view=view, **facts)
@@ -47,15 +72,21 @@ class Forger:
         page = self.last("page", view=view)
         return self.change(page, slots=[page["slots"][0], *page["slots"]])
 
-    def leave_one_signer(self):
-        # The judge takes a sample of the receipts, which always has the first.
-        event = next(it for it in self.events if it["kind"] == "receipt")
+    def bend_receipt(self, bend, event):
+        """Moves it to the front, since the judge takes a sample that always has the first."""
         receipt = json.loads(json.dumps(event["receipt"]))
         [(kind, proof)] = receipt["proof"].items()
-        acks = proof["order" if kind == "pages" else "log"]["acks"]
-        for it in acks:
-            it["signature"] = acks[0]["signature"]
-        return self.change(event, receipt=receipt)
+        bend(proof["order" if kind == "pages" else "log"])
+        return [event | {"receipt": receipt}, *self.events], self.log
+
+
+def _leave_one_signer(proof):
+    for it in proof["acks"]:
+        it["signature"] = proof["acks"][0]["signature"]
+
+
+def _drop_the_mark(proof):
+    proof.pop("before" if "before" in proof else "kind")
 
 
 def about_validators(forge: Forger):
@@ -63,6 +94,7 @@ def about_validators(forge: Forger):
     accepted = forge.last("news", outcome="accepted")
     current = forge.last("page", view="validator", current=True)
     plain = forge.last("page", view="validator", current=False)
+    receipt = forge.last("receipt")
     stale = {"retrieved": 1, "start": 0, "next": 0, "slots": []}
     later = status | {"t": LATE, "sent": LATE}
     insisted, waited = (
@@ -75,7 +107,7 @@ def about_validators(forge: Forger):
 
     yield "G1", "a saved transaction is gone", forge.drop_row(saved["name"])
     yield "C1", "a saved transaction has moved", forge.change(saved, index=saved["index"] + 1)
-    yield "C1", "a receipt has one true signature", forge.leave_one_signer()
+    yield "C1", "a receipt has one true signature", forge.bend_receipt(_leave_one_signer, receipt)
     yield "G2", "a validator leaves out a slot", forge.thin_page("validator")
     yield "G3", "a batch is called invalid", forge.change(status, invalid_batches=1)
     yield "G4", "a current read is stale", forge.change(current, **stale)
@@ -84,8 +116,8 @@ def about_validators(forge: Forger):
     yield "G5", "a client gets no receipt", forge.change(insisted, done=False)
     yield "G6", "what was accepted is gone", forge.drop_row(names_in(accepted, 1)[0])
     yield "G7", "a refused transaction is in the log", forge.change(saved, outcome="refused")
-    yield "G8", "a transaction is in the log twice", forge.repeat_row(saved["name"])
-    yield "G9", "bytes are changed", forge.repeat_row(saved["name"], data=1)
+    yield "G8", "a transaction is in the log twice", forge.repeat_row(saved)
+    yield "G9", "bytes are changed", forge.repeat_row(saved, data=1)
     yield "G10", "a validator ends by itself", forge.add(ended)
     yield "G10", "a validator does not serve all", forge.change(forge.last("served"), got=1)
     yield "G10", "no cue comes", forge.change(waited, seconds=None)
@@ -96,19 +128,40 @@ def about_validators(forge: Forger):
 
 
 def about_payments(forge: Forger):
-    paid = forge.last("pay", outcome="saved", gateway="g0")
+    paid = forge.last("pay", outcome="saved", gateway="g0", topic="a", status=200)
     insisted, memory = forge.last("insisted", promises="P2"), forge.last("memory", who="g0")
-    forgotten = paid | {"kind": "asked", "outcome": "absent", "sent": LATE, "t": LATE}
+    later = paid | {"sent": LATE, "t": LATE}
+    asked = later | {"kind": "asked", "name": None}
+    copy = forge.last("gateway", gateway="g0") | {"gateway": "copy"}
+    elsewhere = later | {"gateway": "copy"}
+    receipt = forge.last("receipt", account=0)
+    unmarked = {slot: it for slot, it in forge.log.marks.items() if slot != paid["slot"]}
+    spare = {"kind": "spare", "t": 0, "account": 0, "number": 1, "slot": 0}
+    verified = forge.last("verified", passes=True)
 
     yield "G13", "a reader counts a payment twice", forge.repeat_in_page("library")
+    yield "G13", "readers name the wrong payer", forge.swap_payers()
+    yield "G13", "a payment counts under another key", forge.change_row(paid, key=b"other")
+    yield "G13", "a batch counts with no signature", forge.change_part(paid, signature="00" * 64)
+    yield "G13", "a batch counts beside its chain", forge.change_part(paid, previous="00" * 32)
+    yield "G13", "a batch lacks its mark", forge.with_log(marks=unmarked)
     yield "G14", "a topic lacks a payment", forge.thin_page("library", topic="a")
-    yield "P1", "a key has two envelopes", forge.repeat_row(paid["name"], whole=1)
+    yield "P1", "a key is paid twice", forge.repeat_row(paid)
+    yield "P1", "a key is paid and cancelled", forge.repeat_row(paid, cancels=True)
     yield "P2", "a key stays pending", forge.change(insisted, done=False)
-    yield "P3", "an answer changes by a byte", forge.add(paid | {"answer": 1})
-    yield "P3", "what counts is called expired", forge.change(paid, outcome="expired")
-    yield "P3", "a key is forgotten", forge.add(forgotten)
+    yield "P3", "an answer changes by a byte", forge.add(later, later | {"answer": 1})
+    yield "P3", "a copy has another receipt", forge.add(copy, elsewhere | {"but_for_acks": 1})
+    yield "P3", "what counts is called cancelled", forge.change(paid, outcome="cancelled")
+    yield "P3", "what is cancelled is called saved", forge.change_row(paid, cancels=True)
+    yield "P3", "a key is forgotten", forge.add(later, asked | {"outcome": "absent"})
     yield "P4", "a gateway's page lacks a payment", forge.thin_page("gateway")
+    yield "P5", "never is said with no cancellation", forge.add(asked | _NEVER)
+    yield "P6", "a stolen key goes on paying", forge.add(spare)
+    yield "N18", "a receipt lacks its mark", forge.bend_receipt(_drop_the_mark, receipt)
+    yield "N18", "`verify` names another payer", forge.change(verified, payer="payer-9")
+    yield "N25", "a retry is called a conflict", forge.add(later | {"outcome": "conflict"})
     yield "N27", "a gateway takes too much memory", forge.change(memory, mb=10**4)
+    yield "N37", "a copy gives another position", forge.add(copy, elsewhere | {"index": LATE})
     if any(it.get("view") == "export" for it in forge.events):
         yield "N32", "a table has a row twice", forge.repeat_in_page("export")
 

@@ -1,13 +1,11 @@
 """A record, sorted for the rules."""
 
+import tomllib
+from bisect import bisect_right
 from collections import defaultdict
 
-from outside.envelopes import LONGEST
-
-
-def is_valid(copy) -> bool:
-    """Whether this copy of a payment lies in a slot where it may count (rule E2)."""
-    return 0 <= copy.expiry - copy.slot < copy.lifetime <= LONGEST
+from promises.harness.record import Log, shown
+from promises.judge.proofs import follow_chains
 
 
 def names_in(sending: dict, count: int) -> list[str]:
@@ -16,25 +14,25 @@ def names_in(sending: dict, count: int) -> list[str]:
 
 
 class History:
-    def __init__(self, events: list[dict], log: list):
+    def __init__(self, events: list[dict], log: Log):
         self.of = defaultdict(list)
         for event in events:
             self.of[event["kind"]].append(event)
+        self.cluster = tomllib.loads("".join(it["file"] for it in self.of["cluster"]))
+        self.payers = {it["account"]: it["name"] for it in self.cluster.get("payer", [])}
+        self.accounts = {it["gateway"]: it["account"] for it in self.of["gateway"]}
+        self._spoilt_folders = defaultdict(list)
+        for it in self.of["folder"]:
+            self._spoilt_folders[it["gateway"]].append(it["t"])
 
         # The final log has the slots before `end`. It is whole if those are all that were ordered.
         final = self.of["final"][0] if self.of["final"] else {"next": None, "is_whole": False}
-        self.log, self.end, self.is_whole = log, final["next"], final["is_whole"]
-        self.at = {(it.slot, it.index): it for it in log}
-        self.copies = defaultdict(list)
-        for it in log:
-            self.copies[it.name].append(it)
-
-        # Plain transactions, and the first valid copy of each payment (rule E3).
-        self.counting, seen = [], set()
-        for it in log:
-            if it.key is None or is_valid(it) and (it.name, it.whole) not in seen:
-                self.counting.append(it)
-                seen.add((it.name, it.whole))
+        self.end, self.is_whole = final["next"], final["is_whole"]
+        self.log, self.headers, self.marks = log
+        self.at = {(it.slot, it.index): it for it in self.log}
+        # By slot, the marks that the judge itself gives to the batches that count (rule X4).
+        self.counted = follow_chains(self.cluster, self.headers)
+        self._sort_rows()
 
         # Every attempt, whether it was a request of its own or part of a stream.
         self.plain = list(self.of["submit"])
@@ -44,6 +42,38 @@ class History:
         self._unfold_streams()
         self.sizes |= {it["name"]: it["size"] for it in self.of["submit"] + self.of["pay"]}
         self.paid.sort(key=lambda it: it["t"])
+
+    def _sort_rows(self):
+        # The plain transactions by their names, and what has used up each account's keys.
+        self.copies, self.records = defaultdict(list), defaultdict(list)
+        # What readers are shown, each with its checksum: payments, and those with all that is plain.
+        self.payments, self.entries = [], []
+        for it in self.log:
+            if (account := self.account_at(it.slot)) is not None and it.key is not None:
+                self.records[account, it.key.decode(errors="replace")].append(it)
+                if not it.cancels:
+                    entry = it._replace(
+                        data=shown(it.data, self.payers[account], it.key, it.topics)
+                    )
+                    self.payments.append(entry)
+                    self.entries.append(entry)
+            elif self.means_something(it):
+                self.copies[it.name].append(it)
+                self.entries.append(it)
+
+    def account_at(self, slot: int) -> int | None:
+        return self.counted[slot]["account"] if slot in self.counted else None
+
+    def means_something(self, row) -> bool:
+        """An envelope does only in a batch that counts, and nothing does in a stale one (rule X5)."""
+        is_signed = "payer" in self.headers[row.slot].get("part", {})
+        return row.slot in self.counted or not is_signed and row.key is None
+
+    def folder_of(self, attempt: dict) -> tuple | None:
+        """Names the folder that gave this answer, unless that was spoilt while the request ran."""
+        times = self._spoilt_folders[attempt["gateway"]]
+        number = bisect_right(times, attempt["sent"])
+        return (attempt["gateway"], number) if number == bisect_right(times, attempt["t"]) else None
 
     def _unfold_streams(self):
         sendings = {}
@@ -61,9 +91,10 @@ class History:
                 self.plain.append(attempt(name, it, node=node, outcome=it["outcome"], **where))
         for it in self.of["answered"]:
             names = names_in(it, len(it["outcomes"]))
-            for name, (outcome, slot, index) in zip(names, it["outcomes"]):
-                facts = {"gateway": sendings[name]["gateway"], "under": "P1", "outcome": outcome}
-                self.paid.append(attempt(name, it, slot=slot, index=index, **facts))
+            common = {"gateway": it["gateway"], "under": "", "topic": "bulk"}
+            for name, (outcome, slot, index) in zip(names, it["outcomes"], strict=True):
+                facts = {"key": name, "outcome": outcome, "slot": slot, "index": index, **common}
+                self.paid.append(attempt(name, it, **facts) | {"sent": it["sent"]})
 
     def saved(self) -> list[dict]:
         return [it for it in self.plain + self.paid if it["outcome"] == "saved"]

@@ -17,13 +17,12 @@ _CASES = {
     storm.first_archive: "N2 N11",
     sweeps.first_start: "P3 N24",
     sweeps.index: "P1 P3 N24 N29",
-    sweeps.submit_key: "N19",
     sweeps.ceremony: "N14",
     controls.no_syncs: "",
-    controls.lost_outbox: "",
+    controls.lost_folder: "",
 }
 CASES = {f"power-{it.__name__.replace('_', '-')}": (it, rows) for it, rows in _CASES.items()}
-STAGES = [[[name] for name in CASES]]
+QUEUES = [[name] for name in CASES]
 # How long each case goes on cutting, and how long it may take after that.
 CUTTING_SECONDS, ENDS_WITHIN = 120, 225
 

@@ -36,8 +36,7 @@ from promises.wire import Stream, call
 HEALS_WITHIN = 60
 # A validator says this after each start, until it has listed its archive (rule S9).
 LISTING = "it is searching its disk and archive for what it must restore"
-# The index library logs this error for an index that was left half made, and is then made anew.
-ALARM = re.compile(r".*(panicked|ERROR(?! Failed to create journal)).*")
+ALARM = re.compile(r".*(panicked|ERROR).*")
 
 
 class Cluster:
@@ -73,7 +72,7 @@ class Cluster:
     def _start(self, machine):
         if machine is self.gateways[0]:
             # Its budget grows with its records, so that segments stay small and the index busy.
-            records = [*machine.outbox.glob("pending/*"), *machine.outbox.glob("settled/*")]
+            records = [*machine.folder.glob("journal/*"), *machine.folder.glob("links/*")]
             held = sum(it.stat().st_size for it in records)
             machine.start("--disk-mb", max(64, 20 + held * 3 // 2 // 10**6))
         elif machine is self.gateways[1]:

@@ -2,6 +2,7 @@
 
 import signal
 import time
+from functools import partial
 
 from promises.power.cluster import Cluster
 from promises.power.machines import Gateway, start_steady_cluster
@@ -40,21 +41,20 @@ def no_syncs(rig, _):
     _must_have_seen(rig, [SAVED, ACCEPTED, FINISHES])
 
 
-def lost_outbox(rig, _):
-    """A cut takes a gateway's whole outbox, so that its keys pay twice and get new answers.
-
-    In `no_syncs` that is a race, since a gateway that has lost only some records notices, and stops.
-    """
+def lost_folder(rig, _):
+    """A cut takes the whole folder of a gateway that keeps no key, so that its keys pay twice."""
     start_steady_cluster(rig)
     rig.skip_all_syncs()
     gateway = Gateway(rig, 0, node=0)
     payer = Payer(rig, gateway, 100)
     keys = payer.new_keys(rig.dice, 50)
     for _ in range(2):
-        gateway.begin_anew()
-        gateway.start("--disk-mb", 64)
+        gateway.start("--disk-mb", 64, "--keep-hours", 0)
         assert gateway.serves(), gateway.last_words()
         payer.retry(keys)
+        # An empty folder reads the newest 32 batches in any case.
+        for key in payer.new_keys(rig.dice, 40):
+            assert until(partial(payer.post, key), 60), gateway.last_words()
         gateway.cut("none")
     payer.judge(rig.read(0))
     _must_have_seen(rig, [ONCE, FINAL])

@@ -22,8 +22,7 @@ PLACES = {
     "archive/log": "archive/log",
     "archive/spilled": "archive/spilled",
     "a manifest or note": "draft|manifest",
-    "the index": "/index/(?!.*fjall)",
-    "a compaction": "/index/.*fjall",
+    **{f"a gateway's {it}": f"/folder/{it}" for it in ("journal", "links", "keys", "batches")},
 }
 LIST_OF_LOSSES = "/data/losses/list"
 CONFIG = """\
@@ -154,8 +153,6 @@ class Validator(Machine):
 
         So even a search that finds nothing is noticed, since the list calls for it while it lasts.
         """
-        if not (self.config.parent / LIST_OF_LOSSES.lstrip("/")).exists():
-            return  # This build is older than the list. Its status tells all.
         path = self.root / LIST_OF_LOSSES.lstrip("/")
         lists = [bytes.fromhex(it) for it in self.tell("versions").split()]
         for file in [*lists, path.read_bytes() if path.exists() else b""]:
@@ -190,45 +187,32 @@ def _lists_nothing(file: bytes) -> bool:
 
 
 class Gateway(Machine):
+    """It pays from the account of its number."""
+
     def __init__(self, rig, number, node):
         super().__init__(rig, f"g{number}")
-        self.port, self.node, self.outbox = PORT + 10 + number, node, self.root / "outbox"
-        self.begin_anew()
-
-    def begin_anew(self):
-        """Its next start is a first start."""
-        self.has_served, self.is_new = False, self.rig.knows_new
+        self.port, self.node, self.folder = PORT + 10 + number, node, self.root / "folder"
+        self.key, self.flags = rig.cluster.parent / f"payer-{number}/payer.key", ()
 
     def start(self, *flags):
         """With no flags, it has those of its last start."""
         self.flags = flags or self.flags
-        words = ["--cluster", self.rig.cluster, "--node", self.node, "--dir", self.outbox]
-        words += ["--listen", f"127.0.0.1:{self.port}", *["--new"] * self.is_new]
+        words = ["--cluster", self.rig.cluster, "--node", self.node, "--dir", self.folder]
+        words += ["--listen", f"127.0.0.1:{self.port}", "--payer-key", self.key]
         self.spawn("gateway", *words, *self.flags)
-        self.was_new, self.is_new = self.is_new, False
 
     def serves(self) -> bool:
-        """Waits until it does, or its disk hangs. Until it has served, it may retry `--new`."""
+        """Waits until it does, or its disk hangs."""
 
         def has_got_somewhere():
             return (
                 self.hangs_at or self.has_ended() or call(self.port, "/livez", timeout=1)[0] == 200
             )
 
-        for _ in range(3):
-            if not until(has_got_somewhere, STARTS_WITHIN, 0.005):
-                return False
-            if not self.has_ended():
-                self.has_served |= not self.hangs_at
-                return True
-            if self.has_served or not self.rig.knows_new:
-                return False
-            self.is_new = not self.was_new
-            self.start()
-        return False
+        return until(has_got_somewhere, STARTS_WITHIN, 0.005) and not self.has_ended()
 
     def segments(self) -> tuple[int, int]:
         """The numbers of its first and last segment of settled keys."""
-        names = self.tell("list", "outbox/settled").split()
+        names = self.tell("list", "folder/links").split()
         numbers = [int(it) for it in names if it.isdigit()] or [0]
         return min(numbers), max(numbers)

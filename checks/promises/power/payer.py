@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 
 from promises.messages import PAY, outcomes, payment
-from promises.power.rig import FINAL, FINISHES, ONCE, SAVED, until, valid_copies
+from promises.power.rig import FINAL, FINISHES, ONCE, SAVED, payments, until
 from promises.wire import Stream, call
 
 MOST_GROUPS_UNDER_WAY = 8
@@ -22,7 +22,7 @@ class Payer:
         self.born = {}
         # When a group that had been sent only once was last answered.
         self.caught_up_to = 0
-        # By key: its position or "expired", and the bytes of its answer over HTTP.
+        # By key: its position, and the bytes of its answer over HTTP.
         self.outcomes, self.bodies = {}, {}
         # Keys that were left pending, and keys that were sent when they may have been forgotten.
         self.abandoned, self.excused = set(), set()
@@ -63,20 +63,18 @@ class Payer:
             self._told(key, (answer["slot"], answer["index"]))
             if self.bodies.setdefault(key, body) != body and key not in self.excused:
                 self.rig.breaks(FINAL, f"{key} got other bytes")
-        elif code == 410:
-            self._told(key, "expired")
         elif code not in (0, 429, 503, 504):
             self.rig.breaks(FINAL, f"{key} got {code} {body[:300]}")
-        return code in (200, 410)
+        return code == 200
 
     def state(self, key):
         code, body = call(self.gateway.port, f"/v1/transactions/{key}", timeout=5)
         answer = json.loads(body) if code == 200 else {}
         state = answer.get("state", {404: "unknown", 500: "damaged"}.get(code))
         self.rig.note("get", key=key, state=state)
-        if state in ("saved", "expired"):
+        if state == "saved":
             self._excuse([key])
-            self._told(key, (answer["slot"], answer["index"]) if "slot" in answer else "expired")
+            self._told(key, (answer["slot"], answer["index"]))
         return state
 
     def stream(self, groups, more=lambda: None, stops=lambda: False):
@@ -88,8 +86,8 @@ class Payer:
                 if sent == len(groups) < MOST_GROUPS_UNDER_WAY and (group := more()):
                     groups.append(group)
                 if sent < len(groups):
-                    payments = [payment(key.encode(), self.data(key), b"t") for key in groups[sent]]
-                    stream.send(b"".join(payments))
+                    group = [payment(key.encode(), self.data(key), b"t") for key in groups[sent]]
+                    stream.send(b"".join(group))
                     sent += 1
                 if not groups:
                     break
@@ -97,7 +95,9 @@ class Payer:
                     answer = stream.answers.get(timeout=0.005 if sent == len(groups) else 0)
                     if answer is None:
                         break
-                    self._answered(groups.pop(0), outcomes(answer))
+                    if not self._answered(groups[0], outcomes(answer)):
+                        break
+                    groups.pop(0)
                     sent, resent = sent - 1, resent - 1
                     if resent < 0:
                         self.caught_up_to = self.rig.now()
@@ -105,11 +105,14 @@ class Payer:
             stream.close()
         self._excuse([key for group in groups for key in group])
 
-    def _answered(self, keys, answers):
+    def _answered(self, keys, answers) -> bool:
+        """Returns False if some must be sent again."""
         self.rig.note("submit", keys=keys, outcomes=answers)
         self._excuse(keys)
         for key, (state, slot, index) in zip(keys, answers, strict=True):
-            self._told(key, (slot, index) if state == "saved" else state)
+            if state != "refused":
+                self._told(key, (slot, index) if state == "saved" else state)
+        return all(state != "refused" for state, *_ in answers)
 
     def retry(self, keys, seconds=60):
         """Sends them all again. Each must get an answer, and the one it had."""
@@ -135,13 +138,12 @@ class Payer:
         self.retry(self.remembered(list(self.outcomes), 4), seconds)
 
     def judge(self, log):
-        found = valid_copies(log)
+        found = payments(log)
         self.rig.counts["keys"] += len(self.born)
         self.rig.counts["keys excused as forgotten"] += len(self.excused)
         for key in self.born.keys() - self.excused:
-            copies = [position for it in found[key].values() for position in it]
-            if len(found[key]) > 1:
-                self.rig.breaks(ONCE, f"{key} has {len(found[key])} envelopes, at {copies}")
-            elif key in self.outcomes and self.outcomes[key] != min(copies, default="expired"):
+            if len(copies := found[key]) > 1:
+                self.rig.breaks(ONCE, f"{key} counts at {copies}")
+            elif key in self.outcomes and [self.outcomes[key]] != copies:
                 self.rig.breaks(SAVED, f"{key} was {self.outcomes[key]}, and is at {copies}")
         self.rig.verify([json.loads(it)["receipt"] for it in self.bodies.values()])

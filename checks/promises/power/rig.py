@@ -10,8 +10,7 @@ from base64 import b64decode
 from collections import Counter, defaultdict, namedtuple
 from pathlib import Path
 
-from outside import envelopes
-from promises import knows_new
+from promises import envelopes
 from promises.harness import processes
 from promises.harness.record import Recorder
 from promises.wire import get
@@ -25,7 +24,7 @@ ACCEPTED = "G6: what is accepted survives"
 REFUSED = "G7: a refusal is final"
 HEALS = "G10: it goes on with no operator"
 NOT_ACCUSED = "G12: nobody is accused"
-ONCE = "P1: a key makes one envelope"
+ONCE = "P1: a key counts once"
 FINISHES = "P2: what is pending is finished"
 FINAL = "P3: an answer is final"
 UNHARMED = "N2: a power cut is no damage"
@@ -33,11 +32,10 @@ QUIET = "N2: no panic and no error is logged"
 FSCK = "N11: fsck passes"
 STAYS_DONE = "N14: a step of the founding stays done"
 VERIFIES = "N18: every receipt verifies"
-RUNS_AGAIN = "N19: `submit --key` can be run again, and pays once"
 STARTS = "N24: a gateway starts with no operator"
 
-# An entry of the log. Of an `envelope`, the data is left out.
-Entry = namedtuple("Entry", "id envelope")
+# An entry of the log. If it counts as a payment, it has a `key`.
+Entry = namedtuple("Entry", "id key")
 
 
 class Stuck(Exception):
@@ -56,13 +54,11 @@ def entry_id(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
-def valid_copies(log: dict) -> dict[str, dict[str, list]]:
-    """For each key and each of its envelopes, the positions of the valid copies."""
-    found = defaultdict(dict)
-    for (slot, index), entry in sorted(log.items()):
-        if envelope := entry.envelope:
-            copies = found[envelope.key.decode()].setdefault(entry.id, [])
-            copies += [(slot, index)] * envelope.is_valid_in(slot)
+def payments(log: dict) -> dict[str, list]:
+    """For each key, the positions at which it counts."""
+    found = defaultdict(list)
+    for position, entry in sorted(log.items()):
+        found[entry.key].append(position)
     return found
 
 
@@ -73,7 +69,7 @@ class Rig:
         self.note, self.now = self.recorder.note, self.recorder.now
         self.counts, self.broken, self.mishaps = Counter(), {}, []
         self.cluster, self.machines = folder / "cluster/cluster.toml", []
-        self.env, self.knows_new = dict(os.environ), knows_new(tidelog)
+        self.env = dict(os.environ)
 
     def skip_all_syncs(self):
         """For the programs that start from now on."""
@@ -125,8 +121,9 @@ class Rig:
             )
             for entry in (json.loads(line) for line in reader.stdout if line.endswith(b"\n")):
                 envelope = envelopes.decode(data := b64decode(entry["data"]))
-                envelope = envelope and envelope._replace(data=b"")
-                log[entry["slot"], entry["index"]] = Entry(entry_id(data), envelope)
+                counts = envelope and isinstance(entry.get("kind"), dict)
+                key = envelope.key.decode() if counts else None
+                log[entry["slot"], entry["index"]] = Entry(entry_id(data), key)
             if reader.wait() == 0 or log:
                 break
         self.note("read", node=node, first=first, entries=len(log))

@@ -6,11 +6,20 @@ import time
 from promises.power.cluster import Cluster
 from promises.power.rig import until
 
-# Words in the descriptions of the changes that are aimed at. Compactions run on fjall's threads.
+# Words in the descriptions of the changes that are aimed at.
 VALIDATOR_AIMS = ["archive/log", "archive/spilled", "archive", "spilled", "log/index", "log/tree"]
 VALIDATOR_AIMS += ["draft", "remove", "mkdir", "create"]
-GATEWAY_AIMS = ["/index/", "/index/", "fjall", "fjall", "draft", "remove", "create"]
-FREQUENT_AIMS = {"/index/", "fjall", "archive"}
+GATEWAY_AIMS = [
+    "/keys/",
+    "/keys/",
+    "/links/",
+    "/journal/",
+    "/batches/",
+    "draft",
+    "remove",
+    "create",
+]
+FREQUENT_AIMS = {"/keys/", "/links/", "/journal/", "/batches/", "archive"}
 
 
 def storm(rig, seconds):

@@ -2,11 +2,10 @@
 
 import itertools
 import shutil
-import time
 
 from promises.power.machines import LOSSES, Gateway, Machine, start_steady_cluster
 from promises.power.payer import Payer
-from promises.power.rig import FINAL, PORT, RUNS_AGAIN, STARTS, STAYS_DONE, until, valid_copies
+from promises.power.rig import FINAL, PORT, STARTS, STAYS_DONE, until
 
 # No procedure makes so many changes, so a cut that is aimed there comes after its end.
 AFTER_THE_END = 999
@@ -31,7 +30,7 @@ def _restarts(gateway, after) -> bool:
 
 
 def first_start(rig, seconds):
-    """A gateway's first start is cut. It must start again, and keep a payment through a cut."""
+    """A gateway's first start or payment is cut. It must start again, and keep that through a cut."""
     start_steady_cluster(rig)
     gateway = Gateway(rig, 0, node=0)
     payer = Payer(rig, gateway, 100)
@@ -39,30 +38,32 @@ def first_start(rig, seconds):
 
     def begin(change, loss):
         gateway.tell("load")
-        gateway.begin_anew()
         gateway.aim(change)
         gateway.start("--disk-mb", 64)
         assert gateway.serves(), gateway.last_words()
-        return gateway.cut(loss)
+        [key] = payer.new_keys(rig.dice, 1)
+        until(lambda: gateway.hangs_at or payer.post(key, timeout=0.5), 60)
+        return gateway.cut(loss), key
 
-    changes = next(it for it in itertools.count(20, 10) if not begin(it, "none"))
+    changes = next(it for it in itertools.count(20, 10) if not begin(it, "none")[0])
     cases = list(itertools.product(range(1, changes + 1), LOSSES + ["all"]))
     early_kills = [(change, loss) for change, loss in cases if change <= 50 and loss == "all"]
     rest = [it for it in cases if it not in early_kills]
     for change, loss in _as_time_allows(rig, seconds, early_kills, rest):
-        after = f"keeping {loss} at change {change} ({begin(change, loss)})"
+        where, key = begin(change, loss)
+        after = f"keeping {loss} at change {change} ({where})"
         if _restarts(gateway, after):
-            [key] = payer.new_keys(rig.dice, 1)
             assert until(lambda: payer.post(key), 60), gateway.last_words()
             gateway.cut("none")
             after += ", a payment, and a power cut"
             if _restarts(gateway, after) and (state := payer.state(key)) != "saved":
                 rig.breaks(FINAL, f"a saved key is {state} after {after}")
         gateway.cut("none")
+    payer.judge(rig.read(0))
 
 
 def index(rig, seconds):
-    """Cuts as the index takes a segment, compacts, is given up or is made anew. No key may go."""
+    """Cuts as the index takes a segment, merges, is given up or is made anew. No key may go."""
     start_steady_cluster(rig)
     gateway, dice = Gateway(rig, 0, node=0), rig.dice
     small, large = Payer(rig, gateway, 20, forgets=True), Payer(rig, gateway, 250_000, forgets=True)
@@ -85,12 +86,12 @@ def index(rig, seconds):
         return f"keeping {loss} at {gateway.cut(loss)}"
 
     def spoil_the_index(is_deleted):
-        folder = gateway.outbox / "index"
+        folder = gateway.folder / "keys"
         if is_deleted:
             shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(exist_ok=True)
-        if not is_deleted:
-            (folder / "version").write_bytes(b"damaged")
+        for run in folder.iterdir():
+            run.write_bytes(b"damaged")
         gateway.tell("flush")
 
     for _ in range(13):
@@ -98,7 +99,9 @@ def index(rig, seconds):
     turn = 0
     while rig.now() < seconds and not rig.broken:
         if turn % 4 == 3 and turn < 160:
-            gateway.aim(dice.randint(1, 16), dice.choice(["/index/", "/index/", "fjall", "draft"]))
+            gateway.aim(
+                dice.randint(1, 16), dice.choice(["/keys/", "/keys/", "/links/", "/batches/"])
+            )
             fill_a_segment()
             until(lambda: gateway.hangs_at, 0.2)
             cuts = [cut()]
@@ -106,7 +109,7 @@ def index(rig, seconds):
             cuts = [cut()]
             spoil_the_index(is_deleted=turn % 4 == 0)
             for _ in range(dice.randint(1, 4)):
-                most, words = dice.choice([(250, "/index"), (40, "fjall"), (25, "remove")])
+                most, words = dice.choice([(25, "/keys"), (8, "/keys"), (4, "remove")])
                 gateway.aim(dice.randint(1, most), words)
                 if not _restarts(gateway, cuts):
                     return
@@ -117,41 +120,6 @@ def index(rig, seconds):
         small.retry(small.remembered(list(small.outcomes)), 30)
         turn += 1
     small.judge(rig.read(0))
-
-
-def submit_key(rig, seconds):
-    """`submit --key` is cut, or the power goes just after it. Run again, it must pay no more."""
-    start_steady_cluster(rig)
-    machine, lines, stories = Machine(rig, "payer"), rig.folder / "lines", {}
-    lines.write_text("one\ntwo\nthree\n")
-    changes = [AFTER_THE_END, *range(1, 15)]
-    cases = list(itertools.product(changes, LOSSES + ["all"], ["new", "used"], ["text", "lines"]))
-    ended = [it for it in cases if it[0] == AFTER_THE_END]
-    chosen = _as_time_allows(rig, seconds, ended, cases[len(ended) :])
-    for number, (change, loss, age, kind) in enumerate(chosen):
-        key, state = f"k{number}", machine.root / f"home-{number}/.local/state/tidelog"
-        (state if age == "used" else state.parent.parent).mkdir(parents=True)
-        machine.tell("flush")
-        words = ["submit", "--cluster", rig.cluster, "--key", key, "--state", state]
-        words += ["pay"] if kind == "text" else ["--lines", lines]
-        machine.aim(change)
-        machine.spawn(*words)
-        assert until(lambda: machine.hangs_at or machine.has_ended(), 60)
-        time.sleep(0.05)
-        story = (
-            f"{kind} with a {age} state folder, keeping {loss} at {machine.cut(loss) or 'its end'}"
-        )
-        keys = [key] if kind == "text" else [f"{key}/{it}" for it in range(3)]
-        stories |= dict.fromkeys(keys, story)
-        # A journal commits a new folder's name with any sync, so later cuts are like the first.
-        for _ in range(2):
-            if (done := rig.run(*words)).returncode:
-                rig.breaks(RUNS_AGAIN, f"{story}: {done.stderr}")
-                break
-            machine.cut("prefix" if loss == "prefix" else "none")
-    found = valid_copies(rig.read(0))
-    for story in sorted({story for key, story in stories.items() if len(found[key]) > 1}):
-        rig.breaks(RUNS_AGAIN, f"{story}: more than one envelope")
 
 
 def ceremony(rig, seconds):

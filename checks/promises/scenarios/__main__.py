@@ -10,7 +10,8 @@ from promises.harness import record
 from promises.harness.world import World
 from promises.judge import judge
 from promises.judge.forgeries import try_forgeries
-from promises.scenarios import BY_NAME
+from promises.scenarios import BY_NAME, FORGED, MUST_BREAK
+from promises.verdict import Verdict
 
 
 def play(options):
@@ -33,8 +34,11 @@ def write_verdict(options):
     if all(it["kind"] != "over" for it in events):
         verdict.mishaps.append("it ran out of time")
     is_whole = any(it["kind"] == "final" and it["is_whole"] for it in events)
-    if options.folder.name == "mixed" and is_whole and not verdict.mishaps:
+    if options.folder.name in FORGED and is_whole and not verdict.mishaps:
         try_forgeries(events, log, verdict)
+    if row := MUST_BREAK.get(options.folder.name):
+        unseen = [f"the judge does not find {row} broken"] * (row not in verdict.broken)
+        verdict = Verdict(mishaps=verdict.mishaps + unseen)
     verdict.save(options.folder)
 
 

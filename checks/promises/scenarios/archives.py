@@ -1,14 +1,16 @@
-"""A validator's disk and its archive are lost apart, or its bucket ails."""
+"""A validator's disk and its archive are lost apart, its bucket ails, or its witness."""
 
 import re
 import subprocess
 import time
+from functools import partial
 
 from promises.harness import clients
 from promises.harness.bucket import AILMENTS, Bucket
 from promises.harness.disks import copy, empty, slots_of_pack
 from promises.harness.processes import until
 from promises.harness.world import HEALS_WITHIN, NODES, PORT, SMALL, is_cue
+from promises.scenarios import faults
 from promises.scenarios.chunks import chunks_of, expect_pairs_to_serve
 
 BUCKET_PORT = PORT + 40
@@ -87,6 +89,43 @@ def kept_bucket(world):
     fetched_mb = _bytes_received(world.processes[0].pid) / 1e6
     story = f"of 120 MB the bucket had {kept_mb:.0f}, and {fetched_mb:.0f} came before the cue"
     world.expect("N8", f"{story}, which spares half of those", fetched_mb < 120 - kept_mb / 2, True)
+    clients.finish(world)
+
+
+def witness(world):
+    """All stop, and one comes back alone on an old disk that passes for the newest (N38)."""
+    folder = world.root / "witness"
+    folder.mkdir()
+    world.found(f'[witness]\nfolder = "{folder}"\n')
+    for node in NODES:
+        world.go(clients.submitter, node, "h")
+
+    def recovers(node):
+        """Alone, one that trusted its disk would say "starting", and wait for its peers."""
+        return world.status(node).get("state") == "recovering"
+
+    for node in [] if world.calm else world.random.sample(NODES, 4):
+        others = [it for it in NODES if it != node]
+        world.fault(f"put the disk of {node} back, and kill all")
+        faults.put_back(world, node)
+        world.kill(*others)
+        world.command("node", "--config", world.config(node), "--moved")
+        world.start(node)
+        world.wait("N38", "a recovery on an old disk", partial(recovers, node), 30)
+        world.start(*others)
+        if not world.settle("an old disk", "G10 N38"):
+            break
+
+    # If a witness that is lost or old began a recovery, all four would wait for each other.
+    backup = world.root / "old-witness"
+    copy(folder, backup)
+    for harm in [] if world.calm else [partial(copy, backup), empty]:
+        time.sleep(3)
+        world.fault("kill all, and harm their witness")
+        world.kill(*NODES)
+        harm(folder)
+        world.start(*NODES)
+        world.settle("harm to every witness", "N38")
     clients.finish(world)
 
 

@@ -3,11 +3,16 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
+import time
+from functools import partial
 from pathlib import Path
 
 from promises.harness import clients
+from promises.harness.credentials import certify
+from promises.harness.disks import copy
 from promises.harness.processes import run, until
 from promises.harness.world import NODES, PORT
 from promises.wire import call
@@ -16,11 +21,15 @@ DATABASE_PORT = PORT + 99
 # The server refuses to run as root.
 NOBODY = 65534
 AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+# The topic of each table that exporters keep up.
+TABLES = {"only_a": "a", "everything": None}
 # One statement, and so one snapshot.
 SNAPSHOT = r"""
 SELECT json_build_array(first_slot, next_slot, (SELECT json_agg(it) FROM (
-    SELECT slot, index, translate(encode(data, 'base64'), E'\n', '') AS data
-    FROM {table} ORDER BY 1, 2
+    SELECT slot, index, translate(encode(data, 'base64'), E'\n', '') AS data, payer,
+        encode(key, 'escape') AS key,
+        ARRAY(SELECT encode(topic, 'escape') FROM unnest(topics) topic) AS topics
+    FROM {table} WHERE slot >= {since} ORDER BY 1, 2
 ) it)) FROM {table}_position
 """
 
@@ -51,25 +60,31 @@ class Database:
         command = [self.programs / "psql", url(), "-Atc", query]
         return subprocess.run(command, capture_output=True, text=True).stdout
 
-    def note_table(self, table: str, topic: str | None, current_at=None):
-        if text := self.sql(SNAPSHOT.format(table=table)).strip():
-            first, end, entries = json.loads(text)
-            slots = clients.checksums(entries or [])
-            clients.note_read(
-                self.world, "export", table, first, slots, topic, current_at, end, end
-            )
+    def go_back(self):
+        """Makes a backup, or is restored from the one that it made last time. It must be stopped."""
+        if (backup := self.folder.with_suffix(".backup")).exists():
+            copy(backup, self.folder)
+            shutil.rmtree(backup)
+        else:
+            copy(self.folder, backup)
+
+    def note_table(self, table: str, topic: str | None, since=0, current_at=None) -> int:
+        """Notes its rows from the slot `since` on, and returns its position."""
+        if not (text := self.sql(SNAPSHOT.format(table=table, since=since)).strip()):
+            return 0
+        first, end, entries = json.loads(text)
+        slots, start = clients.checksums(entries or []), min(max(first, since), end)
+        clients.note_read(self.world, "export", table, start, slots, topic, current_at, end, end)
+        return end
 
     def make_certificate(self, name: str, address: str) -> Path:
-        new = "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj /CN=db"
-        new += f" -addext subjectAltName=IP:{address} -addext basicConstraints=critical,CA:FALSE"
-        key, certificate = self.folder / f"{name}.key", self.folder / f"{name}.crt"
-        run(*AS_NOBODY, *new.split(), "-keyout", key, "-out", certificate)
-        return certificate
+        return certify(self.folder / f"{name}.crt", address, AS_NOBODY)
 
 
 def racing_exporters(world, dice):
-    """Two exporters race and are killed, and the database crashes with commits unwritten."""
-    database, exporters = Database(world), ["exporter-0", "exporter-1"]
+    """Exporters race and fail, and the database crashes with commits unwritten or goes back."""
+    database, positions = Database(world), dict.fromkeys(TABLES, 0)
+    exporters = {f"exporter-{at}": it for at, it in enumerate(["only_a", "only_a", "everything"])}
     export = ["export", "--cluster", world.cluster, "--database", url()]
 
     def start(name):
@@ -78,24 +93,44 @@ def racing_exporters(world, dice):
                 "--synchronous_commit=off", "--shared_buffers=16MB", "--max_wal_size=64MB"
             )
         else:
-            world.spawn(name, world.tidelog, *export, "--follow", "--topic", "a")
+            table = exporters[name]
+            flags = "--follow", "--table", table, *["--topic", TABLES[table]] * bool(TABLES[table])
+            world.spawn(name, world.tidelog, *export, *flags)
+
+    def upset(victim):
+        if victim == "database":
+            database.crash()
+            if dice.random() < 0.5:
+                database.go_back()
+            return start(victim)
+        if (kills := dice.choice([0, 1, 1, 1, 6])) == 0:
+            with world.paused(victim):
+                time.sleep(dice.choice([0.1, 1, 4, 8]))
+        for _ in range(kills):
+            world.kill(victim, how=dice.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
+            start(victim)
+            time.sleep(dice.expovariate(1 / 0.2))
+
+    def has_reached(table, end):
+        return int(database.sql(f"SELECT next_slot FROM {table}_position").strip() or 0) >= end
 
     for name in "database", *exporters:
         start(name)
-    for _ in clients.turns(world, 5):
-        database.note_table("tidelog", "a")
-        if world.calm:
-            continue
-        if (victim := dice.choice(["database", *exporters])) == "database":
-            database.crash()
-        else:
-            world.kill(victim)
-        start(victim)
+    for _ in clients.turns(world, 2.5):
+        for table, topic in TABLES.items():
+            positions[table] = (
+                database.note_table(table, topic, positions[table]) or positions[table]
+            )
+        if not world.calm:
+            upset(dice.choice(["database", *exporters]))
 
-    sent, first = world.now(), max(0, world.status(0).get("retrieved", 0) - 2000)
-    done = world.command(*export, "--table", "whole", "--from", first)
+    sent, end = world.now(), world.status(0).get("retrieved", 0)
+    done = world.command(*export, "--table", "late", "--from", max(0, end - 2000))
     if world.expect("N32", "an export with no faults", done.returncode, 0):
-        database.note_table("whole", None, current_at=sent)
+        database.note_table("late", None, current_at=sent)
+    for table, topic in TABLES.items():
+        world.wait("N32", f"the table {table} to catch up", partial(has_reached, table, end), 60)
+        database.note_table(table, topic)
     world.kill(*exporters)
     database.crash()
 

@@ -16,7 +16,7 @@ def under_load(world, fault):
     """At 50,000 payments a second, none may wait long while a control is saved at once (N23)."""
     world.found(PACE)
     home = world.random.choice(NODES)
-    world.gateway("g", node=home, new=True)
+    world.gateway("g", node=home)
     world.go(payers.bulk, "g", "load", 50_000)
     world.go(clients.submitter, (home + 1) % 4, "h", lane="control")
     time.sleep(5 + world.random.random())
@@ -27,8 +27,8 @@ def under_load(world, fault):
         time.sleep(7)
         world.join()
         world.note("compare", promises="N23", lane="load", control="control", limit=SAVED_WITHIN)
-        outbox_mb = (world.metric("g", "disk_bytes") or 0) // 10**6
-        world.note("figure", what="the outbox, in MB", value=outbox_mb)
+        folder_mb = (world.metric("g", "disk_bytes") or 0) // 10**6
+        world.note("figure", what="the folder, in MB", value=folder_mb)
     clients.finish(world)
 
 
@@ -73,11 +73,11 @@ def restart(world):
 
 
 def resent(world):
-    """Home hangs, or the gateway comes back elsewhere, so payments are ordered twice (N37)."""
+    """Home hangs, or the gateway comes back elsewhere, so batches are ordered twice (N37)."""
     world.found(
         "[ordering]\nbatch_interval_ms = 100\nblock_interval_ms = 300\nview_timeout_ms = 1000\n"
     )
-    world.gateway("g", node=0, new=True)
+    world.gateway("g", node=0)
     world.go(payers.bulk, "g", "b", 1000, each=20)
     world.go(payers.payer, "g", "p")
     world.go(payers.quitter, "g", "q")

@@ -10,8 +10,6 @@ from promises.harness.disks import copy, empty, fill, flip, free
 from promises.harness.world import NODES, PORT
 from promises.wire import call
 
-# The validators whose bits have been flipped since they were last wiped. They need not pass fsck.
-FLIPPED = set()
 # N2 says 3 s, and this leaves one more for a busy machine.
 STOPS_WITHIN = 4
 
@@ -73,11 +71,17 @@ def no_quorum(world, node):
     world.start(*dead)
 
 
+def stall(world, node):
+    """No quorum is left for longer than any deadline."""
+    with world.paused(node, (node + 1) % 4):
+        time.sleep(world.random.uniform(2, 6))
+
+
 def wipe(world, node):
     world.kill(node)
     world.spoil(node)
     empty(world.data(node))
-    FLIPPED.discard(node)
+    world.flipped.discard(node)
     world.start(node)
     time.sleep(world.random.uniform(0.5, 3))
     world.restart(node)
@@ -99,8 +103,23 @@ def restore_by_runbook(world, node):
     world.start(node)
 
 
-def old_disk(world, node):
+def copied_disk(world, node):
+    """It must know that its folder is a copy, though no peer is there to tell that it is old."""
+
+    def says_so():
+        status = world.status(node)
+        return status and status["state"] != "voting" and "--moved" in status["detail"]
+
     put_back(world, node)
+    with world.cut_off(node):
+        world.start(node)
+        world.wait("N39", "`status` to report a copied folder", says_so, 30)
+
+
+def old_disk(world, node):
+    """It is called a folder that was only moved, so that only peers can expose it."""
+    put_back(world, node)
+    world.command("node", "--config", world.config(node), "--moved")
     world.start(node)
     world.wait(
         "N5", "`status` to report the old disk", lambda: world.status(node).get("disk_was_old"), 30
@@ -116,7 +135,7 @@ def lose_log(world, node):
 
 def flip_bits(world, node, folders=("",)):
     world.spoil(node)
-    FLIPPED.add(node)
+    world.flipped.add(node)
     for path in sorted(it for folder in folders for it in (world.data(node) / folder).rglob("*")):
         try:
             if path.is_file() and world.random.random() < 0.5:
@@ -199,6 +218,21 @@ def bystanders(world, dice, victim):
         time.sleep(dice.uniform(0, 1))
 
 
+def in_turn(world, faults, amid_others=()):
+    """Does each to any validator, once all have given the cue. `amid_others` are places in the list."""
+    for at, fault in enumerate(faults):
+        node = world.random.choice(NODES)
+        if not world.calm:
+            world.fault(f"{fault.__name__} {node}")
+            others = at in amid_others and world.go(bystanders, node)
+            fault(world, node)
+            if others:
+                others.join()
+        if not world.settle(fault.__name__, "G10 " + KEEPS.get(fault, "")):
+            break
+        time.sleep(5 if world.calm else 1)
+
+
 ALONE = [
     kill_one,
     kill_all,
@@ -208,6 +242,7 @@ ALONE = [
     no_quorum,
     wipe,
     old_disk,
+    copied_disk,
     damage_stopped,
     damage_running,
     fill_all,
@@ -231,4 +266,4 @@ KEEPS = {
     fill_one: "N3",
     fill_all: "N3",
 }
-KEEPS |= dict.fromkeys([wipe, restore_by_runbook, old_disk], "N5")
+KEEPS |= dict.fromkeys([wipe, restore_by_runbook, old_disk, copied_disk], "N5")

@@ -18,7 +18,7 @@ ODD_KEYS = [*PADDED, *NOT_ASCII, *LIKE_URLS, '"quoted"', "k" * 255]
 def keys(world):
     world.found()
     for gateway in "http", "grpc", "python":
-        world.gateway(gateway, new=True)
+        world.gateway(gateway)
     for number, key in enumerate([f"tidy-{it}" for it in range(5)] if world.calm else ODD_KEYS):
         for gateway in "http", "grpc":
             _pay_both_ways(world, gateway, number, key)
@@ -39,25 +39,23 @@ def _pay_both_ways(world, gateway, number, key):
     name = f"{what} and then the other way,"
 
     def by_http():
-        return payers.pay(world, gateway, name, key, under="N25 P1")[0]
+        return payers.pay(world, gateway, name, key, under="N25")[0]
 
     def by_grpc():
-        return payers.pay_by_grpc(world, gateway, name, key, "N25 P1")
+        return payers.pay_by_grpc(world, gateway, name, key, "N25")
 
     first, second = (by_http, by_grpc) if gateway == "http" else (by_grpc, by_http)
     outcome = first()
     world.expect("N25", what, outcome, "saved", "invalid")
     if outcome == "saved":
-        state = payers.ask(world, gateway, name, key, under=None)
+        state = payers.ask(world, gateway, key, under="N25")
         world.expect("N25", f"GET of {what}", state, "saved", "invalid")
-    # The head moves, so that a second envelope would differ from the first.
-    clients.insist(world, 0, f"move-{gateway}-{number}", 60)
     second()
 
 
 def _pay_by_python(world, name, key):
     gateway = Gateway(f"127.0.0.1:{world.ports['python']}", timeout=5)
-    payers.note_payment(world, "python", name, world.now(), "N21", None)
+    payers.note_payment(world, "python", name, world.now(), "N21", None, key=key)
     try:
         gateway.pay(key, body(name, payers.DATA_BYTES), topics=["a"])
         outcome = "saved"
@@ -77,7 +75,7 @@ def _pay_by_python(world, name, key):
 def python_restarts(world):
     """Each call of `Gateway.pay` must outlast the kills of its gateway, and pay once (N21)."""
     world.found()
-    world.gateway("g", new=True)
+    world.gateway("g")
     for prefix in "abcdef":
         world.go(_python_payer, prefix)
     for turn in range(12):

@@ -5,16 +5,14 @@ import re
 import threading
 import time
 from contextlib import contextmanager, suppress
-from functools import partial
 from zlib import crc32
 
 import tidelog
-import tidelog.entries
-import tidelog.log
 
 from promises.harness import clients, payers
+from promises.harness.forger import forger
 from promises.harness.lying_proxy import LyingProxy
-from promises.harness.record import body, summary
+from promises.harness.record import body, shown, summary
 from promises.harness.world import NODES, PORT, SMALL
 from promises.judge.by_log import VIEWS
 from promises.scenarios import faults
@@ -27,8 +25,6 @@ PROXY_PORT = PORT + 70
 CALL_ENDS_WITHIN = 60
 # For so long the clients work through the lies, and then they must finish their calls.
 LIES_LAST = 60
-# So few that every few pages exceed it. Python's own limit takes millions of payments.
-REMEMBERED = 25
 
 
 def lying_port(world):
@@ -38,15 +34,19 @@ def lying_port(world):
     """
     world.found()
     world.make_liar(LIAR)
-    world.tell_lie(LIAR, "CheatClients")
+    world.tell_lies(LIAR, "CheatClients")
     proxy = LyingProxy(PROXY_PORT, PORT + LIAR, world.seed, world.calm)
     lied = world.root / "lied.toml"
     lied.write_text(world.cluster.read_text().replace(f':{PORT}"', f':{PROXY_PORT}"'))
     cluster = tidelog.Cluster.load(lied)
 
-    # The payer replays envelopes, so that readers have copies to leave out.
-    world.gateway("g", "--via", node=1, new=True)
-    world.go(payers.payer, "g", "p", replays_at=HONEST)
+    world.gateway("g", "--via", node=1)
+    world.go(payers.payer, "g", "p")
+    world.go(forger, HONEST)
+    # This one pays and reads through the lies.
+    world.gateway("deceived", cluster=lied)
+    world.go(payers.payer, "deceived", "p")
+    world.go(clients.reader, ["deceived"], ["a", None])
     world.go(python_submitter, cluster)
     world.go(python_streamer, cluster)
     for view in READS:
@@ -110,17 +110,13 @@ def python_streamer(world, dice, cluster):
                 _note_saved(world, name, sent, saved)
 
 
-def _short_of_memory(client, start, topic):
-    # The package has no option for its limit, so this goes one level below `Client.entries`.
-    scan = partial(tidelog.log.scan, client._cluster, client._servers, topic and topic.encode())
-    return tidelog.entries.all_entries(client._cluster, scan, start, REMEMBERED)
-
-
 # By the judge's name for its view, each way to read.
 READS = {
     "python's copies": lambda client, start, topic: client.follow(start),
     "python": lambda client, start, topic: client.entries(start, topic=topic),
-    "python, short of memory": _short_of_memory,
+    "python, unsigned": lambda client, start, topic: client.entries(
+        start, topic=topic, unsigned=True
+    ),
 }
 
 
@@ -148,7 +144,9 @@ def _take(entries, end, got):
     for entry in entries:
         if entry.slot >= end:
             return
-        got.append((entry.slot, entry.index, crc32(entry.data)))
+        paid = getattr(entry, "payment", None)
+        terms = (entry.payer, paid.key, paid.topics) if paid else (None, None, ())
+        got.append((entry.slot, entry.index, shown(crc32(entry.data), *terms)))
 
 
 def _take_from_liar(entries, end) -> list:
@@ -202,7 +200,7 @@ def quotas(world):
     floods = []
     for lie in "Junk", "ExceedQuota":
         began, first = world.now(), world.status(1)["ordered"]
-        world.tell_lie(LIAR, lie)
+        world.tell_lies(LIAR, lie)
         time.sleep(FLOOD_SECONDS)
         floods.append((lie, range(first, world.status(1)["ordered"]), world.now() - began))
     world.restart(LIAR)
@@ -212,8 +210,7 @@ def quotas(world):
         world.expect("N15", f"validator {node} saves with no download", is_saved, True)
 
     start_downloading(world, 1)
-    end, rows = floods[-1][1].stop, []
-    assert clients.read_all(world, 1, end, rows) >= end
+    rows = clients.read_rows(world, 1, floods[-1][1].stop)
     for lie, slots, seconds in floods:
         # Honest transactions are named "h1-0" and so on.
         junk = [it for it in rows if it.slot in slots and not re.fullmatch(r"h\d-\d+", it.name)]
@@ -241,16 +238,15 @@ def unclean(world):
     if not world.calm:
         world.note("miscoding")
     for lie in "Miscode", "BadEncoding":
-        world.tell_lie(LIAR, {lie: {"batches_per_s": 500, "batch_bytes": 16_000}})
+        world.tell_lies(LIAR, {lie: {"batches_per_s": 500, "batch_bytes": 16_000}})
         time.sleep(5)
         if not world.calm:
             world.go(faults.bystanders, LIAR).join()
     assert world.calm or any(world.status(it).get("invalid_batches") for it in HONEST)
     world.kill(LIAR)
-    end, rows = max(world.status(it).get("ordered", 0) for it in HONEST), []
+    end = max(world.status(it).get("ordered", 0) for it in HONEST)
     clients.pour(world, 1, "new", 30)
-    assert clients.read_all(world, 1, end, rows) >= end
-    empty = sorted(set(range(end)) - {it.slot for it in rows})
+    empty = sorted(set(range(end)) - {it.slot for it in clients.read_rows(world, 1, end)})
 
     world.start(LIAR)
     for node in [] if world.calm else [LIAR, *world.random.sample(HONEST, len(HONEST))]:

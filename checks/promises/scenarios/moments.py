@@ -10,9 +10,10 @@ from promises.harness import clients, payers
 from promises.harness.disks import fill, free
 from promises.harness.processes import run
 from promises.harness.world import NODES, SMALL
+from promises.scenarios.firms import start_applications
 
-# The second may not fail over, and its payments live only some seconds, so that some expire.
-GATEWAYS = {"g0": [], "g1": ["--lifetime", 700, "--via"]}
+# The second may not fail over, and has a deadline, so that some of its payments are cancelled.
+GATEWAYS = {"g0": [], "g1": ["--deadline", "3s", "--via"]}
 PAYMENTS_PER_S = 1000
 HOUR, YEAR = 3600, 365 * 24 * 3600
 STEPS = [-2, 2, -HOUR, 25 * HOUR, -25 * HOUR, 10 * YEAR, -30 * YEAR]
@@ -21,7 +22,7 @@ STEPS = [-2, 2, -HOUR, 25 * HOUR, -25 * HOUR, 10 * YEAR, -30 * YEAR]
 def pause_all(world):
     """All validators stand still, with or without the gateways, and wake one by one."""
     world.found(SMALL)
-    _start_gateways(world, new=True)
+    _start_gateways(world)
     _start_clients(world)
     # On either side of the timeouts for silence, for a link, and for a resending.
     for seconds in world.random.sample([1, 3, 8, 16, 35], 5):
@@ -44,7 +45,7 @@ def pause_all(world):
 def stalls(world):
     """The log stalls again and again, and each time it goes on without the gateway's validator."""
     world.found(SMALL, vote_only=[3])
-    _start_gateways(world, new=True)
+    _start_gateways(world)
     _start_clients(world, readers=range(3))
     for seconds in world.random.sample([2, 6, 12, 20, 35], 5):
         time.sleep(3)
@@ -85,7 +86,7 @@ def clock_steps(world):
         set_clock(name, 0)
     world.spawn = spawn_with_own_clock
     world.found(SMALL)
-    _start_gateways(world, new=True)
+    _start_gateways(world)
     _start_clients(world)
     for _ in range(14):
         time.sleep(4)
@@ -107,21 +108,17 @@ def clock_steps(world):
     clients.finish(world)
 
 
-def _start_gateways(world, new=False):
+def _start_gateways(world):
     for home, (name, flags) in enumerate(GATEWAYS.items()):
         if name not in world.processes:
-            refusal = world.gateway(name, *flags, node=home, new=new)
+            refusal = world.gateway(name, *flags, node=home)
             world.expect("N24", f"a start of {name}", refusal, None)
 
 
 def _start_clients(world, readers=NODES):
-    for name in GATEWAYS:
-        world.go(payers.payer, name, f"p{name}")
-        world.go(payers.quitter, name, f"q{name}")
-        world.go(payers.bulk, name, f"b{name}", PAYMENTS_PER_S, each=20)
+    start_applications(world, list(GATEWAYS), PAYMENTS_PER_S, each=20, forges_at=readers)
     for node in NODES:
         world.go(clients.submitter, node, "h")
         world.go(clients.streamer, node, f"s{node}")
     for node in readers:
         world.go(clients.reader, [node])
-    world.go(clients.reader, list(GATEWAYS), ["a", "b", None])

@@ -8,9 +8,10 @@ import time
 
 from promises import REPOSITORY
 from promises.harness import clients, payers
-from promises.harness.disks import fill, free, mount
+from promises.harness.credentials import bearer, listed_client
+from promises.harness.disks import fill, free, kept_full, mount
 from promises.harness.processes import run
-from promises.harness.world import NODES, PORT, bearer, listed_client
+from promises.harness.world import NODES, PORT
 from promises.wire import call, get
 
 PROMETHEUS_PORT = PORT + 90
@@ -18,7 +19,7 @@ PROMETHEUS_PORT = PORT + 90
 
 def reload(world):
     """Clients and addresses change, files are broken, and last a key is used twice."""
-    world.auth = bearer("light")
+    world.token = "light"
     world.found(listed_client("light"))
     for node in NODES:
         world.go(clients.submitter, node, "h")
@@ -89,21 +90,21 @@ def alerts(world):
     """Prometheus has the rules of deploy/monitoring, while disks fill and a validator hangs."""
     world.found()
     mount(world.root / "full")
-    world.gateway("free", new=True)
-    world.gateway("pinned", "--via", new=True)
-    world.gateway("full", node=2, new=True)
+    world.gateway("free")
+    world.gateway("pinned", "--via")
+    world.gateway("full", node=2)
     validators, gateways = [PORT + node for node in NODES], world.ports
     _start_prometheus(world, {"tidelog": validators, "tidelog-gateway": gateways.values()})
 
     def are_ready():
         return all(_readiness(port) == 200 for port in [*validators, *gateways.values()])
 
-    def is_paged(what, port, alert):
-        world.wait("N34", f"a page for {what}", lambda: alert in _pages(port), 180)
+    def is_paged(what, port, *alerts):
+        world.wait("N34", f"a page for {what}", lambda: {*alerts} & {*_pages(port)}, 180)
 
-    def is_told(what, port, alert, status=503):
+    def is_told(what, port, *alerts, status=503):
         world.wait("N34", f"/readyz to fail for {what}", lambda: _readiness(port) == status, 60)
-        is_paged(what, port, alert)
+        is_paged(what, port, *alerts)
 
     for name in gateways:
         world.go(payers.payer, name, name)
@@ -118,7 +119,8 @@ def alerts(world):
     with world.paused(0):
         world.fault("hang 0, and fill a gateway's disk")
         fill(world.root / "full")
-        is_told("a gateway with a full disk", gateways["full"], "GatewayHalted")
+        with kept_full(world.root / "full"):
+            is_told("a gateway with a full disk", gateways["full"], "GatewayHalted", "GatewayFull")
         is_told("a hung validator", PORT, "TidelogDown", status=0)
         is_told("a gateway whose only validator hangs", gateways["pinned"], "GatewayStuck")
         outcome, _ = payers.pay_up(world, "free", "beside-a-hung-home")

@@ -4,10 +4,11 @@ import time
 from contextlib import suppress
 
 from promises.harness import clients, payers
+from promises.harness.credentials import bearer, listed_client
 from promises.harness.disks import flip
 from promises.harness.nuisances import beside, squatting
 from promises.harness.processes import run
-from promises.harness.world import NODES, PEER_PORT, PORT, bearer, listed_client
+from promises.harness.world import NODES, PEER_PORT, PORT
 from promises.messages import PAY
 from promises.wire import Stream, call, field
 
@@ -15,7 +16,7 @@ from promises.wire import Stream, call, field
 def rude(world):
     """Strangers and listed clients misbehave at validator 0, beside a light client (N16)."""
     names = ["light", *(f"hog{it}" for it in range(5))]
-    world.auth = bearer("light")
+    world.token = "light"
     listed = "".join(map(listed_client, names)) + listed_client("auditor", ["read"])
     world.found(listed, quota={"bytes_per_s": 4_000_000}, port_mb=600 + 850 * len(names))
     for token, wanted in ("nobody", 401), ("auditor", 403):
@@ -29,7 +30,7 @@ def rude(world):
         beside(world, "N16", f"a light client beside {nuisance}", 8, submit, exposed=0, spared=1)
 
     with (
-        squatting(world, PORT, 3000),
+        squatting(world, PORT, 6000),
         squatting(world, PEER_PORT, 2000),
         squatting(world, PORT, 200, "hog0"),
     ):
@@ -51,7 +52,7 @@ def strangers(world):
     world.found()
     (world.root / "token").write_text("secret")
     for gateway in "g", "control":
-        world.gateway(gateway, "--listen-token-file", world.root / "token", new=True)
+        world.gateway(gateway, "--listen-token-file", world.root / "token")
     port = world.ports["g"]
     for token in None, "secre":
         status, _ = payers.post(world, "g", "thief", b"x", token=token)
@@ -61,7 +62,7 @@ def strangers(world):
     def pay(gateway, name, lane):
         payers.pay_up(world, gateway, name, lane, 20, token="secret")
 
-    for what, count, token in ("idle sockets", 6000, None), ("stalled uploads", 70, "secret"):
+    for what, count, token in ("idle sockets", 12_000, None), ("stalled uploads", 70, "secret"):
         with squatting(world, port, count, token):
             time.sleep(0.5 if token else 4)
             beside(world, "N36", f"a payment beside {count:,} {what}", 8, pay, "g", "control")
@@ -96,18 +97,19 @@ def doors(world):
         (path := world.config(0).with_name("other.toml")).write_text(config)
         is_refused(promise, what, "node", "--config", path)
 
-    def gateway_is_refused(what, cluster=world.cluster, host="127.0.0.1"):
+    def gateway_is_refused(what, cluster=world.cluster, host="127.0.0.1", account=0):
         flags = "--dir", world.root / "g", "--cluster", cluster, "--listen", f"{host}:{spare_port}"
-        is_refused("N31", what, "gateway", *flags)
+        key = cluster.parent / f"payer-{account}/payer.key"
+        is_refused("N31", what, "gateway", "--payer-key", key, *flags)
 
     for size, wanted in (0, 400), (1_000_001, 413):
         status, _ = call(PORT, "/v1/transactions", b"x" * size)
         world.expect("N17", f"a transaction of {size} bytes", status, wanted)
     clients.insist(world, 0, "largest", 1_000_000)
     validator_is_refused("N10", "a second process on a folder", config)
-    world.gateway("g", new=True)
+    world.gateway("g")
     payers.pay_up(world, "g", "two")
-    gateway_is_refused("a second process on an outbox")
+    gateway_is_refused("a second process on a gateway's folder")
     status, _ = call(world.ports["g"], "/v1/transactions/two", None, {"Host": "evil.example"})
     world.expect("N31", "a foreign Host", status, 403)
 
@@ -115,7 +117,8 @@ def doors(world):
     world.kill(*NODES)
     gateway_is_refused("a gateway off loopback with no TLS", host="0.0.0.0")
     run(world.tidelog, "dev", "--no-run", "--dir", world.root / "another")
-    gateway_is_refused("another cluster's outbox", cluster=world.root / "another/cluster.toml")
+    gateway_is_refused("another account's folder", account=1)
+    gateway_is_refused("another cluster's folder", cluster=world.root / "another/cluster.toml")
     exposed = config.replace('"127.0.0.1:', '"0.0.0.0:')
     validator_is_refused("N17", "a client port off loopback with no TLS", exposed)
     borrowing = config.replace('"data"', f'"{world.data(1)}"')

@@ -15,7 +15,7 @@ def wipe_in_turn(world):
     """Each gets a new disk three times amid faults of the others, and may keep its archive."""
     world.found(SMALL)
     clients.pour(world, 0, "old", 40)
-    world.gateway("g", new=True)
+    world.gateway("g")
     world.go(payers.payer, "g", "p")
     world.go(clients.reader, ["g"], ["a", None])
     for node in NODES:

@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-
 from tidelog import Client
 
 # Only turns a hang into a failure.

@@ -1,0 +1,111 @@
+"""The rules about idempotency keys. A key belongs to an account, whichever gateway is asked."""
+
+from collections import defaultdict
+
+from promises.judge.history import names_in
+
+
+def _attempts(history):
+    for it in history.paid:
+        yield it, (history.accounts[it["gateway"]], it["key"])
+
+
+def _sendings(history) -> dict[tuple, set]:
+    """For each key, the names of the data that it was sent with."""
+    sent = defaultdict(set)
+    for it, key in _attempts(history):
+        if it["name"]:
+            sent[key].add(it["name"])
+    for it in history.of["group"]:
+        for name in names_in(it, it["count"]):
+            sent[history.accounts[it["gateway"]], name].add(name)
+    return sent
+
+
+def answers_are_final(history):
+    """All copies say the same of a key, and one folder forgets nothing and repeats every byte."""
+    known_since, first_answers, first_bytes = {}, {}, {}
+    for it, key in _attempts(history):
+        outcome, folder, promises = it["outcome"], history.folder_of(it), f"P3 {it['under']}"
+        if outcome == "absent" and folder:
+            was_known = known_since.get((folder, key), 1e9) <= it["sent"]
+            yield promises, was_known and f"{it['gateway']} has forgotten {key}"
+        if outcome in ("saved", "cancelled", "pending"):
+            known_since.setdefault((folder, key), it["t"])
+        if outcome in ("saved", "cancelled"):
+            answer = (it["slot"], it["index"]) if outcome == "saved" else outcome
+            before, teller = first_answers.setdefault(key, (answer, it["gateway"]))
+            story = before != answer and f"{key} was {before} at {teller}, and then {answer}"
+            yield f"{promises} N37", story and f"{story} at {it['gateway']}"
+        for fact, scope in ("answer", folder), ("but_for_acks", "all copies"):
+            if scope and fact in it:
+                has_changed = first_bytes.setdefault((scope, key), it[fact]) != it[fact]
+                yield promises, has_changed and f"the bytes of {key}'s answer changed in {scope}"
+
+
+def a_key_counts_once(history):
+    under = defaultdict(str)
+    for it, key in _attempts(history):
+        if it["under"] not in under[key]:
+            under[key] += f" {it['under']}"
+    for key, rows in history.records.items():
+        where = len(rows) > 1 and ", ".join(f"{it.slot}.{it.index}" for it in rows)
+        yield f"P1 G13{under[key]}", where and f"{key} is used up {len(rows)} times, at {where}"
+
+
+def answers_are_true(history):
+    sendings = _sendings(history)
+    for it, key in _attempts(history):
+        outcome, rows = it["outcome"], history.records.get(key, [])
+        story = f"{it['gateway']} called {key} {outcome} at {it['t']:.0f} s"
+        paid = [(row.slot, row.index) for row in rows if not row.cancels]
+        if outcome == "saved" and it["slot"] < history.end:
+            is_there = paid[:1] == [position := (it["slot"], it["index"])]
+            wrong = not is_there and f"{story}, at {position}, and it counts at {paid}"
+            yield f"P3 N37 {it['under']}", wrong
+            if is_there and "topic" in it:
+                topics = history.at[position].topics
+                yield "P3", topics != (it["topic"].encode(),) and f"{story}, with topics {topics}"
+        elif outcome == "cancelled" and history.is_whole:
+            # Only a cancellation in the log keeps every other copy from paying it later.
+            is_true = rows and not paid
+            yield "P3 P5", not is_true and f"{story}, and the log has for it {rows}"
+        elif outcome == "conflict":
+            is_true = len(sendings[key]) > 1 and all(row.name != it["name"] for row in rows[:1])
+            # It may have met other data that was only pending, and has lost to this since.
+            was_open = len(sendings[key]) > 1 and not _was_settled(history, key, it["sent"])
+            yield "N25", not (is_true or was_open) and f"{story}, with its own data"
+        elif outcome is None and it.get("status") not in (None, 0, 504):
+            yield "P3", f"{it['gateway']} answered {key} with {it['status']}"
+
+
+def _was_settled(history, key, before: float) -> bool:
+    every = (it for it, other in _attempts(history) if other == key and it["t"] < before)
+    return any(it["outcome"] == "saved" for it in every)
+
+
+def payers_sent_what_counts(history):
+    """Nobody pays in another's name, and nothing is cancelled unless a gateway has a deadline."""
+    sendings = _sendings(history)
+    may_cancel = {it["account"] for it in history.of["gateway"] if it["has_deadline"]}
+    for key, rows in history.records.items():
+        for it in rows:
+            story = f"{key} at {it.slot}.{it.index}"
+            if it.cancels:
+                is_allowed = key[0] in may_cancel and key in sendings
+                yield "P5", not is_allowed and f"{story} is cancelled with no deadline"
+            else:
+                was_sent = it.name in sendings.get(key, ())
+                yield "G13", not was_sent and f"{story} counts, and its payer never sent it"
+
+
+def a_spare_cuts_off(history):
+    """Once the spare has paid, no batch of an earlier key counts."""
+    for it in history.of["spare"]:
+        for slot, mark in history.marks.items():
+            if slot > it["slot"] and mark["account"] == it["account"]:
+                is_stolen = mark["key"] < it["number"]
+                yield "P6", is_stolen and f"slot {slot} counts under the key that was cut off"
+
+
+RULES = [a_key_counts_once, answers_are_true, payers_sent_what_counts, a_spare_cuts_off]

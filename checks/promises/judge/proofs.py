@@ -1,0 +1,136 @@
+"""Verifies receipts, and finds the batches that count, by docs/protocol.md: F1 to F11 and X2 to X5.
+
+It uses no code of the product, so that it can disagree with it. Of a page receipt, the pages are left
+to `tidelog verify` and to the final log.
+"""
+
+import hashlib
+from base64 import b64decode
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+LEAF, INNER = b"\0", b"\1"
+# The kinds of statement that validators sign.
+BLOCK, CHECKPOINT = 1, 2
+# The numbers of the kinds of slot. That of a counted one has its account added.
+KINDS, COUNTED = {None: 0, "plain": 1, "stale": 2}, 3
+ZERO = "00" * 32
+
+
+def follow_chains(cluster: dict, headers: dict[int, dict]) -> dict[int, dict]:
+    """By slot, the mark of each batch that counts."""
+    terms, chains, marks = {}, {}, {}
+    for slot, header in sorted(headers.items()):
+        if not (part := header.get("part", {}).get("payer")):
+            continue
+        account, term = part["account"], _pick(part["term"], "key counter")
+        before, newest = chains.get(account, ZERO), terms.get(account)
+        extends = term == newest and part["previous"] == before
+        takes_over = header["length"] == header["count"] == 0 and (not newest or term > newest)
+        if (extends or takes_over) and (digest := _signed_digest(cluster, header)):
+            terms[account], chains[account] = term, _digest(b"tidelog/chain/", before, digest)
+            marks[slot] = _mark(part, before)
+    return marks
+
+
+def kind_proven(cluster: dict, receipt: dict) -> int | None:
+    """The kind of its slot, if its paths lead up to a statement that f + 1 validators have signed."""
+    follow = _to_checkpoint if receipt["proof"].get("compact") else _to_block
+    kind, signed, acks = follow(cluster, receipt)
+    statement = _digest(b"tidelog/statement/", cluster["fingerprint"], cluster["epoch"], *signed)
+    members = cluster["validator"]
+    signers = {
+        it["signer"]
+        for it in acks
+        if _verifies(members[it["signer"]]["signing_key"], statement, it["signature"])
+    }
+    return kind if len(signers) > (len(members) - 1) // 3 else None
+
+
+def _to_checkpoint(_, receipt):
+    compact, slot = receipt["proof"]["compact"], receipt["slot"]
+    proof = compact["log"]
+    contents, (slots, root) = proof["leaf"]["contents"], _pick(proof["checkpoint"], "slots root")
+    transaction = _digest(LEAF, b64decode(receipt["transaction"]))
+    batch_root = _climb(transaction, receipt["index"], contents["count"], compact["path"])
+    kind = proof["leaf"].get("kind")
+    kind = COUNTED + kind["counted"] if isinstance(kind, dict) else KINDS[kind]
+    label = [b"tidelog/slot/", kind] if kind else []
+    of_slot = slot, proof["leaf"]["header"], 1, *_pick(contents, "count root topics")
+    leaf = _digest(LEAF, *label, *of_slot)
+    leads_up = batch_root == contents["root"] and _climb(leaf, slot, slots, proof["path"]) == root
+    return kind if leads_up else None, [CHECKPOINT, slots, root], proof["acks"]
+
+
+def _to_block(cluster, receipt):
+    proof = receipt["proof"]["pages"]["order"]
+    block, header = proof["block"], proof["header"]
+    of_header = _pick(header, "lane generation height parent length count root prints nonce")
+    of_block = _pick(block, "number parent first_slot slot_count slots_root tips_root cut")
+    kind = KINDS[None]
+    if "accounts_root" in block:
+        of_block, kind = [*of_block, block["accounts_root"]], KINDS["plain"]
+    if part := header.get("part", {}).get("payer"):
+        of_header, kind = [*of_header, 1, *_of_part(part), part["signature"]], KINDS["stale"]
+    held = [_digest(b"tidelog/header/", *of_header)]
+    if "before" in proof:
+        counted = _digest(b"tidelog/counted/", *held, proof["before"])
+        held = [counted, *_pick(_mark(part, proof["before"]), "account key topics")]
+        kind = COUNTED + part["account"] if _signed_digest(cluster, header) else None
+    place = receipt["slot"] - block["first_slot"]
+    root = _climb(_digest(LEAF, *held), place, block["slot_count"], proof["path"])
+    signed = [BLOCK, _digest(b"tidelog/block/", *of_block)]
+    return kind if root == block["slots_root"] else None, signed, proof["acks"]
+
+
+def _mark(part: dict, before: str) -> dict:
+    key = part["term"]["key"]
+    return {"before": before, "account": part["account"], "key": key, "topics": part["topics"]}
+
+
+def _of_part(part: dict) -> list:
+    term = _pick(part["term"], "key counter")
+    return [part["account"], *term, *_pick(part, "previous elapsed topics")]
+
+
+def _signed_digest(cluster: dict, header: dict) -> str | None:
+    """The digest of a signed batch, if the key that the cluster file lists for it has signed that."""
+    part, n = header["part"]["payer"], len(cluster["validator"])
+    of_batch = _pick(header, "length count root prints")
+    digest = _digest(b"tidelog/signed/", cluster["fingerprint"], n, 1, *_of_part(part), *of_batch)
+    keys = [key for it in cluster["payer"] if it["account"] == part["account"] for key in it["key"]]
+    listed = [it["public"] for it in keys if it["number"] == part["term"]["key"]]
+    return digest if any(_verifies(it, digest, part["signature"]) for it in listed) else None
+
+
+def _pick(record: dict, names: str) -> list:
+    return [record[name] for name in names.split()]
+
+
+def _digest(*parts: int | str | bytes) -> str:
+    """SHA-256, in hex. A number takes eight bytes, and text is hex."""
+    hashed = hashlib.sha256()
+    for it in parts:
+        it = it.to_bytes(8, "big") if isinstance(it, int) else it
+        hashed.update(bytes.fromhex(it) if isinstance(it, str) else it)
+    return hashed.hexdigest()
+
+
+def _climb(node: str, index: int, size: int, path: list[str]) -> str | None:
+    """The root of a tree of `size` leaves, unless the path is too long."""
+    path = list(path)
+    while size > 1:
+        if index % 2 or index + 1 < size:
+            sibling = path.pop(0) if path else ""
+            node = _digest(INNER, sibling, node) if index % 2 else _digest(INNER, node, sibling)
+        index, size = index // 2, (size + 1) // 2
+    return None if path else node
+
+
+def _verifies(key: str, message: str, signature: str) -> bool:
+    try:
+        VerifyKey(bytes.fromhex(key)).verify(bytes.fromhex(message), bytes.fromhex(signature))
+    except BadSignatureError:
+        return False
+    return True
