@@ -56,7 +56,11 @@ It ran four real validators under load, and held every receipt against the log.
 | A witness's folder on a frozen file system | **No alarm, for as long as it lasted.** Only a bucket's calls had a time limit. A call that lasts 10 s now counts as failed. |
 | A witness's folder on a mount whose server is gone | **No start, even with `wait = false`, and SIGTERM was ignored.** The check that the folder is outside the data folder resolved its links. It now goes by the name, and so misses a link into the data folder. |
 
-The simulator's `--old-disks` histories came from that review. They are a family of their own, so that the other seeds keep their histories.
+The simulator's `--old-disks` histories came from that review. With the witness ignored, 13 of their first 300 seeds fail. They are a family of their own, so that the other seeds keep their histories.
 
 An upload that hung was given up after 280 s, since the S3 library shows no progress and a slow link had to be allowed for. A short limit that doubles would fail a slow link's first four uploads.
 So the limit follows the speed of the last large upload, and is the old one at first and after a failure.
+
+The same review swapped lists of payers at random among validators that it killed, beside a gateway for each list (M8). No two lists were ever in force. But **the gateway with the losing list
+called keys saved that it had never paid**: its account's number was the other payer's, and it read that chain as its own. It now checks the signature of the newest batch in each list that it gets.
+Readers check no signatures, and pages of a topic have none, so a reader with such a file still names the wrong payer.

@@ -118,3 +118,18 @@ async fn on_a_full_disk_nothing_is_sent_and_afterwards_it_goes_on_by_itself() {
     assert_eq!(app.pay("before", "", "10").await, before);
     assert_eq!(app.log(0, "").await.len(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_another_list_of_payers_it_does_not_take_another_firms_payments_for_its_own() {
+    let cluster = Cluster::running(4);
+    let (_other, other) = start_in(&cluster, "other", 1, &OTHER_FIRM);
+    other.pay("invoice-1", "", "10").await;
+
+    let file = fs::read_to_string(cluster.path(".tidelog/cluster.toml")).unwrap();
+    let swapped = file.replace("account = 1", "account = 2").replace("account = 0", "account = 1");
+    fs::write(cluster.path("swapped.toml"), swapped).unwrap();
+    let (_gateway, app) = start(&cluster, &["--cluster", "swapped.toml"]);
+    let (status, answer) = send(app.post("invoice-1", "", "10")).await;
+    assert!(matches!(status, 503 | 504), "{status}: {answer}");
+    until("it says why", || logged(&cluster).contains("the cluster file has other payers"));
+}
