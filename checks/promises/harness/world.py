@@ -30,8 +30,9 @@ PEER_PORT = PORT + len(NODES)
 # The limits of G10, N13 and N27.
 HEALS_WITHIN = 90
 VALIDATOR_MB, OPEN_PORT_MB, GATEWAY_MB = 1000, 3400, 700
-# With these budgets, chunks are evicted and batches thinned after a few megabytes.
-SMALL = "[limits]\nchunk_store_mb = 16\nwhole_log_mb = 16\n"
+# With the least budgets that are allowed, chunks are evicted and batches thinned after a few megabytes.
+SMALL_CHUNKS_MB = 18
+SMALL = f"[limits]\nchunk_store_mb = {SMALL_CHUNKS_MB}\nwhole_log_mb = 16\n"
 CONFIG = """\
 cluster = "../cluster.toml"
 key = "node.key"
@@ -128,7 +129,7 @@ class World(Processes):
             text = re.sub(rf"(?m)^{key} = \d+", f"{key} = {value}", text)
         self.cluster.write_text(text)
         self.note("cluster", file=text)
-        self.settings, self.chunk_budget = settings, (16 if is_small else 1024) * 10**6
+        self.settings, self.chunk_budget = settings, (SMALL_CHUNKS_MB if is_small else 1024) * 10**6
 
         for node in self.nodes:
             mount(self.data(node))
