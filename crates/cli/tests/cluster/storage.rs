@@ -10,7 +10,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::harness::{Cluster, until};
 
-const BUDGET_MB: u64 = 16;
+const BUDGET_MB: u64 = 18;
 
 /// Four validators with the smallest budgets and the quota that those allow, not yet running.
 pub fn cramped() -> Cluster {
