@@ -29,7 +29,7 @@ def order_proof(message: Any) -> Json:
     mark = {"before": message.before.hex()} if message.HasField("before") else {}
     return mark | {
         "block": _fields(message.block),
-        "acks": [_fields(ack) for ack in message.acks],
+        "acks": [*map(_ack, message.acks)],
         "slot": message.slot,
         "header": _header(message.header),
         "path": [sibling.hex() for sibling in message.path],
@@ -52,10 +52,15 @@ def checkpoint_proof(message: Any) -> Json:
         leaf["kind"] = names.get(message.kind, {"counted": message.kind - COUNTED})
     return {
         "checkpoint": {"slots": message.checkpoint_slots, "root": message.checkpoint_root.hex()},
-        "acks": [_fields(ack) for ack in message.acks],
+        "acks": [*map(_ack, message.acks)],
         "leaf": leaf,
         "path": [sibling.hex() for sibling in message.path],
     }
+
+
+def _ack(message: Any) -> Json:
+    """The founders' epoch is always left out (rule H9)."""
+    return {name: it for name, it in _fields(message).items() if (name, it) != ("epoch", 0)}
 
 
 def _header(message: Any) -> Json:
