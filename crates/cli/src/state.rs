@@ -9,5 +9,12 @@ pub fn folder(chosen: Option<PathBuf>) -> Option<PathBuf> {
     chosen.or(usual.map(|it| it.join("tidelog")))
 }
 
+/// That of `submit`, which has no flag for it.
+pub fn of_submit() -> Option<PathBuf> {
+    folder(std::env::var_os("TIDELOG_STATE").filter(|it| !it.is_empty()).map(PathBuf::from))
+}
+
 /// The folder in there, or in a gateway's, for the progress of long looks back.
 pub const MEMOS: &str = "memos";
+/// The folder in there with an empty file for each key of `submit --lines`, which a run locks.
+pub const RUNS: &str = "runs";

@@ -3,9 +3,8 @@
 //! It kept a file for each in the user's state folder. No gateway knows those keys, and would pay them again.
 
 use std::collections::HashSet;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io::ErrorKind;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tidelog_core::{Digest, Hasher};
@@ -19,17 +18,17 @@ pub(super) struct EarlierKeys {
 
 impl EarlierKeys {
     pub fn load(cluster: Digest) -> Result<Self> {
-        let chosen = std::env::var_os("TIDELOG_STATE").filter(|it| !it.is_empty());
-        let Some(folder) = state::folder(chosen.map(PathBuf::from)) else {
+        let Some(folder) = state::of_submit() else {
             return Ok(Self { cluster, files: HashSet::new() });
         };
         let files = match folder.read_dir() {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(HashSet::new()),
             listing => listing.and_then(|it| it.map(|entry| Ok(entry?.file_name())).collect()),
         };
-        let files = files.with_context(|| {
+        let mut files: HashSet<_> = files.with_context(|| {
             format!("cannot look for the keys of earlier releases in {}", folder.display())
         })?;
+        files.remove(OsStr::new(state::RUNS));
         Ok(Self { cluster, files })
     }
 

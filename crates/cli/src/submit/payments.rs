@@ -17,6 +17,7 @@ use super::earlier_keys::EarlierKeys;
 use super::gateway::{Address, Gateway, Submissions};
 use super::input::{Groups, Input};
 use super::output::Output;
+use super::turn::Turn;
 use crate::read::describe;
 
 /// How many groups of lines may be unanswered, and how many receipts are fetched at once.
@@ -53,6 +54,7 @@ pub(super) struct Payer {
     /// Whether the user chose the key, and so may have run this command before.
     is_repeatable: bool,
     topics: Vec<String>,
+    timeout: Duration,
 }
 
 impl Payer {
@@ -65,6 +67,7 @@ impl Payer {
             key: key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
             cluster,
             topics,
+            timeout,
         })
     }
 
@@ -72,6 +75,8 @@ impl Payer {
         match input {
             Input::One(data) => self.pay_one(&data, output).await,
             Input::Lines(groups) => {
+                let turn = Turn::take(self.cluster.committee.id(), &self.key, self.timeout);
+                let _turn = if self.is_repeatable { Some(turn.await?) } else { None };
                 let outcome = self.pay_lines(groups, &mut output).await;
                 output.finish(outcome)
             }

@@ -109,6 +109,41 @@ fn lines_that_have_moved_since_the_last_run_are_not_paid_again() {
     assert_eq!(paid(&cluster), Vec::from_iter(text.lines().chain(["pay carol"])));
 }
 
+/// Starts a run, and has a second with the folder `state` send a longer text while the first is under way.
+/// The first then gets a text with one more line. Returns what the second said.
+fn overlap(cluster: &Cluster, state: &str) -> String {
+    let _gateway = start(cluster, &[]);
+    let mut first = Process(cluster.command(&lines("k")).stdin(Stdio::piped()).spawn().unwrap());
+    let mut input = first.0.stdin.take().unwrap();
+    input.write_all(b"pay a\n").unwrap();
+    until("the first line counts", || paid(cluster) == ["pay a"]);
+
+    fs::write(cluster.path("text"), "pay a\npay c\n").unwrap();
+    let mut second = cluster.command(&["submit", "--lines", "text", "--key", "k", "--timeout"]);
+    let timeout = if state == "state" { "1" } else { "120" };
+    let said = second.arg(timeout).env("TIDELOG_STATE", state).output().unwrap().stderr;
+    input.write_all(b"pay b\npay c\n").unwrap();
+    drop(input);
+    first.0.wait().unwrap();
+    String::from_utf8(said).unwrap()
+}
+
+#[test]
+fn a_run_sends_nothing_while_another_with_its_key_is_under_way() {
+    let cluster = Cluster::running(4);
+    let said = overlap(&cluster, "state");
+    assert_eq!(paid(&cluster), ["pay a", "pay b", "pay c"]);
+    assert!(said.contains("another run with the key k"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn runs_with_other_lines_on_two_machines_at_once_pay_no_line_twice() {
+    let cluster = Cluster::running(4);
+    overlap(&cluster, "another-machine");
+    assert_eq!(paid(&cluster).iter().filter(|it| *it == "pay c").count(), 1, "known issue");
+}
+
 #[test]
 fn lines_as_windows_and_editors_save_them_are_the_same_payments() {
     let cluster = Cluster::running(4);
