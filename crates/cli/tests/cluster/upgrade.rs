@@ -145,11 +145,11 @@ async fn an_import_that_began_with_no_validator_answers_settled_keys_and_ends_af
     assert_eq!(counted(&cluster), each_once(&cluster));
 }
 
-/// Puts an empty log in the place of one of the outbox's.
-fn emptied(cluster: &Cluster, log: &'static str) -> RecordLog {
-    fs::remove_dir_all(cluster.path(OUTBOX).join(log)).unwrap();
+/// Puts empty logs in the place of some of the outbox's. They hold its lock.
+fn emptied<const N: usize>(cluster: &Cluster, logs: [&'static str; N]) -> [RecordLog; N] {
+    logs.iter().for_each(|log| fs::remove_dir_all(cluster.path(OUTBOX).join(log)).unwrap());
     let disk = Arc::new(FolderDisk::open(cluster.path(OUTBOX)).unwrap());
-    RecordLog::open(disk, log, u64::MAX).unwrap()
+    logs.map(|log| RecordLog::open(disk.clone(), log, u64::MAX).unwrap())
 }
 
 async fn assert_retries_count_once(cluster: &Cluster) {
@@ -166,21 +166,31 @@ async fn assert_retries_count_once(cluster: &Cluster) {
 #[tokio::test]
 async fn the_keys_that_an_earlier_outbox_has_lost_are_taken_from_the_log() {
     let cluster = upgraded("190bdfcc");
-    emptied(&cluster, "settled");
+    emptied(&cluster, ["settled"]);
     assert_retries_count_once(&cluster).await;
 }
 
 #[tokio::test]
 async fn a_backup_of_an_earlier_outbox_pays_no_key_again_and_none_unasked() {
     let cluster = upgraded("190bdfcc");
-    emptied(&cluster, "settled");
+    let [_, mut pending] = emptied(&cluster, ["settled", "pending"]);
     // All that it holds is one draft, of which its original may have said since that it never counts.
     let draft = Payment::new(Validity::after(Slot(0), 1), b"expired", ["bob"], b"10").unwrap();
-    let (mut pending, kind_of_drafts) = (emptied(&cluster, "pending"), 0_u32);
+    let kind_of_drafts = 0_u32;
     pending.push(&(kind_of_drafts, vec![draft.bytes()])).unwrap();
     pending.sync().unwrap();
     drop(pending);
     assert_retries_count_once(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_backup_of_an_outbox_without_seals_pays_no_key_again() {
+    let cluster = upgraded("77a5a8b");
+    emptied(&cluster, ["settled", "pending"]);
+    let (_gateway, app) = gateway(&cluster);
+    let first = position(&earlier_answers(&cluster)["settled"]);
+    assert_eq!(position(&pay(&app, "settled").await), first, "known issue");
 }
 
 #[test]
