@@ -86,6 +86,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [exporter-and-postgresql-settings](exporter-and-postgresql-settings.md) | The exporter turns off the server's timeouts for its session, and says where it differs from libpq. |
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
 | [gateway-chain](gateway-chain.md) | A gateway signs a chain of batches, and its folder is only a cache of the log, with 104 bytes a key. |
+| [gateway-pacing](gateway-pacing.md) | Gateways that moved whenever a save was late kept the log slow. A late batch now races through a second validator, and uploads go by the link. |
 | [outbox](outbox.md) | Superseded by the page above. The gateway kept payments in two logs and only their keys in an LSM tree, and carried 50,000 a second on one core of its two. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
 | [a-key-used-twice](a-key-used-twice.md) | A restart never brings an old process id back, so one that returns shows two processes. |
@@ -98,6 +99,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [simulator](simulator.md) | A scheduler that cheats, the bugs that it found, and the fork that it missed. |
 | [mutants](mutants.md) | 1,830 small faults, and the rules that no test guarded. Survivors are run and listed, not excluded. |
 | [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |
+| [real-gateways-in-the-lab](real-gateways-in-the-lab.md) | Each paying client is a real gateway with an account, and the checker holds every key against the batches that count. |
 | [where-bytes-and-time-go](where-bytes-and-time-go.md) | Totals come from outside the validator and parts from inside, so that what is not counted shows as a rest. |
 | [what-the-proofs-found](what-the-proofs-found.md) | Writing the liveness argument in full showed a censor that could not be stopped, and two more holes. |
 | [an-independent-review](an-independent-review.md) | What a reader who played the liar found, and how each hole was closed. |

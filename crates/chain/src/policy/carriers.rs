@@ -1,8 +1,12 @@
 //! Which validator carries the chain, and when it moves to another (rules X7 and X8).
 //!
-//! Unanswered batches go to one *carrier*, in order. The chain moves when that fails, or when its oldest
-//! batch has waited too long. It also moves to a validator that has been *probed*: home after a while, or
-//! one that offers far more while keys pile up. A takeover goes to several validators at once.
+//! Unanswered batches go to one *carrier*, in order. The chain moves when that fails or falls silent.
+//!
+//! A late batch does not show whether its carrier is slow or the whole log. If every gateway moved in a slow log,
+//! the moves would keep it slow. So the batch goes to a *rival* too, and the chain moves only if that proves it first.
+//!
+//! The chain also moves to a validator that has been *probed*: home after a while, or one that offers far more
+//! while keys pile up. A takeover goes to several validators at once.
 
 use std::time::Duration;
 
@@ -12,6 +16,7 @@ use super::network::Network;
 use super::parameters::*;
 use super::patience::Patience;
 use super::stream::Stream;
+use super::survey::Survey;
 use crate::calls::CallId;
 
 /// What has been signed, and is not known to count or to be dead.
@@ -28,14 +33,30 @@ pub struct Carriers {
     carrier: Option<Stream>,
     /// Who should carry next. Without one, the next in turn does.
     preferred: Option<ValidatorId>,
+    rival: Option<Stream>,
+    raced_at: Duration,
+    /// How many rivals the oldest batch has had.
+    races: usize,
     probe: Option<Stream>,
     probed_at: Duration,
+    /// How many validators have been probed in the present overload.
+    probes: usize,
+    tried_home_at: Duration,
+    survey: Survey,
     takeover: Option<Spread>,
     wants_takeover: bool,
     /// When a carrier last called a batch stale or dropped.
     failure_at: Option<Duration>,
+    /// How long to wait for a proof.
     patience: Patience,
+    /// How long to wait for any word.
+    silence: Patience,
+    /// Whether a rival or a probe has just become the carrier.
+    has_moved: bool,
     moved_at: Duration,
+    /// When the last move or takeover ended.
+    settled_at: Duration,
+    other_way_after: Duration,
     home_after: Duration,
     signed_at: Option<Duration>,
     moves: u64,
@@ -55,13 +76,23 @@ impl Carriers {
         Self {
             carrier: None,
             preferred: Some(home),
+            rival: None,
+            raced_at: now,
+            races: 0,
             probe: None,
             probed_at: now,
+            probes: 0,
+            tried_home_at: now,
+            survey: Survey::default(),
             takeover: None,
             wants_takeover: false,
             failure_at: None,
             patience: Patience::new(SAVE_PATIENCE),
+            silence: Patience::new(SAVE_PATIENCE),
+            has_moved: false,
             moved_at: now,
+            settled_at: now,
+            other_way_after: OTHER_WAY_AFTER,
             home_after: HOME_AFTER,
             signed_at: None,
             moves: 0,
@@ -93,7 +124,7 @@ impl Carriers {
 
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
         let spread = self.takeover.iter_mut().flat_map(|it| &mut it.streams);
-        self.carrier.iter_mut().chain(&mut self.probe).chain(spread)
+        self.carrier.iter_mut().chain(&mut self.rival).chain(&mut self.probe).chain(spread)
     }
 
     /// Takes news of a stream, and says whether that is open.
@@ -104,6 +135,7 @@ impl Carriers {
         call: CallId,
         event: &CarryEvent,
     ) -> bool {
+        self.survey.end(network, call, Some(now));
         let Some(stream) = self.streams().find(|it| it.id == call) else { return false };
         stream.hear(now, event);
         let validator = stream.validator;
@@ -112,7 +144,15 @@ impl Carriers {
                 if let Some(sent_at) = stream.sent_at(digest) {
                     network.has_served(validator);
                     self.patience.answered(now - sent_at);
+                    self.silence.answered(now - sent_at);
+                    self.races = 0;
                     self.preferred.get_or_insert(validator);
+                }
+                if let Some(loser) = self.carrier.as_ref().filter(|it| it.owes_proof(digest))
+                    && let Some(rival) = self.rival.take_if(|it| it.id == call)
+                {
+                    self.survey.strike_off(loser.validator);
+                    self.move_to(now, network, rival);
                 }
             }
             CarryEvent::Dropped(_, DropReason::Invalid | DropReason::Unavailable) => {
@@ -122,7 +162,8 @@ impl Carriers {
                 self.failure_at = Some(now);
                 // What is signed cannot be split. If the carrier's advice led to it, the next one does better.
                 if matches!(event, CarryEvent::Dropped(_, DropReason::TooLarge)) {
-                    self.fail(now, network, call);
+                    let adviser = self.carrier.as_ref().map_or(call, |it| it.id);
+                    self.fail(now, network, adviser);
                     self.wants_takeover = self.takeover.is_none();
                 }
             }
@@ -133,16 +174,21 @@ impl Carriers {
 
     /// Gives up the stream `call`, if it is one.
     pub fn fail(&mut self, now: Duration, network: &mut Network, call: CallId) {
+        self.survey.end(network, call, None);
         let is_it = |it: &mut Stream| it.id == call;
         let spread = self.takeover.as_mut().and_then(|it| it.streams.extract_if(.., is_it).next());
         let carrier = self.carrier.take_if(is_it);
         if carrier.as_ref().is_some_and(|it| it.waits_since().is_some()) {
             self.note_move(now, network, carrier.as_ref().map(|it| it.validator));
         }
-        let Some(stream) = carrier.or(spread).or(self.probe.take_if(is_it)) else { return };
+        let other = self.rival.take_if(is_it).or(self.probe.take_if(is_it));
+        let Some(stream) = carrier.or(spread).or(other) else { return };
         network.close(call);
         network.has_failed(now, stream.validator);
-        self.preferred.take_if(|it| *it == stream.validator);
+        self.survey.strike_off(stream.validator);
+        if self.preferred == Some(stream.validator) {
+            self.preferred = self.survey.nearest().next();
+        }
     }
 
     fn note_move(&mut self, now: Duration, network: &Network, from: Option<ValidatorId>) {
@@ -152,6 +198,7 @@ impl Carriers {
                 if is_soon { (self.home_after * 2).min(LONGEST_AWAY) } else { HOME_AFTER };
         }
         (self.moved_at, self.probed_at, self.failure_at) = (now, now, Some(now));
+        (self.settled_at, self.tried_home_at) = (now, now);
         self.moves += 1;
     }
 
@@ -163,24 +210,26 @@ impl Carriers {
         outstanding: &Outstanding,
         read_at: Option<Duration>,
     ) {
-        self.end_takeover(network, outstanding.takeover.map(|(digest, _)| *digest));
+        if self.carrier.is_some() {
+            self.survey.advance(now, network);
+        }
+        self.end_takeover(now, network, outstanding.takeover.map(|(digest, _)| *digest));
         if let Some(takeover) = outstanding.takeover {
             return self.spread(now, network, takeover);
         }
         let Outstanding { batches, unsigned_since, .. } = outstanding;
         self.carrier.iter_mut().for_each(|it| it.keep(|it| batches.iter().any(|(d, _)| d == it)));
         self.wants_takeover &= !batches.is_empty();
-        let waits_since = self.carrier.as_ref().and_then(|it| match it.advice {
-            Some(_) => it.waits_since(),
-            None => Some(it.opened_at),
-        });
+        let silent_since = self.carrier.as_ref().and_then(Stream::silent_since);
         if let Some(carrier) = &self.carrier
-            && waits_since.is_some_and(|since| since + self.patience.get() <= now)
+            && silent_since.is_some_and(|since| since + self.silence.get() <= now)
         {
-            self.patience.grow(SAVE_PATIENCE_STEP);
+            self.silence.grow(SAVE_PATIENCE_STEP);
             self.fail(now, network, carrier.id);
         }
-        let has_moved = self.probe(now, network, *unsigned_since);
+        self.race(now, network, batches.first());
+        self.probe(now, network, *unsigned_since);
+        let has_moved = std::mem::take(&mut self.has_moved);
         // After a start the batches have mostly counted already, and sending them brings their proofs.
         if (has_moved || (self.carrier.is_none() && self.moves > 0))
             && batches.len() > MOST_TO_RESEND
@@ -205,54 +254,101 @@ impl Carriers {
         }
     }
 
-    /// Looks for a better carrier, and says whether it has moved to one.
-    fn probe(
+    /// Sends the `oldest` batch to a rival if it is late, and to another whenever that is late too.
+    fn race(
         &mut self,
         now: Duration,
         network: &mut Network,
-        unsigned_since: Option<Duration>,
-    ) -> bool {
+        oldest: Option<&(Digest, &SignedBatch)>,
+    ) {
+        let is_due = self.race_at().is_some_and(|at| at <= now);
+        let is_racing = |rival: &Stream| oldest.is_some_and(|(digest, _)| rival.carries(digest));
+        let is_over = |rival: &mut Stream| is_due || self.carrier.is_none() || !is_racing(rival);
+        self.rival.take_if(is_over).inspect(|it| network.close(it.id));
+        let Some((digest, batch)) = oldest.filter(|_| is_due) else { return };
+        self.patience.grow(SAVE_PATIENCE_STEP);
+        self.raced_at = now;
+        self.rival = self.open_another(now, network, self.races);
+        self.races += 1;
+        self.rival.iter_mut().for_each(|it| it.send(now, network, *digest, batch));
+    }
+
+    fn race_at(&self) -> Option<Duration> {
+        Some(self.carrier.as_ref()?.waits_since()?.max(self.raced_at) + self.patience.get())
+    }
+
+    /// A stream to another validator than the carrier. Further `tries` go ever further away, and then in turn.
+    fn open_another(&self, now: Duration, network: &mut Network, tries: usize) -> Option<Stream> {
+        let carrier = self.carrier()?;
+        let near = self.survey.nearest().filter(|it| *it != carrier).nth(tries);
+        network.choose(now, near, &[carrier]).map(|it| Stream::open(now, network, it))
+    }
+
+    /// Makes `stream` the carrier.
+    fn move_to(&mut self, now: Duration, network: &mut Network, stream: Stream) {
+        (self.preferred, self.has_moved) = (Some(stream.validator), true);
+        let left = self.carrier.replace(stream).inspect(|it| network.close(it.id));
+        self.note_move(now, network, left.map(|it| it.validator));
+    }
+
+    /// When keys will have piled up for too long. Those that waited for a move or a takeover are no sign of that.
+    fn overloaded_at(&self, unsigned_since: Option<Duration>) -> Option<Duration> {
+        Some(unsigned_since?.max(self.settled_at) + SAVE_PATIENCE)
+    }
+
+    /// Looks for a better carrier.
+    fn probe(&mut self, now: Duration, network: &mut Network, unsigned_since: Option<Duration>) {
         let Some(carrier) = &self.carrier else {
             self.probe.take().inspect(|it| network.close(it.id));
-            return false;
+            return;
         };
-        let is_overloaded = unsigned_since.is_some_and(|since| since + SAVE_PATIENCE <= now);
+        let is_overloaded = self.overloaded_at(unsigned_since).is_some_and(|at| at <= now);
+        let (home, is_link_full) = (network.home(), carrier.is_link_full(now));
         let Some(probe) = &self.probe else {
-            let home = Some(network.home()).filter(|_| self.probed_at + self.home_after <= now);
-            let validator = match home.filter(|home| *home != carrier.validator) {
-                None if is_overloaded && self.probed_at + OVERLOAD_PROBE_EVERY <= now => {
-                    network.choose(now, None, &[carrier.validator])
-                }
-                home => home,
-            };
-            self.probe = validator.map(|it| Stream::open(now, network, it));
-            self.probed_at = if self.probe.is_some() { now } else { self.probed_at };
-            return false;
+            // A full link is mostly the gateway's own, which no move helps. But the way may be long, or feigned.
+            let may_gain = !is_link_full
+                || self.survey.knows_nearer(carrier)
+                || self.settled_at + self.other_way_after <= now;
+            if !is_overloaded || is_link_full {
+                self.probes = 0;
+            }
+            if carrier.validator != home && self.tried_home_at + self.home_after <= now {
+                (self.probe, self.tried_home_at) = (Some(Stream::open(now, network, home)), now);
+            } else if is_overloaded && may_gain && self.probed_at + OVERLOAD_PROBE_EVERY <= now {
+                (self.probe, self.probed_at) = (self.open_another(now, network, self.probes), now);
+                self.probes += 1;
+            }
+            return;
         };
         if probe.advice.is_none() && now < probe.opened_at + self.patience.get() {
-            return false;
+            return;
         }
-        let is_better = match (probe.advised_rate(), carrier.rate()) {
-            (Some(offered), Some(present)) if is_overloaded => offered >= WORTH_MOVING * present,
-            (offered, _) => offered.is_some() && probe.validator == network.home(),
-        };
-        if is_better {
-            self.preferred = Some(probe.validator);
-            self.note_move(now, network, Some(carrier.validator));
-            std::mem::swap(&mut self.carrier, &mut self.probe);
+        let (present, load) = (carrier.advised_rate().unwrap_or(0.0), carrier.sent_rate(now));
+        let is_better = probe.advised_rate().is_some_and(|offered| {
+            if probe.validator == home || is_link_full {
+                offered >= (WORTH_MOVING * load).min(present / WORTH_MOVING)
+            } else {
+                is_overloaded && offered >= WORTH_MOVING * present
+            }
+        });
+        if is_link_full && probe.validator != home {
+            self.survey.strike_off(if is_better { carrier.validator } else { probe.validator });
+            self.other_way_after = (self.other_way_after * 2).min(LONGEST_AWAY);
         }
-        self.probe.take().inspect(|it| network.close(it.id));
-        is_better
+        match self.probe.take() {
+            Some(probe) if is_better => self.move_to(now, network, probe),
+            probe => probe.into_iter().for_each(|it| network.close(it.id)),
+        }
     }
 
     /// Sends a takeover to three validators, and to one more whenever that has taken too long.
     fn spread(&mut self, now: Duration, network: &mut Network, takeover: &(Digest, SignedBatch)) {
         let (digest, batch) = takeover;
-        self.wants_takeover = false;
-        self.probe.take().inspect(|it| network.close(it.id));
+        (self.wants_takeover, self.has_moved) = (false, false);
+        self.rival.take().into_iter().chain(self.probe.take()).for_each(|it| network.close(it.id));
         let spread = self.takeover.get_or_insert_with(|| {
             // Closing a stream drops its uploads, which the takeover would wait behind.
-            self.carrier.take_if(|it| it.uploads() > 0).inspect(|it| network.close(it.id));
+            self.carrier.take_if(|it| it.is_uploading()).inspect(|it| network.close(it.id));
             let mut streams = Vec::from_iter(self.carrier.take());
             streams.iter_mut().for_each(|it| it.keep(|_| false));
             Spread { digest: *digest, streams, width: TAKEOVER_CARRIERS, widened_at: now }
@@ -282,10 +378,11 @@ impl Carriers {
     }
 
     /// Once a takeover has counted or died, the preferred of its streams carries on, if it has been heard from.
-    fn end_takeover(&mut self, network: &mut Network, present: Option<Digest>) {
+    fn end_takeover(&mut self, now: Duration, network: &mut Network, present: Option<Digest>) {
         let Some(mut ended) = self.takeover.take_if(|it| Some(it.digest) != present) else {
             return;
         };
+        self.settled_at = now;
         ended.streams.sort_by_key(|it| (it.advice.is_none(), Some(it.validator) != self.preferred));
         let mut streams = ended.streams.into_iter();
         self.carrier = streams.next();
@@ -298,6 +395,7 @@ impl Carriers {
         self.carrier
             .take()
             .into_iter()
+            .chain(self.rival.take())
             .chain(self.probe.take())
             .for_each(|it| network.close(it.id));
     }
@@ -306,7 +404,7 @@ impl Carriers {
     pub fn room(&self, now: Duration, outstanding: &Outstanding) -> Option<(usize, usize)> {
         let carrier = self.carrier.as_ref().filter(|it| it.has_room() && !self.wants_takeover)?;
         let is_level = outstanding.batches.iter().all(|(digest, _)| carrier.carries(digest));
-        let is_due = self.next_batch_at().is_none_or(|at| at <= now);
+        let is_due = self.next_batch_at(outstanding.unsigned_since).is_none_or(|at| at <= now);
         carrier.size().filter(|_| is_level && is_due)
     }
 
@@ -314,25 +412,27 @@ impl Carriers {
         self.signed_at = Some(now);
     }
 
-    fn next_batch_at(&self) -> Option<Duration> {
+    fn next_batch_at(&self, unsigned_since: Option<Duration>) -> Option<Duration> {
         let spacing = (self.patience.usual_wait() / BATCHES_PER_SAVE).min(LONGEST_INTERVAL);
-        Some(self.signed_at? + self.carrier.as_ref()?.interval().max(spacing))
+        // Keys that did not fit the last batch do not wait for the advised interval. The carrier's queue paces them.
+        let is_behind = unsigned_since.is_some_and(|since| Some(since) < self.signed_at);
+        let interval = if is_behind { Duration::ZERO } else { self.carrier.as_ref()?.interval() };
+        Some(self.signed_at? + interval.max(spacing))
     }
 
     /// The times at which something may become due. Past ones are among them.
     pub fn timeouts(&self, unsigned_since: Option<Duration>) -> impl Iterator<Item = Duration> {
         let (carrier, probe) = (self.carrier.as_ref(), self.probe.as_ref());
-        let waits = [
-            carrier.and_then(Stream::waits_since),
-            carrier.map(|it| it.opened_at),
-            probe.map(|it| it.opened_at),
-            self.takeover.as_ref().map(|it| it.widened_at),
-        ];
+        let waits = [probe.map(|it| it.opened_at), self.takeover.as_ref().map(|it| it.widened_at)];
         let others = [
-            self.next_batch_at(),
-            Some(self.probed_at + self.home_after),
-            unsigned_since
-                .map(|it| (it + SAVE_PATIENCE).max(self.probed_at + OVERLOAD_PROBE_EVERY)),
+            self.next_batch_at(unsigned_since),
+            self.race_at(),
+            carrier.and_then(Stream::silent_since).map(|since| since + self.silence.get()),
+            self.survey.timeout(),
+            Some(self.settled_at + self.other_way_after),
+            Some(self.tried_home_at + self.home_after),
+            self.overloaded_at(unsigned_since)
+                .map(|it| it.max(self.probed_at + OVERLOAD_PROBE_EVERY)),
         ];
         let waits = waits.into_iter().flatten().map(|since| since + self.patience.get());
         waits.chain(others.into_iter().flatten())

@@ -9,7 +9,8 @@ mod patience;
 mod polls;
 mod questions;
 mod stream;
-mod upload_size;
+mod survey;
+mod upload_window;
 
 pub(crate) use back_off::BackOff;
 pub(crate) use carriers::{Carriers, Outstanding};

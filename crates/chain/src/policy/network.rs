@@ -38,6 +38,11 @@ impl Network {
         self.validators.sort_by_key(|it| *it != home);
     }
 
+    /// All but home.
+    pub fn others(&self) -> impl Iterator<Item = ValidatorId> {
+        self.validators[1..].iter().copied()
+    }
+
     pub fn len(&self) -> usize {
         self.validators.len()
     }

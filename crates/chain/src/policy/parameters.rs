@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-/// How long the oldest batch may wait before the chain moves, while moves are rare.
+/// How long a carrier may be silent, and how long the oldest batch may wait before it goes to a rival too.
 pub const SAVE_PATIENCE: Duration = Duration::from_millis(1500);
-/// What each move adds to that. So no save is too slow, and a long stall leaves only its square root.
+/// What each such event adds to that. So no save is too slow, and a long stall leaves only its square root.
 pub const SAVE_PATIENCE_STEP: Duration = Duration::from_millis(750);
 /// How long a question may wait at first. That doubles whenever it was too short.
 pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
@@ -23,7 +23,17 @@ pub const LONGEST_AWAY: Duration = Duration::from_secs(640);
 pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
 pub const WORTH_MOVING: f64 = 2.0;
 
-/// Batches that are uploading at once, and the time that one should take.
+/// When the way to the carrier cannot take the load, another is tried after this long. That doubles each time.
+pub const OTHER_WAY_AFTER: Duration = Duration::from_secs(20);
+/// How many validators are asked in order to find near ones, and how often.
+pub const SURVEYED: usize = 12;
+pub const SURVEY_EVERY: Duration = Duration::from_secs(600);
+/// By how much connecting and advice, which take about three round trips, must be quicker to be worth a move.
+pub const MUCH_NEARER: Duration = Duration::from_millis(150);
+
+/// How many batches a carrier may hold without having dispersed them.
+pub const MOST_QUEUED: usize = 2;
+/// Full batches that are uploading at once, and the time that each may add to the round trip.
 pub const UPLOADS: usize = 2;
 pub const UPLOAD_TIME: Duration = Duration::from_millis(200);
 /// The size of a batch before the link is measured, and the least that measuring can make it.

@@ -6,14 +6,15 @@ use std::time::Duration;
 use tidelog_core::{Advice, CarryEvent, Digest, SignedBatch, ValidatorId};
 
 use super::network::Network;
-use super::parameters::{LONGEST_INTERVAL, SLOWEST_UPLOAD, UPLOADS};
-use super::upload_size::UploadSize;
+use super::parameters::{LONGEST_INTERVAL, MOST_QUEUED, SAVE_PATIENCE, SLOWEST_UPLOAD};
+use super::upload_window::UploadWindow;
 use crate::calls::CallId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
-    Uploading,
+    Sent,
     Dispersed,
+    Counted,
     /// The carrier says that it is stale or dropped, which proves nothing.
     Failed,
     /// It has failed, and is to be sent again.
@@ -26,10 +27,12 @@ struct Sending {
     bytes: usize,
     state: State,
     first_sent_at: Duration,
-    /// When it was first sent, or its upload last progressed. Sending it again does not count.
+    /// When it was first sent, its upload last progressed, or the one before it was dispersed. Sending it again does not count.
     waits_since: Duration,
     /// How many of the stream's bytes end with it.
     end: u64,
+    /// Until it is received: when it was sent, and the bytes that were then on their way.
+    upload: Option<(Duration, usize)>,
 }
 
 #[derive(Clone, Debug)]
@@ -38,14 +41,16 @@ pub struct Stream {
     pub validator: ValidatorId,
     pub opened_at: Duration,
     pub advice: Option<Advice>,
-    /// What its first advice took, which stands for the time of an upload with no bytes.
-    latency: Duration,
-    size: UploadSize,
+    /// What connecting and the first advice took.
+    pub latency: Duration,
+    heard_at: Duration,
+    window: UploadWindow,
+    /// When it last sent a batch that left no room in the window.
+    link_full_at: Option<Duration>,
     /// In the order of the chain, as long as they may still count.
     sendings: VecDeque<Sending>,
     sent_bytes: u64,
     received_bytes: u64,
-    last_upload_end: Duration,
 }
 
 impl Stream {
@@ -56,67 +61,84 @@ impl Stream {
             opened_at: now,
             advice: None,
             latency: Duration::ZERO,
-            size: UploadSize::default(),
+            heard_at: now,
+            window: UploadWindow::default(),
+            link_full_at: None,
             sendings: VecDeque::new(),
             sent_bytes: 0,
             received_bytes: 0,
-            last_upload_end: now,
         }
     }
 
     pub fn send(&mut self, now: Duration, network: &mut Network, digest: Digest, it: &SignedBatch) {
         network.send(self.id, it);
         self.sent_bytes += it.bytes.len() as u64;
-        let (bytes, state, end) = (it.bytes.len(), State::Uploading, self.sent_bytes);
+        let (bytes, state, end) = (it.bytes.len(), State::Sent, self.sent_bytes);
+        // Before the first advice, an upload also waits for the connection.
+        let upload = self.advice.map(|_| (now, self.on_the_way() + bytes));
         match self.sending(&digest) {
-            Some(again) => (again.state, again.end) = (state, end),
+            Some(again) => (again.state, again.end, again.upload) = (state, end, upload),
             None => {
                 let (first_sent_at, waits_since) = (now, now);
-                self.sendings.push_back(Sending {
-                    digest,
-                    bytes,
-                    state,
-                    first_sent_at,
-                    waits_since,
-                    end,
-                });
+                let sending =
+                    Sending { digest, bytes, state, first_sent_at, waits_since, end, upload };
+                self.sendings.push_back(sending);
             }
+        }
+        if !self.window.has_room(self.on_the_way()) {
+            self.link_full_at = Some(now);
         }
     }
 
     pub fn hear(&mut self, now: Duration, event: &CarryEvent) {
+        self.heard_at = now;
         match event {
             CarryEvent::Advice(advice) => {
                 if self.advice.replace(*advice).is_none() {
                     self.latency = now - self.opened_at;
+                    self.window.note_round_trip(self.latency);
                 }
             }
             CarryEvent::Received(bytes) => self.note_received(now, *bytes),
-            CarryEvent::Dispersed(digest) => self.note_dispersed(now, digest),
+            CarryEvent::Dispersed(digest) => self.note_state(now, digest, State::Dispersed),
+            CarryEvent::Ordered(digest, proof) if proof.before.is_some() => {
+                self.note_state(now, digest, State::Counted);
+            }
             CarryEvent::Ordered(digest, _) | CarryEvent::Dropped(digest, _) => {
-                // One that has counted is taken out before this is looked at.
-                self.sending(digest).into_iter().for_each(|it| it.state = State::Failed);
+                self.note_state(now, digest, State::Failed);
             }
         }
     }
 
-    /// An upload that progresses is not silence.
     fn note_received(&mut self, now: Duration, bytes: u64) {
-        let before = std::mem::replace(&mut self.received_bytes, bytes);
+        let before = self.received_bytes;
+        self.received_bytes = bytes.max(before);
         let mut allowed = Duration::ZERO;
         for sending in self.sendings.iter_mut().filter(|it| it.end > before && bytes > before) {
+            // An upload that progresses is not late.
             allowed += Duration::from_secs_f64(sending.bytes as f64 / SLOWEST_UPLOAD);
             sending.waits_since = now.min(sending.first_sent_at + allowed).max(sending.waits_since);
+            if let Some((sent_at, on_the_way)) = sending.upload.take_if(|_| sending.end <= bytes) {
+                self.window.measure(on_the_way, now - sent_at);
+            }
         }
     }
 
-    fn note_dispersed(&mut self, now: Duration, digest: &Digest) {
-        let sending = self.sending(digest).filter(|it| it.state == State::Uploading);
-        let Some(sending) = sending else { return };
-        sending.state = State::Dispersed;
-        let (bytes, sent_at) = (sending.bytes, sending.first_sent_at);
-        let began = (sent_at + self.latency).max(std::mem::replace(&mut self.last_upload_end, now));
-        self.size.measure(bytes, now.saturating_sub(began));
+    /// Notes how far a batch has got, which also shows that it was received.
+    fn note_state(&mut self, now: Duration, digest: &Digest, state: State) {
+        let Some(sending) = self.sending(digest) else { return };
+        let (end, leaves_queue) = (sending.end, sending.state == State::Sent);
+        if state != State::Dispersed || leaves_queue {
+            sending.state = state;
+        }
+        // The time behind the stream's own batches is not the carrier's fault, and a rival would be spared it.
+        if state == State::Dispersed
+            && leaves_queue
+            && let Some(next) = self.sendings.iter_mut().find(|it| it.end > end)
+        {
+            next.waits_since = now;
+        }
+        self.note_received(now, end);
     }
 
     fn sending(&mut self, digest: &Digest) -> Option<&mut Sending> {
@@ -142,8 +164,31 @@ impl Stream {
         self.sendings.front().map(|it| it.waits_since)
     }
 
-    pub fn uploads(&self) -> usize {
-        self.sendings.iter().filter(|it| it.state == State::Uploading).count()
+    /// Since when the carrier has said nothing although it owes an answer. Its advice is a heartbeat.
+    pub fn silent_since(&self) -> Option<Duration> {
+        let owed_since = self.sendings.front().map(|it| it.first_sent_at);
+        let owed_since = if self.advice.is_some() { owed_since? } else { self.opened_at };
+        Some(owed_since.max(self.heard_at))
+    }
+
+    /// Whether the batch was sent here, and no proof that it counts has come back.
+    pub fn owes_proof(&self, digest: &Digest) -> bool {
+        self.sendings.iter().any(|it| it.digest == *digest && it.state != State::Counted)
+    }
+
+    /// Whether a batch has yet to be dispersed.
+    pub fn is_uploading(&self) -> bool {
+        self.sendings.iter().any(|it| it.state == State::Sent)
+    }
+
+    fn on_the_way(&self) -> usize {
+        let missing = |it: &Sending| it.end.saturating_sub(self.received_bytes) as usize;
+        self.sendings.iter().map(|it| missing(it).min(it.bytes)).sum()
+    }
+
+    /// Whether the way to the carrier, and not the carrier, has held batches back of late.
+    pub fn is_link_full(&self, now: Duration) -> bool {
+        self.link_full_at.is_some_and(|at| now < at + SAVE_PATIENCE)
     }
 
     /// Whether a batch has failed, so that all later ones would be stale.
@@ -152,7 +197,9 @@ impl Stream {
     }
 
     pub fn has_room(&self) -> bool {
-        self.uploads() < UPLOADS && !self.has_failure()
+        let is_queued = |it: &&Sending| it.state == State::Sent && it.end <= self.received_bytes;
+        let queued = self.sendings.iter().filter(is_queued).count();
+        queued < MOST_QUEUED && self.window.has_room(self.on_the_way()) && !self.has_failure()
     }
 
     /// Lets the failed batches be sent again, once no later one is under way to come between them.
@@ -171,18 +218,16 @@ impl Stream {
     /// The bytes and the count that the next batch should have at most.
     pub fn size(&self) -> Option<(usize, usize)> {
         let Advice { bytes, count, largest_bytes, .. } = self.advice?;
-        Some((self.size.bytes().min(bytes.min(largest_bytes) as usize), count as usize))
+        Some((self.window.batch_bytes().min(bytes.min(largest_bytes) as usize), count as usize))
     }
 
     /// The bytes a second that the carrier offers.
     pub fn advised_rate(&self) -> Option<f64> {
-        let interval = self.advice?.interval.max(Duration::from_millis(1));
-        Some(f64::from(self.advice?.bytes) / interval.as_secs_f64())
+        Some(self.advice?.bytes_per_s as f64)
     }
 
-    /// The bytes a second that the carrier and the way to it allow.
-    pub fn rate(&self) -> Option<f64> {
-        let advised = f64::from(self.advice?.bytes.max(1));
-        Some(self.advised_rate()? * (self.size()?.0 as f64 / advised))
+    /// The bytes a second that it has been sent, on average.
+    pub fn sent_rate(&self, now: Duration) -> f64 {
+        self.sent_bytes as f64 / (now - self.opened_at).max(LONGEST_INTERVAL).as_secs_f64()
     }
 }

@@ -32,7 +32,9 @@ pub struct Stream {
     pub batches: VecDeque<SignedBatch>,
     /// What it has said, each with the time at which that arrives.
     pub news: Vec<(Duration, CarryEvent)>,
-    pub is_advised: bool,
+    pub received: u64,
+    /// When its lane takes the next batch.
+    pub next_turn: Duration,
 }
 
 #[derive(Clone)]

@@ -1,7 +1,7 @@
 //! What the policy achieves, in the model's time.
 
 use tidelog_chain::{Config, Role};
-use tidelog_core::{CarryEvent, DropReason, ValidatorId};
+use tidelog_core::{Advice, CarryEvent, DropReason, ValidatorId};
 
 use crate::copy::{Copy, config};
 use crate::log::counting;
@@ -96,6 +96,59 @@ fn a_chain_leaves_a_validator_that_withholds_and_comes_home_later() {
         world.withholding.clear();
         world.run_until(&mut copy, |it| it.payer.carrier() == Some(ValidatorId(0)));
     }
+}
+
+#[test]
+fn a_chain_stays_with_its_carrier_while_every_lane_is_slow() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    world.save = seconds(3);
+    for round in 0..200 {
+        burst(&world, &mut copy, &round.to_string(), 1);
+        world.run_for(&mut copy, 3 * TICK);
+    }
+    assert!(world.run_until(&mut copy, is_done) <= world.save + 3 * TICK);
+    assert_eq!((copy.payer.moves(), world.log.takeovers()), (0, 1));
+}
+
+#[test]
+fn a_chain_leaves_a_silent_validator_for_the_nearest() {
+    for nearest in 1..4 {
+        let mut world = World::new();
+        world.latency[1..].fill(4 * TICK);
+        world.latency[nearest] = TICK;
+        let mut copy = writer(&mut world, config(0));
+        world.silent.insert(ValidatorId(0));
+        assert!(world.pay(&mut copy, "k") < seconds(2));
+        assert_eq!(copy.payer.carrier().map(ValidatorId::index), Some(nearest));
+    }
+}
+
+#[test]
+fn a_chain_behind_a_thin_link_fills_it_and_keeps_its_carrier() {
+    let mut world = World::new();
+    world.advice.iter_mut().for_each(|it| (it.bytes, it.count) = (4_000_000, 10_000));
+    let mut copy = writer(&mut world, config(0));
+    world.link_bytes_per_s = 250_000.0;
+    let data = "x".repeat(10_000);
+    (0..400).for_each(|number| _ = copy.pay(world.now, &number.to_string(), &data));
+    // The link needs 16 s for these.
+    assert!(world.run_until(&mut copy, is_done) < seconds(17));
+    assert_eq!((copy.payer.moves(), world.log.takeovers()), (0, 1));
+    assert!(copy.sent.iter().rev().take(20).all(|it| it.bytes.len() < 80_000), "it signs early");
+}
+
+#[test]
+fn a_chain_does_not_blame_its_carrier_for_the_queue_of_its_own_batches() {
+    let mut world = World::new();
+    let slow = Advice { interval: seconds(1), bytes: 200_000, count: 10_000, ..world.advice[0] };
+    world.advice = [slow; 4];
+    let mut copy = writer(&mut world, config(0));
+    let data = "x".repeat(10_000);
+    (0..380).for_each(|number| _ = copy.pay(world.now, &number.to_string(), &data));
+    // Nineteen fit a batch of the advised size.
+    assert!(world.run_until(&mut copy, is_done) < seconds(22));
+    assert_eq!(copy.payer.moves(), 0);
 }
 
 #[test]

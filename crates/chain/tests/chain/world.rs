@@ -23,6 +23,13 @@ pub struct World {
     pub advice: [Advice; 4],
     /// Validators that take batches and give advice, and do nothing else.
     pub withholding: BTreeSet<ValidatorId>,
+    /// Validators whose streams say nothing.
+    pub silent: BTreeSet<ValidatorId>,
+    /// How long each validator's advice takes.
+    pub latency: [Duration; 4],
+    /// The rate of the link that all uploads share.
+    pub link_bytes_per_s: f64,
+    link_free_at: Duration,
     /// What a validator does to its answers.
     pub tamper: fn(ValidatorId, Question, &mut Answer),
     /// What is being ordered: when it will be, and for which stream of which copy.
@@ -45,6 +52,10 @@ impl World {
             save: 4 * TICK,
             advice: [advice; 4],
             withholding: BTreeSet::new(),
+            silent: BTreeSet::new(),
+            latency: [Duration::ZERO; 4],
+            link_bytes_per_s: f64::INFINITY,
+            link_free_at: Duration::ZERO,
             tamper: |_, _, _| (),
             lanes: Vec::new(),
         }
@@ -112,13 +123,25 @@ impl World {
     fn carry(&mut self, place: usize, copy: &mut Copy) {
         let now = self.now;
         for (call, stream) in &mut copy.streams {
-            if !std::mem::replace(&mut stream.is_advised, true) {
-                stream.news.push((now, CarryEvent::Advice(self.advice[stream.validator.index()])));
+            let validator = stream.validator;
+            if self.silent.contains(&validator) {
+                continue;
             }
+            let advice = self.advice[validator.index()];
+            let arrives_at = now + self.latency[validator.index()];
+            let bytes_per_s = (f64::from(advice.bytes) / advice.interval.as_secs_f64()) as u64;
+            stream.news.push((arrives_at, CarryEvent::Advice(Advice { bytes_per_s, ..advice })));
             for batch in stream.batches.drain(..) {
-                stream.news.push((now, CarryEvent::Dispersed(batch.header.digest(&counting()))));
-                if !self.withholding.contains(&stream.validator) {
-                    self.lanes.push((now + self.save, place, *call, batch));
+                let (digest, bytes) = (batch.header.digest(&counting()), batch.bytes.len());
+                let upload = Duration::from_secs_f64(bytes as f64 / self.link_bytes_per_s);
+                self.link_free_at = self.link_free_at.max(now) + upload;
+                stream.received += bytes as u64;
+                stream.news.push((self.link_free_at, CarryEvent::Received(stream.received)));
+                let sealed_at = self.link_free_at.max(stream.next_turn);
+                stream.next_turn = sealed_at + advice.interval;
+                stream.news.push((sealed_at, CarryEvent::Dispersed(digest)));
+                if !self.withholding.contains(&validator) {
+                    self.lanes.push((sealed_at + self.save, place, *call, batch));
                 }
             }
             for (_, event) in stream.news.extract_if(.., |(at, _)| *at <= now) {

@@ -78,5 +78,7 @@ fn payments_count_once_through_resends_and_a_kill() {
     assert_passes(bench.run(&file, "out").spawn().unwrap());
     let report = bench.report("out");
     assert_eq!(report["promises"]["counts_once"], true);
+    let covered = report["findings"]["counts_once"]["covered"].as_str().unwrap();
+    assert!(!covered.starts_with("0 payments compared"), "{covered}");
     assert_eq!(report["gateways"]["count"], 6);
 }

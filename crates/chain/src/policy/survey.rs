@@ -1,0 +1,70 @@
+//! Which validators are near. TCP takes seconds to gather speed on a long way, and loses it with each lost
+//! packet, so a chain that must leave home goes to a near carrier first.
+//!
+//! Now and then a writer asks some validators for advice, one at a time, and notes how long that takes. One that
+//! fails it afterwards is struck off until the next survey, so near liars cannot keep it from the others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_core::ValidatorId;
+
+use super::network::Network;
+use super::parameters::{ANSWER_PATIENCE, MUCH_NEARER, SURVEY_EVERY, SURVEYED};
+use super::stream::Stream;
+use crate::calls::CallId;
+
+#[derive(Clone, Debug, Default)]
+pub struct Survey {
+    began_at: Option<Duration>,
+    /// Those that are yet to be asked.
+    waiting: Vec<ValidatorId>,
+    /// Who is being asked, and since when.
+    open: Option<(CallId, ValidatorId, Duration)>,
+    latencies: BTreeMap<ValidatorId, Duration>,
+}
+
+impl Survey {
+    /// Asks the next validator, if that is due.
+    pub fn advance(&mut self, now: Duration, network: &mut Network) {
+        if self.began_at.is_none_or(|at| at + SURVEY_EVERY <= now) {
+            (self.began_at, self.waiting) = (Some(now), network.others().take(SURVEYED).collect());
+        }
+        if let Some((call, ..)) = self.open.filter(|(.., at)| *at + ANSWER_PATIENCE <= now) {
+            self.end(network, call, None);
+        }
+        if self.open.is_none() {
+            self.open = self.waiting.pop().map(|it| (network.open(it), it, now));
+        }
+    }
+
+    /// Ends `call`, if it is the survey's. It was `answered_at` that time, or not at all.
+    pub fn end(&mut self, network: &mut Network, call: CallId, answered_at: Option<Duration>) {
+        let Some((_, validator, since)) = self.open.take_if(|it| it.0 == call) else { return };
+        network.close(call);
+        self.strike_off(validator);
+        self.latencies.extend(answered_at.map(|now| (validator, now - since)));
+    }
+
+    pub fn strike_off(&mut self, validator: ValidatorId) {
+        self.latencies.remove(&validator);
+    }
+
+    /// Those that have answered, nearest first.
+    pub fn nearest(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        let mut known = Vec::from_iter(self.latencies.iter().map(|(id, time)| (*time, *id)));
+        known.sort();
+        known.into_iter().map(|(_, id)| id)
+    }
+
+    /// Whether one is much nearer than the validator of `stream`. The survey's own figure for that is
+    /// preferred, since the stream may have been opened over a full link.
+    pub fn knows_nearer(&self, stream: &Stream) -> bool {
+        let present = self.latencies.get(&stream.validator).unwrap_or(&stream.latency);
+        self.latencies.values().any(|latency| *latency + MUCH_NEARER < *present)
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        self.open.map(|(.., at)| at + ANSWER_PATIENCE)
+    }
+}

@@ -1,0 +1,53 @@
+//! How many bytes may be on their way to a carrier (rule X7). What is signed cannot be packed again, so keys
+//! wait unsigned while the link is slow.
+//!
+//! It goes by when the carrier has received a batch. The time until it is dispersed would include the carrier's
+//! queue, which does not shorten when batches shrink.
+
+use std::time::Duration;
+
+use tidelog_core::MAX_BATCH_BYTES;
+
+use super::parameters::{FIRST_UPLOAD_BYTES, LEAST_UPLOAD_BYTES, UPLOAD_TIME, UPLOADS};
+
+#[derive(Clone, Copy, Debug)]
+pub struct UploadWindow {
+    batch_bytes: usize,
+    /// The shortest time that an upload has taken, which stands for the round trip.
+    round_trip: Duration,
+}
+
+impl Default for UploadWindow {
+    fn default() -> Self {
+        Self { batch_bytes: FIRST_UPLOAD_BYTES, round_trip: Duration::MAX }
+    }
+}
+
+impl UploadWindow {
+    /// The most that one batch should have.
+    pub fn batch_bytes(self) -> usize {
+        self.batch_bytes
+    }
+
+    /// Whether another batch fits behind the bytes that are `on_the_way`.
+    pub fn has_room(self, on_the_way: usize) -> bool {
+        on_the_way <= (UPLOADS - 1) * self.batch_bytes
+    }
+
+    /// Notes that the way there and back takes no longer than `time`.
+    pub fn note_round_trip(&mut self, time: Duration) {
+        self.round_trip = self.round_trip.min(time);
+    }
+
+    /// Notes that a batch was received after `time`, and that `bytes` were on their way once it was sent.
+    pub fn measure(&mut self, bytes: usize, time: Duration) {
+        self.note_round_trip(time);
+        let allowed = self.round_trip + UPLOAD_TIME * UPLOADS as u32;
+        let fitting = (bytes as f64 * allowed.div_duration_f64(time)) as usize / UPLOADS;
+        // A few bytes that were on time do not show what the link takes.
+        if time > allowed || (bytes >= self.batch_bytes / 2 && fitting > self.batch_bytes) {
+            let most = (2 * self.batch_bytes).min(MAX_BATCH_BYTES);
+            self.batch_bytes = fitting.clamp(LEAST_UPLOAD_BYTES, most);
+        }
+    }
+}
