@@ -197,17 +197,23 @@ def reader(world, dice, sources, topics=(None,)):
             cursors[topic] = page["next"]
 
 
+def read_by_command(world, start: int, topic: str | None, timeout=15) -> bool:
+    """A current read by the Rust library, through `tidelog read`."""
+    sent, words = world.now(), ["read", "--cluster", world.cluster, "--json", "--current"]
+    done = world.command(
+        *words, "--from", start, *["--topic", topic] * bool(topic), timeout=timeout
+    )
+    if done.returncode == 0:
+        slots = checksums(map(json.loads, done.stdout.splitlines()))
+        note_read(world, "library", "read", start, slots, topic, current_at=sent)
+    return done.returncode == 0
+
+
 def commands_reader(world, dice):
-    """The Rust library, through `tidelog read`."""
     for turn in turns(world, 1.5):
         back, topic = dice.randrange(400), dice.choice(["a", "b", None])
         if status := world.status(turn % 4):
-            start, sent = max(0, status["retrieved"] - back), world.now()
-            words = ["read", "--cluster", world.cluster, "--json", "--current", "--from", start]
-            done = world.command(*words, *["--topic", topic] * bool(topic), timeout=15)
-            if done.returncode == 0:
-                slots = checksums(map(json.loads, done.stdout.splitlines()))
-                note_read(world, "library", "read", start, slots, topic, current_at=sent)
+            read_by_command(world, max(0, status["retrieved"] - back), topic)
 
 
 def follower(world, dice, gateways, topic):

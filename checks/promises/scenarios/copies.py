@@ -67,9 +67,23 @@ def _race(world, plan, rate: int, deadlines=0):
         for number in range(5):
             payers.pay_up(world, name, f"p-{number}", under="N35")
     for name in "new", "g0":
-        outcome, _ = payers.pay_up(world, name, f"last-at-{name}", under="N35")
-        world.expect("N35", f"a last payment at {name}", outcome, "saved")
+        outcome, answer = payers.pay_up(world, name, f"last-at-{name}", under="N35")
+        if world.expect("N35", f"a last payment at {name}", outcome, "saved"):
+            _read_in_every_way(world, name, answer)
     clients.finish(world)
+
+
+def _read_in_every_way(world, gateway, answer):
+    """So the record has one of each kind of read for the forgeries, however busy the machine is."""
+    slot = answer["slot"]
+    world.note("receipt", receipt=answer["receipt"], account=0, **clients.position(answer))
+    reads = {
+        "G4": lambda: clients.read(world, 0, slot, current=True) and clients.read(world, 0, slot),
+        "P4": lambda: clients.read(world, gateway, slot, current=True),
+        "G14": lambda: clients.read_by_command(world, slot, "a", timeout=60),
+    }
+    for promise, read in reads.items():
+        world.wait(promise, "a current read once the faults are over", read, 60)
 
 
 def standby(world):

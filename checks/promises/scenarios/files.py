@@ -117,7 +117,7 @@ def _losses(found: dict, harmed: set[str]) -> list:
     damaged = [it for it in found["damaged_files"] if it not in excused]
     losses = [it for it in damaged if not it.startswith("chunks/0")]
     losses += ["its safety records"] * (not found["records_intact"])
-    kinds = "missing_blocks", "damaged_slots", "lost_spilled", "read_errors"
+    kinds = "missing_blocks", "damaged_slots", "lost_shares", "read_errors"
     return losses + [f"{kind} {found[kind]}" for kind in kinds if found[kind]]
 
 
