@@ -288,7 +288,8 @@ impl Session {
             cancelled.inc_by((link.keys.len() - paid) as u64);
             takeovers.inc_by(link.keys.is_empty().into());
         } else {
-            batches_read.inc();
+            // A takeover of its own from before a restart looks like another's, and is no download.
+            batches_read.inc_by((link.proof.header.length > 0).into());
         }
     }
 
