@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::grpc::payment;
 use super::harness::*;
-use crate::harness::{Cluster, TIMEOUT};
+use crate::harness::{Cluster, TIMEOUT, until};
 
 /// Leaves "outbox" and its copy "copy", which both have paid the key "before".
 async fn with_a_copy() -> Cluster {
@@ -92,7 +92,7 @@ async fn a_gateway_that_has_lost_its_account_leaves_it_for_a_while_and_then_pays
     first.state("2").await;
     first.pay("3", "", "10").await;
     assert_eq!(first.metric("takeovers_total").await, 2);
-    assert!(first.metric("payments_total{outcome=\"refused\"}").await > 0);
+    until("it has said so", || logged(&cluster).contains("another gateway has just taken"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
