@@ -4,7 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_core::{BlockNumber, Counting, Digest, FullBlock, Slot, Thresholds, ValidatorId};
+use tidelog_core::{
+    Account, Accounts, Batch, BlockNumber, Counting, Digest, FullBlock, Generation, Header,
+    KeyNumber, NumberedKey, Payer, PayerKey, PayerSigner, Payers, Slot, Thresholds, ValidatorId,
+};
 
 use super::{INTERVALS, SECOND, at, only, thresholds};
 use crate::retrieval::backfill::Backfill;
@@ -94,6 +97,63 @@ fn only_the_consistent_chain_below_the_anchor_is_stored_and_without_its_decision
     assert!(matches!(answer(3, [3, 2, 1].map(block).into()), Check::Passed));
 
     let stored = [1, 2, 3].map(|it| Arc::new(FullBlock { decision: Bytes::new(), ..block(it) }));
+    assert!(matches!(only(step.jobs).1, Task::Backfill(blocks) if blocks == stored));
+}
+
+/// Blocks 0 to 3. Block 1 has no signed batch. In block 2 a payer takes its account over, and a copy of
+/// that batch follows, which does not count. In block 3 it takes over again.
+fn signed_chain() -> [FullBlock; 4] {
+    let key = PayerKey { secret: [7; 32] };
+    let keys = vec![NumberedKey { number: KeyNumber(0), public: key.public() }];
+    let payers = Payers::new([Payer { account: Account(0), name: "acme".into(), keys }]).unwrap();
+    let counting = Counting { payers: &payers, ..Counting::NO_PAYERS };
+    let signer = PayerSigner::new(&counting, &key).unwrap();
+    let takeover = |counter| {
+        let signed = signer.sign(&counting, counter, Digest::of(b"random"), 0, &Batch::default());
+        let parent = Header::opening(ValidatorId(2), Generation(1)).tip();
+        Header::carrying(&parent, &signed.header, Digest::ZERO)
+    };
+    let child = |parent: &FullBlock, headers| {
+        parent.child(&counting, Digest::ZERO, headers, parent.tips.clone(), Bytes::new())
+    };
+    let second = child(&block(1), vec![takeover(1), takeover(1)]);
+    let third = child(&second, vec![takeover(2)]);
+    [block(0), block(1), second, third]
+}
+
+/// The hash of each false block is the true one, so only the roots that it covers can show the lie.
+#[test]
+fn a_block_with_false_marks_or_a_false_table_of_accounts_is_refused() {
+    let [_, first, second, third] = signed_chain();
+    let (mut backfill, mut step) = (backfill(), Step::default());
+    backfill.poll(&Gap(Some(third.clone()), 3), &mut at(0));
+    let mut answer = |blocks: [&FullBlock; 2]| {
+        let blocks = Answer::Blocks(blocks.map(FullBlock::clone).into());
+        backfill.handle_blocks(BlockNumber(2), blocks, &mut step)
+    };
+
+    let before = second.counted[&0];
+    assert_eq!(second.counted.len(), 1);
+    let marked = |marks: &[(u32, Digest)]| FullBlock {
+        counted: marks.iter().copied().collect(),
+        ..second.clone()
+    };
+    let with_table = |accounts, full: &FullBlock| FullBlock { accounts, ..full.clone() };
+    for (lie, blocks) in [
+        ("a mark is missing", [&marked(&[]), &first]),
+        ("the copy counts too", [&marked(&[(0, before), (1, before)]), &first]),
+        ("the copy counts in its place", [&marked(&[(1, before)]), &first]),
+        ("a mark has another chain", [&marked(&[(0, Digest::of(b"another"))]), &first]),
+        ("a mark has no slot", [&marked(&[(0, before), (2, before)]), &first]),
+        ("the table is empty", [&with_table(Accounts::default(), &second), &first]),
+        ("the table is a later one", [&with_table(third.accounts.clone(), &second), &first]),
+        ("a table precedes the cut-over", [&second, &with_table(second.accounts.clone(), &first)]),
+    ] {
+        assert!(matches!(answer(blocks), Check::Failed), "it is taken though {lie}");
+    }
+
+    assert!(matches!(answer([&second, &first]), Check::Passed));
+    let stored = [FullBlock { decision: Bytes::new(), ..first }, second].map(Arc::new);
     assert!(matches!(only(step.jobs).1, Task::Backfill(blocks) if blocks == stored));
 }
 
