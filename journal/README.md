@@ -247,6 +247,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [The name of a pack could excuse a gap that a forger had made](bug-gaps-of-old-packs.md)
 - [The cue came though the bucket had lost a pack that was never listed](bug-packs-that-were-never-listed.md)
 - [After an upgrade, a validator that only votes withheld its cue while a former liar was down](bug-no-release-after-an-upgrade.md)
+- [A legacy end fell after it had counted towards a release](bug-a-legacy-end-that-fell.md)
 - [The cue came while the tree still had holes](bug-holes-in-the-tree.md)
 - [The cue came though a pack or a segment of chunks stayed unreadable](bug-cue-despite-unreadable-files.md)
 - [Repairs were archived under the name that could not be read](bug-second-copy-under-an-unreadable-name.md)

@@ -24,7 +24,7 @@ The second number comes from three sources, and each was added for a case that t
 
 - The word of f + 1 is the usual one. It also mends the [old known issue](bug-no-release-after-an-upgrade.md) of an upgrade while f are down.
 - A liar can have released only a few. Under 190bdfcc one peer's q acks were then enough, and an existing story showed that dropping them would weaken G10. So the acks on the old disks are shown to peers, and nobody stores new ones.
-- 77a5a8b kept none. There it is enough that q have retrieved the slots. For a validator that downloads only later to count, its end must be able to rise to that of the cluster.
+- 77a5a8b kept none. There it is enough that q have retrieved the slots. For a validator that downloads only later to count, its end must be able to rise to that of the cluster. As first built this was unsafe, since [an end could fall again](bug-a-legacy-end-that-fell.md).
 
 What is left is a release of 77a5a8b that at most f have heard of, while a signer is away. The cue then waits, as it did before.
 

@@ -3,7 +3,7 @@
 //! Under 77a5a8b and 190bdfcc a voter could delete its chunks once q validators had signed a checkpoint.
 //! An unclean batch that was *released* in that way lasts only through the verdicts and recodings in the
 //! signers' whole logs. So a validator that may have been a signer gets that part of its whole log back after
-//! a loss, even if it only votes. In a cluster that never ran those programs, both numbers here are zero.
+//! a loss, even if it only votes. In a cluster that never ran those programs, the numbers here are zero.
 
 use tidelog_core::{Ack, Checkpoint, Slot};
 
@@ -22,11 +22,15 @@ pub(crate) fn read_release(files: &Files) -> Result<Option<Release>> {
 }
 
 impl Lost {
+    fn legacy_end(&self) -> Option<Slot> {
+        self.legacy_end.map(|end| end.max(self.confirmed_legacy_end))
+    }
+
     /// How long the whole log must be, to make up for its own lost end and for lost legacy slots. A release
     /// beyond a loss was signed after it, and so does not rest on anything that was lost.
     pub fn must_retrieve_below(&self) -> Slot {
         let (_, end) = self.restoration;
-        let legacy = self.legacy_end.filter(|_| self.released < end).map(|it| it.min(end));
+        let legacy = self.legacy_end().filter(|_| self.released < end).map(|it| it.min(end));
         legacy.unwrap_or_default().max(self.log_end)
     }
 }
@@ -35,7 +39,17 @@ impl Store {
     /// It has signed no release beyond this slot, and neither has any earlier disk of its. `None` until
     /// ordering or its peers have shown that.
     pub fn legacy_end(&self) -> Option<Slot> {
-        self.losses.look(|lost| lost.legacy_end)
+        self.losses.look(Lost::legacy_end)
+    }
+
+    /// The slot below which its legacy end will never be. Peers rely on that, so it is what the disk says.
+    pub fn confirmed_legacy_end(&self) -> Slot {
+        self.losses.saved_confirmed_end()
+    }
+
+    /// Keeps its legacy end from ever being below `slot`. It waits for no disk.
+    pub fn confirm_legacy_end(&self, slot: Slot) {
+        self.losses.strike(|lost| lost.confirmed_legacy_end = lost.confirmed_legacy_end.max(slot));
     }
 
     /// The longest prefix that it knows to be released. It owes no share of that.
@@ -77,6 +91,7 @@ impl Store {
         }
         self.losses.strike(|lost| {
             (lost.restoration, lost.legacy_end, lost.released) = Default::default();
+            lost.confirmed_legacy_end = Slot(0);
         });
         self.losses.save()
     }

@@ -63,6 +63,9 @@ pub(crate) struct Lost {
     pub legacy_end: Option<Slot>,
     #[serde(deserialize_with = "default_if_absent")]
     pub released: Slot,
+    /// The legacy end is never below this slot, whatever `legacy_end` says.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub confirmed_legacy_end: Slot,
 }
 
 pub(crate) struct Losses {
@@ -78,6 +81,8 @@ struct Known {
     news: u64,
     /// How many [`Loss::Chunks`] there have been since the opening, or were listed then.
     chunk_losses: u64,
+    /// The confirmed legacy end that the file has.
+    saved_confirmed_end: Slot,
 }
 
 impl Losses {
@@ -92,7 +97,8 @@ impl Losses {
         // A manifest that was made anew is only a reason to doubt, and no file is known to be gone.
         let damaged = lost.chunks.iter().filter(|path| !path.ends_with("manifest"));
         damaged.for_each(|path| files.report_damage(path));
-        let known = Known { chunk_losses: lost.chunks.is_some().into(), news: 0, lost };
+        let chunk_losses = lost.chunks.is_some().into();
+        let known = Known { chunk_losses, news: 0, saved_confirmed_end: Slot(0), lost };
         let losses = Self { files: files.clone(), known: known.into(), saved: Mutex::default() };
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
         losses.save()?;
@@ -105,7 +111,7 @@ impl Losses {
     /// others again. They are saved by maintenance, which also tries again if this write fails.
     pub fn add(&self, loss: Loss) {
         let mut known = self.known.lock();
-        let Known { lost, news, chunk_losses } = &mut *known;
+        let Known { lost, news, chunk_losses, .. } = &mut *known;
         let is_new = match loss {
             Loss::Chunks(path) => {
                 lost.chunks.get_or_insert(path);
@@ -163,6 +169,7 @@ impl Losses {
         if saved.as_ref() != Some(&lost) {
             *saved = None;
             note::write(&self.files, PATH, &lost)?;
+            self.known.lock().saved_confirmed_end = lost.confirmed_legacy_end;
             *saved = Some(lost);
         }
         Ok(())
@@ -201,6 +208,11 @@ impl Losses {
     pub fn searched(&self, news: u64) {
         let mut known = self.known.lock();
         known.lost.unknown &= known.news != news;
+    }
+
+    /// The confirmed legacy end that a crash would leave. It waits for no disk.
+    pub fn saved_confirmed_end(&self) -> Slot {
+        self.known.lock().saved_confirmed_end
     }
 
     pub fn chunk_losses(&self) -> u64 {

@@ -164,7 +164,8 @@ impl LogStores {
 
     /// Tells the stores what they need to know of `event`. It waits for no disk.
     pub fn note(&self, event: &Event) {
-        if let Event::Legacy(Legacy { end, released }) = event {
+        if let Event::Legacy(Legacy { end, confirmed, released }) = event {
+            self.store.confirm_legacy_end(*confirmed);
             self.store.learn_legacy(*end, *released);
         }
     }
@@ -425,7 +426,8 @@ impl Storage for LogStores {
     }
 
     fn legacy(&self) -> Legacy {
-        Legacy { end: self.store.legacy_end(), released: self.store.released() }
+        let (end, confirmed) = (self.store.legacy_end(), self.store.confirmed_legacy_end());
+        Legacy { end, confirmed, released: self.store.released() }
     }
 
     fn acked_release(&self) -> Option<Certified> {

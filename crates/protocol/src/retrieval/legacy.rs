@@ -48,8 +48,7 @@ impl LegacyBounds {
     pub fn poll(&mut self, retrieved: Slot, storage: &dyn Storage, step: &mut Step) {
         let known = storage.legacy();
         self.handle_claim(self.me, known, retrieved);
-        let shown =
-            Legacy { end: self.end(known.end), released: self.released(known.released, storage) };
+        let shown = self.shown(known, storage);
         if shown != known {
             step.events.push(Event::Legacy(shown));
         }
@@ -62,22 +61,37 @@ impl LegacyBounds {
         }
     }
 
-    /// The `own` end, moved towards the k-th highest of all. Of the q signers of any release, k are honest,
-    /// and none of those names an end before it. So no release goes beyond the k-th highest.
-    fn end(&self, own: Option<Slot>) -> Option<Slot> {
-        let kth =
-            |unknown| self.highest(self.verifier.thresholds().k, unknown, |legacy, _| legacy.end);
-        let (at_least, at_most) = (kth(Slot(0)), kth(Slot(u64::MAX)));
-        let learned = (at_most.0 < u64::MAX).then_some(at_most);
-        own.map(|own| own.clamp(at_least, at_most)).or(learned)
+    /// What follows from all claims, and from what is `known` already.
+    fn shown(&mut self, known: Legacy, storage: &dyn Storage) -> Legacy {
+        // No earlier program can run a cluster that was founded with signed batches. A later epoch may
+        // have that protocol too, though its founding had not.
+        if self.verifier.epoch() == 0 && self.verifier.rules().protocol.is_signed_only() {
+            return Legacy { end: Some(Slot(0)), ..Legacy::default() };
+        }
+        let released = self.released(known.released, storage);
+        let confirmed = known.confirmed.max(released).max(self.kth_end(Slot(0)));
+        Legacy { end: self.lowered(known.end).map(|end| end.max(confirmed)), confirmed, released }
+    }
+
+    /// The k-th highest end, if those that name none have `unknown`.
+    fn kth_end(&self, unknown: Slot) -> Slot {
+        self.highest(self.verifier.thresholds().k, unknown, |legacy, _| legacy.end)
+    }
+
+    /// The `own` end, or the k-th highest of all if that is less. Of the q signers of any release, k are
+    /// honest, and none of those names an end before it. So no release goes beyond the k-th highest.
+    fn lowered(&self, own: Option<Slot>) -> Option<Slot> {
+        let at_most = Some(self.kth_end(Slot(u64::MAX))).filter(|it| it.0 < u64::MAX);
+        own.into_iter().chain(at_most).min()
     }
 
     /// The longest prefix whose verdicts q validators are known to keep for good.
     fn released(&mut self, own: Slot, storage: &dyn Storage) -> Slot {
         let Thresholds { f, q, .. } = self.verifier.thresholds();
         let mut released = own.max(self.highest(f + 1, Slot(0), |legacy, _| Some(legacy.released)));
+        // An end that is not confirmed may have fallen since it was named.
+        let judged = self.highest(q, Slot(0), |it, retrieved| Some(it.confirmed.min(retrieved)));
         // Proofs ask for acks only on the end of a block (rule C5), so nothing else is ever released.
-        let judged = self.highest(q, Slot(0), |legacy, retrieved| Some(legacy.end?.min(retrieved)));
         if judged > released
             && let Some(full) = storage.block_of(judged.minus(1))
         {

@@ -51,6 +51,8 @@ impl From<Message> for Envelope {
 pub struct Legacy {
     /// No release that this validator has signed goes beyond this slot, if it can tell.
     pub end: Option<Slot>,
+    /// Its `end` will never be below this slot.
+    pub confirmed: Slot,
     /// The slots below are released.
     pub released: Slot,
 }

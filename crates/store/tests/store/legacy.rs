@@ -64,3 +64,18 @@ fn released_chunks_are_not_missed_even_if_the_acks_are_lost() {
     machine.disk.remove(&machine.files_in("archive/spilled/")[0]).unwrap();
     assert!(machine.fsck().is_clean() && machine.open().released() == RELEASED);
 }
+
+#[test]
+fn a_confirmed_end_is_named_only_once_it_is_durable_and_nothing_lowers_it() {
+    let (machine, store) = upgraded();
+    store.confirm_legacy_end(Slot(90));
+    assert_eq!(store.confirmed_legacy_end(), Slot(0));
+    tidy(&store).unwrap();
+    assert_eq!(store.confirmed_legacy_end(), Slot(90));
+
+    machine.disk.power_cut();
+    let store = machine.open();
+    store.learn_legacy(Some(Slot(70)), Slot(0));
+    store.owe_shares_up_to(BlockNumber(1), Slot(100));
+    assert_eq!((store.legacy_end(), store.must_retrieve_below()), (Some(Slot(90)), Slot(90)));
+}

@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Ack, BlockNumber, Checkpoint, Digest, FullBlock, Keyring, Rules, Signer, Slot, ValidatorId,
-    deal,
+    Ack, BlockNumber, Checkpoint, Committee, Digest, FullBlock, Keyring, Protocol, Rules, Signer,
+    Slot, ValidatorId, Verifier, deal,
 };
 
 use super::{ME, OneBlock};
@@ -62,15 +62,19 @@ impl Storage for Stores {
 
 impl Learner {
     fn new(end: Option<u64>) -> Self {
-        let (committee, secrets) =
-            deal(7, Rules::for_size(7), &mut ChaCha8Rng::seed_from_u64(0)).unwrap();
+        Self::founded_with(Protocol::UNSIGNED, end)
+    }
+
+    fn founded_with(protocol: Protocol, end: Option<u64>) -> Self {
+        let rules = Rules { protocol, ..Rules::for_size(7) };
+        let (committee, secrets) = deal(7, rules, &mut ChaCha8Rng::seed_from_u64(0)).unwrap();
         let committee = Arc::new(committee);
         let keys = secrets.iter().map(|it| Keyring::new(committee.clone(), it).unwrap()).collect();
-        let stores = Stores(Legacy { end: end.map(Slot), released: Slot(0) });
+        let stores = Stores(Legacy { end: end.map(Slot), ..Legacy::default() });
         Self { bounds: LegacyBounds::new(ME, committee), keys, stores }
     }
 
-    /// What it knows once `peers` have named this end, release and retrieved prefix.
+    /// What it knows once `peers` have named this confirmed end, release and retrieved prefix.
     fn hear(
         &mut self,
         peers: Range<u16>,
@@ -78,7 +82,8 @@ impl Learner {
         released: u64,
         retrieved: u64,
     ) -> (Option<u64>, u64) {
-        let legacy = Legacy { end: Some(Slot(end)), released: Slot(released) };
+        let legacy =
+            Legacy { end: Some(Slot(end)), confirmed: Slot(end), released: Slot(released) };
         peers.for_each(|peer| self.bounds.handle_claim(ValidatorId(peer), legacy, Slot(retrieved)));
         let mut step = Step::default();
         self.bounds.poll(Slot(0), &self.stores, &mut step);
@@ -158,4 +163,78 @@ fn only_q_true_acks_of_different_signers_on_the_end_of_a_block_show_a_release() 
         assert_eq!(learner.show(release), 0);
     }
     assert_eq!(learner.show(learner.acks(20, &[1, 2, 3, 4, 5])), 20);
+}
+
+/// Three honest validators of four, whose messages may be late. Each has retrieved all that it may need.
+struct Trio(Vec<(LegacyBounds, Stores)>);
+
+impl Trio {
+    const LIAR: ValidatorId = ValidatorId(3);
+    const RETRIEVED: Slot = Slot(1000);
+
+    fn new(committee: &Arc<Committee>, ends: [u64; 3]) -> Self {
+        let validator = |(id, end)| {
+            let stores = Stores(Legacy { end: Some(Slot(end)), ..Legacy::default() });
+            (LegacyBounds::new(ValidatorId(id), committee.clone()), stores)
+        };
+        Self((0..).zip(ends).map(validator).collect())
+    }
+
+    fn deliver(&mut self, from: usize, to: usize) {
+        let legacy = self.0[from].1.0;
+        self.0[to].0.handle_claim(ValidatorId(from as u16), legacy, Self::RETRIEVED);
+    }
+
+    fn lie(&mut self, to: usize, legacy: Legacy) {
+        self.0[to].0.handle_claim(Self::LIAR, legacy, Self::RETRIEVED);
+    }
+
+    fn poll(&mut self, id: usize) {
+        let ((bounds, stores), mut step) = (&mut self.0[id], Step::default());
+        bounds.poll(Self::RETRIEVED, stores, &mut step);
+        if let Some(Event::Legacy(legacy)) = step.events.pop() {
+            stores.0 = legacy;
+        }
+    }
+}
+
+/// Otherwise a new disk would neither owe shares of the released slots nor retrieve them.
+#[test]
+fn whatever_a_liar_says_and_however_late_claims_come_k_honest_ends_cover_each_release() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let rules = Rules { protocol: Protocol::UNSIGNED, ..Rules::for_size(4) };
+    let committee = Arc::new(deal(4, rules, &mut rng).unwrap().0);
+    let mut longest = Slot(0);
+    for run in 0..2000 {
+        let mut trio = Trio::new(&committee, [100, 50, 0]);
+        for _ in 0..100 {
+            let (id, lie) = (rng.random_range(0..3), Slot(rng.random_range(0..2) * 500));
+            match rng.random_range(0..3) {
+                0 => trio.deliver((id + rng.random_range(1..3)) % 3, id),
+                1 => trio.lie(id, Legacy { end: Some(lie), confirmed: lie, released: lie }),
+                _ => trio.poll(id),
+            }
+            let known = Vec::from_iter(trio.0.iter().map(|(_, stores)| stores.0));
+            let released = known.iter().map(|it| it.released).max();
+            let covering = known.iter().filter(|it| it.end >= released).count();
+            assert!(covering >= committee.thresholds().k, "run {run} ends with {known:?}");
+            longest = longest.max(released.unwrap());
+        }
+    }
+    assert_eq!(longest, Slot(100));
+}
+
+#[test]
+fn an_end_that_k_have_named_never_falls_again() {
+    let mut learner = Learner::new(Some(50));
+    assert_eq!(learner.hear(1..4, 100, 0, 0).0, Some(100));
+    assert_eq!(learner.hear(1..7, 50, 0, 0).0, Some(100));
+}
+
+#[test]
+fn a_cluster_that_was_founded_with_signed_batches_has_no_legacy_slots_whatever_peers_say() {
+    for guess in [None, Some(500)] {
+        let mut learner = Learner::founded_with(Protocol::SIGNED, guess);
+        assert_eq!(learner.hear(1..7, 100, 100, 100), (Some(0), 0));
+    }
 }

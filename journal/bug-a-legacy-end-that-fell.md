@@ -1,0 +1,30 @@
+# A legacy end that fell after it was counted
+
+**One liar could make the cluster take slots for released that no new disk would get back. A validator now counts towards a release only with an end that can never fall.**
+
+## The problem
+
+[Ending releases](ending-releases.md) lets a prefix count as released once q validators have retrieved it below their legacy ends. Lemma 16 took for granted that those validators keep naming such an end.
+But an end is also lowered, since a new disk may have had to guess it. An independent review found the gap by reading. With four validators, whose honest ends are 100, 50 and 50:
+
+1. The liar names 100 to the second validator, which rises to 100. It names 0 to the first, which falls to 50 in the same second.
+2. The second has not heard of that fall. With its own claim and the liar's it counts q, and takes 100 slots for released.
+3. The liar names 0, and the second falls to 50. It and the liar are f + 1, so the others take the release too.
+
+Everybody now has a release of 100 and an end of 50. A new disk neither owes shares of the slots in between nor retrieves them, and says that it is restored. Disks that are replaced in turn lose those batches.
+The simulator could not find this, since none of its liars names false bounds. A search over random lies and late claims among three honest validators now guards it.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| Never lower an end. | A new disk that has guessed would download the whole log, and name that end for good. |
+| Never lower it below what was retrieved. | The same for whatever it downloads in the second before it hears its peers. |
+| Never raise an end, and drop the rule of the q who have retrieved. | It is simpler, and sound. But that rule is the only way out for a new disk that waits for a release of 77a5a8b which few have heard of. |
+| Keep the end at least as high as the release. | That saves the clean batches. But the signers of one unclean batch could split into some with verdicts and some with chunks, and too few of either. |
+| **Name a third number, which k ends have confirmed and which never falls, and count only that.** | Chosen. It replaces the rule that raised an end. It also covers the release, so a validator never forgives itself shares that it would not retrieve. |
+
+## What is left
+
+A validator with a new disk counts among the f. If f others lie at that time, they can give it any end, and then confirm that for all. Nothing is lost by it, but new disks then download the log up to that end, even if they only vote.
+So a cluster that was founded with signed batches, which no earlier program can have run, does not listen to peers in this matter.
