@@ -177,13 +177,14 @@ class Validator(Machine):
 def _lists_nothing(file: bytes) -> bool:
     """The file has `Lost` of crates/store/src/losses.rs twice, each after a frame's header.
 
-    Its six fields of losses must be empty. The varint after them is the log's length.
+    Its six fields of losses must be empty. After them come the log's length, and a restoration that
+    must be none. The rest are the bounds of the legacy slots, which are no loss.
     """
     file_header, frame_header = 40, 24
     size = int.from_bytes(file[file_header:][:4], "little")
     first = file[file_header + frame_header :][:size]
     second = file[file_header + 2 * frame_header + size :]
-    return first == second and bool(re.fullmatch(rb"\x00{6}[\x80-\xff]*[\x00-\x7f]", first))
+    return first == second and bool(re.match(rb"\x00{6}[\x80-\xff]*[\x00-\x7f]\x00\x00", first))
 
 
 class Gateway(Machine):
