@@ -21,6 +21,9 @@ The headers also show lanes, so "nothing is invented" is now judged in honest la
 **Cutting a gateway off.** Validators listen for clients on one address, so no route can be taken from a single gateway. Each gets a relay process, which is paused. That is harsher than loss:
 all that the gateway signed meanwhile arrives late, after other copies have taken over.
 
+**The cue.** The judge used to ask that a validator at its cue has all slots that it ever had. In the first whole run one gave the cue with 9,213 of 10,361, and had the rest 0.6 s later.
+A new disk now restores only its shares, so that rule had become a wrong proxy. The judge gives the whole log 90 s more, and `at-the-cue` asks for the shares themselves, by killing two others at that moment.
+
 **What went.**
 
 - `power-submit-key` cut the state file of `submit --key`, which no longer exists. The runbook for a lost outbox went too, and `lost-folder` retries the same doubted payments at an empty folder.

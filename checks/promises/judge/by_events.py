@@ -2,6 +2,8 @@
 
 from collections import Counter, defaultdict
 
+from promises.harness.world import HEALS_WITHIN
+
 # For so many seconds after its disk was spoilt, a validator may still find more of the damage.
 FINDS_DAMAGE_WITHIN = 60
 # What is broken if a process ends by itself, by how its name begins. The rest are gateways.
@@ -10,7 +12,7 @@ PROMISE_TO_RUN |= dict.fromkeys(["squatter", "hog", "relay"], "")
 
 
 def statuses_are_true(history):
-    most_retrieved, last_voting = defaultdict(int), {}
+    most_retrieved, last_voting, short_since = defaultdict(int), {}, {}
     for it in history.of["status"]:
         node, time, retrieved = it["node"], it["t"], it["retrieved"]
         if it["state"] == "voting":
@@ -18,10 +20,15 @@ def statuses_are_true(history):
             if last and not history.was_spoilt(node, last["sent"] - FINDS_DAMAGE_WITHIN, time):
                 has_shrunk = retrieved < last["retrieved"]
                 yield "G4 C4", has_shrunk and f"the prefix of {node} shrank at {time:.0f} s"
+        # The cue is about its shares (rule H10), so its whole log may come back later.
         if it["cue"] and not it["vote_only"] and history.was_spoilt(node, before=it["sent"]):
             had = most_retrieved[node]
-            story = f"validator {node} gives the cue at {time:.1f} s with {retrieved} of the {had}"
-            yield "N1", retrieved < had and f"{story} slots that it had ({it['detail']!r})"
+            since = short_since[node] = short_since.get(node, time) if retrieved < had else time
+            story = f"validator {node} gave the cue at {since:.0f} s, and at {time:.0f} s has only"
+            is_late = time > since + HEALS_WITHIN
+            yield "G10", is_late and f"{story} {retrieved} of the {had} slots that it had"
+        else:
+            short_since.pop(node, None)
         most_retrieved[node] = max(most_retrieved[node], retrieved)
         wronged = [one for one in it["accused"] if not history.was_spoilt(one, before=time)]
         yield "G12", wronged and f"{node} accuses {wronged}"

@@ -101,6 +101,7 @@ def about_validators(forge: Forger):
         forge.last("insisted", promises="G5 C5"),
         forge.last("waited", promises="G10"),
     )
+    short = {"retrieved": 1, "vote_only": False}
     ended = {"kind": "ended", "t": 0, "who": 0, "code": -6, "said": ""}
     spoilt = {"kind": "spoilt", "t": 0, "node": status["node"]}
     probe = {"kind": "probe", "t": 0, "promises": "N11", "what": "", "got": 1, "wanted": [0]}
@@ -123,7 +124,7 @@ def about_validators(forge: Forger):
     yield "G10", "no cue comes", forge.change(waited, seconds=None)
     yield "G11", "the chunks are over budget", forge.change(forge.last("chunks"), bytes=10**10)
     yield "G12", "a sound validator is accused", forge.change(status, accused=[9])
-    yield "N1", "the cue comes early", forge.add(spoilt, status | {"retrieved": 1})
+    yield "G10", "a new disk stays behind", forge.add(spoilt, status | short, later | short)
     yield "N11", "a probe gets another answer", forge.add(probe)
 
 

@@ -52,7 +52,7 @@ _OTHERS = _named(
     *(moments.stalls, moments.pause_all, moments.clock_steps, archives.witness),
     *(damage.spilled, damage.evict, damage.cutback, damage.unreadable, operators.reload),
     *(copies.standby, folders.folders, folders.lost_folder, failover.resent, ordeals.too_much),
-    copies.deadline_in_a_stall,
+    *(copies.deadline_in_a_stall, turns.at_the_cue),
     *(keys.keys, keys.python_restarts, strangers.strangers, strangers.rude, strangers.doors),
 )
 BY_NAME = _ORDEALS | _HEAVY | _OTHERS

@@ -1,14 +1,46 @@
 """One disk after another is lost or harmed, each as soon as the last has given the cue (N1)."""
 
 import time
+from functools import partial
 
 from promises.harness import clients, payers
 from promises.harness.disks import copy, empty
-from promises.harness.world import NODES, SMALL
-from promises.scenarios.chunks import expect_pairs_to_serve
+from promises.harness.processes import until
+from promises.harness.world import HEALS_WITHIN, NODES, SMALL, is_cue
+from promises.scenarios.chunks import READER, expect_pairs_to_serve
 from promises.scenarios.faults import bystanders
 
 TURNS = 12
+
+
+def at_the_cue(world):
+    """Two are killed the moment that a new disk gives the cue, so it must have all its shares."""
+    world.found(SMALL)
+    world.go(clients.submitter, READER, "h", size=5000, pause=0.02)
+
+    def gives_the_cue(node):
+        return (status := world.status(node)) and is_cue(status)
+
+    for turn, node in enumerate(world.random.sample(range(READER), READER)):
+        others = [it for it in range(READER) if it != node]
+        clients.pour(world, others[0], f"t{turn}", 30)
+        world.restart(READER)  # so that it has only its own chunk of what it has thinned
+        world.settle("the load")
+        end = world.status(READER)["retrieved"]
+        world.fault(f"wipe {node}")
+        world.kill(node)
+        world.spoil(node)
+        empty(world.data(node))
+        world.configure(node, vote_only=turn == 1)
+        world.start(node)
+        has_cue = until(partial(gives_the_cue, node), HEALS_WITHIN, 0.002) is not None
+        world.kill(*others)
+        if world.expect("G10 N5", f"validator {node} gives the cue after a wipe", has_cue, True):
+            got = min(clients.read_all(world, READER, end), end)
+            world.expect("N1", f"of {end} slots, {node} at its cue and {READER} serve", got, end)
+        world.start(*others)
+        world.settle("two were killed")
+    clients.finish(world)
 
 
 def wipe_in_turn(world):
