@@ -45,6 +45,12 @@ What is left is a release of 77a5a8b that at most f have heard of, while a signe
 Fewer messages moved the simulator's random stream, and a story about thin peers began to fail. Retrieval has no part in it. Every seed begins by overloading those peers, and hedged offers then kept them
 overloaded: with the test's seed for over 25 s. Owners now wait before they hedge to a peer that is behind with earlier offers (D3). After 10 s, 13 of 16 seeds have recovered, where 7 had. That was not measured on real links.
 
+## Full shares were asked for too late
+
+One round in six asked for them, and the first such round came after 1.55 s of pauses. A read without checkpoints waits for the evidence of each thinned unclean batch in turn. An independent test replaced every disk
+twice, turned f validators off and let one download. Reading a log of 60 MB, with about 18 s of a liar's batches in it, then took 196 s. A search for a batch that is known to be unclean now also asks in its second round.
+The same test then took 74 s, with another validator off. The machine was busy both times. What is left is that such a read still fetches evidence one batch at a time.
+
 ## Shown
 
 In the simulator, with 16 validators, k = 6 and a log of 6 MB in batches of 100 KB. The bytes are those of all answers to the new disk, blocks included.

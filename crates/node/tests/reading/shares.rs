@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use tidelog_core::{BlockNumber, Slot, ValidatorId};
+use tidelog_protocol::retrieval::Input;
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
 
 use crate::cluster::{Cluster, seconds};
@@ -111,4 +112,26 @@ fn a_validator_is_rid_of_what_its_peers_have_released_while_f_are_down() {
     cluster[0].manner = Manner::Away;
     restore(cluster.grow(2, 3000), 3);
     assert_eq!(cluster[3].store().released(), end);
+}
+
+/// A read without checkpoints waits for the evidence of each thinned unclean batch in turn, and after a
+/// few new disks most of that is in full shares.
+#[test]
+fn evidence_that_only_a_full_share_has_is_fetched_without_long_pauses() {
+    let mut cluster = Cluster::with_stores(7, |settings| settings.log_budget = Some(400_000));
+    let all = std::mem::replace(&mut cluster.voters, vec![4, 5, 6]);
+    let invalid = cluster.disperse_garbage(1);
+    cluster.order();
+    cluster.voters = all;
+    cluster.run_for(seconds(2)).grow(40, 12_000).run_for(seconds(5));
+    replace_disk(&mut cluster, 1);
+    for index in [4, 5] {
+        cluster[index].wipe();
+        cluster[index].reads = false;
+    }
+    assert!(cluster[0].store().log().thinned_below() > invalid);
+
+    // The pauses before the sixth round alone take longer.
+    cluster.tell(0, Input::RecallEvidence(invalid)).run_for(seconds(3) / 2);
+    assert!(cluster[0].recalled.get(&invalid).is_some_and(|entry| entry.evidence.is_some()));
 }

@@ -97,9 +97,10 @@ impl Search {
     /// What to ask `peer` for. It is asked to code a chunk again only once stored ones have proved
     /// scarce, and for another's only once it has given its own.
     pub fn form(&self, thresholds: Thresholds, peer: ValidatorId) -> Form {
-        if self.round % FULL_SHARE_ROUNDS == FULL_SHARE_ROUNDS - 1
-            || self.giving_full_share.contains(peer)
-        {
+        // Each new disk turns a chunk of an unclean batch into a full share, so those are asked for early.
+        let is_time = self.round % FULL_SHARE_ROUNDS == FULL_SHARE_ROUNDS - 1
+            || self.is_unclean && self.round == 1;
+        if is_time || self.giving_full_share.contains(peer) {
             return Form::FullShare(self.full_share_places.get(&peer).copied().unwrap_or(0));
         }
         if self.is_unclean {
