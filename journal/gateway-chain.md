@@ -80,4 +80,4 @@ So an unknown key now costs a poll, and the reading of whatever that shows. It i
 - Coding and signing run on the machine's thread, which the design reckons at 3 µs a payment. That would be most of a core at 250,000 a second. Coding does not depend on the chain hash, so it can move to other threads.
 - The machine takes n for fixed. A chain hash depends on the n of its batch's block, so reading across a change of n needs that epoch's size.
 - A pending key whose journal entry is damaged is paid only when its application retries.
-- Two copies that both keep getting keys take turns, and each refuses new keys for 5 to 10 s at a time.
+- Two copies that both keep getting keys take turns, and each refuses new keys for 5 to 10 s at a time. In a log whose blocks took 15 to 30 s, three copies paid almost nothing for three minutes, though the wait doubled with each loss. So after a term without a payment it is now at least two saves long.

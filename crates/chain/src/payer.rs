@@ -289,7 +289,8 @@ impl Payer {
                     self.back_off.on_paid();
                 }
             } else if had_written {
-                self.yields_until = self.now + self.back_off.on_lost(self.network.random(self.now));
+                let (save, random) = (self.carriers.usual_save(), self.network.random(self.now));
+                self.yields_until = self.now + self.back_off.on_lost(save, random);
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
         }

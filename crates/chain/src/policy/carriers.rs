@@ -113,6 +113,11 @@ impl Carriers {
         self.wants_takeover
     }
 
+    /// The shortest time that a save has lately taken.
+    pub fn usual_save(&self) -> Duration {
+        self.patience.usual_wait()
+    }
+
     /// When there was last a reason to read the chain.
     pub fn failure_at(&self) -> Option<Duration> {
         self.failure_at
