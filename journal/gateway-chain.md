@@ -59,7 +59,9 @@ A day of 3,750 payments a second is 324 million keys, and 50 GB allow 154 bytes 
 | **sorted runs whose filters are pages** | We own about 460 lines. |
 
 The newest 128 MB of filters are in memory, and the others are read a page at a time, which the kernel caches. Hashes are uniform, so a run needs no fence pointers.
-Runs are not synced when a segment closes, since each page has a checksum and a torn one is made again.
+At first, runs were not synced when a segment closed, since each page has a checksum and a torn one is made again. But a start reads only a run's first page
+and its filter, so `power-storm` saw a gateway halt on a torn page of entries after it had begun to serve, and call the power cut damage. Now a run is synced
+before its first page is written, which costs one sync for each segment. A sync after that page would leave a moment in which a cut does the same.
 
 Each key is stored twice: with its order proof (35 bytes), and in the index (54). The first copy is what lets a lost index be made again without the batches, which are dropped first.
 A folder of 20 MB, filled with payments of 250 bytes in batches of 250, held a key for each **104 bytes** of its limit, margins included. Its proofs had no acks. Those of 43 validators would add 19 bytes a key at 25 batches a second.

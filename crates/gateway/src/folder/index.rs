@@ -1,8 +1,8 @@
 //! `keys/`: what has become of each key, so that memory does not grow with their number.
 //!
 //! The open segment's keys are in memory, and each closed segment adds a [run](super::run). Runs of like
-//! size are merged, on any thread. The index is derived from the history, and is never waited for to be
-//! durable: a run that is missing or damaged is made again when the folder is opened.
+//! size are merged, on any thread. The index is derived from the history, so a run that is missing or
+//! damaged is made again when the folder is opened.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -83,7 +83,8 @@ impl Run {
         Ok(codec::decode_start(&page).ok().filter(is_whole))
     }
 
-    /// Writes `sorted`, of which there are at most `most`. It is not synced.
+    /// Writes `sorted`, of which there are at most `most`. The first page is written last, once all others
+    /// are durable, and is not synced. So a run that [opens](Self::open) after a power cut is whole.
     pub fn write(
         files: &Files,
         span: Span,
@@ -123,6 +124,7 @@ impl Run {
         end_filter_pages(&mut filter, filter_pages, count)?;
         filter.flush()?;
         entries.flush()?;
+        files.call(&run.path(), |disk| disk.sync(&run.path()))?;
         let run = Self { entries: count, ..run };
         let (mut first, head) = (Pages::new(files, &run, 0), codec::encode(&run));
         first.page[..head.len()].copy_from_slice(&head);

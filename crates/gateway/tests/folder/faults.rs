@@ -38,11 +38,9 @@ fn run(disk: &Arc<MemoryDisk>, log: &mut Log, told: &mut Told, end: u32) -> Resu
     gateway.check(log)
 }
 
-/// A run that was not synced can be torn, which is found when it is read.
+/// No fault may leave a torn run that is found only when it is read, since that halts the gateway.
 fn run_to_the_end(disk: &Arc<MemoryDisk>, log: &mut Log, told: &mut Told, end: u32) {
-    while let Err(error) = run(disk, log, told, end) {
-        assert!(matches!(error, Error::DamagedIndex(_)), "{error}");
-    }
+    run(disk, log, told, end).unwrap();
     assert_eq!(log.downloads, 0, "a lone gateway knows its own batches");
 }
 
