@@ -63,6 +63,10 @@ At first, runs were not synced when a segment closed, since each page has a chec
 and its filter, so `power-storm` saw a gateway halt on a torn page of entries after it had begun to serve, and call the power cut damage. Now a run is synced
 before its first page is written, which costs one sync for each segment. A sync after that page would leave a moment in which a cut does the same.
 
+That extra sync moved the faults of a seeded test, which then found an older bug. An error left a link unsynced, the next opening's sync failed, and the opening after that
+read the link from the page cache and took it for durable. A power cut then lost it, so its keys were neither pending nor known until the log was read again. Nothing could be paid twice.
+A history now cuts off what it has not synced when it is dropped. A kill in place of the first error still leaves that state.
+
 Each key is stored twice: with its order proof (35 bytes), and in the index (54). The first copy is what lets a lost index be made again without the batches, which are dropped first.
 A folder of 20 MB, filled with payments of 250 bytes in batches of 250, held a key for each **104 bytes** of its limit, margins included. Its proofs had no acks. Those of 43 validators would add 19 bytes a key at 25 batches a second.
 

@@ -162,11 +162,18 @@ impl Appender {
         Ok(offset)
     }
 
+    /// Cuts off what has not been synced, if the disk lets it. Nothing may be pushed afterwards.
+    pub fn undo(&self) {
+        if self.synced < self.size {
+            _ = self.files.0.truncate(&self.path, self.synced);
+        }
+    }
+
     pub fn sync(&mut self) -> Result<(), Error> {
         if self.synced < self.size {
             // After a failed sync the bytes can still be read, and yet never reach the disk.
-            let undo = |_: &Error| drop(self.files.0.truncate(&self.path, self.synced));
-            self.files.call(&self.path, |disk| disk.sync(&self.path)).inspect_err(undo)?;
+            let synced = self.files.call(&self.path, |disk| disk.sync(&self.path));
+            synced.inspect_err(|_| self.undo())?;
             self.synced = self.size;
         }
         if !self.is_named {

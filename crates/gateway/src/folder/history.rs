@@ -187,6 +187,15 @@ impl History {
     }
 }
 
+/// An error can leave links that were never synced. If the sync of the next opening failed, a later one
+/// would read them, and take them for durable.
+impl Drop for History {
+    fn drop(&mut self) {
+        self.links.undo();
+        self.batches.undo();
+    }
+}
+
 /// The order proof and the batch of a key, as far as the folder has them.
 pub fn evidence(
     files: &Files,
