@@ -3,7 +3,8 @@
 A chain uses one carrier at a time, and a move with more than four batches under way costs a takeover. The design called this
 its riskiest part. The first policy passed every test in the model, and fell apart on the first run over the kernel's TCP.
 
-**The figures are single runs on a machine of 32 cores that other work kept over 90% busy.** They show which way each change goes, and are no benchmark.
+**The first figures are single runs on a machine of 32 cores that other work kept over 90% busy.** They show which way each change goes, and are no benchmark.
+Those [on a quiet machine](#on-a-quiet-machine) are repeated runs of release builds.
 
 ## How we knew
 
@@ -70,11 +71,64 @@ A liar can also hold every batch for the patience and one save, where it was the
 - The race was unfair at first. A batch that had queued behind its own chain's lost to a rival with an empty lane, though all lanes were alike. Its wait now counts from when the one before it is dispersed.
   The model found this after the last run above, so the figures do not include it.
 
+## On a quiet machine
+
+We compared c30fd6ad, which has the old gateway, with 36de672d, which has the gateway on signed batches. Both were release builds, on a quiet machine of 32 cores (AMD EPYC).
+Each ran under its own commit's lab, with disks in memory, so the figures leave out the time of a real disk. The commits differ in more than the gateway.
+Nothing was tuned, and every run is here, in its order. A bold figure misses its bound.
+
+```sh
+target/release/tidelog-lab run scenarios/gateways/faults-16.toml --links kernel --data /dev/shm --out out
+```
+
+The two commits took turns, on the same scenario file.
+
+| `faults-16` | old gateway | new gateway | bound |
+| --- | --- | --- | --- |
+| saved a second | **42,450**, **42,542**, **42,623** | 50,030, 50,127, 50,093 | 49,000 |
+| p50, in ms | 1,239, 1,191, 1,175 | 1,159, 1,199, 1,143 | 1,300 |
+| longest wait, in s | **76.6**, **70.2**, **76.4** | 6.5, 5.5, 4.9 | 8 |
+| p99 in the last 15 s, in s | **49.7**, **46.3**, **43.3** | 1.62, **2.05**, 1.66 | 2 |
+| p99 of the whole run, in s | 66.6, 60.2, 64.8 | 4.1, 4.4, 3.7 | |
+| copies in the log that do not count | 14,973, 14,151, 13,927 | 17,489, 26,074, 8,633 | |
+| cores of the busiest gateway | 0.32, 0.28, 0.31 | 0.13, 0.13, 0.14 | |
+| the machine's busy share | 74%, 68%, 69% | 54%, 57%, 57% | |
+
+The new gateway passed two runs of three, and the old one none. In the old one's first run a hypervisor took 4.4% of the processors, and in the other five at most 0.01%.
+No promise broke, and all was saved in the end. But **`no_stale_reads` was untested in all three runs of the new commit**, where it held in those of the old. We did not find out why.
+
+Only the new gateway ran `thin-link-16`, with the same options. All six promises held in each run, and each run missed a bound. The machine was 30% busy.
+
+| `thin-link-16` | new gateway | bound |
+| --- | --- | --- |
+| the firm that stays: longest wait, in s | 2.0, 2.2, 2.6 | 3.5 |
+| its p99 from 10 s after the drop, in s | 0.94, 0.98, 0.93 | 2 |
+| the firm that moves: longest wait, in s | **5.2**, **4.5**, **4.7** | 3.5 |
+| its p99 from 10 s after the drop, in s | **2.83**, 1.90, **2.38** | 2 |
+| the firm that overfills: saved a second | 3,375, 3,263, 3,260 | 2,900 |
+| p99 of the other firms, in s | 1.03, 1.39, 1.26 | 2 |
+| p99 of all, from 10 s after the links return, in s | 1.49, 0.87, 0.83 | 2 |
+
+A third trial used a script that is not in this repository, and nothing of the lab. Ten validators, each with a gateway, an application and a payee, ran in network namespaces with links of 50 Mbps
+and no distance. They were offered 30,000 payments a second for 60 s, unevenly (Zipf, 0.4), and one validator hung for 5 s from the 30th second. Rates and waits leave out the first 15 s.
+There was time for only one run of the old gateway.
+
+| one validator hangs | old gateway | new gateway |
+| --- | --- | --- |
+| payments never answered | 69,063, all at one gateway | 0, 0, 0 |
+| saved a second | 28,553 | 30,043, 30,010, 29,991 |
+| p50, in ms | 310 | 250, 240, 230 |
+| p99, in ms | never answered | 500, 480, 500 |
+| the worst gateway's p99, in ms | never answered | 1,970, 1,810, 2,010 |
+| the share of their payments that payees had at the end | 37% | 65%, 66%, 66% |
+
+That log is faster than the links, so no validator keeps up with it, and payees fall behind under both commits. None got a payment twice.
+
 ## What is left
 
-`faults-16` passed with the second column and missed two bounds with the last. Its longest wait was at one gateway, which saved almost nothing for 7 s after its restart. That was not traced,
-so we do not know how much is the machine, the debug build or the later changes. It needs a release build on a quiet machine.
+`faults-16` has little slack after its last fault: one run of three missed the bound on p99 by 47 ms. The wait of 9.2 s on the busy machine did not recur. It was at one gateway,
+which saved almost nothing for 7 s after its restart, and was not traced.
 
-The firm that must move misses its bounds. Its batches wait 2.5 s before the thin lane is left, a takeover follows, and the backlog then drains at only 900 payments a second above its load.
+The firm that must move misses its bounds, on a quiet machine too. Its batches wait 2.5 s before the thin lane is left, a takeover follows, and the backlog then drains at only 900 payments a second above its load.
 Leaving sooner would help, but lanes' advice differs tenfold on a good day, so a quicker trigger could bring back the moves above. We did not try it.
 The gateway also shares the thin link with its own validator's downloads, which it cannot make yield.
