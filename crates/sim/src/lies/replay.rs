@@ -112,7 +112,8 @@ impl Replay {
                 ViewMessage::NewView(Box::new(forger.new_view(instance, view)?))
             }
             Kind::Propose => {
-                view = View(view.0 + u32::from(view == View(0) || forger.rng.random()));
+                let ahead = u32::from(view == View(0) || forger.rng.random());
+                view = View(view.0.saturating_add(ahead));
                 let new_view = forger.new_view(instance, view)?;
                 let fresh = Cut { tips: Vec::new(), leader: cx.me };
                 let cut = new_view.lock.as_ref().map_or(fresh.digest(), |it| it.ballot().cut);
