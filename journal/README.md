@@ -2,7 +2,7 @@
 
 Why Tidelog is the way it is. Each page is one decision: the problem, the options with their numbers,
 the wrong guesses, and the choice. Figures are of the day they were measured. The current ones are in
-[docs/results](../docs/results). *The starting design* is the plan that we had before there was any code.
+[docs/performance.md](../docs/performance.md). *The starting design* is the plan that we had before there was any code.
 Older pages keep the words of their day: a *runner* is now a proposer, a *finish* a commit certificate, a *status* a
 view change, a *led view* a leader view, and a *jump* a fast-forward. The [glossary](../docs/glossary.md) has today's.
 
@@ -36,6 +36,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 
 | page | in short |
 | --- | --- |
+| [results-before-gateways](results-before-gateways.md) | Superseded: all runs up to 190bdfcc, with the client library in place of gateways. |
+| [costs-of-the-bug-fixes](costs-of-the-bug-fixes.md) | Superseded: what about 200 fixes cost between 77a5a8b and 190bdfcc. |
 | [baseline](baseline.md) | The plain design, measured before any tuning: safe, and too slow in every scenario. |
 | [against-the-baseline](against-the-baseline.md) | Run in turn on one machine: nine times the throughput with slow links, and a third of the latency, for more processor. |
 | [baseline-0.2](baseline-0.2.md) | With gateways behind real links, all seven scenarios fail as a review said. Most of the time is lost to failover. |

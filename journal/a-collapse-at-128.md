@@ -57,4 +57,4 @@ honest voter, and took its place. Over a tenth of all batches then waited for th
   on four machines of 8 cores fell from 5.8 to 4.0 s, and wasted download from 57 to 29%. That run had fault 2 mended as well.
 
 **The lesson.** Three of the four were a measurement fed by the thing that it controls. None showed in a mean, and each was plain
-in one validator's trace. [docs/results](../docs/results) has the runs that followed.
+in one validator's trace. [the results of that time](results-before-gateways.md) has the runs that followed.

@@ -71,4 +71,4 @@ Misses are in bold.
   [dispersal](pacing-dispersal.md) and [retrieval](pacing-retrieval.md) take them one at a time.
 - **Later commits.** `db97f0b` took the steering by peers' load out of retrieval again, because it hurt
   in other scenarios. These figures are from before that, and `lag_seconds` is the likeliest to differ.
-  The current ones are in [docs/results](../docs/results).
+  The current ones are in [the results of that time](results-before-gateways.md).

@@ -14,7 +14,7 @@ found no saved transaction lost, moved or changed.
   memory. It was 34 to 63% busy on average, and the delay line lost no packet and was at most 36 ms late.
   The reports of these runs were not kept, so this page is their record.
 - *128 validators:* the model in user space, on 32 machines of 8 cores with ext4 disks, 29 to 62% busy. The
-  machines' processors may differ by a factor of two. [The reports](../docs/results/c957d34) are kept.
+  machines' processors may differ by a factor of two. [The reports](results-before-gateways.md) are kept.
 
 ## The figures
 

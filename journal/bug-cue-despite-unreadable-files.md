@@ -25,4 +25,4 @@ which an error that may pass must not make all validators do at once.
 The store's `unreadable.rs`, and the simulator's `a_validator_is_not_restored_while_its_chunks_cannot_be_read`.
 
 ## Cost
-See [the costs](../docs/results/fixes.md). No format changes.
+See [the costs](costs-of-the-bug-fixes.md). No format changes.

@@ -25,4 +25,4 @@ The estimate still collapses at such a pause. In two runs with the first fix, th
 
 ## Cost
 
-A shallow queue that only holds chunks up is noticed later, by four thirds of the time that they take at the estimate. [The runs on shaped links](../docs/results/fixes.md) at n = 16 include the first fix. It was not run at n = 128.
+A shallow queue that only holds chunks up is noticed later, by four thirds of the time that they take at the estimate. [The runs on shaped links](costs-of-the-bug-fixes.md) at n = 16 include the first fix. It was not run at n = 128.

@@ -15,4 +15,4 @@ Those two rows are gone. The others say what was measured, over which time, and 
 
 ## Test
 
-None runs. A second review compared the table with [the reports of e9e5586](../docs/results/e9e5586).
+None runs. A second review compared the table with [the reports of e9e5586](results-before-gateways.md).

@@ -26,7 +26,7 @@ An archive in a folder on the same full disk gets none of the reserve, and so ne
 In the store's `full_disk.rs`, `a_validator_whose_bucket_failed_its_start_resumes_once_that_is_back` and the four after it, of which one cuts the power at each write.
 
 ## Cost
-See [the costs](../docs/results/fixes.md). No format changes.
+See [the costs](costs-of-the-bug-fixes.md). No format changes.
 
 An independent test found that a program which keeps filling the disk takes nearly the whole reserve. That was judged the lesser harm: such a disk needs an operator anyway, and all resumed once there was room.
 To lend a small part first should cap that loss, and was not tried.

@@ -15,5 +15,5 @@ One such pack is tried every 25 s, in turn, and the first that can be read wakes
 `many_packs_that_were_passed_over_are_used_again_as_soon_as_one` and `a_spilled_pack_that_was_passed_over_is_not_called_damaged`, in the store's `unreadable.rs`.
 
 ## Cost
-See [the costs](../docs/results/fixes.md). No format changes.
+See [the costs](costs-of-the-bug-fixes.md). No format changes.
 That a pack whose reads hang held up thinning has [a page of its own](bug-thinning-behind-a-bad-pack.md).

@@ -27,7 +27,7 @@ The tester's cases run without a halt or a wait. The courier's wait has no test 
 ## Cost
 
 On a disk with just a quarter more, only about 60 requests can be pending for each megabyte of the budget that is free, and keys that are past `--keep-hours` are forgotten sooner to free it.
-A request that is too large for the rest of the budget is taken one payment at a time, each with its own reserve, which is [far slower](../docs/results/fixes.md).
+A request that is too large for the rest of the budget is taken one payment at a time, each with its own reserve, which is [far slower](costs-of-the-bug-fixes.md).
 A disk is spared all this only as far as it has 16 KiB for each pending request beyond that quarter. No format changes.
 
 ## What a second look found

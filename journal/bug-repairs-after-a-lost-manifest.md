@@ -19,4 +19,4 @@ Two more tests there passed before the fix. A lost manifest does not hide a dele
 a chunk leaves the list of losses only once its stand-in has been read from the archive.
 
 ## Cost
-See [the costs](../docs/results/fixes.md). No format changes.
+See [the costs](costs-of-the-bug-fixes.md). No format changes.

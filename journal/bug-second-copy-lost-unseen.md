@@ -16,4 +16,4 @@ A pack that is passed over does not count, so the operator can delete it and kee
 `a_bad_pack_does_not_hide_the_loss_of_its_second_copy` and `nor_does_a_bad_pack_of_stand_ins`, in the store's `lost_copies.rs`.
 
 ## Cost
-See [the costs](../docs/results/fixes.md). No format changes.
+See [the costs](costs-of-the-bug-fixes.md). No format changes.

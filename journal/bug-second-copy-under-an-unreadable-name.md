@@ -27,4 +27,4 @@ The store's `second_copies.rs`: with and without a restart, with the second name
 `a_pack_that_keeps_coming_back_wrong_is_not_put_at_every_step` counts what is put.
 
 ## Cost
-See [the costs](../docs/results/fixes.md). The name of a pack may have a fourth part.
+See [the costs](costs-of-the-bug-fixes.md). The name of a pack may have a fourth part.

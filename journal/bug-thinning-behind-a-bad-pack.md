@@ -23,7 +23,7 @@ one that lags shows as damage, for which that start deletes nothing.
 In the store's `full_disk.rs`, `a_start_without_room_gets_past_a_pack_that_cannot_be_read` and the tests before and after it.
 
 ## Cost
-See [the costs](../docs/results/fixes.md). No format changes.
+See [the costs](costs-of-the-bug-fixes.md). No format changes.
 
 The pause between puts that come back wrong is kept in memory. A start with no room opens the stores anew at each try, up to twice a second, and so forgets it:
 while the bucket gives back wrong bytes, each try puts and reads the pack under three names. It deletes nothing meanwhile.

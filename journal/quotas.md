@@ -46,8 +46,8 @@ what the quota lets through, and not what it saves.
 
 | scenario | liars | invalid batches in the log, a second | honest tx/s saved |
 | --- | --- | ---: | ---: |
-| [`liar-16`](../docs/results/db97f0b/liar-16.1.json) | one, offering 500 a second | 1.1 | 49,917 |
-| [`liar-without-quota-16`](../docs/results/db97f0b/liar-without-quota-16.1.json) | five, with 1,000 batches a second allowed | 499.8 | 19,979 |
+| [`liar-16`](results-before-gateways.md) | one, offering 500 a second | 1.1 | 49,917 |
+| [`liar-without-quota-16`](results-before-gateways.md) | five, with 1,000 batches a second allowed | 499.8 | 19,979 |
 
 ## What is left
 
