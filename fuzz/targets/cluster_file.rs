@@ -16,7 +16,7 @@ static TEXT: LazyLock<String> = LazyLock::new(|| {
     let addresses = Addresses { peer: "host:1".into(), client: "http://host:2".into() };
     let operator = Operator { name: "acme".into(), contact: "Acme Bank".into() };
     let (addresses, operators) = (vec![addresses; 4], vec![operator; 4]);
-    Cluster { committee: fixture::cluster(4, 1).0, addresses, operators }.to_toml()
+    Cluster::new(fixture::cluster(4, 1).0, addresses, operators).to_toml()
 });
 
 fn load(text: &[u8]) -> Option<Cluster> {

@@ -1,10 +1,10 @@
 //! The cluster file: the committee, and where to reach its members.
 //!
-//! Every validator and every client holds a copy. Names, addresses and quotas are not part of the
+//! Every validator and every client holds a copy. Names, addresses, quotas and mirrors are not part of the
 //! cluster's identity, so they can change without a new founding. The file states the
 //! identity too, so that a copy in which a part of it was changed is refused before it is used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,12 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{blob, fixed};
 use crate::{
-    Committee, CommitteeError, Digest, FileError, LaneRates, Member, Membership, Payer, Payers,
-    Protocol, Quota, Rules, ValidatorId, read_toml,
+    Committee, CommitteeError, Digest, FileError, LaneRates, Member, Membership, Mirror, Mirrors,
+    Node, NodeId, Payer, Payers, Protocol, Quota, Rules, ValidatorId, read_toml,
 };
 
 const VERSION: u32 = 2;
-const FRESH_COPY: &str = "get a fresh copy of the file: only validators' names, contacts, addresses and quotas may be edited";
+const FRESH_COPY: &str = "get a fresh copy of the file: only validators' names, contacts, addresses and quotas, and the mirrors, may be edited";
 const IF_MISSING: &str = "name the cluster file that you were given, or make a local cluster with \
                           `tidelog dev`";
 
@@ -101,6 +101,8 @@ pub struct Cluster {
     pub addresses: Vec<Addresses>,
     /// Who runs them, likewise.
     pub operators: Vec<Operator>,
+    /// The nodes that serve reads and have no seat, and how many of them must agree (rule U2).
+    pub mirrors: Mirrors,
 }
 
 #[derive(Deserialize)]
@@ -116,10 +118,14 @@ struct ClusterFile {
     epoch: u64,
     #[serde(with = "blob")]
     coin_key: Bytes,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    agree: Option<u8>,
     rules: SharedRules,
     validator: Vec<Entry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     payer: Vec<Payer>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    mirror: Vec<MirrorTable>,
 }
 
 /// The rules, without the rates that the file lists with each validator.
@@ -152,6 +158,34 @@ struct Entry {
     quota: LaneRates,
 }
 
+/// One `[[mirror]]` table of a cluster file, not yet checked.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MirrorTable {
+    id: NodeId,
+    name: String,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    contact: String,
+    peer: String,
+    client: String,
+    #[serde(with = "fixed")]
+    signing_key: [u8; 32],
+}
+
+impl From<MirrorTable> for Mirror {
+    fn from(MirrorTable { id, name, contact, peer, client, signing_key }: MirrorTable) -> Self {
+        let (operator, addresses) = (Operator { name, contact }, Addresses { peer, client });
+        Self { node: Node { id, operator, addresses }, signing_key }
+    }
+}
+
+impl From<Mirror> for MirrorTable {
+    fn from(Mirror { node: Node { id, operator, addresses }, signing_key }: Mirror) -> Self {
+        let (Operator { name, contact }, Addresses { peer, client }) = (operator, addresses);
+        Self { id, name, contact, peer, client, signing_key }
+    }
+}
+
 impl Cluster {
     /// Reads the file at `path`, and checks every key and address in it.
     pub fn load(path: &Path) -> Result<Self, FileError> {
@@ -160,8 +194,17 @@ impl Cluster {
             let problem = format!("`version` is {version}, and this program reads {VERSION}");
             return Err(FileError::new(path, problem, "use the release that wrote the file"));
         }
-        let ClusterFile { fingerprint, epoch, coin_key, rules, validator, payer, .. } =
-            read_toml(path, IF_MISSING)?;
+        let ClusterFile {
+            fingerprint,
+            epoch,
+            coin_key,
+            agree,
+            rules,
+            validator,
+            payer,
+            mirror,
+            ..
+        } = read_toml(path, IF_MISSING)?;
 
         let SharedRules { protocol, window, leader_views, quota: default_quota } = rules;
         let payers = Payers::new(payer).map_err(|error| FileError::new(path, error, FRESH_COPY))?;
@@ -217,7 +260,62 @@ impl Cluster {
                            `leader_views` or a key has been changed";
             return Err(FileError::new(path, problem, FRESH_COPY));
         }
-        Ok(Self { committee: Arc::new(committee), addresses, operators })
+        let mirrors = mirror.into_iter().map(Mirror::from).collect();
+        Self::new(Arc::new(committee), addresses, operators)
+            .with_mirrors(mirrors, agree.unwrap_or(0))
+            .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))
+    }
+
+    /// A cluster without mirrors.
+    pub fn new(
+        committee: Arc<Committee>,
+        addresses: Vec<Addresses>,
+        operators: Vec<Operator>,
+    ) -> Self {
+        Self { committee, addresses, operators, mirrors: Mirrors::default() }
+    }
+
+    /// The same validators with these `mirrors`, or else what is wrong with the list and the remedy. An
+    /// `agree` of 0 means that readers rely on no mirror.
+    pub fn with_mirrors(self, mirrors: Vec<Mirror>, agree: u8) -> Result<Self, (String, String)> {
+        let members = &self.committee.membership().members;
+        let mut names = BTreeSet::from_iter(self.operators.iter().map(|it| &it.name));
+        let mut ports =
+            BTreeSet::from_iter(self.addresses.iter().flat_map(|it| [&it.peer, &it.client]));
+        for Mirror { node, signing_key } in &mirrors {
+            let wrong = |key: &str, problem: &str, remedy: &str| {
+                Err((format!("`{key}` of mirror {} {problem}", node.id), remedy.to_owned()))
+            };
+            if let Err((key, remedy)) = node.check() {
+                return wrong(key, "is malformed", remedy);
+            }
+            if usize::from(node.id.0) < members.len() {
+                return wrong(
+                    "id",
+                    "is a validator's",
+                    &format!("number mirrors from {}", members.len()),
+                );
+            }
+            if members.iter().any(|it| it.signing_key == *signing_key) {
+                return wrong(
+                    "signing_key",
+                    "is a validator's",
+                    "give the mirror a key of its own",
+                );
+            }
+            if !names.insert(&node.operator.name) {
+                return wrong("name", "is another node's", "give each node a name of its own");
+            }
+            for (key, port) in [("peer", &node.addresses.peer), ("client", &node.addresses.client)]
+            {
+                if !ports.insert(port) || node.addresses.are_one_port() {
+                    return wrong(key, "is listed twice", "give each node two ports of its own");
+                }
+            }
+        }
+        let remedy = "correct `agree` or the `[[mirror]]` tables";
+        let mirrors = Mirrors::new(mirrors, agree).map_err(|it| (it.to_string(), remedy.into()))?;
+        Ok(Self { mirrors, ..self })
     }
 
     /// The text of its cluster file.
@@ -235,9 +333,21 @@ impl Cluster {
         let validator = members.into_iter().enumerate().map(entry).collect();
         let fingerprint = self.committee.id();
         let (version, payer) = (VERSION, payers.into());
-        let file = ClusterFile { version, fingerprint, epoch, coin_key, rules, validator, payer };
+        let agree = self.mirrors.agree().map(|agree| agree as u8);
+        let mirror = self.mirrors.iter().cloned().map(MirrorTable::from).collect();
+        let file = ClusterFile {
+            version,
+            fingerprint,
+            epoch,
+            coin_key,
+            agree,
+            rules,
+            validator,
+            payer,
+            mirror,
+        };
         format!(
-            "# A Tidelog cluster. It holds no secret. Only validators' names, contacts, addresses and quotas may be edited.\n\n{}",
+            "# A Tidelog cluster. It holds no secret. Only validators' names, contacts, addresses and quotas, and the mirrors, may be edited.\n\n{}",
             toml::to_string(&file).expect("the file is made of strings, numbers and tables")
         )
     }

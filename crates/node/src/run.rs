@@ -297,6 +297,7 @@ impl LongLived<'_> {
             verifier,
             log: self.reading.reader(),
             store: store.clone(),
+            attester: None,
         });
         drop(on_its_own_threads);
         let outlet = Outlet {

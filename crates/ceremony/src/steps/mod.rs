@@ -181,7 +181,7 @@ impl Founder {
         let committee = Arc::new(committee.map_err(|error| failed(&self.exchange, error))?);
         let (addresses, operators) =
             self.applications().map(|it| (it.addresses.clone(), it.operator.clone())).unzip();
-        let cluster = Cluster { committee, addresses, operators };
+        let cluster = Cluster::new(committee, addresses, operators);
 
         let id = ValidatorId(self.me as u16);
         let coin = share.private.encode()[..].try_into().expect("a scalar is 32 bytes");

@@ -72,7 +72,7 @@ impl Epochs {
         let rules = Rules { protocol, window: 4, leader_views: 3, payers, ..Rules::for_size(4) };
         let (committee, secrets) = deal(4, rules, &mut ChaCha20Rng::seed_from_u64(1)).unwrap();
         let (addresses, operators) = (0..4).map(node).map(|it| (it.addresses, it.operator)).unzip();
-        let cluster = Cluster { committee: Arc::new(committee), addresses, operators };
+        let cluster = Cluster::new(Arc::new(committee), addresses, operators);
         Self { founding: Charter::founding(&cluster), secrets }
     }
 

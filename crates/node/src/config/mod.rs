@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use file::{Archive, Limits, Listen, NodeFile, Witness};
-pub use secret::{read_secret, write_secret};
+pub use secret::{MirrorKey, read_secret, write_secret};
 use tidelog_core::{
     Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, Verifier, is_host_and_port,
     read_toml,

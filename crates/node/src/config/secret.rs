@@ -4,14 +4,41 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use serde::Serialize;
+use ed25519_dalek::SigningKey;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidelog_core::codec::fixed;
 use tidelog_core::{FileError, read_text};
 use tidelog_store::durable;
 
 /// What a file of secrets may not permit. Its group may read it, since that is how Kubernetes and
 /// systemd hand a secret to a process that does not own it.
 const FORBIDDEN_MODES: u32 = 0o037;
+
+/// A mirror's key file. Its one secret signs attestations, and proves to validators who is calling.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MirrorKey {
+    #[serde(with = "fixed")]
+    mirror: [u8; 32],
+}
+
+impl MirrorKey {
+    /// The Ed25519 key with this `seed`.
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { mirror: seed }
+    }
+
+    /// What it signs with.
+    pub fn signing_key(&self) -> SigningKey {
+        SigningKey::from_bytes(&self.mirror)
+    }
+
+    /// What the cluster file lists.
+    pub fn public(&self) -> [u8; 32] {
+        self.signing_key().verifying_key().to_bytes()
+    }
+}
 
 /// Reads a TOML file of secrets, unless its mode is too open.
 pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {

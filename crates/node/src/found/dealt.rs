@@ -6,17 +6,20 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tidelog_core::{
-    Addresses, Cluster, CommitteeError, FileError, Operator, Rules, SecretKeys, ValidatorId, deal,
+    Addresses, Cluster, CommitteeError, FileError, Hasher, Mirror, Node, NodeId, Operator, Rules,
+    SecretKeys, ValidatorId, deal,
 };
 
 use super::folder::{create_validator, write_file};
-use crate::config::NodeFile;
+use super::mirrors::create_mirror;
+use crate::config::{MirrorKey, NodeFile};
 
-/// A new cluster with every validator's secrets.
+/// A new cluster with every node's secrets.
 pub struct Dealt {
     /// Its public half.
     pub cluster: Cluster,
     secrets: Vec<SecretKeys>,
+    seed: [u8; 32],
 }
 
 impl Dealt {
@@ -30,10 +33,40 @@ impl Dealt {
         let (committee, secrets) = deal(addresses.len(), rules, &mut ChaCha20Rng::from_seed(seed))?;
         let named = |id| Operator { name: format!("node-{id}"), contact: String::new() };
         let operators = (0..addresses.len()).map(named).collect();
-        Ok(Self {
-            cluster: Cluster { committee: Arc::new(committee), addresses, operators },
-            secrets,
-        })
+        let cluster = Cluster::new(Arc::new(committee), addresses, operators);
+        Ok(Self { cluster, secrets, seed })
+    }
+
+    /// Lists one mirror for each of `addresses`, with a majority as `agree`. Their ids count on from the
+    /// validators', and mirror I is called `mirror-I`. An error has the problem and its remedy.
+    pub fn with_mirrors(self, addresses: Vec<Addresses>) -> Result<Self, (String, String)> {
+        let majority = if addresses.is_empty() { 0 } else { addresses.len() / 2 + 1 };
+        let mirror = |(id, addresses)| {
+            let operator = Operator { name: format!("mirror-{id}"), contact: String::new() };
+            Mirror {
+                node: Node { id, operator, addresses },
+                signing_key: self.mirror_key(id).public(),
+            }
+        };
+        let mirrors =
+            (self.secrets.len() as u16..).map(NodeId).zip(addresses).map(mirror).collect();
+        Ok(Self { cluster: self.cluster.with_mirrors(mirrors, majority as u8)?, ..self })
+    }
+
+    /// Makes `folder` mirror `id`, with its key and `file` as its `node.toml`, whose path is returned.
+    pub fn create_mirror(
+        &self,
+        id: NodeId,
+        folder: &Path,
+        file: &NodeFile,
+    ) -> Result<PathBuf, FileError> {
+        create_mirror(folder, file, &self.mirror_key(id))
+    }
+
+    /// The secret of mirror `id`.
+    pub fn mirror_key(&self, id: NodeId) -> MirrorKey {
+        let hasher = Hasher::new(b"tidelog/dealt-mirrors/");
+        MirrorKey::new(hasher.bytes(&self.seed).bytes(&id.0.to_be_bytes()).finish().0)
     }
 
     /// Writes the cluster file.

@@ -21,20 +21,28 @@ pub fn create_validator(
     id: ValidatorId,
     secrets: &SecretKeys,
 ) -> Result<PathBuf, FileError> {
-    let (key, path) = (folder.join(&file.key), folder.join(NODE_FILE));
-    let exists = |path: &Path| path.try_exists().map_err(|error| cannot_write(path, error));
-    if exists(&key)? {
+    let key = folder.join(&file.key);
+    if key.try_exists().map_err(|error| cannot_write(&key, error))? {
         let found: SecretKeys = read_secret(&key)?;
         if found.member() != secrets.member() || found.coin != secrets.coin {
-            let remedy = "use a folder that holds no keys yet";
-            return Err(FileError::new(&key, "it holds other keys", remedy));
+            return Err(other_keys(&key));
         }
     } else {
         let settings = Settings::new(committee.id(), id, committee.thresholds());
         write_genesis(&folder.join(&file.data), &settings)?;
         write_secret(&key, secrets)?;
     }
-    if !exists(&path)? {
+    complete_folder(folder, file)
+}
+
+pub(super) fn other_keys(key: &Path) -> FileError {
+    FileError::new(key, "it holds other keys", "use a folder that holds no keys yet")
+}
+
+/// Writes the [`NODE_FILE`], unless there is one, and returns its path.
+pub(super) fn complete_folder(folder: &Path, file: &NodeFile) -> Result<PathBuf, FileError> {
+    let path = folder.join(NODE_FILE);
+    if !path.try_exists().map_err(|error| cannot_write(&path, error))? {
         let text = toml::to_string(file).map_err(|error| cannot_write(&path, error))?;
         write_file(&path, format!("# docs/operations.md describes every key.\n{text}"))?;
     }

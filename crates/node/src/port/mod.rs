@@ -14,6 +14,7 @@
 //! attached, and in between clients are told to come back.
 
 mod access;
+mod attester;
 mod batch_cache;
 mod carrying;
 mod config;
@@ -45,6 +46,7 @@ mod topic_read;
 mod unproven;
 
 pub use self::access::connection_limit;
+pub use self::attester::Attester;
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;
 pub use self::member_metrics::OverviewSource;

@@ -26,6 +26,8 @@ pub enum Rejection {
     Method,
     #[error("this validator only votes, and does not download the log; read at another validator")]
     VoteOnly,
+    #[error("this is a mirror, which only serves reads; submit at a validator")]
+    Mirror,
     /// Nothing was done, and the same request may well succeed in a moment.
     #[error("{0}; try again shortly, or at another validator")]
     Busy(String),
@@ -88,7 +90,9 @@ impl Rejection {
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, Code::NotFound),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
-            Self::VoteOnly => (StatusCode::MISDIRECTED_REQUEST, Code::FailedPrecondition),
+            Self::VoteOnly | Self::Mirror => {
+                (StatusCode::MISDIRECTED_REQUEST, Code::FailedPrecondition)
+            }
             Self::Busy(_) => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
             Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),

@@ -1,5 +1,6 @@
 //! Opens the port, and connects it to the validator behind it.
 
+use super::attester::Attester;
 use super::carrying::Streams;
 use super::config::PortConfig;
 use super::error::PortError;
@@ -44,6 +45,8 @@ pub struct Backend {
     pub log: Reader,
     /// For the blocks, and the validator's own recent batches.
     pub store: Arc<Store>,
+    /// Only a mirror has one.
+    pub attester: Option<Arc<Attester>>,
 }
 
 /// The open port. Dropping it closes every connection.
@@ -118,7 +121,8 @@ impl Port {
 
     /// Serves from `backend` from now on. This needs a tokio runtime.
     pub fn attach(&self, backend: Backend) {
-        let Backend { inputs, events, ordered, is_cut_over, verifier, log, store } = backend;
+        let Backend { inputs, events, ordered, is_cut_over, verifier, log, store, attester } =
+            backend;
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone()));
         let order = OrderProofs { store: store.clone(), acks: acks.clone() };
@@ -144,6 +148,7 @@ impl Port {
             log,
             order,
             topics,
+            attester,
         }));
     }
 }

@@ -1,5 +1,6 @@
 //! What the handlers of all requests share.
 
+use super::attester::Attester;
 use super::carrying::Streams;
 use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
@@ -32,11 +33,19 @@ pub struct Services {
     pub log: Reader,
     pub order: OrderProofs,
     pub topics: TopicIndexes,
+    /// Only a mirror has one.
+    pub attester: Option<Arc<Attester>>,
 }
 
 impl Services {
+    /// Fails at a mirror, which has no lane for what is submitted.
+    pub fn require_seat(&self) -> Result<(), Rejection> {
+        if self.attester.is_some() { Err(Rejection::Mirror) } else { Ok(()) }
+    }
+
     /// Whether `transaction` may be submitted as plain bytes: nobody should take its receipt for a payment's.
     pub fn check_plain(&self, transaction: &Bytes) -> Result<(), Rejection> {
+        self.require_seat()?;
         Rejection::check_unsigned(transaction, self.is_cut_over.load(Relaxed))
     }
 }
