@@ -362,7 +362,7 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
     status.queue_limit_bytes = summary.queue_limit_bytes as u64;
     status.accused.extend(summary.accused.iter().map(|id| u32::from(id.0)));
     status.set_state(match summary.state {
-        VotingState::Checking => State::Starting,
+        VotingState::Checking | VotingState::Mirroring => State::Starting,
         VotingState::Recovering { .. } => State::Recovering,
         VotingState::Voting => State::Voting,
     });

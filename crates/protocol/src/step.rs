@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, BlockNumber, Chunk, Digest, FullBlock, Generation, Header, Height, OrderProof, Pages,
-    Slot, ValidatorId, ValidatorSet,
+    Batch, BlockNumber, Chunk, Digest, FullBlock, Generation, Header, Height, NodeId, OrderProof,
+    Pages, Slot, ValidatorId, ValidatorSet,
 };
 
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
-use crate::wire::{Message, WitnessStamp};
+use crate::wire::{FeedAnswer, FeedRequest, Message, SharedBarrier, WitnessStamp};
 
 /// The ordering half of a validator, as its driver sees it. Time is any steadily rising duration.
 pub trait Ordering: Send {
@@ -70,6 +70,20 @@ pub enum Input {
         from: ValidatorId,
         /// What it sent.
         message: Message,
+    },
+    /// A mirror asks something of this validator's [`Feed`](crate::Feed).
+    FromMirror {
+        /// The mirror at the other end.
+        from: NodeId,
+        /// What it wants.
+        request: FeedRequest,
+    },
+    /// A validator's feed tells this mirror's [`Follower`](crate::Follower) something.
+    FromFeed {
+        /// The validator at the other end.
+        from: ValidatorId,
+        /// What it sent.
+        answer: FeedAnswer,
     },
     /// A connection to the peer is new, so that what was sent before may be lost.
     Connected(ValidatorId),
@@ -134,6 +148,10 @@ pub struct Step {
     pub after_sync: Vec<Outgoing>,
     /// To send at once. None of these commits the sender to anything.
     pub now: Vec<Outgoing>,
+    /// A validator's answers to mirrors, to send together with `after_sync`.
+    pub to_mirrors: Vec<(NodeId, FeedAnswer)>,
+    /// A mirror's requests, to send at once.
+    pub to_feeds: Vec<(ValidatorId, FeedRequest)>,
     /// To announce together with `after_sync`.
     pub events: Vec<Event>,
     /// To give the witness once `writes` are durable, in place of any earlier one.
@@ -233,6 +251,13 @@ pub enum Event {
         /// Every transaction that was saved before the barrier was asked for lies before this.
         slot: Slot,
     },
+    /// The same at a mirror, whose nonce is one leaf of that of a validator's barrier.
+    BarrierShared {
+        /// Which one.
+        ticket: Ticket,
+        /// Its slot, and the path from the mirror's nonce to the header's.
+        barrier: SharedBarrier,
+    },
     /// A block is durable. After a fast-forward, it does not follow the last one announced.
     Block(Arc<FullBlock>),
 }
@@ -249,6 +274,9 @@ pub enum Refusal {
     /// The submission is empty or too large, or holds a transaction that is.
     #[error("a submission holds 1 byte to 2 MB, in transactions of 1 byte to 1 MB")]
     Malformed,
+    /// It has no lane.
+    #[error("this is a mirror, which only serves reads: submit to a validator")]
+    Mirror,
 }
 
 /// Whether a validator votes.
@@ -263,6 +291,8 @@ pub enum VotingState {
     },
     /// It takes a full part.
     Voting,
+    /// It is a mirror, and never votes.
+    Mirroring,
 }
 
 /// How things stand, for operators and tests.

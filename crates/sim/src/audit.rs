@@ -23,6 +23,7 @@ use tidelog_core::{
     ValidatorSet, Verifier,
 };
 use tidelog_protocol::retrieval::Entry;
+use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{CarryNews, Event, Refusal, Ticket};
 
 use crate::chains::Chains;
@@ -157,7 +158,8 @@ impl Audit {
                 self.outcomes[ticket.0 as usize].accepted = Some((root, first_index));
                 self.by_root.entry((who, root)).or_default().push(ticket.0 as usize);
             }
-            Event::BarrierPassed { ticket, slot } => {
+            Event::BarrierPassed { ticket, slot }
+            | Event::BarrierShared { ticket, barrier: SharedBarrier { slot, .. } } => {
                 let outcome = &mut self.outcomes[ticket.0 as usize];
                 assert!(slot >= outcome.floor, "no stale reads: {outcome:?} passed at slot {slot}");
                 outcome.saved = Some(Position { slot, index: 0 });

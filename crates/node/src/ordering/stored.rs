@@ -63,7 +63,7 @@ pub fn stage(commit: &mut Commit, write: Write) {
     }
 }
 
-struct Stored(Arc<Store>);
+pub(super) struct Stored(pub Arc<Store>);
 
 impl Storage for Stored {
     fn block(&self, number: BlockNumber) -> Result<Option<Arc<FullBlock>>, Unreadable> {
@@ -95,6 +95,6 @@ impl Storage for Stored {
     }
 }
 
-fn unreadable(error: tidelog_store::Error) -> Unreadable {
+pub(super) fn unreadable(error: tidelog_store::Error) -> Unreadable {
     Unreadable(error.to_string())
 }

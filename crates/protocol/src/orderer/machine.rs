@@ -352,6 +352,7 @@ impl Ordering for Orderer {
             Input::Barrier { ticket, nonce } => {
                 self.admit(ticket, |it| it.owner.pending.add_barrier(ticket, nonce))
             }
+            Input::FromMirror { .. } | Input::FromFeed { .. } => {}
             Input::Prove { slot, block } => {
                 if let Some(block) = self.ledger.block(block).filter(|it| it.block.contains(slot)) {
                     self.ledger.prove(cx, &block, slot);

@@ -1,6 +1,7 @@
 //! What validators say to each other about the order.
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, DecodeError};
 use tidelog_core::{Quota, Thresholds, chunk_size};
@@ -68,6 +69,14 @@ pub enum Unheard {
     Malformed(#[from] DecodeError),
 }
 
+/// What follows the epoch in `bytes`, if that is `epoch`.
+pub(super) fn of_epoch<T: DeserializeOwned>(bytes: &[u8], epoch: u64) -> Result<T, Unheard> {
+    match codec::decode_start(bytes)? {
+        other if epoch != other => Err(Unheard::OtherEpoch(other)),
+        _ => Ok(codec::decode::<(u64, T)>(bytes)?.1),
+    }
+}
+
 impl Message {
     /// Its bytes on the wire, which begin with the sender's `epoch` (rule J4).
     pub fn to_wire(&self, epoch: u64) -> Bytes {
@@ -76,10 +85,7 @@ impl Message {
 
     /// The message in `bytes`, if it is of `epoch`. Nothing but the epoch is read of any other.
     pub fn from_wire(bytes: &[u8], epoch: u64) -> Result<Self, Unheard> {
-        match codec::decode_start(bytes)? {
-            other if epoch != other => Err(Unheard::OtherEpoch(other)),
-            _ => Ok(codec::decode::<(u64, Self)>(bytes)?.1),
-        }
+        of_epoch(bytes, epoch)
     }
 
     /// The connection that it travels on.

@@ -192,6 +192,7 @@ impl Task {
                     self.tracker.saved(Arc::new(order));
                 }
             }
+            Event::BarrierShared { .. } => {}
             Event::BarrierPassed { ticket, slot } => self.barriers.passed(ticket, slot),
             Event::Block(_) | Event::Carried(..) => {}
         }

@@ -1,0 +1,25 @@
+//! Joining the two ends of mirroring to their stores (rule U1).
+
+use std::sync::Arc;
+
+use tidelog_core::{FullBlock, NodeId, Verifier};
+use tidelog_protocol::{Feed, Follower, Ordering, Setup, Unreadable};
+use tidelog_store::Store;
+
+use super::stored::{Stored, unreadable};
+
+/// Has a validator's `orderer` answer mirrors too.
+pub fn feed(orderer: Box<dyn Ordering>, store: &Arc<Store>, setup: &Setup) -> Box<dyn Ordering> {
+    Box::new(Feed::new(orderer, setup.signer.clone(), Box::new(Stored(store.clone())), setup.seed))
+}
+
+/// What mirror `me` runs in place of an orderer, and the newest block for retrieval. It has promised
+/// nothing, so any `store` will do, however old or empty. After an error, reopen that and try again.
+pub fn follow(
+    store: &Arc<Store>,
+    verifier: Arc<dyn Verifier>,
+    me: NodeId,
+) -> Result<(Follower, Option<Arc<FullBlock>>), Unreadable> {
+    let newest = store.blocks().newest().map_err(unreadable)?;
+    Ok((Follower::new(verifier, me, Box::new(Stored(store.clone())), newest.clone()), newest))
+}

@@ -1,0 +1,230 @@
+//! What a mirror runs in place of an orderer (rule U1).
+//!
+//! It is given no key, and writes nothing but blocks. So it promises nothing, and can start from any
+//! disk, an empty or an old one too.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_core::{
+    Ack, BlockNumber, FullBlock, Generation, Height, NodeId, Slot, Thresholds, ValidatorId,
+    Verifier,
+};
+
+use super::acks::{Acked, Acks};
+use super::barriers::Barriers;
+use super::blocks::Blocks;
+use crate::step::{Event, Input, Ordering, Refusal, Step, Storage, Summary, VotingState, Write};
+use crate::timer::Timer;
+use crate::wire::{FeedAnswer, FeedRequest};
+
+/// How often it renews its lease with every validator.
+const RENEW: Duration = Duration::from_secs(3);
+/// Acks on new blocks come by themselves. It asks for them only after this long without a block.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// The blocks that stay in memory, where barriers are looked for.
+const RECENT: usize = 64;
+
+/// Learns the order from the validators' acks, without taking part in it. See [`Ordering`].
+pub struct Follower {
+    thresholds: Thresholds,
+    epoch: u64,
+    storage: Box<dyn Storage>,
+    acks: Acks,
+    blocks: Blocks,
+    barriers: Barriers,
+    /// Rising, and never empty. The last is the head.
+    recent: VecDeque<Arc<FullBlock>>,
+    /// The slots whose proofs wait for acks, by their blocks.
+    to_prove: BTreeMap<BlockNumber, BTreeSet<Slot>>,
+    /// The block that it last asked about because it was behind.
+    target: BlockNumber,
+    renew_at: Duration,
+    /// Since when it has known of a newer block than its head, without getting one.
+    behind_since: Option<Duration>,
+    now: Duration,
+    deadline: Duration,
+    step: Step,
+}
+
+impl Follower {
+    /// The follower of mirror `me`, which goes on from the `newest` block in `storage`.
+    pub fn new(
+        verifier: Arc<dyn Verifier>,
+        me: NodeId,
+        storage: Box<dyn Storage>,
+        newest: Option<Arc<FullBlock>>,
+    ) -> Self {
+        let thresholds = verifier.thresholds();
+        Self {
+            thresholds,
+            epoch: verifier.epoch(),
+            storage,
+            acks: Acks::new(verifier),
+            blocks: Blocks::new(thresholds),
+            barriers: Barriers::new(me, thresholds),
+            recent: [newest.unwrap_or_else(|| Arc::new(FullBlock::genesis(thresholds)))].into(),
+            to_prove: BTreeMap::new(),
+            target: BlockNumber(0),
+            renew_at: Duration::ZERO,
+            behind_since: None,
+            now: Duration::ZERO,
+            deadline: Duration::ZERO,
+            step: Step::default(),
+        }
+    }
+
+    fn head(&self) -> &FullBlock {
+        self.recent.back().expect("there is always a head")
+    }
+
+    fn send(&mut self, to: impl IntoIterator<Item = ValidatorId>, request: FeedRequest) {
+        self.step.to_feeds.extend(to.into_iter().map(|validator| (validator, request)));
+    }
+
+    fn receive(&mut self, from: ValidatorId, answer: FeedAnswer) {
+        match answer {
+            FeedAnswer::Ack(number, hash, signature) => {
+                let ack = Ack { signer: from, signature, epoch: self.epoch };
+                if let Some(acked) = self.acks.add(self.now, number, hash, ack) {
+                    self.on_acked(number, &acked);
+                } else if self.blocks.asks_early(self.now, self.head().block.number, from, number) {
+                    self.send([from], FeedRequest::Block(number));
+                }
+            }
+            FeedAnswer::Block(full) => self.blocks.handle_block(self.now, from, *full),
+            FeedAnswer::NoBlock(number) => self.blocks.handle_refusal(self.now, from, number),
+            FeedAnswer::Barrier(barrier) => self.barriers.handle_answer(from, barrier),
+        }
+    }
+
+    fn on_acked(&mut self, number: BlockNumber, acked: &Acked) {
+        if number > self.head().block.number {
+            self.blocks.want(self.now, number, acked);
+        }
+        for slot in self.to_prove.remove(&number).into_iter().flatten() {
+            self.announce_saved(slot, number, acked);
+        }
+    }
+
+    fn announce_saved(&mut self, slot: Slot, number: BlockNumber, acked: &Acked) {
+        let full = self.storage.block(number).ok().flatten();
+        let proof = full.and_then(|full| full.prove(slot, acked.acks.clone()));
+        self.step.events.extend(proof.map(Event::Saved));
+    }
+
+    fn prove(&mut self, slot: Slot, number: BlockNumber) {
+        if let Some(acked) = self.acks.on(number).cloned() {
+            return self.announce_saved(slot, number, &acked);
+        }
+        self.acks.want(number, self.now);
+        self.to_prove.entry(number).or_default().insert(slot);
+        self.to_prove.retain(|number, _| self.acks.is_wanted(*number));
+    }
+
+    fn apply(&mut self, full: Arc<FullBlock>) {
+        self.step.writes.push(Write::Block(full.clone()));
+        self.step.events.push(Event::Block(full.clone()));
+        self.recent.push_back(full);
+        if self.recent.len() > RECENT {
+            self.recent.pop_front();
+        }
+        self.behind_since = None;
+    }
+
+    /// Validators that are far apart ack different blocks. Then it names one for all to ack.
+    fn catch_up(&mut self, timer: &mut Timer) {
+        let (head, cluster_block) = (self.head().block.number, self.acks.cluster_block());
+        if cluster_block <= head {
+            self.behind_since = None;
+            return;
+        }
+        let since = *self.behind_since.get_or_insert(self.now);
+        let has_target = self.target > head && self.acks.is_wanted(self.target);
+        if timer.reached(since + PATIENCE) && !has_target && !self.blocks.is_busy() {
+            self.target = cluster_block;
+            self.acks.want(cluster_block, self.now);
+        }
+    }
+}
+
+impl Ordering for Follower {
+    fn handle(&mut self, now: Duration, input: Input) {
+        self.now = now;
+        let mut refuse = |ticket, why| self.step.events.push(Event::Refused { ticket, why });
+        match input {
+            Input::FromFeed { from, answer } if self.thresholds.contains(from) => {
+                self.receive(from, answer)
+            }
+            Input::Connected(peer) if self.thresholds.contains(peer) => {
+                self.send([peer], FeedRequest::Follow)
+            }
+            Input::Submit { ticket, .. } => refuse(ticket, Refusal::Mirror),
+            Input::Barrier { ticket, nonce } => {
+                self.barriers.add(ticket, nonce).unwrap_or_else(|why| refuse(ticket, why))
+            }
+            Input::Prove { slot, block } => self.prove(slot, block),
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, now: Duration) -> Step {
+        self.now = now;
+        let timer = &mut Timer { now, next: None };
+        if now >= self.renew_at {
+            self.renew_at = now + RENEW;
+            self.send(self.thresholds.validators(), FeedRequest::Follow);
+        }
+        while let Some(full) = self.blocks.take(now) {
+            self.apply(full);
+        }
+        self.catch_up(timer);
+        let ordered = self.head().block.end_slot();
+        let nonce_at = |slot| self.recent.iter().find_map(|full| Some(full.header(slot)?.nonce));
+        self.step.events.extend(self.barriers.check(ordered, nonce_at));
+
+        for (number, to) in self.acks.poll(timer) {
+            self.send(to.iter(), FeedRequest::Ack(number));
+        }
+        for (to, number) in self.blocks.poll(timer) {
+            self.send([to], FeedRequest::Block(number));
+        }
+        if let Some((challenge, to)) = self.barriers.poll(timer) {
+            self.send(to.iter(), FeedRequest::Barrier(challenge));
+        }
+        self.deadline = timer.next.map_or(self.renew_at, |next| next.min(self.renew_at));
+        mem::take(&mut self.step)
+    }
+
+    fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    fn summary(&self) -> Summary {
+        let head = self.head().block;
+        Summary {
+            state: VotingState::Mirroring,
+            disk_was_old: 0,
+            awaits_witness: false,
+            is_only_a_copy: false,
+            block: head.number,
+            first_needed_block: BlockNumber(u64::MAX),
+            is_cut_over: head.accounts_root.is_some(),
+            restore_block: Some(BlockNumber(0)),
+            ordered: head.end_slot(),
+            restore_to: Slot(0),
+            chunk_losses: self.storage.chunk_losses(),
+            cluster_block: self.acks.cluster_block().max(head.number),
+            generation: Generation(0),
+            height: Height(0),
+            queued_bytes: 0,
+            queue_limit_bytes: 0,
+            unordered_chunk_bytes: 0,
+            stalled: self.behind_since.map_or(Duration::ZERO, |since| self.now - since),
+            accused: Vec::new(),
+            ignored: self.acks.ignored(self.now),
+        }
+    }
+}
