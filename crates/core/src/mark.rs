@@ -25,13 +25,27 @@ impl Mark {
         let part = header.payer()?.part;
         Some(Self { before, account: part.account, key: part.term.key, topics: part.topics })
     }
+
+    /// The first part of its leaf, given the digest of its header.
+    pub fn counted(&self, header: &Digest) -> Digest {
+        Hasher::new(b"tidelog/counted/").digest(header).digest(&self.before).finish()
+    }
 }
 
 /// The leaf under a block's `slots_root`. A marked one is longer than any other, so neither can pass
 /// for the other.
 pub(crate) fn slot_leaf(header: &Digest, mark: Option<Mark>) -> Digest {
-    let Some(Mark { before, account, key, topics }) = mark else { return merkle::leaf(&header.0) };
-    let counted = Hasher::new(b"tidelog/counted/").digest(header).digest(&before).finish();
+    let Some(mark) = mark else { return merkle::leaf(&header.0) };
+    marked_leaf(&mark.counted(header), mark.account, mark.key, &mark.topics)
+}
+
+/// A marked leaf, from the parts of it that a payee needs.
+pub(crate) fn marked_leaf(
+    counted: &Digest,
+    account: Account,
+    key: KeyNumber,
+    topics: &Digest,
+) -> Digest {
     let [account, key] = [account.0, key.0].map(|number| u64::from(number).to_be_bytes());
     merkle::leaf(&[&counted.0[..], &account, &key, &topics.0].concat())
 }

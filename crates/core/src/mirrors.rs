@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::fixed;
 use crate::signing::parse_key;
-use crate::{Digest, Node, NodeId, Signature, Statement, Verifier};
+use crate::{Node, NodeId};
 
 /// One mirror.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,30 +38,6 @@ pub enum MirrorsError {
     /// A key is malformed, or would let one mirror count twice.
     #[error("mirror {0} has a malformed key, or that of an earlier mirror")]
     Key(NodeId),
-}
-
-/// One mirror's signature on [`Statement::Attest`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Attestation {
-    /// Who signed.
-    pub mirror: NodeId,
-    /// The signature.
-    pub signature: Signature,
-}
-
-/// Why attestations do not vouch for a block's leaves.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum AttestationError {
-    /// No number of mirrors is enough.
-    #[error("`agree` is not set, so readers do not rely on mirrors")]
-    NotReliedOn,
-    /// There are fewer than `agree`.
-    #[error("{0} mirrors must attest")]
-    TooFew(usize),
-    /// One is forged, repeated, or of another epoch.
-    #[error("the attestation of node {0} is repeated, or not a listed mirror's signature")]
-    False(NodeId),
 }
 
 impl Mirrors {
@@ -96,32 +72,6 @@ impl Mirrors {
     /// How many must attest to a block, if readers rely on mirrors at all.
     pub fn agree(&self) -> Option<usize> {
         (self.1 > 0).then_some(self.1.into())
-    }
-
-    /// Requires that `agree` of them attest, in the verifier's cluster and epoch, that the slots of
-    /// `block` have these `leaves`, and that no attestation is false.
-    pub fn verify(
-        &self,
-        verifier: &dyn Verifier,
-        block: Digest,
-        leaves: Digest,
-        attestations: &[Attestation],
-    ) -> Result<(), AttestationError> {
-        let needed = self.agree().ok_or(AttestationError::NotReliedOn)?;
-        if attestations.len() < needed {
-            return Err(AttestationError::TooFew(needed));
-        }
-        let statement = Statement::Attest { block, leaves };
-        let (message, mut seen) =
-            (statement.message(&verifier.cluster(), verifier.epoch()), BTreeSet::new());
-        for Attestation { mirror, signature } in attestations {
-            let listed = self.iter().find(|it| it.node.id == *mirror);
-            let key = listed.and_then(|it| parse_key(&it.signing_key));
-            if !seen.insert(mirror) || !key.is_some_and(|key| signature.is_by(&key, &message.0)) {
-                return Err(AttestationError::False(*mirror));
-            }
-        }
-        Ok(())
     }
 }
 

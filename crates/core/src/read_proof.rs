@@ -122,21 +122,33 @@ impl ChainLink {
             marks,
         }
     }
+
+    /// The tree whose root must be the block's `slots_root`.
+    pub(crate) fn tree(&self) -> Tree {
+        let leaf = |(at, header)| slot_leaf(header, self.marks.get(&at).copied());
+        Tree::new((0..).zip(&self.headers).map(leaf).collect())
+    }
+}
+
+impl Block {
+    /// The last of `blocks` if each is the parent of the next, so that acks on it prove them all.
+    pub fn last_of_chain(blocks: &[Self]) -> Result<&Self, ProofError> {
+        let is_chain = blocks.is_sorted_by(|one, next| one.hash() == next.parent);
+        blocks.last().filter(|_| is_chain).ok_or(ProofError::BrokenChain)
+    }
 }
 
 impl ChainProof {
     /// Checks all but the acks, and returns the statement that they must sign.
     pub fn verify_links(&self) -> Result<Statement, ProofError> {
-        for ChainLink { block, headers, marks } in &self.links {
-            let leaves = (0..).zip(headers).map(|(at, it)| slot_leaf(it, marks.get(&at).copied()));
+        for link @ ChainLink { block, headers, marks } in &self.links {
             let has_stray_mark = marks.keys().any(|at| *at as usize >= headers.len());
-            if has_stray_mark || Tree::new(leaves.collect()).root() != block.slots_root {
+            if has_stray_mark || link.tree().root() != block.slots_root {
                 return Err(ProofError::Path("header"));
             }
         }
-        let chained = self.links.is_sorted_by(|a, b| a.block.hash() == b.block.parent);
-        let last = self.links.last().filter(|_| chained).ok_or(ProofError::BrokenChain)?;
-        Ok(last.block.statement())
+        let blocks = Vec::from_iter(self.links.iter().map(|link| link.block));
+        Ok(Block::last_of_chain(&blocks)?.statement())
     }
 
     /// The digest of the header that it lists at `slot`.

@@ -56,12 +56,12 @@ pub enum Statement {
         /// The view in it.
         view: View,
     },
-    /// A mirror's attestation: I have judged every batch of this block (rule U5).
+    /// An attestation: I have judged every batch of this block (rule U5).
     Attest {
         /// The block's hash.
         block: Digest,
-        /// The root of the tree over the [leaves](crate::Leaf) of its slots.
-        leaves: Digest,
+        /// The root of the [tree](crate::Attestation::tree) over the topics roots of its slots.
+        topics: Digest,
     },
     /// An approval: my operator wants this charter to follow the present one (rule H2).
     Approve {
@@ -99,7 +99,7 @@ impl Statement {
                 kind(7).number(instance.0).number(view.0).number(lock)
             }
             Self::Coin { instance, view } => kind(8).number(instance.0).number(view.0),
-            Self::Attest { block, leaves } => kind(9).digest(block).digest(leaves),
+            Self::Attest { block, topics } => kind(9).digest(block).digest(topics),
             Self::Approve { charter } => kind(10).digest(charter),
             Self::Handover { block, charter } => kind(11).digest(block).digest(charter),
         }

@@ -135,6 +135,11 @@ impl TopicIndex {
         root(self.topics.len(), &self.tree.root())
     }
 
+    /// The root of a batch that lists nothing.
+    pub fn empty_root() -> Digest {
+        root(0, &Tree::new(Vec::new()).root())
+    }
+
     /// About how much memory it takes, apart from the batch.
     pub fn bytes(&self) -> usize {
         let tree = 2 * size_of::<Digest>() * self.topics.len();
@@ -227,7 +232,7 @@ impl TopicProof {
     pub fn root(&self, topic: &[u8]) -> Result<Digest, ProofError> {
         let (first, size) = (self.first as usize, self.size as usize);
         let spans_the_topic = match (&self.payments[..], &self.neighbours[..]) {
-            ([], []) => return Ok(root(0, &Tree::new(Vec::new()).root())),
+            ([], []) => return Ok(TopicIndex::empty_root()),
             ([], [only]) if *only.topic > *topic => first == 0,
             ([], [only]) => *only.topic < *topic && first + 1 == size,
             ([], [before, after]) => *before.topic < *topic && *topic < *after.topic,

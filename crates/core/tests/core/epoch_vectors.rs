@@ -1,6 +1,6 @@
 //! Makes `docs/vectors/epochs.json`. Run with `UPDATE_VECTORS=1` to write it anew.
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tidelog_core::*;
 
 use crate::epochs::*;
@@ -14,7 +14,7 @@ fn the_formats_of_epochs_are_those_of_the_published_vectors() {
         handover(founding, &epochs.secrets[..3], &second),
         handover(&second, &secrets[1..], &third),
     ];
-    let (verifier, block, leaves) = (committee(&second), handovers[1].block, Digest::of(b"leaves"));
+    let (verifier, block, topics) = (committee(&second), handovers[1].block, Digest::of(b"leaves"));
     let acks = sign(&second, &secrets[2..], block.statement());
     let vectors = json!({
         "cluster_id": founding.hash(),
@@ -28,13 +28,8 @@ fn the_formats_of_epochs_are_those_of_the_published_vectors() {
             "block_hash": block.hash(),
             "order_acks": acks,
             "order_acks_in_postcard": hex::encode(codec::encode(&acks)),
-            "leaves": leaves,
-            "attestations": ([4, 6].map(|id| attest(id, &*verifier, block.hash(), leaves))),
+                        "attestations_of_mirrors_4_and_6": ([4, 6].map(|id| attest(id, &*verifier, &block, topics))),
         },
     });
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors/epochs.json");
-    if std::env::var_os("UPDATE_VECTORS").is_some() {
-        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
-    }
-    assert_eq!(vectors, serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap());
+    crate::golden::assert_published("vectors/epochs.json", &vectors);
 }

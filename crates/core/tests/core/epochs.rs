@@ -34,11 +34,16 @@ pub fn mirror(id: u8) -> Mirror {
     Mirror { node: node(id.into()), signing_key }
 }
 
-pub fn attest(id: u8, verifier: &dyn Verifier, block: Digest, leaves: Digest) -> Attestation {
-    let message =
-        Statement::Attest { block, leaves }.message(&verifier.cluster(), verifier.epoch());
-    let signature = Signature(SigningKey::from_bytes(&[id; 32]).sign(&message.0).to_bytes());
-    Attestation { mirror: NodeId(id.into()), signature }
+pub fn attester(id: u8) -> Attester {
+    let Mirror { node, signing_key } = mirror(id);
+    Attester { id: node.id, name: node.operator.name, key: signing_key }
+}
+
+pub fn attest(id: u8, verifier: &dyn Verifier, block: &Block, topics: Digest) -> Attestation {
+    Attestation::sign(block, topics, |statement| {
+        let message = statement.message(&verifier.cluster(), verifier.epoch());
+        Signature(SigningKey::from_bytes(&[id; 32]).sign(&message.0).to_bytes())
+    })
 }
 
 /// A payer whose keys are given by their numbers and seeds.

@@ -81,11 +81,16 @@ fn the_formats_are_those_of_the_published_vectors() {
         },
         "topic_pages": (["", "bob", "carol", "zoe"].map(topic_page)),
     });
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+    assert_published("vectors.json", &vectors);
+}
+
+/// Compares `vectors` with that `file` under `docs/`, which `UPDATE_VECTORS=1` first writes anew.
+pub fn assert_published(file: &str, vectors: &serde_json::Value) {
+    let path = format!("{}/../../docs/{file}", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("UPDATE_VECTORS").is_some() {
-        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
+        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
     let published: serde_json::Value =
         serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
-    assert_eq!(vectors, published);
+    assert_eq!(*vectors, published);
 }

@@ -64,20 +64,14 @@ fn the_next_handover_counts_the_newcomer_and_not_the_leaver() {
 }
 
 #[test]
-fn leaves_need_as_many_different_listed_mirrors_as_must_agree() {
+fn an_attestation_holds_only_for_its_signer_block_root_and_epoch() {
     let epochs = Epochs::new();
-    let (second, block, leaves) = (epochs.second(), Digest([1; 32]), Digest([2; 32]));
-    let (mirrors, verifier) = (&second.terms().mirrors, &*committee(&second));
-    let by = |id| attest(id, verifier, block, leaves);
-    let verify = |attestations: &[_]| mirrors.verify(verifier, block, leaves, attestations);
-    assert_eq!(verify(&[by(4), by(6)]), Ok(()));
-    assert_eq!(verify(&[by(4)]), Err(AttestationError::TooFew(2)));
-
-    let of_other_leaves = attest(5, verifier, block, Digest::ZERO);
-    let of_another_epoch = attest(5, &*committee(&epochs.founding), block, leaves);
-    for wrong in [by(4), by(7), of_other_leaves, of_another_epoch] {
-        assert_eq!(verify(&[by(4), wrong]), Err(AttestationError::False(wrong.mirror)));
-    }
-    let unset = Mirrors::new(mirrors.iter().cloned().collect(), 0).unwrap();
-    assert_eq!(unset.verify(verifier, block, leaves, &[]), Err(AttestationError::NotReliedOn));
+    let (verifier, topics) = (&*committee(&epochs.second()), Digest([2; 32]));
+    let block = FullBlock::genesis(verifier.thresholds()).block;
+    let holds = |word: Attestation| word.is_by(&attester(4), verifier, &block);
+    assert!(holds(attest(4, verifier, &block, topics)));
+    assert!(!holds(attest(5, verifier, &block, topics)));
+    assert!(!holds(attest(4, verifier, &Block { cut: topics, ..block }, topics)));
+    assert!(!holds(Attestation { topics, ..attest(4, verifier, &block, Digest::ZERO) }));
+    assert!(!holds(attest(4, &*committee(&epochs.founding), &block, topics)));
 }

@@ -1,5 +1,6 @@
 //! The formats and checks, from outside the crate.
 
+mod attested;
 mod blocks;
 mod charters;
 mod coding;

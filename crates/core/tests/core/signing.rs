@@ -101,7 +101,7 @@ fn no_two_statements_are_signed_as_the_same_bytes() {
             Statement::Commit(ballot),
             Statement::ViewChange { instance, view, lock: (c == 1).then_some(View(d.into())) },
             Statement::Coin { instance, view },
-            Statement::Attest { block: digest, leaves: Digest([e; 32]) },
+            Statement::Attest { block: digest, topics: Digest([e; 32]) },
             Statement::Approve { charter: digest },
             Statement::Handover { block: digest, charter: Digest([e; 32]) },
         ]);

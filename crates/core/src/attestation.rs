@@ -1,0 +1,139 @@
+//! Attestations, and the signers whose attestations a payee relies on (rule U5).
+//!
+//! A signer attests to a block once, for all readers and topics. It signs the root of a tree that has the
+//! topics root of each of the block's slots.
+
+use serde::{Deserialize, Serialize};
+
+use crate::merkle::{self, Tree};
+use crate::signing::parse_key;
+use crate::{
+    Block, Cluster, Digest, Leaf, Mirrors, NodeId, Signature, Slot, Statement, TopicIndex, Verifier,
+};
+
+/// One signer's word on what a block's batches list under every topic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attestation {
+    /// The slot after the block's last. That names the block, since one with no slot is not attested.
+    pub end: Slot,
+    /// The root of [`Self::tree`].
+    pub topics: Digest,
+    /// The signature on [`Statement::Attest`].
+    pub signature: Signature,
+}
+
+impl Attestation {
+    /// The tree that is attested for a block whose slots have these `leaves`. An invalid batch has the root of
+    /// the empty index there, since it too lists nothing.
+    pub fn tree(leaves: &[Leaf]) -> Tree {
+        let topics =
+            |leaf: &Leaf| leaf.contents.map_or_else(TopicIndex::empty_root, |it| it.topics);
+        Tree::new(leaves.iter().map(|leaf| merkle::leaf(&topics(leaf).0)).collect())
+    }
+
+    /// Attests that the tree of `block` has the root `topics`.
+    pub fn sign(block: &Block, topics: Digest, sign: impl FnOnce(&Statement) -> Signature) -> Self {
+        let signature = sign(&Statement::Attest { block: block.hash(), topics });
+        Self { end: block.end_slot(), topics, signature }
+    }
+
+    /// Whether `signer` has made it for `block`, in the verifier's cluster and epoch.
+    pub fn is_by(&self, signer: &Attester, verifier: &dyn Verifier, block: &Block) -> bool {
+        let statement = Statement::Attest { block: block.hash(), topics: self.topics };
+        let message = statement.message(&verifier.cluster(), verifier.epoch());
+        parse_key(&signer.key).is_some_and(|key| self.signature.is_by(&key, &message.0))
+    }
+}
+
+/// A node that a payee takes attestations from: a mirror, or a validator that downloads the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attester {
+    /// Its number.
+    pub id: NodeId,
+    /// Its name in the cluster file.
+    pub name: String,
+    /// Its Ed25519 key.
+    pub key: [u8; 32],
+}
+
+/// The nodes that a payee relies on, and how many of them must attest to a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signers {
+    list: Vec<Attester>,
+    agree: usize,
+}
+
+/// Why a choice of signers is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SignersError {
+    /// No node has this name or number.
+    #[error("the cluster file has no mirror or validator `{0}`; give a signer's name or number")]
+    Unknown(String),
+    /// One node would count twice.
+    #[error("the signer {0} is named twice")]
+    Repeated(String),
+    /// `agree` is 0, or more than there are signers.
+    #[error("`agree` must be from 1 to the number of signers, which is {0}")]
+    Agree(usize),
+}
+
+impl Signers {
+    /// Checks that `agree` of `list` can attest, and that none of them would count twice.
+    pub fn new(list: Vec<Attester>, agree: usize) -> Result<Self, SignersError> {
+        for (at, signer) in list.iter().enumerate() {
+            if list[..at].iter().any(|it| it.id == signer.id || it.key == signer.key) {
+                return Err(SignersError::Repeated(signer.name.clone()));
+            }
+        }
+        if !(1..=list.len()).contains(&agree) {
+            return Err(SignersError::Agree(list.len()));
+        }
+        Ok(Self { list, agree })
+    }
+
+    /// A payee's default: all listed mirrors. `None` if the cluster does not set `agree`.
+    pub fn listed(mirrors: &Mirrors) -> Option<Self> {
+        Some(Self { list: attesters(mirrors).collect(), agree: mirrors.agree()? })
+    }
+
+    /// The nodes of `cluster` with these names or numbers. Unless `agree` is given, all must attest.
+    pub fn named(
+        cluster: &Cluster,
+        names: &[impl AsRef<str>],
+        agree: Option<usize>,
+    ) -> Result<Self, SignersError> {
+        let members = cluster.committee.membership().members.iter().zip(&cluster.operators);
+        let validators = (0..).zip(members).map(|(id, (member, operator))| Attester {
+            id: NodeId(id),
+            name: operator.name.clone(),
+            key: member.signing_key,
+        });
+        let nodes = Vec::from_iter(attesters(&cluster.mirrors).chain(validators));
+        let find = |name: &str| {
+            let by_number = || nodes.iter().find(|it| name.parse() == Ok(it.id.0));
+            let found = nodes.iter().find(|it| it.name == name).or_else(by_number);
+            found.cloned().ok_or_else(|| SignersError::Unknown(name.into()))
+        };
+        let list = names.iter().map(|name| find(name.as_ref())).collect::<Result<_, _>>()?;
+        Self::new(list, agree.unwrap_or(names.len()))
+    }
+
+    /// Each of them.
+    pub fn iter(&self) -> impl Iterator<Item = &Attester> + Clone {
+        self.list.iter()
+    }
+
+    /// How many must attest.
+    pub fn agree(&self) -> usize {
+        self.agree
+    }
+}
+
+fn attesters(mirrors: &Mirrors) -> impl Iterator<Item = Attester> {
+    mirrors.iter().map(|it| Attester {
+        id: it.node.id,
+        name: it.node.operator.name.clone(),
+        key: it.signing_key,
+    })
+}
