@@ -46,7 +46,7 @@ fn validator(number: u32) -> Result<ValidatorId, Malformed> {
     number.try_into().map(ValidatorId).map_err(|_| Malformed("validator"))
 }
 
-fn signature(bytes: &[u8]) -> Result<core::Signature, Malformed> {
+pub(crate) fn signature(bytes: &[u8]) -> Result<core::Signature, Malformed> {
     bytes.try_into().map(core::Signature).map_err(|_| Malformed("signature"))
 }
 
@@ -55,7 +55,7 @@ pub fn account(number: u32) -> Result<core::Account, Malformed> {
     number.try_into().map(core::Account).map_err(|_| Malformed("account"))
 }
 
-fn key_number(number: u32) -> Result<core::KeyNumber, Malformed> {
+pub(crate) fn key_number(number: u32) -> Result<core::KeyNumber, Malformed> {
     number.try_into().map(core::KeyNumber).map_err(|_| Malformed("key number"))
 }
 

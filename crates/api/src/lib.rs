@@ -1,6 +1,7 @@
 //! The messages and gRPC stubs of the client port, generated from `proto/`, and their conversions
 //! to and from the types of `tidelog-core`. Validators and clients both speak through this crate.
 
+mod attested;
 mod carrying;
 mod convert;
 mod footprint;

@@ -38,16 +38,7 @@ fn write_slot(slot: core::TopicSlot) -> TopicSlot {
     let Some(core::TopicContents { count, root, topic }) = slot.contents else {
         return TopicSlot { header, kind, ..TopicSlot::default() };
     };
-    let listed = |core::Listed { index, transaction }| Listed { index, transaction };
-    let leaf = |core::TopicLeaf { topic, list }| TopicLeaf { topic, list: bytes(&list) };
-    let topic = TopicProof {
-        payments: topic.payments.into_iter().map(listed).collect(),
-        neighbours: topic.neighbours.into_iter().map(leaf).collect(),
-        size: topic.size,
-        first: topic.first,
-        path: path(&topic.path),
-    };
-    TopicSlot { header, count, root: bytes(&root), topic: Some(topic), kind }
+    TopicSlot { header, count, root: bytes(&root), topic: Some(topic.into()), kind }
 }
 
 fn read_slot(slot: TopicSlot) -> Result<core::TopicSlot, Malformed> {
@@ -55,15 +46,37 @@ fn read_slot(slot: TopicSlot) -> Result<core::TopicSlot, Malformed> {
     let Some(topic) = slot.topic else {
         return Ok(core::TopicSlot { header, contents: None, kind });
     };
-    let listed = |Listed { index, transaction }| core::Listed { index, transaction };
-    let leaf = |TopicLeaf { topic, list }| Ok(core::TopicLeaf { topic, list: digest(&list)? });
-    let topic = core::TopicProof {
-        payments: topic.payments.into_iter().map(listed).collect(),
-        neighbours: topic.neighbours.into_iter().map(leaf).collect::<Result<_, _>>()?,
-        size: topic.size,
-        first: topic.first,
-        path: digests(&topic.path)?,
-    };
-    let contents = core::TopicContents { count: slot.count, root: digest(&slot.root)?, topic };
+    let (root, topic) = (digest(&slot.root)?, topic.try_into()?);
+    let contents = core::TopicContents { count: slot.count, root, topic };
     Ok(core::TopicSlot { header, contents: Some(contents), kind })
+}
+
+impl From<core::TopicProof> for TopicProof {
+    fn from(proof: core::TopicProof) -> Self {
+        let listed = |core::Listed { index, transaction }| Listed { index, transaction };
+        let leaf = |core::TopicLeaf { topic, list }| TopicLeaf { topic, list: bytes(&list) };
+        Self {
+            payments: proof.payments.into_iter().map(listed).collect(),
+            neighbours: proof.neighbours.into_iter().map(leaf).collect(),
+            size: proof.size,
+            first: proof.first,
+            path: path(&proof.path),
+        }
+    }
+}
+
+impl TryFrom<TopicProof> for core::TopicProof {
+    type Error = Malformed;
+
+    fn try_from(proof: TopicProof) -> Result<Self, Malformed> {
+        let listed = |Listed { index, transaction }| core::Listed { index, transaction };
+        let leaf = |TopicLeaf { topic, list }| Ok(core::TopicLeaf { topic, list: digest(&list)? });
+        Ok(Self {
+            payments: proof.payments.into_iter().map(listed).collect(),
+            neighbours: proof.neighbours.into_iter().map(leaf).collect::<Result<_, _>>()?,
+            size: proof.size,
+            first: proof.first,
+            path: digests(&proof.path)?,
+        })
+    }
 }

@@ -314,6 +314,7 @@ impl Reader {
             challenge: Bytes::copy_from_slice(challenge),
             topic: self.scope.topic.clone(),
             until: self.scope.until.unwrap_or_default().0,
+            ..ReadRequest::default()
         }
     }
 

@@ -14,6 +14,7 @@
 //! attached, and in between clients are told to come back.
 
 mod access;
+mod attested_read;
 mod attester;
 mod batch_cache;
 mod carrying;

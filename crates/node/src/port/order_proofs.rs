@@ -91,12 +91,27 @@ impl OrderProofs {
     }
 
     pub async fn chain(&self, span: Span) -> Result<ChainProof, Rejection> {
+        let (links, acks) = self.along(span, ChainLink::of).await?;
+        Ok(ChainProof { links, acks })
+    }
+
+    /// That `part` of each block of `span`, and the acks on the last.
+    pub async fn along<T: Send + 'static>(
+        &self,
+        span: Span,
+        part: fn(&FullBlock) -> T,
+    ) -> Result<(Vec<T>, Vec<Ack>), Rejection> {
         let (store, Span { first, last, acks }) = (self.store.clone(), span);
-        let link = move |number| block(&store, BlockNumber(number)).map(|it| ChainLink::of(&it));
-        let links: Option<_> =
-            off_runtime(move || (first.0..=last.number.0).map(link).collect()).await?;
+        let part = move |number| block(&store, BlockNumber(number)).map(|it| part(&it));
+        let parts: Option<_> =
+            off_runtime(move || (first.0..=last.number.0).map(part).collect()).await?;
         let lost = || Rejection::Unavailable("a block cannot be read here just now".into());
-        Ok(ChainProof { links: links.ok_or_else(lost)?, acks })
+        Ok((parts.ok_or_else(lost)?, acks))
+    }
+
+    /// The block of an ordered slot.
+    pub async fn block(&self, slot: Slot) -> Result<Block, Rejection> {
+        self.find(move |store| Some(block_of(store, slot)?.0.block)).await
     }
 
     async fn find<T: Send + 'static>(

@@ -22,6 +22,7 @@ use tidelog_listener::Charge;
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::attested_read::{ProvenBlocks, attestations};
 use super::order_proofs::{Span, Wanted};
 use super::permit::Permit;
 use super::read_rate::Bill;
@@ -63,7 +64,11 @@ pub struct ReadStream {
     /// What is said on reaching that end, if the reader must not take it for the end of the log.
     false_end: Option<Rejection>,
     topic: Option<Bytes>,
-    /// When the next page of that topic may be made.
+    /// Only if its pages are to rest on attestations.
+    attested: Option<ProvenBlocks>,
+    /// Whether the read is of attestations alone.
+    attestations: bool,
+    /// When the next page of the topic may be made.
     due: Instant,
     remaining: u64,
     first: bool,
@@ -103,6 +108,8 @@ impl ReadStream {
             named_end: request.until > 0,
             false_end: behind.filter(|_| is_plain).map(|why| not_caught_up(why, prefix, ordered)),
             topic: request.topic.clone(),
+            attested: (request.attested && request.proofs).then(ProvenBlocks::default),
+            attestations: request.attestations,
             due: Instant::now(),
             remaining: if request.limit == 0 { u64::MAX } else { request.limit },
             first: true,
@@ -148,7 +155,8 @@ impl ReadStream {
         let from = self.next;
         let filled = match self.topic.clone() {
             _ if over => None,
-            Some(topic) => self.topic_page(&topic, wait).await?,
+            _ if self.attestations => self.attestations_page().await?,
+            Some(topic) => self.topic_page(topic, wait).await?,
             None => self.whole_page(wait).await?,
         };
         if self.next == from && !over {
@@ -175,25 +183,46 @@ impl ReadStream {
         Ok(Some((Page { slots: self.slots(entries).await?, ..Page::default() }, charge)))
     }
 
+    async fn attestations_page(&mut self) -> Result<Option<(Page, Charge)>, Rejection> {
+        self.bill.admit().await;
+        let made = attestations(&self.services, self.next, self.remaining).await?;
+        self.remaining -= made.len() as u64;
+        self.next = made.last().map_or(self.next, |it| it.end);
+        let page =
+            Page { attestations: made.into_iter().map(Into::into).collect(), ..Page::default() };
+        self.bill.add(page.encoded_len());
+        // It must not wait for room: pages that fill the client's budget may be waiting for these very attestations.
+        let charge = self.permit.answers().overdraw(3 * page.encoded_len());
+        Ok(Some((page, charge)))
+    }
+
     async fn topic_page(
         &mut self,
-        topic: &[u8],
+        topic: Bytes,
         wait: bool,
     ) -> Result<Option<(Page, Charge)>, Rejection> {
         sleep_until(self.due).await;
-        let range = self.next..self.retrieved_until().await?;
+        let mut range = self.next..self.retrieved_until().await?;
+        let wanted = Wanted { transactions: u64::MAX, ..self.wanted(range.end) };
+        if let Some(blocks) = &mut self.attested {
+            in_time(wanted, blocks.cover(&self.services, &self.permit, wanted)).await??;
+            range.end = blocks.retrieved_until(&self.services, self.next).await?.min(range.end);
+        }
         let Some(mut charge) = self.charge(FETCH_BYTES, wait).await else { return Ok(None) };
         self.bill.begin(PAGE_BYTES);
         let (services, permit) = (&self.services, &self.permit);
-        let gather = Found::gather(services, permit, topic, range.clone(), self.remaining);
+        let gather = Found::gather(services, permit, &topic, range.clone(), self.remaining);
         let found = self.unless_deserted(gather).await??;
         charge.shrink_to(3 * found.bytes);
         let (end, payments) = (found.end(), found.payments);
         if end == range.end {
             self.due = Instant::now() + TOPIC_PAGE_EVERY;
         }
-        let page = if self.proofs {
-            let proven = self.in_time(found.prove(services)).await??;
+        let page = if let Some(blocks) = &mut self.attested {
+            let page = blocks.page(services, topic, found.into_proofs()).await?;
+            Page { attested: Some(page.into()), ..Page::default() }
+        } else if self.proofs {
+            let proven = in_time(wanted, found.prove(services)).await??;
             Page { topic: Some(proven.into()), ..Page::default() }
         } else {
             Page {
@@ -264,7 +293,7 @@ impl ReadStream {
             None => None,
         };
         let body = self.services.log.body(entry, self.permit.payer(Right::Read));
-        let body = self.in_time(body).await??;
+        let body = in_time(self.wanted(entry.slot().next()), body).await??;
         let proof = Some((&SlotProof { chain, header: entry.header, body }).into());
         Ok(SlotContent { slot: entry.slot().0, proof, ..SlotContent::default() })
     }
@@ -282,12 +311,15 @@ impl ReadStream {
             return Ok(until);
         }
         if self.next >= self.chained {
-            let (from, follow) = (self.next, self.end.is_none());
-            let wanted = Wanted { from, until, transactions: self.remaining, follow };
-            let span = self.in_time(self.services.order.span(wanted, &self.permit)).await??;
+            let wanted = self.wanted(until);
+            let span = in_time(wanted, self.services.order.span(wanted, &self.permit)).await??;
             (self.chained, self.unsent) = (span.end(), Some(span));
         }
         Ok(until.min(self.chained))
+    }
+
+    fn wanted(&self, until: Slot) -> Wanted {
+        Wanted { from: self.next, until, transactions: self.remaining, follow: self.end.is_none() }
     }
 
     /// Waits for slots that may have to come from peers.
@@ -304,13 +336,13 @@ impl ReadStream {
             }
         }
     }
+}
 
-    /// Waits for a proof that other validators must sign.
-    async fn in_time<T>(&self, proof: impl Future<Output = T>) -> Result<T, Rejection> {
-        let longest_wait = if self.end.is_some() { TIMEOUT } else { Duration::MAX };
-        let why = || format!("too few validators answer this one to prove slot {}", self.next);
-        timeout(longest_wait, proof).await.map_err(|_| Rejection::Unavailable(why()))
-    }
+/// Waits for a proof that other validators must sign.
+async fn in_time<T>(wanted: Wanted, proof: impl Future<Output = T>) -> Result<T, Rejection> {
+    let longest_wait = if wanted.follow { Duration::MAX } else { TIMEOUT };
+    let why = || format!("too few validators answer this one to prove slot {}", wanted.from);
+    timeout(longest_wait, proof).await.map_err(|_| Rejection::Unavailable(why()))
 }
 
 fn count(entry: &Entry) -> usize {

@@ -1,6 +1,6 @@
 //! One page of a read by topic (rule E7).
 //!
-//! With proofs, a page accounts for every slot that it covers, and waits for a checkpoint over them.
+//! With proofs, a page accounts for every slot that it covers, and waits for a checkpoint over them unless it is attested.
 //! Without, it has only the payments, and waits for nobody.
 
 use std::ops::Range;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_api::Match;
-use tidelog_core::{CheckpointProof, Position, Slot, TopicPage, TopicSlot, merkle};
+use tidelog_core::{CheckpointProof, Position, Slot, TopicPage, TopicProof, TopicSlot, merkle};
 use tokio::time::Instant;
 
 use super::permit::Permit;
@@ -88,6 +88,12 @@ impl Found {
     /// Whether any of the slots is before the cut-over.
     pub fn has_legacy(&self) -> bool {
         self.slots.iter().any(|it| it.kind.is_legacy())
+    }
+
+    /// The slots, with the proof of the topic in each. An invalid batch has that of an empty one.
+    pub fn into_proofs(self) -> (Range<Slot>, Vec<TopicProof>) {
+        let proof = |slot: TopicSlot| slot.contents.map(|it| it.topic).unwrap_or_default();
+        (self.first..self.end(), self.slots.into_iter().map(proof).collect())
     }
 
     /// Waits until f + 1 validators have retrieved these slots.

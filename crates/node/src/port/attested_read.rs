@@ -1,0 +1,119 @@
+//! Attestations, and the pages of a topic that rest on them (rule U5).
+//!
+//! Both take the leaves of a whole block, so a slot is served only once all of its block is retrieved. Neither
+//! reads a batch for that, or waits for another node's download. Attestations are signed on demand, and not stored.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidelog_core::merkle::Tree;
+use tidelog_core::{Ack, Attestation, AttestedPage, Block, BlockPart, ChainLink, Slot, TopicProof};
+use tidelog_store::Store;
+
+use super::order_proofs::Wanted;
+use super::permit::Permit;
+use super::rejection::Rejection;
+use super::shared::Services;
+use super::storage::{off_runtime, wait_until_retrieved};
+
+/// The most attestations in one page.
+const PAGE_BLOCKS: u64 = 256;
+
+/// The attestations of 1 to `limit` blocks, from the one that holds `from`.
+pub async fn attestations(
+    services: &Services,
+    from: Slot,
+    limit: u64,
+) -> Result<Vec<Attestation>, Rejection> {
+    let refusal = || Rejection::Invalid("only a mirror attests".into());
+    let attester = services.attester.clone().ok_or_else(refusal)?;
+    wait_until_retrieved(&services.log, from).await?;
+    let first = services.order.block(from).await?;
+    let retrieved = wait_until_retrieved(&services.log, first.end_slot().minus(1)).await?;
+    let store = services.order.store.clone();
+    let work = move || {
+        let next = |block: &Block| Some(store.blocks().get(block.number.next()).ok()??.block);
+        let blocks = std::iter::successors(Some(first), next)
+            .take_while(|block| block.first_slot < retrieved && block.end_slot() <= retrieved)
+            .filter(|block| block.slot_count > 0);
+        let attest = |block| Some(attester.attest(&block, attested_tree(&store, &block)?.root()));
+        Vec::from_iter(blocks.take(limit.min(PAGE_BLOCKS) as usize).map_while(attest))
+    };
+    Some(off_runtime(work).await?).filter(|it| !it.is_empty()).ok_or_else(|| unreadable(from))
+}
+
+/// The blocks that one read of a topic was last sent, or is about to be.
+#[derive(Default)]
+pub struct ProvenBlocks {
+    blocks: Vec<Block>,
+    /// The order acks on the last of them, until they are sent.
+    unsent: Option<Vec<Ack>>,
+}
+
+impl ProvenBlocks {
+    /// Unless the first `wanted` slot is among them, takes the next blocks and waits for their acks.
+    pub async fn cover(
+        &mut self,
+        services: &Services,
+        permit: &Permit,
+        wanted: Wanted,
+    ) -> Result<(), Rejection> {
+        if self.from(wanted.from).is_empty() {
+            let span = services.order.span(wanted, permit).await?;
+            let (blocks, acks) = services.order.along(span, |full| full.block).await?;
+            *self = Self { blocks, unsent: Some(acks) };
+        }
+        Ok(())
+    }
+
+    /// Waits until the block of `slot` is retrieved, and returns the end of those that are.
+    pub async fn retrieved_until(
+        &self,
+        services: &Services,
+        slot: Slot,
+    ) -> Result<Slot, Rejection> {
+        let mut ends = self.from(slot).iter().map(Block::end_slot);
+        let first = ends.next().ok_or_else(|| unreadable(slot))?;
+        let retrieved = wait_until_retrieved(&services.log, first.minus(1)).await?;
+        Ok(ends.rfind(|end| *end <= retrieved).unwrap_or(first))
+    }
+
+    /// The page of `slots`, given the proof of `topic` in each.
+    pub async fn page(
+        &mut self,
+        services: &Services,
+        topic: Bytes,
+        (slots, proofs): (Range<Slot>, Vec<TopicProof>),
+    ) -> Result<AttestedPage, Rejection> {
+        let Range { start, end } = slots;
+        let touched = self.from(start).iter().filter(|it| it.first_slot < end && it.slot_count > 0);
+        let (touched, store) = (Vec::from_iter(touched.copied()), services.order.store.clone());
+        let mut proofs = proofs.into_iter();
+        let part = move |block: Block| {
+            let link = ChainLink::of(&*store.blocks().get(block.number).ok()??);
+            let first = block.first_slot.max(start);
+            let own = proofs.by_ref().take((block.end_slot().0 - first.0) as usize);
+            BlockPart::new((&link, &attested_tree(&store, &block)?), first, &topic, own)
+        };
+        let parts: Option<_> = off_runtime(move || touched.into_iter().map(part).collect()).await?;
+        let parts = parts.ok_or_else(|| unreadable(start))?;
+        let unsent = self.unsent.take().map(|acks| (self.blocks.clone(), acks));
+        let (blocks, acks) = unsent.unwrap_or_default();
+        Ok(AttestedPage { blocks, acks, parts })
+    }
+
+    /// Those that end after `slot`.
+    fn from(&self, slot: Slot) -> &[Block] {
+        &self.blocks[self.blocks.partition_point(|it| it.end_slot() <= slot)..]
+    }
+}
+
+fn attested_tree(store: &Store, block: &Block) -> Option<Tree> {
+    let slots = (block.first_slot.0..block.end_slot().0).map(Slot);
+    let leaves: Option<Vec<_>> = slots.map(|slot| store.log().leaf(slot).ok()?).collect();
+    Some(Attestation::tree(&leaves?))
+}
+
+fn unreadable(slot: Slot) -> Rejection {
+    Rejection::Unavailable(format!("the block of slot {slot} cannot be read here just now"))
+}
