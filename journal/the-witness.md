@@ -62,5 +62,4 @@ An upload that hung was given up after 280 s, since the S3 library shows no prog
 So the limit follows the speed of the last large upload, and is the old one at first and after a failure.
 
 The same review swapped lists of payers at random among validators that it killed, beside a gateway for each list (M8). No two lists were ever in force. But **the gateway with the losing list
-called keys saved that it had never paid**: its account's number was the other payer's, and it read that chain as its own. It now checks the signature of the newest batch in each list that it gets.
-Readers check no signatures, and pages of a topic have none, so a reader with such a file still names the wrong payer.
+called keys saved that it had never paid**: its account's number was the other payer's, and it read that chain as its own. [Acks now cover the list](bug-reader-names-the-wrong-payer.md), which ends that for gateways and readers alike.

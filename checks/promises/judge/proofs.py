@@ -40,12 +40,25 @@ def kind_proven(cluster: dict, receipt: dict) -> int | None:
     kind, signed, acks = follow(cluster, receipt)
     statement = _digest(b"tidelog/statement/", cluster["fingerprint"], cluster["epoch"], *signed)
     members = cluster["validator"]
+    messages = [_digest(b"tidelog/with-payers/", statement, _payers_fingerprint(cluster))]
+    # An ack from before the cluster had payers covers no slot that counts.
+    if kind is None or kind < COUNTED:
+        messages.append(statement)
     signers = {
         it["signer"]
         for it in acks
-        if _verifies(members[it["signer"]]["signing_key"], statement, it["signature"])
+        for message in messages
+        if _verifies(members[it["signer"]]["signing_key"], message, it["signature"])
     }
     return kind if len(signers) > (len(members) - 1) // 3 else None
+
+
+def _payers_fingerprint(cluster):
+    payers, fields = sorted(cluster.get("payer", []), key=lambda it: it["account"]), []
+    for payer in payers:
+        fields += [payer["account"], _digest(payer["name"].encode()), len(payer["key"])]
+        fields += [field for key in payer["key"] for field in _pick(key, "number public")]
+    return _digest(b"tidelog/payers/", len(payers), *fields)
 
 
 def _to_checkpoint(_, receipt):

@@ -98,6 +98,13 @@ def test_a_receipt_names_its_payer_and_no_altered_one_verifies(receipt):
             verify(CLUSTER, altered)
 
 
+@pytest.mark.parametrize("receipt", PAID[:2], ids=["one kind", "the other"])
+def test_no_receipt_verifies_with_another_name_for_its_payer(receipt):
+    charter = json.loads(json.dumps(VECTORS["charter"]).replace('"acme"', '"another"'))
+    with pytest.raises(Unproven, match=r"\[\[payer\]\]"):
+        verify_payment(Cluster.of(charter, charter["members"]), receipt)
+
+
 @pytest.mark.parametrize("receipt", VECTORS["receipts_of_a_cancellation"])
 def test_a_cancellation_has_a_receipt_and_is_no_payment(receipt):
     verify(CLUSTER, receipt)

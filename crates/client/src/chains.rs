@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidelog_api::{self as api, BatchRequest, ChainRequest, present};
 use tidelog_core::{
-    Batch, BlockNumber, Body, ChainPage, ChainQuery, Counting, Digest, OrderProof, PayerHeader,
-    ProofError, Slot, SlotProof, ValidatorId, Verifier, verify_acks,
+    Batch, BlockNumber, Body, ChainPage, ChainQuery, Counting, Digest, OrderProof, ProofError,
+    Slot, SlotProof, ValidatorId, Verifier, verify_acks,
 };
 
 use crate::Error;
@@ -74,20 +74,7 @@ impl Chains {
         let query = ChainQuery { limit: query.limit.clamp(1, ChainPage::MAX_BATCHES), ..query };
         let (mut stub, request) = (self.stub(validator)?, ChainRequest::from(&query));
         let answer = self.wait(validator, stub.get_chain(request)).await?;
-        let page = self.verify_page(&query, answer).map_err(|lie| lie.by(validator))?;
-        match page.as_ref().and_then(|page| page.newest.header.payer()) {
-            Some(newest) if self.is_signed_by_another(&newest) => {
-                Err(Error::OtherPayers(query.account))
-            }
-            _ => Ok(page),
-        }
-    }
-
-    /// Whether the cluster file lists the key that a counted `header` names, and that has not signed it. The
-    /// cluster id does not cover the payers, so under another list the chain would be another payer's.
-    fn is_signed_by_another(&self, header: &PayerHeader) -> bool {
-        let (counting, part) = (Counting::of(&*self.validators.committee), &header.part);
-        counting.payers.key(part.account, part.term.key).is_some() && !header.is_signed(&counting)
+        self.verify_page(&query, answer).map_err(|lie| lie.by(validator))
     }
 
     /// The header at `slot`, with its mark if it has one.

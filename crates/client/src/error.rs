@@ -83,12 +83,6 @@ pub enum Error {
          file, and start again with that"
     )]
     UnknownPayer(Account),
-    /// A batch has counted for an account whose listed key did not sign it. The cluster lists another key.
-    #[error(
-        "the cluster file has other payers than the validators: account {0} is signed for by another \
-         key; get a validator's file, and start again with that"
-    )]
-    OtherPayers(Account),
     /// The pipeline has failed, or its [`Saves`](crate::Saves) were dropped.
     #[error("the pipeline has stopped")]
     Stopped,

@@ -57,24 +57,34 @@ pub struct ChainTip {
 }
 
 /// The end of every account's chain, after some block.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Accounts(BTreeMap<Account, ChainTip>);
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Accounts {
+    rows: BTreeMap<Account, ChainTip>,
+    /// The hash of the payers' names of those rows.
+    names: Digest,
+}
+
+impl Default for Accounts {
+    fn default() -> Self {
+        Self { rows: BTreeMap::new(), names: Digest::ZERO }
+    }
+}
 
 impl Accounts {
     /// The row of `account`, if any of its batches has counted.
     pub fn get(&self, account: Account) -> Option<&ChainTip> {
-        self.0.get(&account)
+        self.rows.get(&account)
     }
 
     /// Every row, by rising account.
     pub fn iter(&self) -> impl Iterator<Item = (Account, &ChainTip)> {
-        self.0.iter().map(|(account, tip)| (*account, tip))
+        self.rows.iter().map(|(account, tip)| (*account, tip))
     }
 
     /// Whether no batch has counted.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.rows.is_empty()
     }
 
     /// Judges the signed batch at `slot`, which must follow all that were judged before. If it counts,
@@ -93,8 +103,22 @@ impl Accounts {
         }
         let before = row.map_or(Digest::ZERO, |row| row.chain);
         let chain = header.chain_after(counting, &before);
-        self.0.insert(part.account, ChainTip { term: part.term, slot, chain });
+        if self.rows.insert(part.account, ChainTip { term: part.term, slot, chain }).is_none() {
+            self.names = self.names_in(counting.payers);
+        }
         Some(before)
+    }
+
+    /// Whether `payers` gives each account in use the name under which it has paid.
+    pub fn is_named_by(&self, payers: &Payers) -> bool {
+        self.names == self.names_in(payers)
+    }
+
+    fn names_in(&self, payers: &Payers) -> Digest {
+        self.rows.keys().fold(Digest::ZERO, |earlier, account| {
+            let name = payers.name(*account).unwrap_or_default();
+            Hasher::new(b"tidelog/names/").digest(&earlier).bytes(name.as_bytes()).finish()
+        })
     }
 
     /// What a block has as its `accounts_root`.
@@ -103,7 +127,7 @@ impl Accounts {
             let hasher = hasher.number(account.0).number(tip.term.key.0).number(tip.term.counter);
             hasher.number(tip.slot.0).digest(&tip.chain)
         };
-        let start = Hasher::new(b"tidelog/accounts/").number(self.0.len() as u64);
-        self.iter().fold(start, add).finish()
+        let start = Hasher::new(b"tidelog/accounts/").number(self.rows.len() as u64);
+        self.iter().fold(start, add).digest(&self.names).finish()
     }
 }

@@ -90,6 +90,8 @@ pub struct Committee {
     membership: Membership,
     id: Digest,
     keys: Vec<VerifyingKey>,
+    /// The fingerprint of the payers, if there are any.
+    payers: Option<Digest>,
     #[cfg(feature = "validator")]
     pub(crate) bls: BlsKeys,
 }
@@ -121,9 +123,11 @@ impl Committee {
                 return Err(CommitteeError::RepeatedKey(id));
             }
         }
+        let payers = &membership.rules.payers;
         Ok(Self {
             id,
             keys,
+            payers: (!payers.is_empty()).then(|| payers.fingerprint()),
             #[cfg(feature = "validator")]
             bls: BlsKeys::new(&membership, coin_shares)?,
             membership,
@@ -141,8 +145,19 @@ impl Committee {
         &self.membership
     }
 
-    /// The bytes that are signed for `statement` in this cluster.
+    /// The bytes that are signed for `statement` in this cluster. An ack of the log covers the payers
+    /// too, so no proof verifies for a reader who would give an account another name (rule F7).
     pub fn message(&self, statement: &Statement) -> [u8; 32] {
+        let plain = self.message_without_payers(statement);
+        match (statement, &self.payers) {
+            (Statement::Order { .. } | Statement::Checkpoint(_), Some(payers)) => {
+                Hasher::new(b"tidelog/with-payers/").bytes(&plain).digest(payers).finish().0
+            }
+            _ => plain,
+        }
+    }
+
+    fn message_without_payers(&self, statement: &Statement) -> [u8; 32] {
         statement.message(&self.id, self.membership.epoch).0
     }
 }
@@ -200,7 +215,10 @@ impl Verifier for Committee {
 
     fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool {
         let key = self.keys.get(signer.index());
-        key.is_some_and(|key| signature.is_by(key, &self.message(statement)))
+        let is_signed = |message| key.is_some_and(|key| signature.is_by(key, &message));
+        // Acks from before the cluster had payers stay true, and no payer is named in what they cover.
+        let (message, earlier) = (self.message(statement), self.message_without_payers(statement));
+        is_signed(message) || (earlier != message && is_signed(earlier))
     }
 
     #[cfg(feature = "validator")]

@@ -56,8 +56,11 @@ pub enum ProofError {
         /// f + 1, or q for a charter.
         needed: usize,
     },
-    /// An ack is forged, repeated, or from another cluster.
-    #[error("the ack of validator {0} is repeated, or not its signature in this cluster")]
+    /// An ack is forged or repeated, or was given in another cluster or under other payers.
+    #[error(
+        "the ack of validator {0} is repeated or not its signature, or else the cluster file has other \
+         validators or `[[payer]]` tables than that validator's"
+    )]
     FalseAck(ValidatorId),
     /// An ack is by the keys of another epoch than the verifier's.
     #[error("an ack is of epoch {named}, and only the keys of epoch {known} are known here")]

@@ -12,7 +12,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Digest, FileError, Payers, Thresholds, Verifier};
+use tidelog_core::{Accounts, Digest, FileError, Payers, Thresholds, Verifier};
 use tidelog_net::{Mesh, Pin};
 use tidelog_store::{PayersPin, Store};
 use tokio::task::spawn_blocking;
@@ -29,6 +29,20 @@ const MOST_NAMED: usize = 10;
 /// What a validator's hello says until its disk has been read.
 pub(crate) fn first_pin(payers: &Payers) -> Pin {
     if payers.is_empty() { Pin::InForce } else { Pin::Listed }
+}
+
+/// What a validator's disk says of its payers.
+pub(crate) struct Stored {
+    pin: Option<PayersPin>,
+    /// The table of its newest block, which outlasts a deleted pin.
+    accounts: Accounts,
+}
+
+impl Stored {
+    pub fn read(store: &Store) -> tidelog_store::Result<Self> {
+        let accounts = store.blocks().newest()?.map(|it| it.accounts.clone()).unwrap_or_default();
+        Ok(Self { pin: store.payers_pin()?, accounts })
+    }
 }
 
 /// One validator's progress in binding itself to the payers in its file.
@@ -74,10 +88,10 @@ pub(crate) struct Binder {
 }
 
 impl Binder {
-    /// Goes on from the pin that was `stored`, unless that forbids the payers in the cluster file.
+    /// Goes on from the stored pin, unless that or the log forbids the payers in the cluster file.
     pub fn new(
         config: &Config,
-        stored: Option<PayersPin>,
+        Stored { pin: stored, accounts }: Stored,
         store: Arc<Store>,
         mesh: Mesh,
         board: Arc<StatusBoard>,
@@ -86,11 +100,15 @@ impl Binder {
         let payers = &committee.rules().payers;
         let (listed, has_payers) = (payers.fingerprint(), !payers.is_empty());
         let forbids = |it: &PayersPin| it.fingerprint != listed && (it.is_in_force || !has_payers);
-        if let Some(PayersPin { fingerprint, .. }) = stored.filter(forbids) {
-            let problem = format!(
+        let problem = match stored.filter(forbids) {
+            Some(PayersPin { fingerprint, .. }) => Some(format!(
                 "its payers have the fingerprint {listed}, but this validator and its peers have \
                  agreed on those with {fingerprint}, and blocks depend on them"
-            );
+            )),
+            None => (!accounts.is_named_by(payers))
+                .then(|| "it drops or renames a payer whose account is in use in the log".into()),
+        };
+        if let Some(problem) = problem {
             let remedy = "put back the `[[payer]]` tables that it ran with, or copy them from \
                           another validator's cluster file";
             return Err(FileError::new(&config.file.cluster, problem, remedy));

@@ -26,7 +26,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use crate::ordering::{self, Environment, Incarnation, Outlet};
-use crate::payers::Binder;
+use crate::payers::{self, Binder};
 use crate::port::{Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
@@ -188,7 +188,7 @@ async fn serve(
         tokio::spawn(warnings::probe_bucket(bucket, Arc::downgrade(&store), board.clone()));
     }
     let opened = store.clone();
-    let pin = retry_on_disk(&board, move || opened.payers_pin(), is_transient).await?;
+    let pin = retry_on_disk(&board, move || payers::Stored::read(&opened), is_transient).await?;
     tokio::spawn(Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?.run());
 
     let Setup { verifier, signer, .. } = setup(config);

@@ -24,6 +24,7 @@ class Cluster:
     addresses: list[str]
     # The name of each account's payer (rule X1).
     payers: dict[int, str] = field(default_factory=dict)
+    payers_fingerprint: bytes | None = None
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
@@ -50,9 +51,10 @@ class Cluster:
         cluster_id = digest(b"tidelog/cluster/", *rules, len(validators), *keys, coin_key)
         if (protocol := charter["rules"].get("protocol", 1)) > 1:
             cluster_id = digest(b"tidelog/founding/", protocol, cluster_id)
-        payers = {it["account"]: it["name"] for it in charter["rules"].get("payers", [])}
+        listed = charter["rules"].get("payers", [])
+        payers = {it["account"]: it["name"] for it in listed}
         addresses = [validator.get("client", "") for validator in validators]
-        return cls(cluster_id, charter["epoch"], signing, addresses, payers)
+        return cls(cluster_id, charter["epoch"], signing, addresses, payers, _fingerprint(listed))
 
     @property
     def n(self) -> int:
@@ -79,5 +81,21 @@ class Cluster:
         return self.payers[account]
 
     def statement(self, kind: int, *fields: bytes | int) -> bytes:
-        """The bytes that a validator signs (rule F7)."""
+        """The hash of a statement (rule F7)."""
         return digest(b"tidelog/statement/", self.id, self.epoch, kind, *fields)
+
+    def ack_messages(self, statement: bytes) -> list[bytes]:
+        """What an ack may sign: with these payers, or from before there were any (rule F7)."""
+        if self.payers_fingerprint is None:
+            return [statement]
+        return [digest(b"tidelog/with-payers/", statement, self.payers_fingerprint), statement]
+
+
+def _fingerprint(payers: list[dict[str, Any]]) -> bytes | None:
+    """That of a list of payers (rule X1), unless it is empty."""
+    fields: list[bytes | int] = []
+    for payer in sorted(payers, key=lambda it: it["account"]):
+        fields += [payer["account"], digest(payer["name"].encode()), len(payer["key"])]
+        for key in payer["key"]:
+            fields += [key["number"], bytes.fromhex(key["public"])]
+    return digest(b"tidelog/payers/", len(payers), *fields) if payers else None

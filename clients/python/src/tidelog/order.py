@@ -4,7 +4,6 @@ from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from .cluster import Cluster
-from .errors import Unproven
 from .hashing import digest, join, path_root
 from .kinds import kind_of
 from .untrusted import Json, as_digest, as_hex, as_list, as_number, as_object, as_path, require
@@ -77,12 +76,23 @@ def check_acks(cluster: Cluster, statement: bytes, acks: list[Json]) -> None:
     needed = cluster.f + 1
     require(len(signers) >= needed, f"{len(signers)} validators ack it, and {needed} must")
     require(len(signers) == len(acks), "an ack is repeated")
+    messages = cluster.ack_messages(statement)
     for ack in acks:
         key = VerifyKey(cluster.signing_keys[ack["signer"]])
-        try:
-            key.verify(statement, as_hex(ack["signature"], SIGNATURE_BYTES))
-        except CryptoError:
-            raise Unproven(f"the ack of validator {ack['signer']} does not verify") from None
+        signature = as_hex(ack["signature"], SIGNATURE_BYTES)
+        require(
+            any(_has_signed(key, message, signature) for message in messages),
+            f"the ack of validator {ack['signer']} does not verify: it is forged, or the cluster "
+            "file has other validators or `[[payer]]` tables than that validator's",
+        )
+
+
+def _has_signed(key: VerifyKey, message: bytes, signature: bytes) -> bool:
+    try:
+        key.verify(message, signature)
+    except CryptoError:
+        return False
+    return True
 
 
 def _fields(fields: Json, names: list[str]) -> bytes:

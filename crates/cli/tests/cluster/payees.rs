@@ -11,7 +11,7 @@ use tidelog_gateway::api;
 use tidelog_node::port::Tamper;
 
 use crate::gateway::harness::{App, insist, start, tampered};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, until};
 use crate::signing::{Writer, before_the_cut_over, block_on, cancellation, payment, unsigned};
 
 const KEY: &str = "invoice 1/é";
@@ -132,16 +132,27 @@ fn verify_names_the_payer_and_says_what_a_cancellation_is_and_a_stale_batch_has_
 }
 
 #[test]
-fn a_cluster_file_that_lacks_a_payer_ends_a_read_or_a_check_with_the_remedy() {
+fn a_reader_with_another_list_of_payers_names_nobody_and_is_told_why() {
     let cluster = Cluster::running(4);
-    let rival = Story::told(&cluster).paid[1];
-    let (_, receipt) = get(&validator(&cluster), &format!("/v1/receipts/{rival}/0"));
+    let paid = Story::told(&cluster).paid[0];
+    let (_, receipt) = get(&validator(&cluster), &format!("/v1/receipts/{paid}/0"));
     fs::write(cluster.path("r.json"), receipt.to_string()).unwrap();
     let file = fs::read_to_string(cluster.path(".tidelog/cluster.toml")).unwrap();
-    fs::write(cluster.path("outdated.toml"), file.rsplit_once("[[payer]]").unwrap().0).unwrap();
-    for command in [&["read", "--current"][..], &["verify", "r.json"]] {
-        let refusal = cluster.refusal(&[command, &["--cluster", "outdated.toml"]].concat());
-        assert!(refusal.contains("account 1") && refusal.contains("current file"), "{refusal}");
+    for list in [
+        &file.replace("\"payer-0\"", "\"another\""),
+        file.rsplit_once("[[payer]]").unwrap().0,
+        file.split_once("[[payer]]").unwrap().0,
+    ] {
+        fs::write(cluster.path("other.toml"), list).unwrap();
+        for command in [
+            &["read", "--current"][..],
+            &["read", "--node", "1"],
+            &["read", "--node", "1", "--topic", "bravo"],
+            &["verify", "r.json"],
+        ] {
+            let refusal = cluster.refusal(&[command, &["--cluster", "other.toml"]].concat());
+            assert!(refusal.contains("`[[payer]]` tables"), "{command:?}: {refusal}");
+        }
     }
 }
 
@@ -239,12 +250,19 @@ fn a_home_that_lies_about_payers_is_found_out_and_left() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_reader_with_another_list_of_payers_names_no_wrong_payer() {
-    let cluster = Cluster::running(4);
-    Writer::new(&cluster, 0).extend(&[payment(KEY, "bravo", "1000")]);
+fn validators_that_all_delete_their_pins_cannot_rename_a_payer() {
+    let mut cluster = Cluster::running(4);
+    Story::told(&cluster);
+    (0..4).for_each(|node| drop(cluster.log(node)));
+    (0..4).for_each(|node| cluster.kill(node));
     cluster.edit(".tidelog/cluster.toml", "\"payer-0\"", "\"another\"");
-    let read = cluster.run(&["read", "--current", "--json"], b"");
-    let is_misnamed = String::from_utf8_lossy(&read.stdout).contains("another");
-    assert!(!is_misnamed, "known issue: nothing compares a reader's payers with the validators'");
+    for node in 0..4 {
+        fs::remove_file(cluster.data(node).join("payers/pin")).unwrap();
+        cluster.start(node);
+        until("it refuses", || cluster.logged(node).contains("drops or renames a payer"));
+        cluster.kill(node);
+    }
+    cluster.edit(".tidelog/cluster.toml", "\"another\"", "\"payer-0\"");
+    cluster.start_all();
+    assert_eq!(read(&cluster, &[])[0]["payer"], "payer-0");
 }

@@ -101,9 +101,7 @@ impl Calls {
             )) => {
                 self.warn(format_args!("validator {validator} has dropped a batch: {why}"));
             }
-            News::Failure(error @ (Error::FalseAnswer { .. } | Error::OtherPayers(_))) => {
-                self.warn(error)
-            }
+            News::Failure(error @ Error::FalseAnswer { .. }) => self.warn(error),
             // A gateway need not be on the access lists of others.
             News::Failure(error @ Error::Denied { .. })
                 if validator == self.chains.candidates()[0] =>

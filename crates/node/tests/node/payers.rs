@@ -14,7 +14,7 @@ fn payers(count: u16) -> Payers {
     DealtPayers::new(count, SEED).unwrap().list()
 }
 
-/// Stops a validator, and gives it a cluster file of its own, with so many payers.
+/// Stops a validator, and gives it a cluster file of its own, with so many payers. Clients take validator 0's.
 fn give_payers(cluster: &mut Cluster, id: usize, count: u16) {
     cluster.stop(id);
     let config = cluster.config_file(id);
@@ -24,6 +24,9 @@ fn give_payers(cluster: &mut Cluster, id: usize, count: u16) {
     let mut file: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
     file.insert("cluster".into(), "own.toml".into());
     fs::write(config, file.to_string()).unwrap();
+    if id == 0 {
+        cluster.committee = tidelog_core::Cluster::load(&own).unwrap().committee;
+    }
 }
 
 /// A cluster that has saved a transaction without payers, and is restarted with so many at each validator.

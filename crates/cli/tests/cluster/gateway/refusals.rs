@@ -131,5 +131,5 @@ async fn with_another_list_of_payers_it_does_not_take_another_firms_payments_for
     let (_gateway, app) = start(&cluster, &["--cluster", "swapped.toml"]);
     let (status, answer) = send(app.post("invoice-1", "", "10")).await;
     assert!(matches!(status, 503 | 504), "{status}: {answer}");
-    until("it says why", || logged(&cluster).contains("the cluster file has other payers"));
+    until("it says why", || logged(&cluster).contains("`[[payer]]` tables"));
 }
