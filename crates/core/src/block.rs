@@ -193,7 +193,7 @@ fn slots_tree(headers: &[Header], counted: &BTreeMap<u32, Digest>) -> Tree {
     Tree::new((0..).zip(headers).map(leaf).collect())
 }
 
-fn tips_root(tips: &[Tip], fences: &Fences) -> Digest {
+pub(crate) fn tips_root(tips: &[Tip], fences: &Fences) -> Digest {
     let hasher = Hasher::new(b"tidelog/tips/").number(tips.len() as u64);
     let hasher = tips.iter().fold(hasher, |hasher, tip| tip.hash_into(hasher));
     fences.iter().fold(hasher, |hasher, fence| hasher.number(fence.0)).finish()

@@ -41,7 +41,7 @@ impl Member {
 }
 
 /// Every validator's voting key, and the coin's key, checked.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct BlsKeys {
     voting: Vec<bls::PublicKey>,
     pub coin: Sharing<MinSig>,

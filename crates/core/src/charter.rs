@@ -99,20 +99,26 @@ impl Charter {
     /// contacts and addresses are very long.
     pub const MAX_BYTES: usize = 2 << 20;
 
+    /// The most bytes that a charter with so many `seats` has. Any peer can make a validator hold a message
+    /// of this size, so it is no more than the longest names and addresses call for.
+    pub fn most_bytes(seats: usize) -> usize {
+        Self::MAX_BYTES.min((256 << 10) + seats.saturating_mul(2 << 10))
+    }
+
     /// Checks every setting and key. Whether it may follow another is a check of its own.
     pub fn new(terms: Terms) -> Result<Self, CharterError> {
         let bytes = codec::encode(&terms);
-        check_size(&bytes)?;
+        check_size(&bytes, Self::most_bytes(terms.seats.len()))?;
         terms.check()?;
         let spoken = terms.protocol.min(*Protocol::KNOWN.end());
-        let signers = Arc::new(terms.committee(spoken, &Rules::for_size(terms.seats.len()))?);
+        let signers = Arc::new(terms.committee(spoken)?);
         let hash = Self::hash_of(&bytes);
         Ok(Self { terms, bytes, hash, signers })
     }
 
     /// The charter that `bytes` are.
     pub fn parse(bytes: &[u8]) -> Result<Self, CharterError> {
-        check_size(bytes)?;
+        check_size(bytes, Self::MAX_BYTES)?;
         let terms = codec::decode(bytes).map_err(|it| CharterError::Malformed(it.to_string()))?;
         match codec::encode(&terms) == bytes {
             true => Self::new(terms),
@@ -181,13 +187,13 @@ impl Charter {
     /// The validators of its epoch, with the quotas of `local`. It fails if this release does not speak
     /// the charter's protocol.
     pub fn committee(&self, local: &Rules) -> Result<Committee, CommitteeError> {
-        self.terms.committee(self.terms.protocol, local)
+        self.signers.under(self.terms.rules(local))
     }
 }
 
-fn check_size(bytes: &[u8]) -> Result<(), CharterError> {
+fn check_size(bytes: &[u8], most: usize) -> Result<(), CharterError> {
     match bytes.len() {
-        ..=Charter::MAX_BYTES => Ok(()),
+        length if length <= most => Ok(()),
         length => Err(CharterError::Malformed(format!("{length} are too many"))),
     }
 }
@@ -224,10 +230,15 @@ impl Terms {
         require(ids.last() <= Some(&self.last_node), "last_node", "no lower than any node's id")
     }
 
-    fn committee(&self, protocol: Protocol, local: &Rules) -> Result<Committee, CommitteeError> {
-        let Self { cluster, epoch, window, leader_views, .. } = *self;
-        let payers = self.payers.clone();
-        let rules = Rules { protocol, window, leader_views, payers, ..local.clone() };
+    /// The rules of its epoch, with the quotas of `local`.
+    pub fn rules(&self, local: &Rules) -> Rules {
+        let Self { protocol, window, leader_views, .. } = *self;
+        Rules { protocol, window, leader_views, payers: self.payers.clone(), ..local.clone() }
+    }
+
+    fn committee(&self, protocol: Protocol) -> Result<Committee, CommitteeError> {
+        let Self { cluster, epoch, .. } = *self;
+        let rules = Rules { protocol, ..self.rules(&Rules::for_size(self.seats.len())) };
         let (members, coin_shares) =
             self.seats.iter().map(|it| (it.keys.clone(), it.coin_share)).unzip();
         let membership = Membership { epoch, rules, members, coin_key: self.coin_key.clone() };

@@ -85,7 +85,7 @@ pub enum CommitteeError {
 }
 
 /// A checked membership: all that is needed to verify anything in a cluster.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Committee {
     membership: Membership,
     id: Digest,
@@ -132,6 +132,14 @@ impl Committee {
             bls: BlsKeys::new(&membership, coin_shares)?,
             membership,
         })
+    }
+
+    /// The same validators and payers under other `rules`. Their keys are not checked again, which takes a pairing each.
+    pub(crate) fn under(&self, rules: Rules) -> Result<Self, CommitteeError> {
+        check_rules(&rules)?;
+        let mut committee = self.clone();
+        committee.membership.rules = rules;
+        Ok(committee)
     }
 
     /// The cluster's identity: the hash of all in the founders' membership that signatures or stored

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockNumber, Generation, Thresholds, Tip, ValidatorId, codec};
+use crate::{BlockNumber, Thresholds, Tip, ValidatorId, codec};
 
 const MOST_FENCES: usize = *Thresholds::SIZES.end();
 
@@ -19,14 +19,20 @@ pub struct Fences(
 impl Fences {
     /// Those of block 0, which let every vote count.
     pub fn none(thresholds: Thresholds) -> Self {
-        Self(vec![BlockNumber(0); thresholds.n])
+        Self::of_all(thresholds, BlockNumber(0))
     }
 
-    /// The fences after block `number` has moved the lanes from the `old` tips to the `new`.
+    /// Those of a block that fences every validator.
+    pub fn of_all(thresholds: Thresholds, number: BlockNumber) -> Self {
+        Self(vec![number; thresholds.n])
+    }
+
+    /// The fences after block `number` has moved the lanes from the `old` tips to the `new`. A lane's
+    /// first opening in an epoch fences nobody.
     #[must_use]
     pub fn after(&self, number: BlockNumber, old: &[Tip], new: &[Tip]) -> Self {
         let fence = |(fence, (old, new)): (&BlockNumber, (&Tip, &Tip))| {
-            let reopened = old.generation > Generation(0) && new.generation > old.generation;
+            let reopened = old.height.0 > 0 && new.generation > old.generation;
             if reopened { number } else { *fence }
         };
         Self(self.0.iter().zip(old.iter().zip(new)).map(fence).collect())

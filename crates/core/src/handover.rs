@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::block::tips_root;
 use crate::codec::{self, blob};
 use crate::signing::verify_enough;
 use crate::{
-    Ack, Block, Charter, CharterError, Digest, ProofError, Statement, SuccessionError, Thresholds,
-    Verifier,
+    Accounts, Ack, Block, Charter, CharterError, Digest, Fences, FullBlock, Generation, ProofError,
+    Statement, SuccessionError, Thresholds, Verifier,
 };
 
 const MOST_SIGNERS: usize = *Thresholds::SIZES.end();
@@ -24,6 +25,9 @@ pub enum HandoverError {
     /// It cannot follow the present one.
     #[error(transparent)]
     Succession(#[from] SuccessionError),
+    /// The proof comes with another table than its block names.
+    #[error("the table of accounts is not that of the last block")]
+    Accounts,
 }
 
 /// A charter that may be ordered. It starts no epoch yet, since another may be ordered first.
@@ -41,7 +45,21 @@ pub struct ApprovedCharter {
 impl ApprovedCharter {
     /// The charter, if it may follow `present`, and a quorum of that has approved it.
     pub fn verify(&self, present: &Charter) -> Result<Charter, HandoverError> {
-        successor(present, &self.charter, |charter| Statement::Approve { charter }, &self.approvals)
+        self.verify_with(present, &*present.signers)
+    }
+
+    pub(crate) fn verify_with(
+        &self,
+        present: &Charter,
+        signers: &dyn Verifier,
+    ) -> Result<Charter, HandoverError> {
+        let statement = Statement::Approve { charter: self.hash() };
+        successor(present, signers, &self.charter, statement, &self.approvals)
+    }
+
+    /// The charter's hash.
+    pub fn hash(&self) -> Digest {
+        Charter::hash_of(&self.charter)
     }
 }
 
@@ -63,19 +81,90 @@ pub struct HandoverProof {
 impl HandoverProof {
     /// The new charter, if a quorum of `present` has handed over to it.
     pub fn verify(&self, present: &Charter) -> Result<Charter, HandoverError> {
-        let statement = |charter| Statement::Handover { block: self.block.hash(), charter };
-        successor(present, &self.charter, statement, &self.signatures)
+        self.verify_with(present, &*present.signers)
+    }
+
+    pub(crate) fn verify_with(
+        &self,
+        present: &Charter,
+        signers: &dyn Verifier,
+    ) -> Result<Charter, HandoverError> {
+        let (block, charter) = (self.block.hash(), Charter::hash_of(&self.charter));
+        successor(
+            present,
+            signers,
+            &self.charter,
+            Statement::Handover { block, charter },
+            &self.signatures,
+        )
+    }
+}
+
+/// All that a node needs to enter the next epoch, whichever blocks it has missed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Handover {
+    /// The proof.
+    pub proof: HandoverProof,
+    /// The table of the last block, which the proof has only the hash of.
+    pub accounts: Accounts,
+}
+
+impl Handover {
+    /// The epoch that it claims to end.
+    pub fn ends(&self) -> Option<u64> {
+        self.proof.signatures.first().map(|ack| ack.epoch)
+    }
+
+    pub(crate) fn has_its_table(&self) -> bool {
+        match self.proof.block.accounts_root {
+            Some(root) => root == self.accounts.root(),
+            None => self.accounts == Accounts::default(),
+        }
+    }
+
+    /// The first block of the epoch of its `charter` (rule H6). It voids every unordered batch.
+    pub(crate) fn first_block(&self, charter: &Charter) -> FullBlock {
+        let (last, terms) = (self.proof.block, charter.terms());
+        let (number, thresholds) = (last.number.next(), Thresholds::of(terms.seats.len()));
+        let mut first = FullBlock::genesis(thresholds);
+        first.tips.iter_mut().for_each(|tip| tip.generation = Generation::start_of(terms.epoch));
+        first.fences = Fences::of_all(thresholds, number);
+        first.accounts = self.accounts.clone();
+        let has_table = terms.protocol.is_signed_only() || !self.accounts.is_empty();
+        first.block = Block {
+            number,
+            parent: last.hash(),
+            first_slot: last.end_slot(),
+            tips_root: tips_root(&first.tips, &first.fences),
+            cut: charter.hash(),
+            accounts_root: has_table.then(|| self.accounts.root()),
+            ..first.block
+        };
+        first
+    }
+}
+
+impl FullBlock {
+    /// The epoch that it belongs to. The lowest lane tells, since earlier releases let a thief order any generation.
+    pub fn epoch(&self) -> u64 {
+        self.tips.iter().map(|tip| tip.generation.epoch()).min().unwrap_or(0)
+    }
+
+    /// Whether a handover has made it, so that it has no decision (rule H6).
+    pub fn follows_handover(&self) -> bool {
+        self.tips.iter().all(|tip| tip.height.0 == 0) && self.epoch() > 0
     }
 }
 
 /// The signatures come first, so that only a quorum can have a charter's many keys checked.
 fn successor(
     present: &Charter,
+    signers: &dyn Verifier,
     bytes: &[u8],
-    statement: impl FnOnce(Digest) -> Statement,
+    statement: Statement,
     signatures: &[Ack],
 ) -> Result<Charter, HandoverError> {
-    let (signers, statement) = (&*present.signers, statement(Charter::hash_of(bytes)));
     verify_enough(signers, &statement, signatures, signers.thresholds().q)?;
     let next = Charter::parse(bytes)?;
     present.check_successor(&next)?;

@@ -37,7 +37,7 @@ impl Commitment {
 pub enum HeaderPart {
     /// A payer made and signed the batch (rule X2).
     Payer(PayerPart),
-    /// The batch is empty, and proposes the charter with this hash (rule H3). Voters refuse it so far.
+    /// The batch is empty, and proposes the charter with this hash (rule H3).
     Charter(Digest),
 }
 
@@ -133,6 +133,12 @@ impl Header {
         let Some(HeaderPart::Payer(part)) = self.part else { return None };
         let Self { length, count, root, prints, .. } = *self;
         Some(PayerHeader { length, count, root, prints, part })
+    }
+
+    /// The hash of the charter that it proposes, if it proposes one.
+    pub fn charter(&self) -> Option<Digest> {
+        let Some(HeaderPart::Charter(hash)) = self.part else { return None };
+        Some(hash)
     }
 
     /// Whether its sizes are possible, so that it may get a vote (rule P6). The bound on `count` keeps

@@ -82,6 +82,25 @@ impl ValidatorId {
     }
 }
 
+impl Generation {
+    const PER_EPOCH: u64 = 1 << 32;
+
+    /// Where every lane stands when `epoch` begins (rule H6). No batch has this generation.
+    pub fn start_of(epoch: u64) -> Self {
+        Self(epoch.saturating_mul(Self::PER_EPOCH))
+    }
+
+    /// The epoch in whose range it lies.
+    pub fn epoch(self) -> u64 {
+        self.0 / Self::PER_EPOCH
+    }
+
+    /// Whether a batch of `epoch` may have it.
+    pub fn is_of(self, epoch: u64) -> bool {
+        self.epoch() == epoch && self != Self::start_of(epoch)
+    }
+}
+
 impl NodeId {
     /// The node that holds `seat` when a cluster is founded.
     pub fn founder(seat: ValidatorId) -> Self {

@@ -21,8 +21,8 @@ use sha2::Sha256;
 use crate::bls::{COIN_NAMESPACE, POSSESSION_SUITE, VOTE_SUITE};
 use crate::codec::fixed;
 use crate::{
-    CoinShare, Committee, CommitteeError, Hasher, Mac, Member, Membership, Rules, Signature,
-    Signer, Statement, Thresholds, ValidatorId, Verifier, Vote,
+    Charter, CoinShare, Committee, CommitteeError, Hasher, Keychain, Mac, Member, Membership,
+    Rules, Signature, Signer, Statement, Thresholds, ValidatorId, Verifier, Vote,
 };
 
 /// One validator's secrets as they are written down. `Debug` shows none of them.
@@ -131,6 +131,36 @@ impl Signer for Keyring {
         let mac = self.sealing.clone().chain_update(self.committee.id().0);
         let tag = mac.chain_update(stamp).finalize().into_bytes();
         Mac(std::array::from_fn(|index| tag[index]))
+    }
+}
+
+/// The real [`Keychain`].
+pub struct OwnKeys {
+    /// The charter of the cluster file, which also has this node's quotas.
+    pub founding: Arc<Charter>,
+    /// Its present secrets, and those that a coming charter lists.
+    pub secrets: Vec<SecretKeys>,
+}
+
+impl OwnKeys {
+    fn committee(&self, charter: &Charter) -> Option<Arc<Committee>> {
+        charter.committee(self.founding.signers.rules()).ok().map(Arc::new)
+    }
+}
+
+impl Keychain for OwnKeys {
+    fn founding(&self) -> Arc<Charter> {
+        self.founding.clone()
+    }
+
+    fn verifier(&self, charter: &Charter) -> Arc<dyn Verifier> {
+        self.committee(charter).unwrap_or_else(|| charter.signers.clone())
+    }
+
+    fn signer(&self, charter: &Charter) -> Option<Arc<dyn Signer>> {
+        let committee = self.committee(charter)?;
+        let keyring = self.secrets.iter().find_map(|it| Keyring::new(committee.clone(), it).ok());
+        Some(Arc::new(keyring?))
     }
 }
 

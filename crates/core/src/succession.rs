@@ -1,6 +1,6 @@
 //! What may change from one charter to the next (rules H1 and X1).
 //!
-//! The answer depends on the two charters alone, so every validator and client gives the same.
+//! The answer depends on the charters alone, so every validator and client gives the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +35,9 @@ pub enum SuccessionError {
     /// A node has a key that another node had.
     #[error("node {0} has a key of another node")]
     ReusedKey(NodeId),
+    /// A key comes back that an earlier charter has dropped, perhaps because it was stolen.
+    #[error("it lists a key that was retired after epoch {0}; make a new one")]
+    RetiredKey(u64),
     /// The coin's key stays, but a seat names another share of it.
     #[error("seat {0} must keep the number of its share of the coin while the coin's key stays")]
     CoinShare(ValidatorId),
@@ -69,17 +72,35 @@ impl Charter {
         check_seats(old, new)?;
         old.payers.iter().try_for_each(|payer| check_payer(payer, new))
     }
+
+    /// Checks that `next` brings back no key of the `earlier` terms that this charter lacks.
+    pub(crate) fn check_retired(
+        &self,
+        earlier: &Terms,
+        next: &Charter,
+    ) -> Result<(), SuccessionError> {
+        let (earlier_keys, present) = (all_keys(earlier), all_keys(self.terms()));
+        match all_keys(next.terms()).difference(&present).any(|key| earlier_keys.contains(key)) {
+            true => Err(SuccessionError::RetiredKey(earlier.epoch)),
+            false => Ok(()),
+        }
+    }
+}
+
+fn node_keys(terms: &Terms) -> impl Iterator<Item = (&[u8], NodeId)> {
+    let signing = terms.nodes().map(|(node, key)| (&key[..], node.id));
+    signing.chain(terms.seats.iter().map(|it| (&it.keys.voting_key[..], it.node.id)))
+}
+
+fn all_keys(terms: &Terms) -> BTreeSet<&[u8]> {
+    let of_payers = terms.payers.iter().flat_map(|it| &it.keys).map(|key| &key.public.0[..]);
+    node_keys(terms).map(|(key, _)| key).chain(of_payers).collect()
 }
 
 fn check_nodes(old: &Terms, new: &Terms) -> Result<(), SuccessionError> {
-    fn keys(terms: &Terms) -> impl Iterator<Item = (&[u8], NodeId)> {
-        let signing = terms.nodes().map(|(node, key)| (&key[..], node.id));
-        signing.chain(terms.seats.iter().map(|it| (&it.keys.voting_key[..], it.node.id)))
-    }
-
-    let owners = BTreeMap::from_iter(keys(old));
+    let owners = BTreeMap::from_iter(node_keys(old));
     let ids = BTreeSet::from_iter(owners.values());
-    for (key, id) in keys(new) {
+    for (key, id) in node_keys(new) {
         if id <= old.last_node && !ids.contains(&id) {
             return Err(SuccessionError::ReusedId(id, old.last_node));
         }

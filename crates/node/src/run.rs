@@ -240,6 +240,8 @@ fn setup(config: &Config) -> Setup {
     Setup {
         verifier: config.cluster.committee.clone(),
         signer: config.keyring.clone(),
+        // The mesh and the port cannot follow into another epoch yet, so it votes for no charter.
+        keychain: None,
         tuning: config.file.ordering,
         seed: rand::random(),
     }

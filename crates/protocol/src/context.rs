@@ -7,7 +7,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier, codec};
+use tidelog_core::{Epoch, Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier, codec};
 
 use crate::answer_budget::AnswerBudget;
 use crate::check_budget::CheckBudget;
@@ -57,6 +57,27 @@ impl Context {
             promised: false,
             loopback: VecDeque::new(),
         }
+    }
+
+    /// Takes up the keys and rules of `epoch`. The messages of the epoch before that have not left never do.
+    pub fn enter(&mut self, epoch: &Epoch) {
+        self.verifier = epoch.verifier.clone();
+        self.signer = epoch.signer.clone().unwrap_or_else(|| self.signer.clone());
+        self.env.rules = epoch.verifier.rules().clone();
+        self.env.first_block = epoch.first_block.block.number;
+        self.env.first_leader = epoch.charter.terms().first_leader;
+        self.retain_messages(|_| false);
+    }
+
+    /// Drops the messages that have not left, unless `keeps` picks them.
+    pub fn retain_messages(&mut self, keeps: fn(&Message) -> bool) {
+        self.step.now.retain(|it| keeps(&it.message));
+        self.step.after_sync.retain(|it| keeps(&it.message));
+        self.loopback.retain(keeps);
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.verifier.epoch()
     }
 
     pub fn me(&self) -> ValidatorId {
@@ -214,7 +235,7 @@ impl Context {
     }
 
     pub fn take_step(&mut self) -> Step {
-        mem::take(&mut self.step)
+        Step { epoch: self.epoch(), ..mem::take(&mut self.step) }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Quota, Rules, Thresholds, ValidatorId, ValidatorSet};
+use tidelog_core::{BlockNumber, Quota, Rules, Thresholds, ValidatorId, ValidatorSet};
 
 /// How long a peer is ignored after it sent something that no honest validator sends. This bounds
 /// the processor time that false signatures can cost. It ends, because the fault may be repaired.
@@ -15,6 +15,9 @@ pub(crate) struct Env {
     pub me: ValidatorId,
     pub thresholds: Thresholds,
     pub rules: Rules,
+    /// The epoch's first block, and the leader that this block counts as naming (rules H6 and V1).
+    pub first_block: BlockNumber,
+    pub first_leader: ValidatorId,
     pub now: Duration,
     /// When the orderer must be polled next.
     pub deadline: Duration,
@@ -32,7 +35,18 @@ impl Env {
     ) -> Self {
         let (rng, ignored_until) =
             (ChaCha8Rng::seed_from_u64(seed), vec![Duration::ZERO; thresholds.n]);
-        Self { me, thresholds, rules, now, deadline: now, rng, ignored_until }
+        let (first_block, first_leader) = Default::default();
+        Self {
+            me,
+            thresholds,
+            rules,
+            first_block,
+            first_leader,
+            now,
+            deadline: now,
+            rng,
+            ignored_until,
+        }
     }
 
     /// W, the number of agreement instances that may be open.
@@ -62,6 +76,11 @@ impl Env {
             tracing::warn!(%peer, "ignoring a validator for a while: it sent {sent}");
             self.ignored_until[peer.index()] = self.now + IGNORE_FOR;
         }
+    }
+
+    /// The seat of `peer` has a new key, which has done no wrong.
+    pub fn pardon(&mut self, peer: ValidatorId) {
+        self.ignored_until[peer.index()] = Duration::ZERO;
     }
 
     pub fn listens_to(&self, peer: ValidatorId) -> bool {

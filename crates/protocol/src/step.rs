@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, BlockNumber, Chunk, Digest, FullBlock, Generation, Header, Height, NodeId, OrderProof,
-    Pages, Slot, ValidatorId, ValidatorSet,
+    ApprovedCharter, Batch, BlockNumber, Chunk, Digest, Epoch, FullBlock, Generation, Handover,
+    Header, Height, NodeId, OrderProof, Pages, Slot, ValidatorId, ValidatorSet,
 };
 
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
@@ -128,6 +128,10 @@ pub enum Input {
         /// The block that holds it.
         block: BlockNumber,
     },
+    /// An operator wants this charter ordered (rule H3). One that fails [`Epoch::check_approved`] is dropped.
+    Propose(Arc<ApprovedCharter>),
+    /// What has ended an epoch, for a validator that no peer can tell (rule H5). Only that of its own epoch counts.
+    Handover(Arc<Handover>),
 }
 
 /// What is known of the validator's witness: a place off its disk that keeps its newest stamp.
@@ -142,6 +146,11 @@ pub enum Testimony {
 /// What one poll asks of the world. Steps take effect in the order in which they were made.
 #[derive(Debug, Default)]
 pub struct Step {
+    /// The epoch of all its messages, and of those that the orderer is to be given from now on (rule J4).
+    pub epoch: u64,
+    /// That epoch, if this step enters it (rule H7). Nothing that a former key sends may be handed over
+    /// after this poll. Retrieval and clients are told together with `after_sync`.
+    pub entered: Option<Epoch>,
     /// To make durable: chunks, batches and blocks first, then all records at once or not at all.
     pub writes: Vec<Write>,
     /// To send only once `writes`, and those of all earlier steps, are durable.
@@ -282,7 +291,7 @@ pub enum Refusal {
 /// Whether a validator votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VotingState {
-    /// It is asking its peers and its witness whether its disk is old.
+    /// It is asking its peers and its witness whether its disk is old, or has no key for this epoch.
     Checking,
     /// Its disk was old, empty or damaged, and it abstains from agreement.
     Recovering {
@@ -298,6 +307,8 @@ pub enum VotingState {
 /// How things stand, for operators and tests.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
+    /// The epoch that it is in.
+    pub epoch: u64,
     /// Whether it votes.
     pub state: VotingState,
     /// How often since its start a peer or its witness has shown it a promise that its disk does not

@@ -28,6 +28,7 @@ use tidelog_protocol::{CarryNews, Event, Refusal, Ticket};
 
 use crate::chains::Chains;
 use crate::counting::Counting;
+use crate::truth::Epochs;
 
 /// A transaction or a barrier that a client has handed in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -149,10 +150,10 @@ impl Audit {
         own.for_each(|outcome| outcome.excused = true);
     }
 
-    pub fn on_event(&mut self, verifier: &dyn Verifier, who: ValidatorId, event: &Event) {
+    pub fn on_event(&mut self, epochs: &Epochs, who: ValidatorId, event: &Event) {
         match *event {
             Event::Block(ref full) => self.on_block(full),
-            Event::Saved(ref proof) => self.on_saved(verifier, who, proof),
+            Event::Saved(ref proof) => self.on_saved(epochs.of_acks(&proof.acks), who, proof),
             Event::Refused { ticket, why } => self.outcomes[ticket.0 as usize].refused = Some(why),
             Event::Accepted { ticket, root, first_index } => {
                 self.outcomes[ticket.0 as usize].accepted = Some((root, first_index));

@@ -22,7 +22,9 @@ use tidelog_core::{
 pub(crate) type Outcome = (Position, Option<ContentHash>);
 
 pub(crate) struct Chains {
+    /// That of the epoch that the model has reached, and those of later ones by their first blocks.
     verifier: Arc<dyn Verifier>,
+    later: BTreeMap<BlockNumber, Arc<dyn Verifier>>,
     liars: ValidatorSet,
     /// All that gateways have sent. The model trusts no signature, unless its key is `stolen`.
     signed: HashSet<PayerHeader>,
@@ -46,6 +48,7 @@ impl Chains {
         let (kinds, sendings, read, answered, seen) = Default::default();
         Self {
             verifier,
+            later: BTreeMap::new(),
             liars,
             signed,
             stolen,
@@ -62,6 +65,10 @@ impl Chains {
 
     pub fn note(&mut self, what: &'static str) {
         *self.seen.entry(what).or_default() += 1;
+    }
+
+    pub fn on_epoch(&mut self, first_block: BlockNumber, verifier: Arc<dyn Verifier>) {
+        self.later.insert(first_block, verifier);
     }
 
     pub fn on_signed(&mut self, header: PayerHeader) {
@@ -104,6 +111,9 @@ impl Chains {
 
     fn model(&mut self, full: &FullBlock) {
         self.modelled = full.block.number;
+        if let Some(verifier) = self.later.remove(&self.modelled) {
+            self.verifier = verifier;
+        }
         let marks = Vec::from_iter(full.slots().map(|(slot, header)| self.count(slot, header)));
         let is_cut_over =
             self.verifier.rules().protocol.is_signed_only() || !self.chains.is_empty();

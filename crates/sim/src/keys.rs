@@ -12,10 +12,12 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Aggregate, AggregateSignature, BlockNumber, Coin, CoinShare, Digest, Keyring, Mac, Rules,
-    Signature, Signer, Statement, Thresholds, ValidatorId, ValidatorSet, Verifier, View, Vote,
-    deal,
+    Aggregate, AggregateSignature, BlockNumber, Charter, Coin, CoinShare, Committee, Digest,
+    Keyring, Mac, Member, Rules, Seat, SecretKeys, Signature, Signer, Statement, Thresholds,
+    ValidatorId, ValidatorSet, Verifier, View, Vote, deal,
 };
+
+use crate::Shape;
 
 /// Which signatures a cluster uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,23 +40,59 @@ impl Keys {
         let thresholds = Thresholds::of(n);
         match signatures {
             Signatures::Modelled => {
-                let model = Model { thresholds, rules, secret: scramble(seed) };
-                let signer =
-                    |id| Arc::new(ModelSigner { model: model.clone(), id }) as Arc<dyn Signer>;
-                let signers = thresholds.validators().map(signer).collect();
-                Self { verifier: Arc::new(model), signers }
+                let model = Model {
+                    thresholds,
+                    rules,
+                    secret: scramble(seed),
+                    epoch: 0,
+                    keys: (0..n as u64).collect(),
+                };
+                Self::modelled(model)
             }
             Signatures::Real => {
                 let dealt = deal(n, rules, &mut ChaCha8Rng::seed_from_u64(seed));
                 let (committee, secrets) = dealt.expect("a supported size and sound rules");
-                let committee = Arc::new(committee);
-                let signer = |secrets| {
-                    let keyring = Keyring::new(committee.clone(), secrets).expect("a member");
-                    Arc::new(keyring) as Arc<dyn Signer>
-                };
-                Self { signers: secrets.iter().map(signer).collect(), verifier: committee }
+                Self::real(committee, &secrets)
             }
         }
+    }
+
+    /// Those of the epoch of `charter`. `made` has all secrets so far, the founders' first.
+    pub fn of_charter(shape: &Shape, charter: &Charter, made: &[(Member, SecretKeys)]) -> Self {
+        let terms = charter.terms();
+        let place =
+            |seat: &Seat| made.iter().position(|it| it.0 == seat.keys).expect("a key made here");
+        let places = terms.seats.iter().map(place);
+        match shape.signatures {
+            Signatures::Modelled => Self::modelled(Model {
+                thresholds: shape.thresholds(),
+                rules: terms.rules(&shape.rules),
+                secret: scramble(shape.seed),
+                epoch: terms.epoch,
+                keys: places.map(|it| it as u64).collect(),
+            }),
+            Signatures::Real => {
+                let committee = charter.committee(&shape.rules).expect("a known protocol");
+                Self::real(committee, places.map(|it| &made[it].1))
+            }
+        }
+    }
+
+    fn modelled(model: Model) -> Self {
+        let signer = |id| Arc::new(ModelSigner { model: model.clone(), id }) as Arc<dyn Signer>;
+        Self {
+            signers: model.thresholds.validators().map(signer).collect(),
+            verifier: Arc::new(model),
+        }
+    }
+
+    fn real<'a>(committee: Committee, secrets: impl IntoIterator<Item = &'a SecretKeys>) -> Self {
+        let committee = Arc::new(committee);
+        let signer = |secrets| {
+            let keyring = Keyring::new(committee.clone(), secrets).expect("a member");
+            Arc::new(keyring) as Arc<dyn Signer>
+        };
+        Self { signers: secrets.into_iter().map(signer).collect(), verifier: committee }
     }
 
     pub fn signer(&self, id: ValidatorId) -> Arc<dyn Signer> {
@@ -81,6 +119,9 @@ struct Model {
     thresholds: Thresholds,
     rules: Rules,
     secret: u64,
+    epoch: u64,
+    /// The number of each seat's key. A founder's is its seat.
+    keys: Arc<[u64]>,
 }
 
 /// Keeps a tag of one kind from passing for another.
@@ -94,26 +135,36 @@ enum Kind {
 
 impl Model {
     /// A public name for what is signed.
-    fn subject(kind: Kind, what: &impl Hash) -> u64 {
+    fn subject(&self, kind: Kind, statement: &Statement) -> u64 {
+        Self::name(kind, statement).wrapping_add(self.epoch)
+    }
+
+    /// The same in every epoch.
+    fn name(kind: Kind, what: &impl Hash) -> u64 {
         let mut hasher = DefaultHasher::new();
         (kind, what).hash(&mut hasher);
         hasher.finish()
     }
 
     fn tag(&self, signer: ValidatorId, subject: u64) -> u64 {
-        scramble(scramble(self.secret ^ subject).wrapping_add(signer.0.into()))
+        self.tag_by(self.keys[signer.index()], subject)
+    }
+
+    fn tag_by(&self, key: u64, subject: u64) -> u64 {
+        scramble(scramble(self.secret ^ subject).wrapping_add(key))
     }
 
     fn signature(&self, signer: ValidatorId, statement: &Statement) -> Signature {
-        Signature(pack([self.tag(signer, Self::subject(Kind::Signature, statement))]))
+        Signature(pack([self.tag(signer, self.subject(Kind::Signature, statement))]))
     }
 
+    /// A share stays with its seat (rule H8).
     fn share(&self, signer: ValidatorId, subject: u64) -> CoinShare {
-        CoinShare(pack([self.tag(signer, subject), subject]))
+        CoinShare(pack([self.tag_by(signer.0.into(), subject), subject]))
     }
 
     fn coin(&self, subject: u64) -> Coin {
-        Coin(pack([self.tag(ValidatorId(u16::MAX), subject)]))
+        Coin(pack([self.tag_by(u16::MAX.into(), subject)]))
     }
 }
 
@@ -123,7 +174,7 @@ impl Verifier for Model {
     }
 
     fn epoch(&self) -> u64 {
-        0
+        self.epoch
     }
 
     fn thresholds(&self) -> Thresholds {
@@ -152,7 +203,7 @@ impl Verifier for Model {
 
     fn verify_aggregates(&self, claims: &[(Statement, &Aggregate)]) -> bool {
         claims.iter().all(|(statement, Aggregate { signers, signature })| {
-            let subject = Self::subject(Kind::Vote, statement);
+            let subject = self.subject(Kind::Vote, statement);
             let sum = signers.iter().map(|id| self.tag(id, subject)).fold(0, u64::wrapping_add);
             !signers.is_empty() && signers.fits(self.thresholds.n) && signature.0 == pack([sum])
         })
@@ -160,7 +211,7 @@ impl Verifier for Model {
 
     fn verify_share(&self, signer: ValidatorId, statement: &Statement, share: &CoinShare) -> bool {
         self.thresholds.contains(signer)
-            && *share == self.share(signer, Self::subject(Kind::Share, statement))
+            && *share == self.share(signer, self.subject(Kind::Share, statement))
     }
 
     fn combine(&self, shares: &[(ValidatorId, CoinShare)]) -> Option<Coin> {
@@ -172,7 +223,7 @@ impl Verifier for Model {
     }
 
     fn verify_coin(&self, statement: &Statement, coin: &Coin) -> bool {
-        *coin == self.coin(Self::subject(Kind::Share, statement))
+        *coin == self.coin(self.subject(Kind::Share, statement))
     }
 }
 
@@ -191,15 +242,15 @@ impl Signer for ModelSigner {
     }
 
     fn vote(&self, statement: &Statement) -> Vote {
-        Vote(pack([self.model.tag(self.id, Model::subject(Kind::Vote, statement))]))
+        Vote(pack([self.model.tag(self.id, self.model.subject(Kind::Vote, statement))]))
     }
 
     fn share(&self, statement: &Statement) -> CoinShare {
-        self.model.share(self.id, Model::subject(Kind::Share, statement))
+        self.model.share(self.id, self.model.subject(Kind::Share, statement))
     }
 
     fn mac(&self, stamp: &[u8]) -> Mac {
-        Mac(pack([self.model.tag(self.id, Model::subject(Kind::Mac, &stamp))]))
+        Mac(pack([self.model.tag(self.id, Model::name(Kind::Mac, &stamp))]))
     }
 }
 

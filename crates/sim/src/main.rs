@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use clap::{ArgAction, Parser, Subcommand};
 use tidelog_core::Thresholds;
 use tidelog_sim::{
-    play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_all_old_disks,
-    play_all_payers, play_all_restoring, play_kept_archives, play_old_disks, play_payers,
-    play_restoring,
+    play, play_ailing, play_all, play_all_ailing, play_all_handovers, play_all_kept_archives,
+    play_all_old_disks, play_all_payers, play_all_restoring, play_handovers, play_kept_archives,
+    play_old_disks, play_payers, play_restoring,
 };
 use tracing::Level;
 
@@ -48,6 +48,11 @@ struct Arguments {
     // after a change to recovery or to the journal. See journal/the-witness.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring"])]
     old_disks: bool,
+    /// Plays the histories in which keys, members and rules change by handovers.
+    // Tries rules H3 to H7 amid other faults. Off because it replaces the ordinary histories. Turn it on after a
+    // change to ordering or recovery. See journal/entering-an-epoch-in-place.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
+    handovers: bool,
 }
 
 #[derive(Subcommand)]
@@ -79,8 +84,16 @@ fn committee_size(text: &str) -> Result<usize, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, nodes, ailing, kept_archives, payers, restoring, old_disks } =
-        Arguments::parse();
+    let Arguments {
+        command,
+        nodes,
+        ailing,
+        kept_archives,
+        payers,
+        restoring,
+        old_disks,
+        handovers,
+    } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
             let seeds = from..from.saturating_add(seeds);
@@ -90,6 +103,7 @@ fn main() -> ExitCode {
                 _ if payers => play_all_payers(seeds),
                 _ if restoring => play_all_restoring(seeds),
                 _ if old_disks => play_all_old_disks(seeds),
+                _ if handovers => play_all_handovers(seeds),
                 _ => play_all(seeds, nodes),
             };
             print!("{tally}");
@@ -105,6 +119,7 @@ fn main() -> ExitCode {
                 _ if payers => play_payers(seed),
                 _ if restoring => play_restoring(seed),
                 _ if old_disks => play_old_disks(seed),
+                _ if handovers => play_handovers(seed),
                 _ => play(seed, nodes),
             };
             println!("{history:?}");

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet, View};
+use tidelog_core::{BlockNumber, Thresholds, ValidatorId, ValidatorSet, View};
 use tidelog_protocol::wire::{LedgerMessage, Message, ViewMessage};
 
 use crate::keys::Keys;
@@ -18,6 +18,8 @@ pub enum Foresight {
     /// As soon as the shares that have left honest validators make q with those of f liars, as a
     /// real adversary would. The cluster must stay live.
     Earliest,
+    /// The same with f more shares, which have leaked with former keys (rule H8). The cluster must stay live.
+    Leaked,
     /// From the start, which no real adversary can, and it spoils every view below this one. The
     /// cluster must stay safe.
     Until(View),
@@ -81,8 +83,9 @@ impl Scheduler {
                     Foresight::Until(view) => {
                         message.view < view && plan.catches(packet, &message.body)
                     }
-                    Foresight::Earliest => {
-                        plan.shares.len() >= keys.verifier.thresholds().k
+                    Foresight::Earliest | Foresight::Leaked => {
+                        let Thresholds { f, k, .. } = keys.verifier.thresholds();
+                        plan.shares.len() >= if foresight == Foresight::Leaked { k - f } else { k }
                             && packet.from == plan.winner
                             && matches!(
                                 message.body,

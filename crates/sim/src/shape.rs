@@ -39,6 +39,8 @@ pub struct Shape {
     pub has_tags: bool,
     /// Whether each validator has a witness (rule X18).
     pub has_witnesses: bool,
+    /// Whether validators vote for charters, and enter their epochs (rules H3 to H7).
+    pub hands_over: bool,
 }
 
 impl Shape {
@@ -59,6 +61,7 @@ impl Shape {
             kept_archives: None,
             has_tags: true,
             has_witnesses: false,
+            hands_over: false,
         }
     }
 

@@ -19,12 +19,17 @@ use crate::truth::Signed;
 pub(crate) struct Watched {
     signer: Arc<dyn Signer>,
     signed: Arc<Signed>,
-    votes: Mutex<HashMap<[u8; 8], Statement>>,
+    votes: Arc<Mutex<HashMap<[u8; 8], Statement>>>,
 }
 
 impl Watched {
     pub fn new(signer: Arc<dyn Signer>, signed: Arc<Signed>) -> Arc<Self> {
-        Arc::new(Self { signer, signed, votes: Mutex::default() })
+        Arc::new(Self { signer, signed, votes: Arc::default() })
+    }
+
+    /// The same validator, with the keys of another epoch.
+    pub fn with(&self, signer: Arc<dyn Signer>) -> Arc<Self> {
+        Arc::new(Self { signer, signed: self.signed.clone(), votes: self.votes.clone() })
     }
 
     fn name(vote: &Vote) -> [u8; 8] {

@@ -165,7 +165,7 @@ impl Blocks {
             self.append(news)?;
         }
         let mut lost = self.lost_decisions.lock();
-        for full in blocks.iter().filter(|full| !full.decision.is_empty()) {
+        for full in blocks.iter().filter(|it| !it.decision.is_empty() || it.follows_handover()) {
             if self.held.lock().contains(&full.block.number.0) {
                 lost.remove(&full.block.number);
             }

@@ -12,7 +12,8 @@ use crate::graph::Crate;
 const WITHOUT_CIRCLES: [&str; 7] =
     ["protocol", "listener", "node", "client", "ceremony", "chain", "gateway"];
 /// The modules of `protocol` in which a mistake can break a promise.
-const RULES: [&str; 6] = ["dispersal", "agreement", "ledger", "recovery", "retrieval", "mirroring"];
+const RULES: [&str; 7] =
+    ["dispersal", "agreement", "ledger", "recovery", "handover", "retrieval", "mirroring"];
 /// What would let the policy sign something, or change the disk.
 const NOT_FOR_POLICY: [&str; 3] = ["Signer", "Write", "Record"];
 

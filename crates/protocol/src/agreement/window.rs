@@ -37,10 +37,10 @@ pub(crate) struct Agreement {
     tried_at: (RangeInclusive<BlockNumber>, Vec<View>),
 }
 
-/// The leaders of `instance`, given the `decision` W before it. The genesis has none, and counts as
-/// naming validator 0.
+/// The leaders of `instance`, given the `decision` W before it. The first W instances of an epoch
+/// have none, and the charter names their leader.
 fn nominated(cx: &Context, instance: BlockNumber, decision: Option<&Decision>) -> Leaders {
-    leaders(&cx.env, instance, decision.map_or(ValidatorId(0), |decision| decision.cut.leader))
+    leaders(&cx.env, instance, decision.map_or(cx.env.first_leader, |decision| decision.cut.leader))
 }
 
 impl Agreement {
@@ -81,9 +81,16 @@ impl Agreement {
         }
     }
 
-    /// Opens the instances that its head and its `horizon` allow.
-    pub fn open(&mut self, cx: &Context, horizon: BlockNumber) {
-        self.open = self.head.max(horizon).next()..=self.head.plus(cx.env.window());
+    /// Opens the instances that its head and its `horizon` allow, up to the epoch's `last` block (rule H4).
+    pub fn open(&mut self, cx: &Context, horizon: BlockNumber, last: Option<BlockNumber>) {
+        let end = self.head.plus(cx.env.window());
+        self.open = self.head.max(horizon).next()..=last.map_or(end, |last| last.min(end));
+    }
+
+    /// Drops all votes, and begins anew from the `first` block of an epoch (rule H7).
+    pub fn enter(&mut self, cx: &mut Context, first: &FullBlock) {
+        let old = std::mem::replace(self, Self::new(cx, &[], &[first]));
+        old.instances.into_values().for_each(|it| it.prune(cx));
     }
 
     /// Takes no further part in an instance whose decision a peer has proved.

@@ -28,6 +28,9 @@ impl CarriedQueue {
         if checked.header.length > bytes || u64::from(checked.header.count) > count {
             return Err(DropReason::TooLarge);
         }
+        if !is_listed(cx, &checked) {
+            return Err(DropReason::Invalid);
+        }
         let queue = self.0.entry(stream).or_default();
         if queue.len() >= StreamId::MOST_WAITING {
             return Err(DropReason::Unavailable);
@@ -53,6 +56,14 @@ impl CarriedQueue {
         }
     }
 
+    /// Drops the streams with a batch whose key a new charter has struck off.
+    pub(super) fn drop_unlisted(&mut self, cx: &mut Context) {
+        let unlisted = self.0.iter().filter(|(_, queue)| !queue.iter().all(|it| is_listed(cx, it)));
+        for stream in Vec::from_iter(unlisted.map(|(stream, _)| *stream)) {
+            self.drop_rest(cx, stream);
+        }
+    }
+
     /// The next batch of `stream`, if it has at most `room` bytes.
     pub(super) fn take(&mut self, stream: StreamId, room: usize) -> Option<CheckedBatch> {
         let queue = self.0.get_mut(&stream)?;
@@ -62,4 +73,10 @@ impl CarriedQueue {
         }
         checked
     }
+}
+
+/// The port may have checked the batch in the epoch before. Without votes, it would block the lane (rule X1).
+fn is_listed(cx: &Context, checked: &CheckedBatch) -> bool {
+    let part = checked.header.part;
+    cx.rules().payers.key(part.account, part.term.key).is_some()
 }

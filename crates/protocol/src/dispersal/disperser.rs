@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidelog_core::{BatchId, BlockNumber, Encoding, Fences, ValidatorId, ValidatorSet, Vote};
+use tidelog_core::{
+    BatchId, BlockNumber, Digest, Encoding, Fences, ValidatorId, ValidatorSet, Vote,
+};
 
 use super::rounds::Rounds;
 use crate::context::Context;
@@ -125,6 +127,11 @@ impl Disperser {
             cx.send_to(urgent.collect(), DispersalMessage::Certified(certificate.clone()));
             cx.send_lazily(can_wait, DispersalMessage::Certified(certificate));
         }
+    }
+
+    /// The hash of the charter that a batch proposes, if it proposes one.
+    pub fn charter(&self, id: BatchId) -> Option<Digest> {
+        self.batches.get(&id)?.signed.header.charter()
     }
 
     pub fn contains(&self, id: BatchId) -> bool {

@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{
-    BatchId, BlockNumber, Fences, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet,
+    BatchId, BlockNumber, Digest, Fences, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet,
 };
 
 use super::certificates::{Certificates, unordered_parent};
 use super::voter::Voter;
 use crate::context::Context;
-use crate::wire::{AvailabilityCertificate, DispersalMessage, Offer, Record, SignedHeader};
+use crate::wire::{AvailabilityCertificate, DispersalMessage, Key, Offer, Record, SignedHeader};
 
 /// How many of its last ordered tips a lane remembers, for compact cuts that are a little behind.
 const PAST_TIPS: usize = 8;
@@ -61,6 +61,18 @@ impl Lanes {
         Self { lanes, fences, waiting: ValidatorSet::default(), version: 0, verified_at: 0 }
     }
 
+    /// Drops all votes and certificates, and begins anew from the `first` block of an epoch. A seat whose key
+    /// has `changed` is accused of nothing (rule H7).
+    pub fn enter(&mut self, cx: &mut Context, first: &FullBlock, changed: &ValidatorSet) {
+        let old = std::mem::replace(self, Self::new(cx, &[], &[first]));
+        for (lane, Lane { voter, .. }) in self.lanes.iter_mut().zip(old.lanes) {
+            let owner = voter.ordered.lane;
+            lane.voter.accused = voter.accused && !changed.contains(owner);
+            voter.forget_all(cx);
+        }
+        changed.iter().for_each(|seat| cx.delete(Key::Equivocation(seat)));
+    }
+
     fn head(&self) -> (BlockNumber, &Fences) {
         let (number, fences) = self.fences.last_key_value().expect("there is always a head");
         (*number, fences)
@@ -70,10 +82,16 @@ impl Lanes {
         self.version
     }
 
-    /// Checks an offer, and queues it for a vote.
-    pub fn on_offer(&mut self, cx: &mut Context, owner: ValidatorId, offer: Offer) {
+    /// Checks an offer, and queues it for a vote. `has_charter` says which charters are checked and stored.
+    pub fn on_offer(
+        &mut self,
+        cx: &mut Context,
+        owner: ValidatorId,
+        offer: Offer,
+        has_charter: impl Fn(&Digest) -> bool,
+    ) {
         self.waiting.insert(owner);
-        self.lanes[owner.index()].voter.on_offer(cx, offer);
+        self.lanes[owner.index()].voter.on_offer(cx, offer, has_charter);
     }
 
     pub fn on_want_vote(

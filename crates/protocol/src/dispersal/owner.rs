@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
-    Batch, BatchId, BlockNumber, Digest, DropReason, Encoding, FullBlock, Generation, Header,
-    Pages, Quota, Slot, Tip, ValidatorId,
+    Batch, BatchId, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock, Generation,
+    Header, HeaderPart, Pages, Quota, Slot, Tip, ValidatorId,
 };
 
 use super::carried::CarriedQueue;
@@ -22,13 +22,15 @@ use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
 use crate::context::Context;
-use crate::step::{Event, Storage, Unreadable, Write};
+use crate::step::{Event, Refusal, Storage, Unreadable, Write};
 use crate::wire::{Key, Record, SignedHeader};
 
 pub(crate) struct Owner {
     pub pending: PendingQueue,
     pub carried: CarriedQueue,
     pub disperser: Disperser,
+    /// The hash of the charter that its operator wants ordered (rule H3).
+    pub charter: Option<Digest>,
     unordered: BTreeMap<BatchId, Sealed>,
     /// The highest generation that this validator is known to have opened.
     generation: Generation,
@@ -124,16 +126,28 @@ impl Owner {
             pending: PendingQueue::default(),
             carried: CarriedQueue::default(),
             disperser: Disperser::new(head.fences.clone()),
+            charter: None,
             unordered,
             generation,
             tip: tip.filter(|tip| whole && tip.generation == generation && tip.height.0 > 0),
             launched: BatchId { generation, ..BatchId::default() },
         };
         owner.note_passed(cx, head);
+        owner.charter = owner.live().filter_map(|it| it.signed.header.charter()).last();
         if owner.tip.is_none() || owner.exceeds(cx.env.own_quota()) {
             owner.leave_generation(cx, generation);
         }
         Ok(owner)
+    }
+
+    /// Goes on from the `first` block of an epoch, which has passed every batch (rule H6). The generation may
+    /// fall, if a thief has driven it up.
+    pub fn enter(&mut self, cx: &mut Context, first: &FullBlock) {
+        (self.generation, self.launched, self.charter) = Default::default();
+        self.disperser = Disperser::new(first.fences.clone());
+        self.leave_generation(cx, Generation::start_of(cx.epoch()));
+        self.note_passed(cx, first);
+        self.carried.drop_unlisted(cx);
     }
 
     /// Whether more is unordered than `quota` allows, as after it was lowered. Voters that hold the
@@ -224,7 +238,7 @@ impl Owner {
         let slots = settled.map(|(slot, _)| slot).collect();
         let (number, ordered) = (block.block.number, block.tips[me.index()].id());
         for (id, sealed) in &mut self.unordered {
-            if *id > ordered || sealed.searched.next() == number {
+            if (*id > ordered && sealed.passed.is_none()) || sealed.searched.next() == number {
                 sealed.searched = sealed.searched.max(number);
             }
         }
@@ -262,8 +276,11 @@ impl Owner {
 
     /// Notes which batches the lane's ordered tip has passed in a new `head`, once that is settled.
     pub fn note_passed(&mut self, cx: &Context, head: &FullBlock) {
-        for (_, sealed) in self.unordered.range_mut(..=head.tips[cx.me().index()].id()) {
-            sealed.passed.get_or_insert(head.block.number);
+        let ordered = head.tips[cx.me().index()].id();
+        for (id, sealed) in &mut self.unordered {
+            if *id <= ordered || !id.generation.is_of(cx.epoch()) {
+                sealed.passed.get_or_insert(head.block.number);
+            }
         }
     }
 
@@ -289,6 +306,16 @@ impl Owner {
                 cx.emit(Event::Carried(stream, CarryNews::Dropped(digest, DropReason::Void)));
                 self.carried.drop_rest(cx, stream);
             }
+        }
+    }
+
+    /// Gives back all that waits to be sealed.
+    pub fn refuse_waiting(&mut self, cx: &mut Context) {
+        for ticket in std::mem::take(&mut self.pending).tickets() {
+            cx.emit(Event::Refused { ticket, why: Refusal::Recovering });
+        }
+        for stream in Vec::from_iter(self.carried.streams()) {
+            self.carried.drop_rest(cx, stream);
         }
     }
 
@@ -318,7 +345,12 @@ impl Owner {
     pub fn has_own_to_seal(&self, blocks_wanted: bool) -> bool {
         !self.pending.is_empty()
             || self.first_void().is_some()
+            || self.unsealed_charter().is_some()
             || (blocks_wanted && !self.has_unordered())
+    }
+
+    fn unsealed_charter(&self) -> Option<Digest> {
+        self.charter.filter(|hash| self.live().all(|it| it.signed.header.charter() != Some(*hash)))
     }
 
     fn first_void(&self) -> Option<&Header> {
@@ -355,8 +387,15 @@ impl Owner {
         Some((self.tip?, room)).filter(|_| !is_backlog_full(unordered(), quota, cx.thresholds()))
     }
 
-    /// Seals a void batch again, or else up to `limit` of the bytes that wait, if the quota allows it.
+    /// Seals its charter, or a void batch again, or else up to `limit` of the bytes that wait, if the quota allows it.
     pub fn seal_own(&mut self, cx: &mut Context, head: &FullBlock, limit: usize) -> Option<Launch> {
+        if let Some(hash) = self.unsealed_charter() {
+            let ((parent, _), nonce) = (self.room(cx)?, Digest(cx.env.rng.random()));
+            let empty = Header::after(&parent, &Batch::default(), Commitment::EMPTY, nonce);
+            let header = Header { part: Some(HeaderPart::Charter(hash)), ..empty };
+            self.seal_empty(cx, head, header);
+            return Some(Launch::Sealed(header));
+        }
         let void = self.first_void().copied();
         let least = void.map_or(self.pending.least_bytes(), |header| header.length as usize);
         let (parent, room) = self.room(cx).filter(|(_, room)| least <= *room)?;
@@ -418,15 +457,19 @@ impl Owner {
         Some(signed.header)
     }
 
-    /// Returns `None` if no generation is left, which only a stolen key can bring about.
+    /// Returns `None` if the epoch has no generation left, which only a stolen key can bring about.
     fn open_generation(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Header> {
         let last = self.generation.max(head.tips[cx.me().index()].generation);
-        self.generation = Generation(last.0.checked_add(1)?);
+        self.generation = Some(last.next()).filter(|it| it.is_of(cx.epoch()))?;
         cx.promise(&Record::Generation(self.generation));
         let header = Header::opening(cx.me(), self.generation);
+        self.seal_empty(cx, head, header);
+        Some(header)
+    }
+
+    fn seal_empty(&mut self, cx: &mut Context, head: &FullBlock, header: Header) {
         let coded = (Bytes::new(), Encoding::of(cx.thresholds(), &[]));
         self.seal(cx, head, header, coded, Origin::Own { batch: Batch::default(), barrier: None });
-        Some(header)
     }
 
     fn seal(

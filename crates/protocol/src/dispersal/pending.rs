@@ -121,6 +121,10 @@ impl PendingQueue {
         Ok(())
     }
 
+    pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.submissions.iter().map(|it| it.ticket).chain(self.barriers.iter().map(|it| it.ticket))
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_core::{
-    Batch, BatchId, BlockNumber, FingerprintedChunk, Header, HeaderPart, Height,
+    Batch, BatchId, BlockNumber, Digest, FingerprintedChunk, Header, HeaderPart, Height,
     MAX_TRANSACTION_BYTES, Quota, Statement, Thresholds, Tip, Vote, chunk_size,
 };
 
@@ -127,6 +127,10 @@ impl Voter {
         }
     }
 
+    pub fn forget_all(self, cx: &mut Context) {
+        self.votes.keys().for_each(|id| cx.delete(Key::LaneVote(self.ordered.lane, *id)));
+    }
+
     /// Forgets the votes whose chunks it no longer `has`, and says how many those were.
     pub fn forget_lost(&mut self, cx: &mut Context, has: impl Fn(&Header) -> bool) -> usize {
         let is_lost = |it: &Voted| it.signed.header.length > 0 && !has(&it.signed.header);
@@ -143,7 +147,12 @@ impl Voter {
     }
 
     /// Checks an offer from this lane's owner and queues it, unless it comes too late.
-    pub fn on_offer(&mut self, cx: &mut Context, offer: Offer) {
+    pub fn on_offer(
+        &mut self,
+        cx: &mut Context,
+        offer: Offer,
+        has_charter: impl Fn(&Digest) -> bool,
+    ) {
         let Offer { signed, chunk, as_of } = offer;
         let (lane, header) = (self.ordered.lane, signed.header);
         let is_late = header.height.0 > 0 && header.id() <= self.ordered.id();
@@ -151,7 +160,7 @@ impl Voter {
             return;
         }
         let well_formed = header.lane == lane
-            && header.generation.0 > 0
+            && header.generation.is_of(cx.epoch())
             && match header.height.0 {
                 0 => false,
                 1 => header == Header::opening(lane, header.generation),
@@ -167,7 +176,7 @@ impl Voter {
         // The owner may be honest, and have another list of payers. So this earns it no ban.
         let is_allowed = header.part.is_none_or(|part| match part {
             HeaderPart::Payer(it) => cx.rules().payers.key(it.account, it.term.key).is_some(),
-            HeaderPart::Charter(_) => false,
+            HeaderPart::Charter(hash) => header.length == 0 && has_charter(&hash),
         });
         if !is_allowed {
             return;

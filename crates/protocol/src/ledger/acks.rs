@@ -57,6 +57,15 @@ impl Acks {
         Self { ranked: newest.clone(), newest, heard, nearby, wanted, subscribed_until }
     }
 
+    /// Begins anew at the `first` block of an epoch. The proofs that still lack acks get them from its keys.
+    pub fn enter(&mut self, cx: &mut Context, first: BlockNumber) {
+        for Wanted { block, slots, .. } in
+            std::mem::replace(self, Self::new(cx)).wanted.into_values()
+        {
+            slots.into_iter().for_each(|slot| self.want(cx, first, &block, slot));
+        }
+    }
+
     /// The newest block that `count` validators say they have reached.
     pub fn reached_by(&self, count: usize) -> BlockNumber {
         self.ranked[count - 1]

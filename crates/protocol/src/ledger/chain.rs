@@ -36,11 +36,12 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    /// Opens at the block that the records name, or at the genesis if the disk has lost one of the
-    /// last W blocks. In that case it also returns the head that it has lost.
+    /// Opens at the block that the records name, or at the epoch's `first` if the disk has lost one of
+    /// the last W blocks. In that case it also returns the head that it has lost.
     pub fn new(
         cx: &Context,
         records: &[Record],
+        first: Arc<FullBlock>,
         storage: Box<dyn Storage>,
     ) -> Result<(Self, Option<BlockNumber>), Unreadable> {
         let head = records.iter().find_map(|record| match record {
@@ -55,10 +56,9 @@ impl Ledger {
             })
             .collect::<Result<_, _>>()?;
         let lost_head = head.filter(|_| found.is_none());
-        let genesis = || [Arc::new(FullBlock::genesis(cx.thresholds()))].into();
         let mut ledger = Self {
             storage,
-            recent: found.filter(|blocks| !blocks.is_empty()).unwrap_or_else(genesis),
+            recent: found.filter(|blocks| !blocks.is_empty()).unwrap_or_else(|| [first].into()),
             pending: BTreeMap::new(),
             acks: Acks::new(cx),
             fast_forward: None,
@@ -76,7 +76,7 @@ impl Ledger {
         self.recent.back().expect("there is always a head")
     }
 
-    /// The newest blocks, oldest first: the last W at least, or all since the genesis.
+    /// The newest blocks, oldest first: the last W at least, or all of this epoch.
     pub fn recent(&self) -> Vec<&FullBlock> {
         self.recent.iter().map(|block| &**block).collect()
     }
@@ -366,6 +366,22 @@ impl Ledger {
         blocks
     }
 
+    /// Goes on from the `first` block of an epoch, whatever it has missed of the one before (rule H7).
+    pub fn enter(&mut self, cx: &mut Context, first: &Arc<FullBlock>) {
+        (self.pending, self.fast_forward, self.own_slots) = Default::default();
+        self.recent = [first.clone()].into();
+        self.acks.enter(cx, self.number());
+        self.acks.on_newest(cx.me(), self.number());
+        self.publish_head(cx);
+        cx.promise(&Record::Head(self.number()));
+    }
+
+    /// Stores the head, and announces it.
+    pub fn publish_head(&self, cx: &mut Context) {
+        cx.write(Write::Block(self.head().clone()));
+        cx.emit(Event::Block(self.head().clone()));
+    }
+
     fn apply(&mut self, cx: &mut Context, block: &Arc<FullBlock>) {
         let number = block.block.number;
         assert!(number > self.number(), "a block is applied once, and never taken back");
@@ -380,8 +396,7 @@ impl Ledger {
         self.pending.retain(|instance, _| *instance > number);
         self.fast_forward.take_if(|it| it.target <= number);
         self.acks.on_newest(cx.me(), number);
-        cx.write(Write::Block(block.clone()));
-        cx.emit(Event::Block(block.clone()));
+        self.publish_head(cx);
     }
 
     /// Writes the blocks again that the disk has lost and that it still has in memory. A start needs

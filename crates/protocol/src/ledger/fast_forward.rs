@@ -28,12 +28,12 @@ pub(super) struct FastForward {
     ask_again: Backoff,
 }
 
-/// The numbers of the W blocks that end with `last`, without the genesis.
+/// The numbers of the W blocks that end with `last`, as far as they follow the epoch's first.
 pub(super) fn recent_blocks(
     cx: &Context,
     last: BlockNumber,
 ) -> impl Iterator<Item = BlockNumber> + use<> {
-    (last.minus(cx.env.window()).next().0..=last.0).map(BlockNumber)
+    (last.minus(cx.env.window()).max(cx.env.first_block).next().0..=last.0).map(BlockNumber)
 }
 
 impl FastForward {

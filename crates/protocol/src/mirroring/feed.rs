@@ -171,6 +171,11 @@ impl Ordering for Feed {
             self.issue_barrier(now);
         }
         let mut step = self.orderer.poll(now);
+        if let Some(signer) = step.entered.as_ref().and_then(|it| it.signer.clone()) {
+            // Acks of the epoch before would look false in this one.
+            self.answers.retain(|(_, it)| !matches!(it, FeedAnswer::Ack(..)));
+            self.signer = signer;
+        }
         step.events.retain(|event| self.observe(now, event));
         step.to_mirrors.append(&mut self.answers);
         step

@@ -205,6 +205,7 @@ impl Ordering for Follower {
     fn summary(&self) -> Summary {
         let head = self.head().block;
         Summary {
+            epoch: self.epoch,
             state: VotingState::Mirroring,
             disk_was_old: 0,
             awaits_witness: false,

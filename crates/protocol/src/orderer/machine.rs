@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BlockNumber, DropReason, FullBlock, Signer, ValidatorId, ValidatorSet, Verifier, codec,
+    BlockNumber, DropReason, Epoch, FullBlock, Keychain, Signer, ValidatorId, ValidatorSet,
+    Verifier, codec,
 };
 
 use super::catch_up::{ask_for_lost_head, catch_up};
@@ -17,6 +18,7 @@ use crate::backoff::Backoff;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
 use crate::context::Context;
 use crate::dispersal::{Lanes, Owner};
+use crate::handover::{Ending, Epochs};
 use crate::ledger::Ledger;
 use crate::policy::{Policy, Tuning};
 use crate::recovery::{Change, Recovery};
@@ -39,27 +41,40 @@ const MOST_PASSES: usize = 10_000;
 /// What an [`Orderer`] is started with.
 #[derive(Clone)]
 pub struct Setup {
-    /// The committee.
+    /// The founders.
     pub verifier: Arc<dyn Verifier>,
     /// This validator's keys.
     pub signer: Arc<dyn Signer>,
+    /// Its keys in every epoch, which take the place of those two, so that `signer` only names its seat. Without
+    /// this it stays in epoch 0, and votes for no charter.
+    pub keychain: Option<Arc<dyn Keychain>>,
     /// Its own choices about speed.
     pub tuning: Tuning,
     /// For nonces and for whom to ask. It must differ at every start.
     pub seed: u64,
 }
 
+impl Setup {
+    /// Takes up the keys of `epoch`, for a caller that signs or verifies beside the orderer.
+    pub fn enter(&mut self, epoch: &Epoch) {
+        self.verifier = epoch.verifier.clone();
+        self.signer = epoch.signer.clone().unwrap_or_else(|| self.signer.clone());
+    }
+}
+
 /// Dispersal, agreement, the ledger and recovery, as one state machine. See [`Ordering`].
 pub struct Orderer {
-    cx: Context,
-    policy: Policy,
-    recovery: Recovery,
-    owner: Owner,
-    lanes: Lanes,
-    agreement: Agreement,
-    ledger: Ledger,
+    pub(super) cx: Context,
+    pub(super) policy: Policy,
+    pub(super) recovery: Recovery,
+    pub(super) owner: Owner,
+    pub(super) lanes: Lanes,
+    pub(super) agreement: Agreement,
+    pub(super) ledger: Ledger,
+    pub(super) epochs: Option<Epochs>,
+    pub(super) ending: Ending,
     /// The records of a start that has lost its head, to take up agreement from once that is back.
-    records: Vec<Record>,
+    pub(super) records: Vec<Record>,
     resend_ack: Backoff,
     resend_certificates: Backoff,
     /// When it last applied a block or had nothing to order.
@@ -85,9 +100,20 @@ impl Orderer {
             codec::decode::<Record>(&value).ok().filter(|it| it.fits(cx.thresholds()))
         };
         let decoded: Vec<_> = records.into_iter().map(decode).collect();
-        let records_intact = decoded.iter().all(Option::is_some);
+        let mut records_intact = decoded.iter().all(Option::is_some);
         let records: Vec<_> = decoded.into_iter().flatten().collect();
-        let (ledger, lost_head) = Ledger::new(&cx, &records, storage)?;
+        let epochs = setup.keychain.clone().map(|keys| {
+            let (epochs, is_intact) = Epochs::new(&mut cx, keys, &records);
+            records_intact &= is_intact;
+            epochs
+        });
+        let genesis = || Arc::new(FullBlock::genesis(cx.thresholds()));
+        let first = epochs.as_ref().map_or_else(genesis, |it| it.present().first_block.clone());
+        let (ledger, lost_head) = Ledger::new(&cx, &records, first, storage)?;
+        // It is made from the records, and so the block store may have lost it unnoticed.
+        if ledger.head().follows_handover() {
+            ledger.publish_head(&mut cx);
+        }
         let (recent, is_copy) = (ledger.recent(), ledger.storage().is_copy());
         Ok(Self {
             policy: Policy::new(&cx.env, setup.tuning),
@@ -95,6 +121,8 @@ impl Orderer {
             recovery: Recovery::new(&mut cx, &records, records_intact, lost_head, is_copy),
             lanes: Lanes::new(&cx, &records, &recent),
             agreement: Agreement::new(&cx, &records, &recent),
+            ending: Ending::new(&cx, &recent),
+            epochs,
             ledger,
             records: if lost_head.is_some() { records } else { Vec::new() },
             resend_ack: Backoff::new(now, RESEND_AFTER),
@@ -108,9 +136,9 @@ impl Orderer {
         self.ledger.head().block.number
     }
 
-    fn own_lane(&mut self) -> OwnLane<'_> {
-        let Self { cx, policy, owner, ledger, .. } = self;
-        OwnLane { cx, policy, owner, ledger }
+    pub(super) fn own_lane(&mut self) -> OwnLane<'_> {
+        let Self { cx, policy, owner, ledger, epochs, .. } = self;
+        OwnLane { cx, policy, owner, ledger, epochs: epochs.as_ref() }
     }
 
     /// Whether it is within W blocks of the newest that an honest validator is known to have.
@@ -124,8 +152,14 @@ impl Orderer {
     }
 
     fn receive(&mut self, from: ValidatorId, message: Message) {
+        if let Some(epochs) = self.epochs.as_mut().filter(|_| !message.spans_epochs()) {
+            epochs.on_heard(from);
+        }
+        let has_seat = self.has_seat();
         let Self { cx, policy, recovery, lanes, agreement, ledger, .. } = self;
         match message {
+            Message::Handover(message) => self.on_handover_message(from, message),
+            _ if !has_seat => {}
             Message::Recovery(message) => self.on_recovery_message(from, message),
             Message::Link(message) => self.on_link_message(from, message),
             Message::Ledger(it @ (LedgerMessage::Newest(..) | LedgerMessage::RecentBlock(_)))
@@ -152,7 +186,7 @@ impl Orderer {
         match recovery.handle(cx, lanes, ledger.head(), from, message) {
             Some(Change::Recovered { horizon, generation }) => {
                 // It may have been voting until a moment ago, and must not repeat those votes.
-                agreement.open(cx, horizon);
+                agreement.open(cx, horizon, self.ending.last_block());
                 owner.leave_generation(cx, generation);
                 self.resend_ack = Backoff::new(cx.now(), RESEND_AFTER);
             }
@@ -177,9 +211,10 @@ impl Orderer {
     }
 
     fn on_dispersal_message(&mut self, from: ValidatorId, message: DispersalMessage) {
-        let Self { cx, owner, lanes, ledger, .. } = self;
+        let Self { cx, owner, lanes, ledger, epochs, .. } = self;
+        let has_charter = |hash: &_| epochs.as_ref().is_some_and(|it| it.charter(hash).is_some());
         match message {
-            DispersalMessage::Offer(offer) => lanes.on_offer(cx, from, *offer),
+            DispersalMessage::Offer(offer) => lanes.on_offer(cx, from, *offer, has_charter),
             DispersalMessage::WantVote(id, as_of) => lanes.on_want_vote(cx, from, id, as_of),
             DispersalMessage::Vote(id, as_of, vote) => {
                 self.own_lane().on_vote(from, id, as_of, vote)
@@ -190,7 +225,7 @@ impl Orderer {
     }
 
     /// Sends `peer` all that it may have missed and still needs (rule A10).
-    fn resend_to(&mut self, peer: ValidatorId) {
+    pub(super) fn resend_to(&mut self, peer: ValidatorId) {
         let (cx, to) = (&mut self.cx, ValidatorSet::from_iter([peer]));
         self.recovery.ask(cx, &to);
         if self.recovery.horizon().is_some() {
@@ -200,6 +235,7 @@ impl Orderer {
             self.ledger.ask(cx, peer);
             self.lanes.resend(cx, to.clone());
             self.agreement.resend(cx, &to);
+            self.ending.resend(cx, to);
             self.policy.on_offers_lost(&cx.env, &self.owner.disperser, peer);
         }
     }
@@ -207,8 +243,9 @@ impl Orderer {
     /// Whether this validator takes anything for its lane.
     fn is_taking(&self) -> bool {
         // Checking usually takes one round trip, and what is queued meanwhile is not lost by it.
-        self.recovery.knows_the_order(&self.cx, self.head())
-            || self.recovery.state(self.head()) == VotingState::Checking
+        self.has_seat()
+            && (self.recovery.knows_the_order(&self.cx, self.head())
+                || self.recovery.state(self.head()) == VotingState::Checking)
     }
 
     /// Has `queue` take a submission or barrier, if this validator takes any.
@@ -245,10 +282,15 @@ impl Orderer {
     }
 
     fn drive(&mut self) {
+        self.follow_epochs();
+        if !self.has_seat() {
+            return self.stand_by();
+        }
         self.fetch_lost_head();
         self.recovery.drive(&mut self.cx, &mut self.lanes, &self.ledger);
         let Some(horizon) = self.recovery.horizon() else { return self.ledger.drive(&mut self.cx) };
         self.apply_blocks();
+        self.end_epoch();
         let (head, restoration) = (self.head(), self.recovery.restoration());
         let knows_the_order = self.recovery.knows_the_order(&self.cx, head);
         // The horizon may count from a block that only a liar has, and that takes traffic to make.
@@ -256,8 +298,9 @@ impl Orderer {
             if restoration.needs_fence(head) {
                 self.owner.fence(&mut self.cx, self.ledger.head());
             }
-            // An idle cluster would leave a recovery unfinished for good (rules K4 and K6).
-            self.own_lane().drive(restoration.last_block(head).is_none());
+            // An idle cluster would leave a recovery or an epoch unfinished for good (rules K4, K6 and H4).
+            let is_ending = self.ending.last_block().is_some_and(|last| head < last);
+            self.own_lane().drive(restoration.last_block(head).is_none() || is_ending);
         }
         if knows_the_order {
             self.lanes.drive(&mut self.cx, self.ledger.storage().has_room_for_chunks());
@@ -266,7 +309,8 @@ impl Orderer {
         let Self { cx, policy, owner, lanes, agreement, ledger, .. } = self;
         ledger.drive(cx);
         catch_up(cx, policy, ledger);
-        Views { cx, policy, lanes, agreement, ledger }.drive(horizon);
+        Views { cx, policy, lanes, agreement, ledger, last: self.ending.last_block() }
+            .drive(horizon);
 
         let busy = owner.has_unordered() || lanes.claimed().next().is_some();
         if let Some((nonce, report)) = policy.ping(&mut cx.env, busy, fit_to_lead) {
@@ -281,6 +325,7 @@ impl Orderer {
         }
         if self.resend_ack.due(&mut cx.env) {
             ledger.send_newest(cx, cx.env.everyone());
+            self.ending.resend(cx, cx.env.everyone());
         }
         if !owner.has_unordered() {
             self.resend_certificates = Backoff::new(cx.now(), RESEND_AFTER);
@@ -305,12 +350,13 @@ impl Orderer {
         }
     }
 
-    fn on_block(&mut self, block: &Arc<FullBlock>) {
+    pub(super) fn on_block(&mut self, block: &Arc<FullBlock>) {
         let (number, decision) = (block.block.number, Decision::of(block));
         if block.headers.iter().any(|header| header.lane == self.cx.me()) {
             self.resend_certificates = Backoff::new(self.cx.now(), RESEND_AFTER);
         }
         self.recovery.on_block(&mut self.cx, block);
+        self.ending.on_block(&self.cx, block);
         self.own_lane().on_block(block);
         self.lanes.on_block(&mut self.cx, block);
         self.agreement.on_block(&mut self.cx, number, decision.as_ref());
@@ -332,6 +378,7 @@ impl Ordering for Orderer {
                 }
             }
             Input::Connected(peer) if peer != cx.me() && cx.thresholds().contains(peer) => {
+                self.epochs.iter_mut().for_each(|it| it.on_connected(cx, peer));
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) => {}
@@ -353,6 +400,8 @@ impl Ordering for Orderer {
                 self.admit(ticket, |it| it.owner.pending.add_barrier(ticket, nonce))
             }
             Input::FromMirror { .. } | Input::FromFeed { .. } => {}
+            Input::Propose(approved) => self.propose_charter(approved),
+            Input::Handover(handover) => self.take_handover(handover),
             Input::Prove { slot, block } => {
                 if let Some(block) = self.ledger.block(block).filter(|it| it.block.contains(slot)) {
                     self.ledger.prove(cx, &block, slot);
@@ -363,6 +412,7 @@ impl Ordering for Orderer {
 
     fn poll(&mut self, now: Duration) -> Step {
         self.cx.env.now = now;
+        let entered = self.enter_next_epoch();
         for pass in 1.. {
             debug_assert!(pass <= MOST_PASSES, "the orderer never finishes this poll");
             while let Some(message) = self.cx.next_loopback() {
@@ -376,7 +426,14 @@ impl Ordering for Orderer {
         }
         self.ledger.rewrite_lost_blocks(&mut self.cx);
         let stamp = self.recovery.close_step(&mut self.cx, self.ledger.head().block.number);
-        Step { stamp, ..self.cx.take_step() }
+        if !self.has_seat() {
+            self.cx.retain_messages(Message::spans_epochs);
+        }
+        // A step has messages of one epoch only, so the next is entered by a poll of its own.
+        if self.epochs.as_ref().is_some_and(Epochs::has_ended) {
+            self.cx.env.wake_at(now);
+        }
+        Step { stamp, entered, ..self.cx.take_step() }
     }
 
     fn deadline(&self) -> Duration {
@@ -386,12 +443,16 @@ impl Ordering for Orderer {
     fn summary(&self) -> Summary {
         let (env, head) = (&self.cx.env, self.ledger.head());
         Summary {
-            state: self.recovery.state(self.head()),
+            epoch: self.cx.epoch(),
+            state: match self.has_seat() {
+                true => self.recovery.state(self.head()),
+                false => VotingState::Checking,
+            },
             disk_was_old: self.recovery.disk_was_old,
             awaits_witness: self.recovery.awaits_witness(),
             is_only_a_copy: self.recovery.is_only_a_copy(),
             block: self.head(),
-            first_needed_block: self.head().minus(env.window()).next(),
+            first_needed_block: self.head().minus(env.window()).max(env.first_block).next(),
             ordered: head.block.end_slot(),
             is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
             restore_block: self.recovery.restore_block(self.head()),

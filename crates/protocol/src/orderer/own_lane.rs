@@ -8,9 +8,11 @@ use tidelog_core::{Advice, BatchId, BlockNumber, FullBlock, ValidatorId, Vote};
 use crate::carry::{CarryNews, StreamId};
 use crate::context::Context;
 use crate::dispersal::{Disperser, Launch, Owner, largest_carried};
+use crate::handover::Epochs;
 use crate::ledger::Ledger;
 use crate::policy::{Policy, Turn, Votes};
 use crate::step::{Event, Refusal};
+use crate::wire::HandoverMessage;
 
 /// How many skipped blocks one poll searches for own batches, and how soon the search goes on.
 const SEARCH_BLOCKS: usize = 64;
@@ -35,6 +37,7 @@ pub(super) struct OwnLane<'a> {
     pub policy: &'a mut Policy,
     pub owner: &'a mut Owner,
     pub ledger: &'a mut Ledger,
+    pub epochs: Option<&'a Epochs>,
 }
 
 impl OwnLane<'_> {
@@ -71,7 +74,7 @@ impl OwnLane<'_> {
 
     /// Starts on the lane's next batch. False if there is none, or it must wait.
     fn launch(&mut self, blocks_wanted: bool) -> bool {
-        let Self { cx, policy, owner, ledger } = self;
+        let Self { cx, policy, owner, ledger, .. } = self;
         if let Some(header) = owner.resume(cx, ledger.head(), blocks_wanted) {
             policy.on_launched(&mut cx.env, &owner.disperser, &header);
             return true;
@@ -107,13 +110,20 @@ impl OwnLane<'_> {
     }
 
     fn send_offers(&mut self) {
-        let Self { cx, policy, owner, .. } = self;
+        let Self { cx, policy, owner, epochs, .. } = self;
         for id in policy.overdue_batches(&mut cx.env, &owner.disperser) {
             let silent = owner.disperser.ask_again(cx, id);
             policy.on_silent(&cx.env, &owner.disperser, id, &silent);
         }
         while let Some(offer) = policy.next_offer(&mut cx.env, &owner.disperser) {
-            let bytes = owner.disperser.offer(cx, offer.id, offer.to);
+            let mut bytes = 0;
+            if let Some(it) =
+                owner.disperser.charter(offer.id).and_then(|it| (*epochs)?.charter(&it))
+            {
+                bytes += it.charter.len() + size_of_val(&it.approvals[..]);
+                cx.send(offer.to, HandoverMessage::Charter(it.clone()));
+            }
+            bytes += owner.disperser.offer(cx, offer.id, offer.to);
             policy.on_offered(&mut cx.env, offer, bytes);
             if policy.has_offered_to_quorum(&cx.env, offer.id) {
                 owner.on_dispersed(cx, offer.id);

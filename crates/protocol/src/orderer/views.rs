@@ -16,12 +16,14 @@ pub(super) struct Views<'a> {
     pub lanes: &'a mut Lanes,
     pub agreement: &'a mut Agreement,
     pub ledger: &'a mut Ledger,
+    /// The epoch's last block, once that is known.
+    pub last: Option<BlockNumber>,
 }
 
 impl Views<'_> {
     /// Does what is due in every open instance, and hands their decisions to the ledger.
     pub fn drive(&mut self, horizon: BlockNumber) {
-        self.agreement.open(self.cx, horizon);
+        self.agreement.open(self.cx, horizon, self.last);
         if self.cx.rules().leader_views > 0 {
             self.watch_leaders();
         }
@@ -38,7 +40,7 @@ impl Views<'_> {
 
     /// Forwards late certificates to the leaders, and gives up on those that have had their time.
     fn watch_leaders(&mut self) {
-        let Self { cx, policy, lanes, agreement, ledger } = self;
+        let Self { cx, policy, lanes, agreement, ledger, .. } = self;
         let certified: Vec<Tip> = lanes.claimed().copied().collect();
         let open = |instance| {
             let (view, leaders) = (agreement.view(cx, instance).0, agreement.leaders()[&instance]);
@@ -80,10 +82,10 @@ impl Views<'_> {
     }
 
     /// Proposes wherever this validator is a proposer. Unless others wait for it, it does so only at
-    /// the policy's pace, and only if it has a batch that it has not yet proposed.
+    /// the policy's pace, and only if it has a batch that it has not yet proposed, or the epoch is ending.
     fn propose(&mut self) {
         let (early, none) = (self.early_lanes(), ValidatorSet::default());
-        let Self { cx, policy, lanes, agreement, .. } = self;
+        let Self { cx, policy, lanes, agreement, last, .. } = self;
         for (place, number) in agreement.undecided().into_iter().enumerate() {
             if !agreement.may_propose(cx, number) {
                 continue;
@@ -102,7 +104,7 @@ impl Views<'_> {
             let has_news = || {
                 let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
                 let mut tips = lanes.claimed().copied().chain(early);
-                begun || !tips.all(|tip| agreement.has_proposed(&tip))
+                begun || last.is_some() || !tips.all(|tip| agreement.has_proposed(&tip))
             };
             if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {
                 let incumbents = agreement.leaders().values().map(|it| it[0]).collect();

@@ -16,6 +16,7 @@ use super::early_tips::EarlyTips;
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
+use super::proof_sources::ProofSources;
 use super::tuning::{Tuning, duration};
 use super::turns::Turns;
 use super::unordered::Unordered;
@@ -39,6 +40,8 @@ pub(crate) struct Policy {
     leaders: Option<ValidatorSet>,
     acks: AckSchedule,
     catch_up: CatchUp,
+    proof_sources: ProofSources,
+    tuning: Tuning,
 }
 
 /// Whose batch to seal.
@@ -74,7 +77,17 @@ impl Policy {
             leaders: None,
             acks: AckSchedule::new(env),
             catch_up: CatchUp::default(),
+            proof_sources: ProofSources::default(),
+            tuning,
         }
+    }
+
+    /// An epoch begins. What has been measured of the links and the load still holds, and nothing else does.
+    pub fn on_epoch(&mut self, env: &Env) {
+        let old = std::mem::replace(self, Self::new(env, self.tuning));
+        (self.links, self.turns) = (old.links, old.turns);
+        (self.batch_timer, self.batch_limit) = (old.batch_timer, old.batch_limit);
+        self.offers.uplink = old.offers.uplink;
     }
 
     /// There is a new head.
@@ -413,6 +426,16 @@ impl Policy {
         target: BlockNumber,
     ) -> Option<Vec<ValidatorId>> {
         self.catch_up.sources_of_recent_blocks(env, &self.links, lag, target)
+    }
+
+    /// A `peer` claims a later epoch. This validator `is_close` if it lacks only blocks and signatures that are due.
+    pub fn on_later_epoch(&mut self, env: &Env, peer: ValidatorId, is_close: bool) {
+        self.proof_sources.on_ahead(env, peer, is_close);
+    }
+
+    /// Whom to ask now for the proof that the epoch has ended.
+    pub fn source_of_handover(&mut self, env: &mut Env) -> Option<ValidatorId> {
+        self.proof_sources.next(env)
     }
 
     /// Whether several attempts in a row have brought no recent blocks.

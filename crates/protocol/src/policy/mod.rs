@@ -35,6 +35,7 @@ mod links;
 mod offers;
 pub(crate) mod parameters;
 mod peer_selection;
+mod proof_sources;
 pub(crate) mod retrieval;
 mod tuning;
 mod turns;

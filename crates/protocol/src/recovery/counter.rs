@@ -23,6 +23,9 @@ const SAVE_STAMPS: Duration = Duration::from_millis(500);
 /// After a recovery the counter starts this far above the highest that anybody returned, so that
 /// it is also above those kept by peers that did not answer.
 const LEAP: u64 = 1 << 24;
+/// No stamp raises the counter beyond this many for each epoch so far, which no honest history reaches. So a
+/// thief's stamp leaves room above it for the seat's next key.
+const PER_EPOCH: u64 = 1 << 46;
 /// How many earlier incarnations the disk lists.
 const PAST_INCARNATIONS: usize = 1000;
 
@@ -79,13 +82,14 @@ impl Counter {
     /// recovery, which covers all that was promised under those stamps.
     pub fn write_off(&mut self, cx: &mut Context, counter: u64) {
         self.forget_all_but(cx, 0);
-        self.raise(counter);
+        self.raise(cx, counter);
         self.current.first = self.current.last;
     }
 
     /// Makes the next stamp higher than `counter`, so that a peer which keeps that takes it.
-    pub fn raise(&mut self, counter: u64) {
-        self.current.last = self.current.last.max(counter);
+    pub fn raise(&mut self, cx: &Context, counter: u64) {
+        let most = cx.epoch().saturating_add(1).saturating_mul(PER_EPOCH).min(u64::MAX / 2);
+        self.current.last = self.current.last.max(counter.min(most));
         self.unsaved = true;
     }
 
@@ -144,6 +148,11 @@ impl PeerStamps {
 
     pub fn of(&self, peer: ValidatorId) -> Option<Stamp> {
         self.stamps[peer.index()]
+    }
+
+    pub fn forget(&mut self, cx: &mut Context, peer: ValidatorId) {
+        self.stamps[peer.index()] = None;
+        cx.delete(Key::Stamp(peer));
     }
 
     /// Shows `peer` its own stamp.

@@ -197,6 +197,41 @@ impl Recovery {
         }
     }
 
+    /// Carries on into an epoch in which the `changed` seats have new keys (rules H7 and H10). The `lanes` and
+    /// the `ledger` are still those of the epoch before.
+    pub fn enter(
+        &mut self,
+        cx: &mut Context,
+        lanes: &mut Lanes,
+        ledger: &Ledger,
+        changed: &ValidatorSet,
+    ) {
+        let first = cx.env.first_block;
+        // The votes that show a loss are about to be dropped.
+        self.check_chunks(cx, lanes, ledger);
+        self.lost_head = None;
+        for seat in changed.iter() {
+            // A thief's counter would keep out every stamp of the new key.
+            self.peer_stamps.forget(cx, seat);
+            self.counter.heard.remove(seat);
+        }
+        self.counter.heard.insert(cx.me());
+        self.ask_again = Backoff::new(cx.now(), ASK_AGAIN);
+        // The former key may have voted without storing anything.
+        if let (true, Restoration::UpTo(last)) = (changed.contains(cx.me()), self.restoration) {
+            self.set_restoration(cx, Restoration::UpTo(last.max(first)));
+        }
+        // The old epoch's answers say nothing of how far a lost disk has voted in this one.
+        match self.horizon().or(self.stored_horizon()) {
+            Some(horizon) if horizon >= first => {
+                self.recover(cx, "an epoch has ended before its horizon")
+            }
+            stored if matches!(self.phase, Phase::Asking(_)) => self.inquire(cx, stored),
+            _ => self.ask(cx, &cx.env.everyone()),
+        }
+        self.end_checking(cx);
+    }
+
     fn set_restoration(&mut self, cx: &mut Context, restoration: Restoration) {
         self.restoration = restoration;
         cx.promise(&Record::Restoration(restoration));
@@ -215,7 +250,7 @@ impl Recovery {
         self.phase = Phase::Asking(Inquiry {
             nonce: cx.env.rng.random(),
             answered: ValidatorSet::default(),
-            block: BlockNumber(0),
+            block: cx.env.first_block,
             generation: Generation(0),
             stored_horizon,
         });
@@ -321,8 +356,8 @@ impl Recovery {
     fn on_forgotten_stamp(&mut self, cx: &mut Context, head: BlockNumber, stamp: WitnessStamp) {
         if !matches!(self.phase, Phase::Asking(Inquiry { stored_horizon: None, .. })) {
             // A liar can keep a stamp from before the last recovery, and show it to force another.
-            if self.restoration.has_outlived(stamp.block, head, cx.env.window()) {
-                return self.counter.raise(stamp.counter);
+            if self.restoration.has_outlived(&cx.env, stamp.block, head) {
+                return self.counter.raise(cx, stamp.counter);
             }
             self.disk_was_old += 1;
             self.recover(

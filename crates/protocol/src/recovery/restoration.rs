@@ -5,8 +5,9 @@
 //! blocks after the fence no batch is ordered on a vote from before, so it owes a share of each slot
 //! up to there, and of no other.
 
-use tidelog_core::{BlockNumber, FullBlock, ValidatorId};
+use tidelog_core::{BlockNumber, FullBlock, Rules, ValidatorId};
 
+use crate::env::Env;
 use crate::wire::Restoration;
 
 impl Restoration {
@@ -26,8 +27,14 @@ impl Restoration {
 
     /// Whether nothing is left of what it promised while its newest block was `block`: a later
     /// fence has withdrawn the lane votes, and `head` is past every instance that was open.
-    pub fn has_outlived(self, block: BlockNumber, head: BlockNumber, window: u64) -> bool {
-        self.last_block(head).is_some_and(|last| block.plus(window) < last)
+    pub fn has_outlived(self, env: &Env, block: BlockNumber, head: BlockNumber) -> bool {
+        let widest = u64::from(*Rules::WINDOWS.end());
+        self.last_block(head).is_some_and(|last| {
+            // The fence may be of an earlier epoch, and `last` counted from it with any window.
+            let may_be_earlier =
+                env.first_block > BlockNumber(0) && last < env.first_block.plus(widest);
+            block.plus(if may_be_earlier { widest } else { env.window() }) < last
+        })
     }
 
     /// The last block that may need restoring, once the log has reached it.

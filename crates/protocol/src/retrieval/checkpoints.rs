@@ -54,6 +54,12 @@ impl Checkpoints {
         }
     }
 
+    /// Begins the open collections anew, with the keys of a new epoch.
+    pub fn set_verifier(&mut self, verifier: Arc<dyn Verifier>) {
+        self.verifier = verifier;
+        self.open.values_mut().for_each(|it| *it = Collection::default());
+    }
+
     /// How much of the retrieved prefix a certified checkpoint within it covers.
     pub fn announced(&self) -> Slot {
         self.announced
@@ -134,6 +140,8 @@ impl Checkpoints {
         let (resend_at, mut due) = (timer.now + self.intervals.ack_resend, Vec::new());
         for (slots, collection) in &mut self.open {
             if timer.reached(collection.resend_at) {
+                // An ack that seemed false may have been of another epoch.
+                collection.heard = collection.acks.values().flatten().map(|it| it.signer).collect();
                 collection.resend_at = resend_at;
                 timer.reached(resend_at);
                 due.push(*slots);

@@ -34,6 +34,11 @@ impl CheckpointSigner {
         Self { signer, pending, spent_until, signed }
     }
 
+    /// Signs with the keys of a new epoch.
+    pub fn set_signer(&mut self, signer: Arc<dyn Signer>) {
+        (self.signer, self.signed) = (signer, BTreeMap::new());
+    }
+
     /// `from` wants an ack on the first `slots` slots, and none on fewer than `oldest`.
     pub fn handle_request(&mut self, from: ValidatorId, slots: Slot, oldest: Slot) {
         let pending = self.pending.entry(from).or_default();

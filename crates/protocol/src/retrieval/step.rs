@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, FullBlock, Header, Slot, ValidatorId,
+    Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, Epoch, FullBlock, Header, Slot,
+    ValidatorId,
 };
 
 use super::judge::{Entry, Gathered, Judgement};
@@ -30,6 +31,8 @@ pub enum Input {
     Budget(f64),
     /// A block is decided and in [`Storage`]. There may be a gap before it.
     Block(Arc<FullBlock>),
+    /// The validator is in this epoch, whose keys sign and verify checkpoints from now on (rule H7).
+    Epoch(Epoch),
     /// Somebody waits for an [`Event::Proved`] of this slot, or an [`Event::Certified`] over it.
     Prove(Slot),
     /// Somebody wants to read these retrieved slots, which the whole log no longer has whole. As many

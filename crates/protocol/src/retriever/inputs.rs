@@ -38,6 +38,12 @@ impl Retriever {
                 self.backlog.handle_block(now, &full.block);
                 self.policy.handle_block(now, full.block.first_slot);
             }
+            Input::Epoch(epoch) => {
+                self.checkpoints.set_verifier(epoch.verifier);
+                epoch.signer.into_iter().for_each(|it| self.signer.set_signer(it));
+                // Entering may have skipped blocks that have no slots.
+                self.backfill.look();
+            }
             Input::Prove(slot) => self.proofs.want(slot),
             Input::Forget(slots) => {
                 for slot in slots {

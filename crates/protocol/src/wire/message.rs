@@ -4,14 +4,18 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, DecodeError};
-use tidelog_core::{Quota, Thresholds, chunk_size};
+use tidelog_core::{Ack, Charter, Quota, Thresholds, chunk_size};
 
 use super::agreement::AgreementMessage;
 use super::dispersal::DispersalMessage;
 use super::fits::Fits;
+use super::handover::HandoverMessage;
 use super::ledger::LedgerMessage;
 use super::link::LinkMessage;
 use super::recovery::RecoveryMessage;
+
+/// Stands on the wire for the epoch of a message that is read in every epoch.
+const ANY_EPOCH: u64 = u64::MAX;
 
 /// One message from a peer, of which nothing is believed until it is checked.
 ///
@@ -29,6 +33,8 @@ pub enum Message {
     Recovery(RecoveryMessage),
     /// Round trips and complaints.
     Link(LinkMessage),
+    /// Charters and handover proofs.
+    Handover(HandoverMessage),
 }
 
 /// The connection that a message travels on. Chunks have their own, so that pausing a lane never
@@ -37,7 +43,7 @@ pub enum Message {
 pub enum Channel {
     /// Votes, certificates, agreement and acks.
     Control,
-    /// Chunks.
+    /// Chunks and charters.
     Chunks,
 }
 
@@ -47,12 +53,18 @@ impl Channel {
     pub fn largest_message(self, thresholds: Thresholds, quota: Quota) -> usize {
         const HEADER_BYTES: usize = 192;
         const PROOF_BYTES: usize = 4096;
+        const ACCOUNTS_BYTES: usize = 32 << 10;
         match self {
             // A block with all that every lane may have unordered, twice over, and its tips.
             Self::Control => {
                 16 * PROOF_BYTES + thresholds.n * (2 * quota.unordered_batches() + 4) * HEADER_BYTES
             }
-            Self::Chunks => PROOF_BYTES + chunk_size(thresholds, quota.largest_batch() as u32),
+            Self::Chunks => {
+                let handover = Charter::most_bytes(thresholds.n)
+                    + thresholds.n * size_of::<Ack>()
+                    + ACCOUNTS_BYTES;
+                PROOF_BYTES + chunk_size(thresholds, quota.largest_batch() as u32).max(handover)
+            }
         }
     }
 }
@@ -80,18 +92,32 @@ pub(super) fn of_epoch<T: DeserializeOwned>(bytes: &[u8], epoch: u64) -> Result<
 impl Message {
     /// Its bytes on the wire, which begin with the sender's `epoch` (rule J4).
     pub fn to_wire(&self, epoch: u64) -> Bytes {
-        codec::encode(&(epoch, self))
+        codec::encode(&(if self.spans_epochs() { ANY_EPOCH } else { epoch }, self))
     }
 
-    /// The message in `bytes`, if it is of `epoch`. Nothing but the epoch is read of any other.
+    /// The message in `bytes`, if it is to be read in `epoch`. Nothing but the epoch is read of any other.
     pub fn from_wire(bytes: &[u8], epoch: u64) -> Result<Self, Unheard> {
-        of_epoch(bytes, epoch)
+        match of_epoch(bytes, epoch) {
+            Err(other @ Unheard::OtherEpoch(ANY_EPOCH)) => {
+                Some(of_epoch(bytes, ANY_EPOCH)?).filter(Self::spans_epochs).ok_or(other)
+            }
+            read => read,
+        }
+    }
+
+    /// Whether it is read in every epoch, since it serves to bring a peer into the newest.
+    pub fn spans_epochs(&self) -> bool {
+        use HandoverMessage::{Entered, Proof, WantProof};
+        matches!(self, Self::Handover(Entered(_) | WantProof(_) | Proof(_)))
     }
 
     /// The connection that it travels on.
     pub fn channel(&self) -> Channel {
         match self {
-            Self::Dispersal(DispersalMessage::Offer(_)) => Channel::Chunks,
+            Self::Dispersal(DispersalMessage::Offer(_))
+            | Self::Handover(HandoverMessage::Charter(_) | HandoverMessage::Proof(_)) => {
+                Channel::Chunks
+            }
             _ => Channel::Control,
         }
     }
@@ -108,6 +134,7 @@ impl Message {
             Self::Dispersal(DispersalMessage::Vote(..))
                 | Self::Agreement(_)
                 | Self::Ledger(LedgerMessage::Newest(..))
+                | Self::Handover(HandoverMessage::Signature(_))
         )
     }
 }
@@ -120,7 +147,7 @@ impl Fits for Message {
             Self::Ledger(message) => message.fits(thresholds),
             Self::Recovery(message) => message.fits(thresholds),
             Self::Link(LinkMessage::Ping(_, report)) => report.0.len() <= thresholds.n,
-            Self::Link(_) => true,
+            Self::Link(_) | Self::Handover(_) => true,
         }
     }
 }
@@ -139,5 +166,6 @@ carries!(
     Agreement(AgreementMessage),
     Ledger(LedgerMessage),
     Recovery(RecoveryMessage),
-    Link(LinkMessage)
+    Link(LinkMessage),
+    Handover(HandoverMessage)
 );

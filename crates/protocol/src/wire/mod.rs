@@ -6,6 +6,7 @@ mod agreement;
 mod cut;
 mod dispersal;
 mod fits;
+mod handover;
 mod ledger;
 mod link;
 mod message;
@@ -21,6 +22,7 @@ pub use agreement::{
 pub use cut::{CompactCut, Cut, Leaders};
 pub use dispersal::{AvailabilityCertificate, DispersalMessage, Offer, SignedHeader};
 pub(crate) use fits::Fits;
+pub use handover::HandoverMessage;
 pub use ledger::{Decision, LedgerMessage};
 pub use link::{Complaint, ComplaintReport, LinkMessage, RoundTrips};
 pub use message::{Channel, Message, Unheard};

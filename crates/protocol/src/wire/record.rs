@@ -1,7 +1,12 @@
 //! The safety records: all that a validator must remember so that it never contradicts itself.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Ballot, BatchId, BlockNumber, Coin, Generation, Thresholds, ValidatorId, View};
+use tidelog_core::{
+    ApprovedCharter, Ballot, BatchId, BlockNumber, Coin, Digest, Generation, Handover, Thresholds,
+    ValidatorId, View,
+};
 
 use super::agreement::{ElectedCertificate, QuorumCertificate, ViewChangeCertificate};
 use super::cut::Cut;
@@ -33,6 +38,10 @@ pub(crate) enum Record {
     LockVote(Ballot, Option<Cut>),
     /// A commit vote, and the lock certificate that it answers.
     CommitVote(QuorumCertificate),
+    /// A charter that may be ordered in this epoch (rule H3).
+    Charter(Arc<ApprovedCharter>),
+    /// What has ended this epoch (rule H7).
+    Handover(u64, Arc<Handover>),
 }
 
 /// How far a validator has come in making up for lost chunks (rule K6).
@@ -92,6 +101,8 @@ pub(crate) enum Key {
     Proposal(BlockNumber),
     LockVote(BlockNumber, View, ValidatorId),
     CommitVote(BlockNumber, View, ValidatorId),
+    Charter(Digest),
+    Handover(u64),
 }
 
 impl Record {
@@ -102,6 +113,8 @@ impl Record {
             Self::Incarnation(incarnation) => Key::Incarnation(incarnation.name),
             Self::Stamp(peer, _) => Key::Stamp(*peer),
             Self::Head(_) => Key::Head,
+            Self::Charter(approved) => Key::Charter(approved.hash()),
+            Self::Handover(epoch, _) => Key::Handover(*epoch),
             Self::Generation(_) => Key::Generation,
             Self::OwnBatch(signed, _) => Key::OwnBatch(signed.header.id()),
             Self::LaneVote(signed) => Key::LaneVote(signed.header.lane, signed.header.id()),
@@ -135,6 +148,8 @@ impl Fits for Record {
             | Self::Generation(_)
             | Self::OwnBatch(..)
             | Self::ViewState(..)
+            | Self::Charter(_)
+            | Self::Handover(..)
             | Self::Proposal(_) => true,
         }
     }

@@ -66,7 +66,13 @@ impl Cluster {
         let node = |id: u16| {
             let signer = Keyring::new(committee.clone(), &secrets[usize::from(id)]).unwrap();
             let (verifier, signer) = (committee.clone(), Arc::new(signer));
-            let setup = Setup { verifier, signer, tuning: Tuning::default(), seed: id.into() };
+            let setup = Setup {
+                verifier,
+                signer,
+                keychain: None,
+                tuning: Tuning::default(),
+                seed: id.into(),
+            };
             let disk = Disk::default();
             disk.write(&Orderer::genesis());
             let orderer = start(&setup, &disk, Duration::ZERO);

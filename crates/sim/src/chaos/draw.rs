@@ -143,6 +143,18 @@ pub(super) fn shape_for_old_disks(seed: u64, rng: &mut ChaCha8Rng) -> Shape {
     Shape { has_witnesses: rng.random_ratio(3, 4), ..self::shape(seed, Some(n), rng) }
 }
 
+/// A cluster that [hands over](super::handovers). Some have so many `accounts`, and some have witnesses.
+pub(super) fn shape_for_handovers(seed: u64, accounts: u16, rng: &mut ChaCha8Rng) -> Shape {
+    let n = one_of(rng, [4, 4, 4, 5, 7, 7]);
+    let mut shape = match rng.random_ratio(1, 3) {
+        _ if seed.is_multiple_of(REAL_EVERY) => self::shape(seed, None, rng),
+        true => shape_with_payers(seed, accounts, rng),
+        false => self::shape(seed, Some(n), rng),
+    };
+    (shape.hands_over, shape.has_witnesses) = (true, rng.random_ratio(1, 4));
+    shape
+}
+
 pub(super) fn theme(shape: &Shape, rng: &mut ChaCha8Rng) -> Theme {
     let is_cheap = shape.n <= 16 && shape.signatures == Signatures::Modelled;
     let has_spare = shape.liars.len() < shape.thresholds().f;
@@ -225,6 +237,15 @@ pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
     ];
     // It comes first, since only the first lie that takes over the lane gets its votes.
     let forgery = shape.has_payers().then_some((Lie::ForgeBatches, 0.6));
-    let odds = forgery.into_iter().chain(odds);
+    let of_handovers = [
+        (Lie::RaceCharters, 0.5),
+        (Lie::FalseHandovers, 0.5),
+        (Lie::Overstay, 0.5),
+        (Lie::FormerKeys, 0.2),
+    ];
+    let odds = forgery
+        .into_iter()
+        .chain(odds)
+        .chain(of_handovers.into_iter().filter(|_| shape.hands_over));
     odds.filter(|(_, odds)| rng.random_bool(*odds)).map(|(lie, _)| lie).collect()
 }

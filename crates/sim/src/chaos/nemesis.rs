@@ -171,6 +171,11 @@ impl<'a> Nemesis<'a> {
         (patient, harmable.is_some())
     }
 
+    /// The liars, and the validators whose disks may be harmed.
+    pub fn counted_as_faulty(&self) -> Vec<u16> {
+        self.harmable.keys().copied().chain(self.liars()).collect()
+    }
+
     pub fn liars(&self) -> Vec<u16> {
         let hosts = (0..).zip(&self.cluster.world.hosts);
         hosts.filter(|(_, host)| host.misbehaviour.is_some()).map(|(host, _)| host).collect()

@@ -12,7 +12,7 @@ use tidelog_node::ordering::list_chain;
 
 use crate::Cluster;
 use crate::counting::TOPICS;
-use crate::payers::{FIRST_KEY, SPARE_KEY, signer};
+use crate::payers::{FIRST_KEY, SPARE_KEY, is_listed, signer};
 use crate::world::{GatewayId, World};
 
 pub(super) const ACCOUNTS: u16 = 2;
@@ -35,7 +35,7 @@ pub(super) fn act(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
         2..4 => (world.resume_gateway(world.gateways[&id].clone()), "fork-gateway").1,
         4 => (start(world, account, key, rng), "empty-gateway").1,
         5 if rng.random() => (world.restart_gateway(id, SPARE_KEY), "spare-key").1,
-        5..8 => {
+        5..8 if is_listed(world.verifier(), account, FIRST_KEY) => {
             world.audit.chains.stolen.insert((account, FIRST_KEY));
             world.liars.steal(signer(world.verifier(), account, FIRST_KEY));
             "stolen-key"
@@ -87,6 +87,7 @@ pub(super) fn finish(cluster: &mut Cluster) {
         let is_spare =
             |it: &tidelog_core::PayerSigner| it.account() == account && it.number() == SPARE_KEY;
         chains.stolen.contains(&(account, FIRST_KEY))
+            || !is_listed(world.verifier(), account, FIRST_KEY)
             || world.gateways.values().any(|it| is_spare(&it.config.signer))
     };
     for id in Vec::from_iter(world.gateways.keys().copied()) {
@@ -113,7 +114,7 @@ fn unfinished(world: &mut World) -> usize {
 /// Every honest validator must come to list each chain as the model has it.
 pub(super) fn check_lists(cluster: &mut Cluster) {
     let end = cluster.ordered();
-    cluster.run_until("all to list the chains", |Cluster { world }| {
+    cluster.run_until("all to list the chains", |Cluster { world, .. }| {
         world.complete_chains();
         let counting = Counting::of(world.verifier());
         let lists = |store, account| {

@@ -39,7 +39,7 @@ impl Topic {
             Some(Message::Dispersal(_)) => Self::LaneVotes,
             Some(Message::Agreement(_)) => Self::Agreement,
             Some(Message::Ledger(LedgerMessage::Decided(..))) => Self::Decisions,
-            Some(Message::Ledger(_)) => Self::Blocks,
+            Some(Message::Ledger(_) | Message::Handover(_)) => Self::Blocks,
             Some(Message::Recovery(_)) => Self::Recovery,
             Some(Message::Link(_)) => Self::Pings,
             None => Self::Retrieval,

@@ -11,21 +11,21 @@ use super::Cluster;
 use crate::Packet;
 
 impl Cluster {
-    /// A validator's keys. From now on they count as having signed anything.
+    /// A validator's keys in its present epoch. From now on they count as having signed anything.
     pub fn signer(&self, of: u16) -> Arc<dyn Signer> {
         self.world.truth.signed.give_away(ValidatorId(of));
-        self.world.keys.signer(ValidatorId(of))
+        self.world.truth.epochs.keys(self.host(of).epoch_number()).signer(ValidatorId(of))
     }
 
     /// Whom the coin of a view will pick.
     pub fn winner(&self, instance: BlockNumber, view: View) -> u16 {
-        self.world.keys.winner(instance, view).0
+        self.world.truth.epochs.of_block(instance).winner(instance, view).0
     }
 
     /// Sends a message in a validator's name, whether or not it runs.
     pub fn send(&mut self, from: u16, to: u16, message: impl Into<Message>) -> &mut Self {
         let to = [ValidatorId(to)].into_iter().collect();
-        self.world.send_order(from.into(), &to, message.into());
+        self.world.send_order(from.into(), self.host(from).epoch_number(), &to, message.into());
         self
     }
 

@@ -5,6 +5,7 @@
 
 mod damage;
 mod faults;
+mod handovers;
 mod impersonation;
 mod settling;
 mod upgrade;
@@ -26,6 +27,8 @@ use crate::{Outcome, Request, Shape};
 /// Validators with the real state machines and stores, on a seeded network, clock and disk.
 pub struct Cluster {
     pub(crate) world: World,
+    /// What operators do from time to time while a story waits.
+    pub(crate) operators: Option<fn(&mut Self)>,
 }
 
 impl Cluster {
@@ -43,7 +46,7 @@ impl Cluster {
 
     /// A cluster whose validators have only just started.
     pub fn starting(shape: Shape) -> Self {
-        Self { world: World::new(shape) }
+        Self { world: World::new(shape), operators: None }
     }
 
     /// Hands a validator a transaction, which must be new to it.

@@ -6,12 +6,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Accounts, BlockNumber, Fences, Thresholds, Tip, ValidatorId, ValidatorSet};
+use tidelog_core::{
+    Accounts, BlockNumber, Epoch, Fences, FullBlock, Handover, Signer, Thresholds, Tip,
+    ValidatorId, ValidatorSet,
+};
 use tidelog_protocol::wire::{Decision, Message};
 use tidelog_protocol::{Event, Input, Ordering, Outgoing, Setup, Step, Summary};
 
 use super::equivocate::Equivocate;
 use super::flood::Flood;
+use super::handovers::{FalseHandovers, FormerKeys, Overstay, RaceCharters};
 use super::leading::{HideDecision, SlowLeader};
 use super::leech::OrderLeech;
 use super::lure::Lure;
@@ -57,6 +61,12 @@ pub(super) struct Context {
     pub ordered: Vec<Tip>,
     /// The table in that block.
     pub accounts: Accounts,
+    /// Its keys of the epoch before, and what has ended each epoch, once it has seen one end.
+    pub former: Option<Arc<dyn Signer>>,
+    pub handovers: Vec<Arc<Handover>>,
+    /// The newest block, and the last of its epoch if that is known.
+    pub block: Option<Arc<FullBlock>>,
+    pub last: Option<BlockNumber>,
     pub rng: ChaCha8Rng,
     pub pool: Arc<Mutex<Pool>>,
     /// For the orderer, on top of what it hears.
@@ -121,6 +131,10 @@ impl Liar {
             pool: misbehaviour.pool.clone(),
             ordered: Vec::new(),
             accounts: Accounts::default(),
+            former: None,
+            handovers: Vec::new(),
+            block: None,
+            last: None,
             extra_inputs: Vec::new(),
             events: Vec::new(),
             sends: Vec::new(),
@@ -175,6 +189,10 @@ impl Liar {
                 Lie::Stall => Box::new(Stall::default()),
                 Lie::Flood => Box::new(Flood::default()),
                 Lie::ForgeBatches => Box::new(Takeover::new(Aim::Forge, 4.0, 300, generation)),
+                Lie::RaceCharters => Box::new(RaceCharters::default()),
+                Lie::FalseHandovers => Box::new(FalseHandovers::default()),
+                Lie::Overstay => Box::new(Overstay::default()),
+                Lie::FormerKeys => Box::new(FormerKeys::default()),
                 Lie::Lure => Box::new(Lure),
                 Lie::MendedJunk => {
                     let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
@@ -199,6 +217,18 @@ impl Liar {
             }
             self.strategies.push((lie, strategy));
         }
+    }
+
+    /// Its lies begin anew with the keys of `epoch`, and it keeps the former ones.
+    fn enter(&mut self, epoch: &Epoch) {
+        self.cx.former = Some(self.cx.setup.signer.clone());
+        self.cx.setup.enter(epoch);
+        self.cx.handovers.clone_from(&epoch.handovers);
+        self.cx.pool.lock().signers.insert(self.cx.me, self.cx.setup.signer.clone());
+        self.cx.sends.clear();
+        self.cx.last = None;
+        self.strategies.clear();
+        self.update_strategies();
     }
 
     /// Adds to what the liars have heard, unless this one is dormant.
@@ -242,9 +272,15 @@ impl Ordering for Liar {
         (self.cx.now, self.cx.wake) = (now, now + POLL_EVERY);
         self.cx.extra_inputs.drain(..).for_each(|input| self.orderer.handle(now, input));
         let mut step = self.orderer.poll(now);
+        step.entered.iter().for_each(|epoch| self.enter(epoch));
         for event in &step.events {
             if let Event::Block(full) = event {
                 self.cx.head = full.block.number;
+                self.cx.block = Some(full.clone());
+                if full.headers.iter().any(|it| it.charter().is_some()) {
+                    let window = u64::from(self.cx.setup.verifier.rules().window);
+                    self.cx.last.get_or_insert(full.block.number.plus(window - 1));
+                }
                 self.cx.fences = full.fences.clone();
                 self.cx.ordered.clone_from(&full.tips);
                 self.cx.accounts.clone_from(&full.accounts);

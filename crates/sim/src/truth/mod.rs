@@ -17,6 +17,7 @@
 //!
 //! Every quorum here may count on the liars, whether or not they signed.
 
+mod epochs;
 mod proofs;
 mod signed;
 
@@ -30,15 +31,15 @@ use tidelog_core::{
 use tidelog_protocol::wire::{AgreementMessage, LedgerMessage, Message, ViewMessage};
 use tidelog_protocol::{Event, retrieval};
 
+pub(crate) use self::epochs::Epochs;
 pub(crate) use self::signed::Signed;
 use crate::keys::Keys;
 use crate::witness::Watched;
 
 pub(crate) struct Truth {
     pub signed: Arc<Signed>,
-    keys: Keys,
+    pub epochs: Epochs,
     thresholds: Thresholds,
-    rules: Rules,
     coins: HashMap<(BlockNumber, View), Coin>,
     true_aggregates: HashSet<(Statement, Aggregate)>,
     /// The highest block that each validator has ever had on its disk.
@@ -71,9 +72,8 @@ impl Truth {
         liars.iter().for_each(|liar| signed.give_away(*liar));
         Self {
             signed,
-            keys: keys.clone(),
+            epochs: Epochs::new(keys),
             thresholds,
-            rules: keys.verifier.rules().clone(),
             coins: HashMap::new(),
             true_aggregates: HashSet::new(),
             reached: vec![BlockNumber(0); thresholds.n],
@@ -127,8 +127,11 @@ impl Truth {
     }
 
     /// Checks a message of an honest validator as it leaves.
-    pub fn see(&mut self, sender: &Watched, message: &Message) {
+    pub fn see(&mut self, sender: &Watched, epoch: u64, message: &Message) {
         let who = sender.id();
+        if let Message::Agreement(it) = message {
+            self.epochs.check_instance(who, epoch, it.instance);
+        }
         assert!(self.has_true_proofs(message), "validator {who} sends a false proof: {message:?}");
         match message {
             Message::Ledger(LedgerMessage::Newest(number, _) | LedgerMessage::Ack(number, _)) => {
@@ -174,10 +177,9 @@ impl Truth {
 
     fn flaw_in_lock_vote(&mut self, voter: ValidatorId, ballot: Ballot) -> Option<&'static str> {
         let Ballot { view, proposer, cut, .. } = ballot;
+        let has_leader = self.rules(ballot.instance).has_leader(view);
         let instance = self.instances.entry(ballot.instance).or_default();
-        if self.rules.has_leader(view)
-            && *instance.leaders.entry(view).or_insert(proposer) != proposer
-        {
+        if has_leader && *instance.leaders.entry(view).or_insert(proposer) != proposer {
             return Some("another proposer leads the view");
         }
         if instance.decided.is_some_and(|decided| decided.view < view && decided.cut != cut) {
@@ -198,12 +200,16 @@ impl Truth {
             .then_some("it cannot vouch for a batch in the cut")
     }
 
+    fn rules(&self, instance: BlockNumber) -> &Rules {
+        self.epochs.of_block(instance).verifier.rules()
+    }
+
     fn has_quorum(&self, statement: &Statement) -> bool {
         self.signed.by(statement).len() >= self.thresholds.q
     }
 
     fn is_open(&self, speaker: ValidatorId, instance: BlockNumber) -> bool {
-        let (window, liars) = (u64::from(self.rules.window), self.signed.given_away());
+        let (window, liars) = (u64::from(self.rules(instance).window), self.signed.given_away());
         let has = |id: ValidatorId, age| self.reached[id.index()] >= instance.minus(age);
         let counts = |id: &ValidatorId| has(*id, 2 * window) || liars.contains(*id);
         has(speaker, window)
@@ -213,6 +219,11 @@ impl Truth {
     /// An honest validator has this block on its disk.
     pub fn on_head(&mut self, who: ValidatorId, head: BlockNumber) {
         self.reached[who.index()] = self.reached[who.index()].max(head);
+    }
+
+    /// The highest block that an honest validator has ever had on its disk.
+    pub fn reached(&self, who: ValidatorId) -> BlockNumber {
+        self.reached[who.index()]
     }
 
     fn stopped_in(&self, instance: BlockNumber, view: View) -> ValidatorSet {
@@ -226,7 +237,8 @@ impl Truth {
     pub fn on_event(&mut self, who: ValidatorId, event: &Event) {
         match event {
             Event::Block(full) => {
-                assert!(self.is_decided(full), "validator {who} takes a false decision: {full:?}");
+                let is_true = self.epochs.is_first(full) || self.is_decided(full);
+                assert!(is_true, "validator {who} takes a false decision: {full:?}");
                 self.on_block(full);
                 self.on_head(who, full.block.number);
             }
@@ -240,6 +252,7 @@ impl Truth {
 
     /// Checks a block that an honest validator has on its disk.
     pub fn on_block(&mut self, full: &FullBlock) {
+        self.epochs.on_block(full);
         if full.block.number <= self.newest.0 {
             return;
         }
@@ -262,8 +275,8 @@ impl Truth {
     }
 
     /// Checks that a horizon is counted from an instance that has been decided (rule K4).
-    pub fn on_horizon(&self, who: ValidatorId, horizon: BlockNumber) {
-        let from = horizon.minus(2 * u64::from(self.rules.window));
+    pub fn on_horizon(&self, who: ValidatorId, epoch: u64, horizon: BlockNumber) {
+        let from = horizon.minus(2 * u64::from(self.epochs.keys(epoch).verifier.rules().window));
         let is_decided = self.instances.get(&from).is_some_and(|it| it.decided.is_some());
         assert!(
             from <= self.newest.0 || is_decided,

@@ -71,7 +71,7 @@ impl Truth {
             && acks.iter().all(|ack| {
                 let is_new = signers.contains(ack.signer);
                 signers.remove(ack.signer);
-                is_new && self.keys.verifier.verify(ack.signer, statement, &ack.signature)
+                is_new && self.epochs.of_acks(acks).verify(ack.signer, statement, &ack.signature)
             })
     }
 
@@ -81,8 +81,8 @@ impl Truth {
 
     /// The coin of a view, unless it is a leader view.
     pub(super) fn coin(&mut self, instance: BlockNumber, view: View) -> Option<Coin> {
-        let toss = || self.keys.coin(instance, view);
-        (!self.rules.has_leader(view))
+        let toss = || self.epochs.of_block(instance).coin(instance, view);
+        (!self.rules(instance).has_leader(view))
             .then(|| *self.coins.entry((instance, view)).or_insert_with(toss))
     }
 
@@ -99,12 +99,13 @@ impl Truth {
         }
         let signers = self.signed.by(&statement);
         votes.signers.iter().all(|id| signers.contains(id))
-            && self.keys.verifier.verify_aggregates(&[(statement, votes)])
+            && self.epochs.of_statement(&statement).verify_aggregates(&[(statement, votes)])
             && self.true_aggregates.insert(claim)
     }
 
     fn is_signed(&self, SignedHeader { header, signature }: &SignedHeader) -> bool {
-        self.keys.verifier.verify(header.lane, &Statement::Header(header.tip()), signature)
+        let statement = Statement::Header(header.tip());
+        self.epochs.of_statement(&statement).verify(header.lane, &statement, signature)
     }
 
     fn is_certificate(&mut self, certificate: &AvailabilityCertificate) -> bool {

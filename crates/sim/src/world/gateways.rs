@@ -50,7 +50,7 @@ impl World {
         let mut validators = Vec::from_iter(self.shape.thresholds().validators());
         validators.rotate_left(home.index());
         let config = Config {
-            cluster: self.keys.verifier.clone(),
+            cluster: self.newest_verifier().clone(),
             signer: signer(self.verifier(), account, number),
             validators,
             retention: Retention { keep: KEEP, stolen_since: None },
@@ -79,6 +79,7 @@ impl World {
     /// Starts a gateway again from its folder, with the key of that `number`.
     pub fn restart_gateway(&mut self, id: GatewayId, number: KeyNumber) -> GatewayId {
         let mut it = self.stop_gateway(id);
+        it.config.cluster = self.newest_verifier().clone();
         it.config.signer = signer(self.verifier(), it.config.signer.account(), number);
         it.config.seed = Digest(self.rng.random());
         let pending = it.machine.pending();

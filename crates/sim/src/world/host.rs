@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::{Signer, Slot, ValidatorId};
+use tidelog_core::{Epoch, Keychain, Signer, Slot, ValidatorId};
 use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval;
@@ -23,6 +23,7 @@ use super::{Alarm, Turn, World};
 use crate::Shape;
 use crate::lies::Misbehaviour;
 use crate::network::HostId;
+use crate::vault::HeldKeys;
 use crate::witness::{Watched, Witness};
 
 /// How often a validator that cannot read or write tries its disk again.
@@ -53,6 +54,9 @@ pub(crate) struct Host {
     pub switched_on: bool,
     /// How many orderers it has had. Each forgets what its clients were still waiting for.
     pub orderers: u32,
+    /// Its key files and the epoch of its last orderer, if the cluster hands over.
+    pub keychain: Option<Arc<HeldKeys>>,
+    pub epoch: Option<Epoch>,
     pub(super) signer: Arc<Watched>,
     /// The number of its incarnation, which rises at every stop.
     pub(super) incarnation: u32,
@@ -109,6 +113,8 @@ impl Host {
             restoring: false,
             switched_on: false,
             orderers: 0,
+            keychain: None,
+            epoch: None,
             signer,
             incarnation: 0,
             process: None,
@@ -228,14 +234,23 @@ impl World {
 
     fn begin_ordering(&mut self, host: HostId, found: Found) {
         let Host {
-            id, signer, misbehaviour, harmed, holding, witness, process: Some(process), ..
+            id,
+            signer,
+            misbehaviour,
+            harmed,
+            holding,
+            witness,
+            keychain,
+            process: Some(process),
+            ..
         } = &mut self.hosts[host]
         else {
             return;
         };
-        let setup = Setup {
+        let mut setup = Setup {
             verifier: self.keys.verifier.clone(),
             signer: if misbehaviour.is_some() { self.keys.signer(*id) } else { signer.clone() },
+            keychain: keychain.clone().map(|it| it as Arc<dyn Keychain>),
             tuning: self.shape.tuning,
             seed: self.rng.random(),
         };
@@ -244,6 +259,8 @@ impl World {
             Ok((orderer, newest)) => (Box::new(orderer), newest),
             Err(error) => return self.retry_disk(host, &error),
         };
+        let epoch = orderer.epoch().cloned();
+        epoch.iter().for_each(|it| setup.enter(it));
         let has_given_up =
             matches!(orderer.summary().state, VotingState::Recovering { horizon: None });
         assert!(
@@ -265,6 +282,10 @@ impl World {
             None => orderer,
         });
         process.orderer_alarm = Alarm::default();
+        if let Some(epoch) = epoch {
+            self.enter(host, epoch.clone());
+            self.tell_retriever(host, retrieval::Input::Epoch(epoch));
+        }
         if let Some(newest) = newest {
             if !may_be_forged {
                 self.audit.on_block(&newest);

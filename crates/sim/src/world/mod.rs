@@ -3,6 +3,7 @@
 //! Each thing that a real validator does on a thread of its own is an event here: a poll, a sync, a
 //! slow task, maintenance. Events happen one at a time, in an order that only the seed decides.
 
+mod epochs;
 mod gateways;
 mod holding;
 mod host;
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{ValidatorId, Verifier};
+use tidelog_core::{Epoch, ValidatorId, Verifier};
 use tidelog_protocol::StreamId;
 use tidelog_protocol::retrieval::{Input, Job};
 
@@ -75,6 +76,8 @@ pub(crate) struct World {
     pub now: Duration,
     pub rng: ChaCha8Rng,
     pub keys: Keys,
+    /// The newest epoch that anybody has entered, if the cluster hands over.
+    pub epoch: Option<Epoch>,
     pub hosts: Vec<Host>,
     pub gateways: BTreeMap<GatewayId, Gateway>,
     /// What the liars share.
@@ -134,16 +137,18 @@ impl World {
             shape,
             rng,
             keys,
+            epoch: None,
             hosts,
             audit,
             truth,
         };
+        world.hand_out_keys();
         (0..world.hosts.len()).for_each(|host| world.start(host));
         world
     }
 
     pub fn verifier(&self) -> &dyn Verifier {
-        &*self.keys.verifier
+        &**self.newest_verifier()
     }
 
     /// The hosts that the promises are about.

@@ -43,7 +43,8 @@ impl World {
         if stores.is_vote_only() {
             stores.note_summary(&orderer.summary());
         }
-        let at_once = mem::take(&mut step.now);
+        let (at_once, epoch, entered) =
+            (mem::take(&mut step.now), step.epoch, step.entered.clone());
         let disk_is_idle = unsynced.is_empty();
         let durable = if step.writes.is_empty() && disk_is_idle {
             Some(step)
@@ -51,13 +52,14 @@ impl World {
             unsynced.push(step);
             None
         };
+        entered.into_iter().for_each(|it| self.enter(host, it));
         if self.hosts[host].rolled_back {
             self.see_if_it_noticed(host);
         }
         if self.hosts[host].harmed {
             self.see_if_it_recovers(host);
         }
-        self.post(host, at_once);
+        self.post(host, epoch, at_once);
         match durable {
             Some(step) => self.release(host, step),
             None if disk_is_idle => {
@@ -96,7 +98,7 @@ impl World {
                 host.witness.on_recovering()
             }
             Some(VotingState::Recovering { horizon: Some(it) }) => {
-                self.truth.on_horizon(host.id, it)
+                self.truth.on_horizon(host.id, host.epoch_number(), it)
             }
             _ => {}
         }
@@ -136,10 +138,13 @@ impl World {
             self.note_chunks(host, &step.writes);
             for event in &step.events {
                 self.truth.on_event(id, event);
-                self.audit.on_event(&*self.keys.verifier, id, event);
+                self.audit.on_event(&self.truth.epochs, id, event);
             }
         }
-        self.post(host, step.after_sync);
+        self.post(host, step.epoch, step.after_sync);
+        step.entered
+            .into_iter()
+            .for_each(|it| self.tell_retriever(host, retrieval::Input::Epoch(it)));
         for event in step.events {
             tracing::debug!("{event:?}");
             self.port_hears(host, &event);
@@ -149,14 +154,14 @@ impl World {
         }
     }
 
-    fn post(&mut self, host: HostId, sends: Vec<Outgoing>) {
+    fn post(&mut self, host: HostId, epoch: u64, sends: Vec<Outgoing>) {
         for Outgoing { to, message, .. } in sends {
             let sender = &mut self.hosts[host];
             if sender.misbehaviour.is_none() {
                 sender.witness.see(&sender.signer, &message);
-                self.truth.see(&sender.signer, &message);
+                self.truth.see(&sender.signer, epoch, &message);
             }
-            self.send_order(host, &to, message);
+            self.send_order(host, epoch, &to, message);
         }
     }
 

@@ -149,7 +149,8 @@ impl World {
     }
 
     fn take_batch(&mut self, id: StreamId, batch: &SignedBatch) {
-        let (Some(host), verifier) = (self.host_of(id), self.keys.verifier.clone()) else { return };
+        let Some(host) = self.host_of(id) else { return };
+        let verifier = self.truth.epochs.keys(self.hosts[host].epoch_number()).verifier.clone();
         let counting = Counting::of(&*verifier);
         let digest = batch.header.digest(&counting);
         let headers = self.calls.get_mut(&id).and_then(|it| it.headers.as_mut());
@@ -280,7 +281,7 @@ impl World {
     fn port_has_proof(&mut self, host: HostId, proof: &OrderProof) {
         let owed = self.take_owed(host, proof.slot, |it| !matches!(it, Owed::Batch(Some(_))));
         // Only a liar's can be false, and its client would see that.
-        if owed.is_empty() || proof.verify(self.verifier()).is_err() {
+        if owed.is_empty() || proof.verify(self.signers_of(&proof.acks)).is_err() {
             return;
         }
         for (id, owed) in owed {

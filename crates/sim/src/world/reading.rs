@@ -134,7 +134,11 @@ impl World {
                 self.check_compact_proof(host, &certified);
             }
             Event::Proved(proof) => {
-                assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false proof");
+                assert_eq!(
+                    proof.verify(self.signers_of(&proof.acks)),
+                    Ok(()),
+                    "host {host} has a false proof"
+                );
                 self.audit.on_leaf(proof.leaf);
             }
             Event::Legacy(legacy) => self.check_release(host, legacy.released),
@@ -145,7 +149,11 @@ impl World {
         let Some(last) = certified.checkpoint.slots.0.checked_sub(1) else { return };
         let stores = self.hosts[host].stores();
         if let Some(proof) = stores.and_then(|stores| stores.prove(Slot(last), certified)) {
-            assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false checkpoint");
+            assert_eq!(
+                proof.verify(self.signers_of(&proof.acks)),
+                Ok(()),
+                "host {host} has a false checkpoint"
+            );
             self.audit.on_leaf(proof.leaf);
         }
     }

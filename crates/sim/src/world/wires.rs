@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidelog_core::{ValidatorId, ValidatorSet, codec};
+use tidelog_core::{ValidatorId, ValidatorSet};
 use tidelog_protocol::wire::Message;
 use tidelog_protocol::wire::retrieval::Envelope;
 use tidelog_protocol::{Input, retrieval};
@@ -14,38 +14,49 @@ use crate::Signatures;
 use crate::network::{HostId, ObstacleId, Packet, Payload};
 
 impl World {
-    pub fn send_order(&mut self, host: HostId, to: &ValidatorSet, mut message: Message) {
+    pub fn send_order(
+        &mut self,
+        host: HostId,
+        epoch: u64,
+        to: &ValidatorSet,
+        mut message: Message,
+    ) {
         tracing::trace!("to {:?}: {message:?}", to.iter().map(|id| id.0).collect::<Vec<_>>());
         if self.shape.signatures == Signatures::Real {
-            let bytes = codec::encode(&message);
+            let bytes = message.to_wire(epoch);
             let thresholds = self.keys.verifier.thresholds();
             let largest =
                 message.channel().largest_message(thresholds, self.shape.rules.largest_quota());
             assert!(bytes.len() <= largest, "a message is too large");
-            message = codec::decode(&bytes).expect("a message survives the wire");
+            message = Message::from_wire(&bytes, epoch).expect("a message survives the wire");
         }
         self.truth.overhear(&message);
         if let Some(scheduler) = &mut self.scheduler {
-            scheduler.overhear(&self.keys, &mut self.rng, self.hosts[host].id, &message);
+            scheduler.overhear(
+                self.truth.epochs.keys(epoch),
+                &mut self.rng,
+                self.hosts[host].id,
+                &message,
+            );
         }
         let payload = Payload::Order(Rc::new(message));
-        to.iter().for_each(|peer| self.send(host, peer, &payload));
+        to.iter().for_each(|peer| self.send(host, epoch, peer, &payload));
     }
 
     pub(super) fn send_bulk(&mut self, host: HostId, to: ValidatorId, it: Envelope) {
         tracing::trace!("to {to}: {:.200}", format!("{it:?}"));
         for part in self.late_answer(host, to, &it).into_iter().flatten() {
-            self.send(to.index(), self.hosts[host].id, &Payload::Bulk(Rc::new(part)));
+            self.send(to.index(), 0, self.hosts[host].id, &Payload::Bulk(Rc::new(part)));
         }
-        self.send(host, to, &Payload::Bulk(Rc::new(it)));
+        self.send(host, 0, to, &Payload::Bulk(Rc::new(it)));
     }
 
-    fn send(&mut self, host: HostId, to: ValidatorId, payload: &Payload) {
+    fn send(&mut self, host: HostId, epoch: u64, to: ValidatorId, payload: &Payload) {
         let twin = self.shape.twins.iter().position(|id| *id == to).map(|at| self.shape.n + at);
         for receiver in [to.index()].into_iter().chain(twin) {
             let (from, hosts) = (self.hosts[host].id, (host, receiver));
             let connection = self.network.connection(hosts);
-            let packet = Packet { from, to, payload: payload.clone(), hosts, connection };
+            let packet = Packet { from, to, payload: payload.clone(), epoch, hosts, connection };
             if let Some(overheard) = &mut self.overheard {
                 overheard.push(packet.clone());
             }
@@ -69,9 +80,8 @@ impl World {
         if self.scheduler.as_ref().is_some_and(|scheduler| scheduler.catches(&self.keys, &packet)) {
             return;
         }
-        let Some(Packet { from, payload, hosts: (_, host), .. }) = self.network.pass(packet) else {
-            return;
-        };
+        let passed = self.network.pass(packet).filter(|it| self.is_heard(it));
+        let Some(Packet { from, payload, hosts: (_, host), .. }) = passed else { return };
         let _span = tracing::info_span!("host", host, at = ?self.now).entered();
         match payload {
             Payload::Order(message) => {

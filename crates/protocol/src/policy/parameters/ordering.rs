@@ -143,6 +143,8 @@ pub mod catch_up {
     /// The time for a first fast-forward. Each new attempt has this much more, so that even the
     /// slowest link succeeds in the end.
     pub const FAST_FORWARD_TIMEOUT: Duration = ms(1000);
+    /// One peer is asked for a handover proof at most this often.
+    pub const PROOF_SOURCE_REST: Duration = ms(4000);
     /// A start gives up fetching a lost head after this many attempts, which take 15 s.
     pub const ATTEMPTS_BEFORE_RECOVERY: u32 = 5;
 }

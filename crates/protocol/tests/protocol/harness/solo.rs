@@ -41,7 +41,8 @@ impl Solo {
     /// A newly founded validator that has begun to vote.
     pub fn with(rules: Rules) -> Self {
         let (tuning, disk, now) = (Tuning::default(), Disk::default(), Duration::ZERO);
-        let setup = Setup { verifier: verifier(rules), signer: signer(0), tuning, seed: 0 };
+        let setup =
+            Setup { verifier: verifier(rules), signer: signer(0), keychain: None, tuning, seed: 0 };
         disk.write(&Orderer::genesis());
         let mut solo = Self { orderer: start(&setup, now, &disk).unwrap(), setup, disk, now };
         solo.restart();

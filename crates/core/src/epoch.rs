@@ -1,0 +1,111 @@
+//! One epoch as a node knows it, and the way to the next (rules H3, H5 and H6).
+
+use std::fmt;
+use std::sync::Arc;
+
+use crate::{
+    ApprovedCharter, Charter, CharterError, FullBlock, Handover, HandoverError, Signer, Terms,
+    ValidatorSet, Verifier, codec,
+};
+
+/// A node's keys in every epoch. It is a trait for the same reason as [`Signer`] is.
+pub trait Keychain: Send + Sync {
+    /// The charter that the cluster file stands for.
+    fn founding(&self) -> Arc<Charter>;
+
+    /// The committee of `charter`, with this node's quotas.
+    fn verifier(&self, charter: &Charter) -> Arc<dyn Verifier>;
+
+    /// This node's keys under `charter`, unless that lists none of them, or names a protocol that this
+    /// release does not speak.
+    fn signer(&self, charter: &Charter) -> Option<Arc<dyn Signer>>;
+}
+
+/// An epoch that is known to have begun.
+#[derive(Clone)]
+pub struct Epoch {
+    /// Its charter.
+    pub charter: Arc<Charter>,
+    /// Its first block, which is block 0 for the founders.
+    pub first_block: Arc<FullBlock>,
+    /// What has ended each earlier epoch, from epoch 0 on.
+    pub handovers: Vec<Arc<Handover>>,
+    /// Its committee.
+    pub verifier: Arc<dyn Verifier>,
+    /// This node's keys, if it can take part.
+    pub signer: Option<Arc<dyn Signer>>,
+}
+
+impl Epoch {
+    /// The epoch that follows `handovers`, which were checked before they were stored.
+    pub fn after(keys: &dyn Keychain, handovers: Vec<Arc<Handover>>) -> Result<Self, CharterError> {
+        let charter = handovers.last().map(|it| Charter::parse(&it.proof.charter)).transpose()?;
+        Ok(Self::new(keys, charter.map_or_else(|| keys.founding(), Arc::new), handovers))
+    }
+
+    /// Epoch 0.
+    pub fn founding(keys: &dyn Keychain) -> Self {
+        Self::new(keys, keys.founding(), Vec::new())
+    }
+
+    /// The next epoch, given a true `handover` to `charter`.
+    #[must_use]
+    pub fn next(
+        &self,
+        keys: &dyn Keychain,
+        handover: Arc<Handover>,
+        charter: Arc<Charter>,
+    ) -> Self {
+        Self::new(keys, charter, self.handovers.iter().cloned().chain([handover]).collect())
+    }
+
+    fn new(keys: &dyn Keychain, charter: Arc<Charter>, handovers: Vec<Arc<Handover>>) -> Self {
+        let (verifier, signer) = (keys.verifier(&charter), keys.signer(&charter));
+        let first_block = Arc::new(match handovers.last() {
+            Some(handover) => handover.first_block(&charter),
+            None => FullBlock::genesis(verifier.thresholds()),
+        });
+        Self { charter, first_block, handovers, verifier, signer }
+    }
+
+    /// Its number.
+    pub fn number(&self) -> u64 {
+        self.charter.terms().epoch
+    }
+
+    /// The charter of `approved`, if it may be ordered in this epoch.
+    pub fn check_approved(
+        &self,
+        keys: &dyn Keychain,
+        approved: &ApprovedCharter,
+    ) -> Result<Charter, HandoverError> {
+        let next = approved.verify_with(&self.charter, &*self.verifier)?;
+        let decode = |it: &Arc<Handover>| codec::decode::<Terms>(&it.proof.charter).ok();
+        let founding = keys.founding().terms().clone();
+        for earlier in self.handovers.iter().rev().filter_map(decode).chain([founding]) {
+            self.charter.check_retired(&earlier, &next)?;
+        }
+        Ok(next)
+    }
+
+    /// The next charter, if `handover` ends this epoch.
+    pub fn check_handover(&self, handover: &Handover) -> Result<Charter, HandoverError> {
+        if !handover.has_its_table() {
+            return Err(HandoverError::Accounts);
+        }
+        handover.proof.verify_with(&self.charter, &*self.verifier)
+    }
+
+    /// The seats that have other keys than in the `earlier` epoch.
+    pub fn seats_changed_since(&self, earlier: &Self) -> ValidatorSet {
+        let seats = self.charter.terms().seats.iter().zip(&earlier.charter.terms().seats);
+        let seats = self.verifier.thresholds().validators().zip(seats);
+        seats.filter(|(_, (new, old))| new.keys != old.keys).map(|(seat, _)| seat).collect()
+    }
+}
+
+impl fmt::Debug for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "epoch {} from block {} on", self.number(), self.first_block.block.number)
+    }
+}

@@ -1,0 +1,121 @@
+//! What operators do in a history with handovers, amid the ordinary faults.
+//!
+//! They approve charters at any moment, also rivals and also during a handover. A charter may change the window, the
+//! leader views, the protocol, the payers' keys, and the keys or holders of up to f seats. A seat goes to a newcomer only
+//! if its disk may be harmed in this phase, since it then counts among the f. The leaver's machine is destroyed
+//! some time after the handover.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{Account, Protocol, Terms, ValidatorId};
+
+use super::draw::one_of;
+use super::nemesis::Nemesis;
+use super::payers::ACCOUNTS;
+use crate::{Cluster, payers};
+
+/// One moment's deeds.
+pub(super) fn act(nemesis: &mut Nemesis) {
+    if nemesis.rng.random_ratio(1, 10) {
+        let terms = draft(nemesis);
+        let approved = nemesis.cluster.approve(&terms);
+        let hosts = 0..nemesis.cluster.world.hosts.len() as u16;
+        let count = one_of(nemesis.rng, [0, 1, 1, 3]);
+        for at in hosts.sample(nemesis.rng, count) {
+            tracing::info!(at = ?nemesis.cluster.now(), "host {at} is given a charter for epoch {}", terms.epoch);
+            nemesis.cluster.propose(at, &approved);
+        }
+    }
+    if nemesis.rng.random_ratio(1, 10) {
+        seat_newcomers(nemesis.cluster);
+    }
+}
+
+fn draft(nemesis: &mut Nemesis) -> Terms {
+    let replaceable = nemesis.counted_as_faulty();
+    let (cluster, rng) = (&mut *nemesis.cluster, &mut *nemesis.rng);
+    let (mut terms, thresholds) = (cluster.draft(), cluster.world.shape.thresholds());
+    terms.first_leader = ValidatorId(rng.random_range(0..thresholds.n as u16));
+    if rng.random_ratio(1, 3) {
+        (terms.window, terms.leader_views) =
+            (one_of(rng, [1, 2, 3, 4, 8]), rng.random_range(0..=3));
+    }
+    if cluster.world.shape.has_payers() {
+        change_payers(&mut terms, rng);
+    }
+    let changes = one_of(rng, [0, 1, thresholds.f]);
+    for seat in (0..thresholds.n as u16).sample(rng, changes) {
+        if replaceable.contains(&seat) && rng.random() {
+            cluster.enrol(seat, &mut terms);
+        } else if !has_left(cluster, seat) {
+            cluster.rotate(seat, &mut terms);
+        }
+    }
+    terms
+}
+
+fn change_payers(terms: &mut Terms, rng: &mut ChaCha8Rng) {
+    match rng.random_range(0..8) {
+        0 => terms.protocol = Protocol::SIGNED,
+        1 => payers::add_account(&mut terms.payers),
+        2 => payers::strike_first_key(&mut terms.payers, Account(rng.random_range(0..ACCOUNTS))),
+        _ => {}
+    }
+}
+
+fn has_left(cluster: &Cluster, host: u16) -> bool {
+    !cluster.world.hosts[usize::from(host)].held_keys().is_listed_in(&cluster.epoch().charter)
+}
+
+/// Leavers may go once f + 1 other honest validators have the new epoch's first block on their disks.
+fn seat_newcomers(cluster: &mut Cluster) {
+    let (epoch, f) = (cluster.epoch().clone(), cluster.world.shape.thresholds().f);
+    let has_entered = |id| cluster.world.truth.reached(id) >= epoch.first_block.block.number;
+    let stayers =
+        cluster.world.honest().filter(|it| has_entered(it.id) && !has_left(cluster, it.id.0));
+    if stayers.count() <= f {
+        return;
+    }
+    for host in 0..cluster.world.hosts.len() as u16 {
+        if has_left(cluster, host) {
+            tracing::info!(at = ?cluster.now(), "host {host} is replaced by a newcomer");
+            cluster.seat_newcomer(host, epoch.charter.terms()).start(host);
+            cluster.world.audit.chains.note("newcomer");
+        }
+    }
+}
+
+/// Once the faults have ended, every honest validator must come into the newest epoch. Its operator helps only if it
+/// can connect to nobody who is ahead of it.
+pub(super) fn finish(cluster: &mut Cluster) {
+    cluster.operators = Some(|cluster| {
+        seat_newcomers(cluster);
+        let world = &cluster.world;
+        let stranded = world.honest().filter(|host| {
+            let mut others = world.honest().filter(|it| it.id != host.id);
+            !others.any(|it| it.can_connect_to(host) && it.epoch_number() > host.epoch_number())
+                && host.epoch_number() + 1 < cluster.epoch().number()
+        });
+        for id in Vec::from_iter(stranded.map(|it| it.id.0)) {
+            cluster.show_handover(id).world.audit.chains.note("operator's-proof");
+        }
+    });
+    // A last charter cancels all that are still on their way.
+    let terms = cluster.draft();
+    let approved = cluster.approve(&terms);
+    cluster.run_until("a last handover", |cluster| {
+        for id in Vec::from_iter(cluster.world.honest().map(|it| it.id.0)) {
+            if cluster.world.hosts[usize::from(id)].epoch_number() + 1 == terms.epoch {
+                cluster.propose(id, &approved);
+            }
+        }
+        cluster
+            .run_for(Duration::from_millis(100))
+            .world
+            .honest()
+            .all(|it| it.epoch_number() >= terms.epoch)
+    });
+}

@@ -1,0 +1,101 @@
+//! What operators do to change the members (rules H2, H5 and H7), in a cluster that [hands over](crate::Shape::hands_over).
+
+use std::sync::Arc;
+
+use rand::seq::IteratorRandom;
+use tidelog_core::{Ack, ApprovedCharter, Charter, Epoch, Protocol, Statement, Terms, ValidatorId};
+use tidelog_node::ordering;
+use tidelog_protocol::Input;
+
+use super::Cluster;
+
+impl Cluster {
+    /// The newest epoch that anybody has entered.
+    pub fn epoch(&self) -> &Epoch {
+        self.world.epoch.as_ref().expect("the shape says that the cluster hands over")
+    }
+
+    /// The terms of a next epoch in which nothing changes.
+    pub fn draft(&self) -> Terms {
+        self.epoch().charter.draft_next()
+    }
+
+    /// Lists new keys for the holder of `seat`, and puts them beside its present ones.
+    pub fn rotate(&mut self, seat: u16, terms: &mut Terms) -> &mut Self {
+        self.list_new_keys(seat, terms);
+        for host in self.world.hosts.iter().filter(|it| it.id.0 == seat) {
+            host.held_keys().keys.lock().push(terms.seats[usize::from(seat)].keys.clone());
+        }
+        self
+    }
+
+    /// Gives `seat` to a new node, whose machine is yet to be [set up](Self::seat_newcomer).
+    pub fn enrol(&mut self, seat: u16, terms: &mut Terms) -> &mut Self {
+        self.list_new_keys(seat, terms);
+        terms.last_node = terms.last_node.next();
+        terms.seats[usize::from(seat)].node.id = terms.last_node;
+        self
+    }
+
+    fn list_new_keys(&mut self, seat: u16, terms: &mut Terms) {
+        let vault = self.host(seat).held_keys().vault.clone();
+        terms.seats[usize::from(seat)].keys =
+            vault.make_keys(ValidatorId(seat), &mut self.world.rng);
+    }
+
+    /// Destroys the machine of `seat` with its disk and keys. The next start is that of a newcomer, which has the
+    /// founders' cluster file, a first record, and the keys in `terms`.
+    pub fn seat_newcomer(&mut self, seat: u16, terms: &Terms) -> &mut Self {
+        let settings = self.world.shape.settings(self.host(seat).id);
+        let host = self.wipe(seat).host_mut(seat);
+        ordering::create(host.disk.clone(), &settings).expect("a new disk takes writes");
+        *host.held_keys().keys.lock() = vec![terms.seats[host.id.index()].keys.clone()];
+        if host.off_disk.is_some() {
+            self.replace_witness(seat, tidelog_store::MemoryDisk::new(0));
+        }
+        self
+    }
+
+    /// The charter of `terms`, with the approvals of some quorum. The liars get a copy.
+    pub fn approve(&mut self, terms: &Terms) -> Arc<ApprovedCharter> {
+        let (charter, epoch) = (Charter::new(terms.clone()).expect("sound terms"), terms.epoch - 1);
+        let (keys, thresholds) =
+            (self.world.truth.epochs.keys(epoch), self.world.shape.thresholds());
+        let statement = Statement::Approve { charter: charter.hash() };
+        let approve =
+            |signer| Ack { signer, signature: keys.signer(signer).sign(&statement), epoch };
+        let approvers = thresholds.validators().sample(&mut self.world.rng, thresholds.q);
+        let approvals = approvers.into_iter().map(approve).collect();
+        let approved = Arc::new(ApprovedCharter { charter: charter.bytes().clone(), approvals });
+        self.world.liars.show_charter(approved.clone());
+        approved
+    }
+
+    /// Asks a validator to have a charter ordered.
+    pub fn propose(&mut self, at: u16, approved: &Arc<ApprovedCharter>) -> &mut Self {
+        self.world.tell_orderer(at.into(), Input::Propose(approved.clone()));
+        self
+    }
+
+    /// Approves `terms`, proposes them at a validator, and waits until that is in their epoch.
+    #[track_caller]
+    pub fn hand_over(&mut self, at: u16, terms: &Terms) -> &mut Self {
+        let approved = self.approve(terms);
+        self.propose(at, &approved)
+            .run_until("the handover", |it| it.summary(at).epoch == terms.epoch)
+    }
+
+    /// Gives a validator the next handover that it lacks, as its operator must if it knows none of today's keys.
+    pub fn show_handover(&mut self, to: u16) -> &mut Self {
+        if let Some(next) = self.epoch().handovers.get(self.host(to).epoch_number() as usize) {
+            self.world.tell_orderer(to.into(), Input::Handover(next.clone()));
+        }
+        self
+    }
+
+    /// Restarts a validator with a release that speaks up to `protocol`.
+    pub fn install(&mut self, at: u16, protocol: Protocol) -> &mut Self {
+        *self.host(at).held_keys().speaks.lock() = protocol;
+        self.kill(at).start(at)
+    }
+}
