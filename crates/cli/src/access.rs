@@ -215,7 +215,8 @@ impl Access {
         };
         match self.ca.as_deref() {
             Some(folder) if folder.is_dir() => {
-                for validator in cluster.committee.thresholds().validators() {
+                let mirrors = options.mirrors.iter().map(|it| ValidatorId(it.node.id.0));
+                for validator in cluster.committee.thresholds().validators().chain(mirrors) {
                     // Nothing vouches for a validator without a file.
                     let file = folder.join(format!("{}.pem", validator.0));
                     let pem = if file.exists() { read(&file)? } else { String::new() };

@@ -1,27 +1,26 @@
-//! The calls with which a payer reads its chain (rules X9 and U7). Each asks one validator once, and verifies
-//! the answer. No validator has to keep up with the log for them.
+//! The calls with which a payer reads its chain (rules X9 and U7). Every answer is verified.
+//! No validator has to keep up with the log for them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_api::{self as api, BatchRequest, ChainRequest, present};
 use tidelog_core::{
-    Batch, BlockNumber, Body, ChainPage, ChainQuery, Counting, Digest, OrderProof, ProofError,
-    Slot, SlotProof, ValidatorId, Verifier, verify_acks,
+    Batch, BlockNumber, Body, ChainPage, ChainQuery, Committee, Counting, Digest, NodeId,
+    OrderProof, ProofError, Slot, SlotProof, ValidatorId, Verifier, verify_acks,
 };
 
 use crate::Error;
 use crate::carrier::Carrier;
 use crate::connection::{Connection, Stub};
 use crate::error::Lie;
-use crate::page_timer::{Interruption, PageTimer};
-use crate::validators::Validators;
+use crate::race::first_answer;
+use crate::sources::Plan;
+use crate::validators::{Validators, numbered};
 
 /// A validator that sends next to nothing for this long has failed.
 const SILENCE: Duration = Duration::from_secs(30);
-/// How many connections stay open, beside the one to home.
-const CONNECTIONS: usize = 4;
 /// How many proven blocks are remembered.
 const PROVEN_BLOCKS: usize = 4096;
 
@@ -36,13 +35,11 @@ pub struct JudgedBatch {
     pub body: Body,
 }
 
-/// A payer's calls to single validators. Choosing a validator, and giving up on it, is left to the caller.
+/// A payer's calls. Those that name a validator ask it once, and leave it to the caller to try another.
 /// Clones share their connections, which no reader and no upload uses.
 #[derive(Clone)]
 pub struct Chains {
     validators: Validators,
-    /// The connections that were used last, newest first.
-    recent: Arc<parking_lot::Mutex<VecDeque<(ValidatorId, Stub)>>>,
     /// The hashes of blocks that descendants have proven. It is held while more are asked for.
     proven: Arc<tokio::sync::Mutex<BTreeMap<BlockNumber, Digest>>>,
 }
@@ -50,7 +47,8 @@ pub struct Chains {
 impl Chains {
     pub(crate) fn new(mut validators: Validators) -> Self {
         validators.connections = validators.connections.iter().map(Connection::separate).collect();
-        Self { validators, recent: Arc::default(), proven: Arc::default() }
+        validators.recent = Some(Arc::default());
+        Self { validators, proven: Arc::default() }
     }
 
     /// The validators that this client may use: home, and then the others in random order.
@@ -72,32 +70,39 @@ impl Chains {
         query: ChainQuery,
     ) -> Result<Option<ChainPage>, Error> {
         let query = ChainQuery { limit: query.limit.clamp(1, ChainPage::MAX_BATCHES), ..query };
-        let (mut stub, request) = (self.stub(validator)?, ChainRequest::from(&query));
-        let answer = self.wait(validator, stub.get_chain(request)).await?;
+        let request = &ChainRequest::from(&query);
+        let call =
+            |mut stub: Stub| async move { inner(validator, stub.get_chain(request.clone()).await) };
+        let answer = self.ask(validator, call).await?;
         self.verify_page(&query, answer).map_err(|lie| lie.by(validator))
     }
 
     /// The header at `slot`, with its mark if it has one.
     pub async fn order(&self, validator: ValidatorId, slot: Slot) -> Result<OrderProof, Error> {
-        let (mut stub, request) =
-            (self.stub(validator)?, BatchRequest { slot: slot.0, ..BatchRequest::default() });
-        let answer = self.wait(validator, stub.get_batch(request)).await?;
-        self.verify_order(slot, answer.order).map_err(|lie| lie.by(validator))
+        self.ask(validator, |stub| order(&self.validators.committee, validator, stub, slot)).await
     }
 
     /// The same with the batch, which the validator rebuilds from its peers' chunks if it does not have it.
     /// This needs the right to read.
     pub async fn batch(&self, validator: ValidatorId, slot: Slot) -> Result<JudgedBatch, Error> {
-        let (mut stub, request) = (
-            self.stub(validator)?,
-            BatchRequest { slot: slot.0, body: true, ..BatchRequest::default() },
-        );
-        let answer = self.wait(validator, stub.get_batch(request)).await?;
-        let order = self.verify_order(slot, answer.order);
-        order.and_then(|order| self.judge(order, answer.body)).map_err(|lie| lie.by(validator))
+        let committee = &self.validators.committee;
+        self.ask(validator, |stub| judged_batch(committee, validator, stub, slot)).await
     }
 
-    /// The same for one of many batches. Its order proof is just as true, but has no acks if its block is old:
+    /// As [`Self::order`], from whichever validator answers first.
+    pub async fn fetch_order(&self, slot: Slot) -> Result<OrderProof, Error> {
+        let ask = |source, stub| order(&self.validators.committee, numbered(source), stub, slot);
+        first_answer(&self.validators, self.validators.voters(), ask).await
+    }
+
+    /// As [`Self::batch`], from whichever validator answers first.
+    pub async fn fetch_batch(&self, slot: Slot) -> Result<JudgedBatch, Error> {
+        let committee = &self.validators.committee;
+        let ask = |source, stub| judged_batch(committee, numbered(source), stub, slot);
+        first_answer(&self.validators, self.validators.voters(), ask).await
+    }
+
+    /// As [`Self::batch`], for one of many batches. Its order proof is just as true, but has no acks if its block is old:
     /// the hashes of later blocks have proven that, with one set of acks for hundreds. No receipt can be cut from it then.
     pub async fn batch_among_many(
         &self,
@@ -106,15 +111,17 @@ impl Chains {
     ) -> Result<JudgedBatch, Error> {
         let request =
             BatchRequest { slot: slot.0, body: true, spare_acks: true, descendants: false };
-        let answer = self.wait(validator, self.stub(validator)?.get_batch(request)).await?;
+        let answer = self.ask(validator, |stub| get_batch(validator, stub, request)).await?;
         let order = if answer.order.as_ref().is_some_and(|it| it.acks.is_empty()) {
             let order = read_order(slot, answer.order).map_err(|lie| lie.by(validator))?;
             self.prove_block(validator, &order).await?;
             Ok(order)
         } else {
-            self.verify_order(slot, answer.order)
+            verify_order(&self.validators.committee, slot, answer.order)
         };
-        order.and_then(|order| self.judge(order, answer.body)).map_err(|lie| lie.by(validator))
+        order
+            .and_then(|order| judge(&self.validators.committee, order, answer.body))
+            .map_err(|lie| lie.by(validator))
     }
 
     /// Succeeds only if the block of `order` is an ancestor of one that has f + 1 acks.
@@ -123,7 +130,7 @@ impl Chains {
         if !proven.contains_key(&order.block.number) {
             let request =
                 BatchRequest { slot: order.slot.0, descendants: true, ..BatchRequest::default() };
-            let answer = self.wait(validator, self.stub(validator)?.get_batch(request)).await?;
+            let answer = self.ask(validator, |stub| get_batch(validator, stub, request)).await?;
             let blocks = self.verify_descendants(answer).map_err(|lie| lie.by(validator))?;
             if proven.len() > PROVEN_BLOCKS {
                 proven.clear();
@@ -146,33 +153,15 @@ impl Chains {
         Ok(blocks.iter().map(|it| (it.number, it.hash())).collect())
     }
 
-    fn stub(&self, validator: ValidatorId) -> Result<Stub, Error> {
+    async fn ask<T, F>(&self, validator: ValidatorId, call: impl Fn(Stub) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>> + Send,
+    {
         self.validators.require_member(validator)?;
-        if validator == self.validators.home() {
-            return Ok(self.validators.stub(validator));
-        }
-        let mut recent = self.recent.lock();
-        let known =
-            recent.iter().position(|(it, _)| *it == validator).and_then(|at| recent.remove(at));
-        let stub = known.map_or_else(|| self.validators.stub(validator), |(_, stub)| stub);
-        recent.truncate(CONNECTIONS - 1);
-        recent.push_front((validator, stub.clone()));
-        Ok(stub)
-    }
-
-    async fn wait<T>(
-        &self,
-        validator: ValidatorId,
-        call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
-    ) -> Result<T, Error> {
-        let arrived = self.validators.connections[validator.index()].arrived();
-        match PageTimer::new(false).wait(validator, SILENCE, &arrived, call).await {
-            Ok(answer) => Ok(answer.into_inner()),
-            Err(Interruption::Failed(error)) => Err(error),
-            Err(Interruption::CutOff) => {
-                Err(Error::unavailable(validator, "it answers too slowly"))
-            }
-        }
+        let source = NodeId::founder(validator);
+        let (sources, patience) = (vec![(source, self.validators.role(source))], Some(SILENCE));
+        let plan = Plan { sources, liars: 0, retries: false, patience, deadline: None };
+        first_answer(&self.validators, plan, move |_, stub| call(stub)).await
     }
 
     fn verify_page(
@@ -185,22 +174,65 @@ impl Chains {
         page.newest.verify(&*self.validators.committee)?;
         Ok(Some(page))
     }
+}
 
-    fn verify_order(&self, slot: Slot, order: Option<api::OrderProof>) -> Result<OrderProof, Lie> {
-        let order = read_order(slot, order)?;
-        verify_acks(&*self.validators.committee, &order.block.statement(), &order.acks)?;
-        Ok(order)
-    }
+async fn order(
+    committee: &Committee,
+    source: ValidatorId,
+    stub: Stub,
+    slot: Slot,
+) -> Result<OrderProof, Error> {
+    let request = BatchRequest { slot: slot.0, ..BatchRequest::default() };
+    let answer = get_batch(source, stub, request).await?;
+    verify_order(committee, slot, answer.order).map_err(|lie| lie.by(source))
+}
 
-    fn judge(&self, order: OrderProof, body: Option<api::SlotProof>) -> Result<JudgedBatch, Lie> {
-        let (slot, body) = (order.slot, SlotProof::try_from(present(body, "batch")?)?.body);
-        if let Body::Checkpoint { log, .. } = &body {
-            log.verify(&*self.validators.committee)?;
-        }
-        let batch =
-            body.clone().judge(self.validators.committee.thresholds(), slot, &order.header)?;
-        Ok(JudgedBatch { order, batch, body })
+/// Asks `source` once for the batch at `slot`.
+pub(crate) async fn judged_batch(
+    committee: &Committee,
+    source: ValidatorId,
+    stub: Stub,
+    slot: Slot,
+) -> Result<JudgedBatch, Error> {
+    let request = BatchRequest { slot: slot.0, body: true, ..BatchRequest::default() };
+    let answer = get_batch(source, stub, request).await?;
+    let order = verify_order(committee, slot, answer.order);
+    order.and_then(|order| judge(committee, order, answer.body)).map_err(|lie| lie.by(source))
+}
+
+async fn get_batch(
+    source: ValidatorId,
+    mut stub: Stub,
+    request: BatchRequest,
+) -> Result<api::OrderedBatch, Error> {
+    inner(source, stub.get_batch(request).await)
+}
+
+fn inner<T>(source: ValidatorId, answer: tonic::Result<tonic::Response<T>>) -> Result<T, Error> {
+    answer.map(tonic::Response::into_inner).map_err(|status| Error::from_status(source, &status))
+}
+
+fn verify_order(
+    committee: &Committee,
+    slot: Slot,
+    order: Option<api::OrderProof>,
+) -> Result<OrderProof, Lie> {
+    let order = read_order(slot, order)?;
+    verify_acks(committee, &order.block.statement(), &order.acks)?;
+    Ok(order)
+}
+
+fn judge(
+    committee: &Committee,
+    order: OrderProof,
+    body: Option<api::SlotProof>,
+) -> Result<JudgedBatch, Lie> {
+    let (slot, body) = (order.slot, SlotProof::try_from(present(body, "batch")?)?.body);
+    if let Body::Checkpoint { log, .. } = &body {
+        log.verify(committee)?;
     }
+    let batch = body.clone().judge(committee.thresholds(), slot, &order.header)?;
+    Ok(JudgedBatch { order, batch, body })
 }
 
 /// The proof, if its header has `slot` in its block. Whether that block is true is left open.

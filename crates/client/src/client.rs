@@ -4,22 +4,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_api::{
-    MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
-};
+use tidelog_api::{MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, Status, StatusRequest};
 use tidelog_core::{Committee, Position, Receipt, Slot, ValidatorId};
 use tokio::time::timeout;
 
 use crate::chains::Chains;
 use crate::connection::Connection;
-use crate::head::Head;
-use crate::page_timer::{Interruption, PageTimer};
 use crate::read::Scope;
-use crate::rotation::Rotation;
+use crate::recent_head::Head;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{
-    EntryReader, Error, Options, Read, Reader, Saved, Saves, Scan, Select, Sender, Traffic, audit,
-    pipeline, text,
+    EntryReader, Error, Options, Read, Reader, Saved, Saves, Scan, Select, Sender, Traffic,
+    pipeline, receipt, text,
 };
 
 /// What a validator may let a client do.
@@ -97,54 +93,18 @@ impl Client {
     }
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
-    /// One that keeps arriving is waited for, until the largest would have come at 4 KB/s.
+    /// One that keeps arriving is waited for, however thin the link.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
-        self.receipt_from(self.validators.home(), position).await
+        receipt::fetch(&self.validators, None, position).await
     }
 
-    /// The same, but with failover it asks validator `first` before home.
+    /// The same, but with failover it asks validator `first` before any other.
     pub async fn receipt_from(
         &self,
         first: ValidatorId,
         position: Position,
     ) -> Result<Receipt, Error> {
-        let request = ReceiptRequest { slot: position.slot.0, index: position.index };
-        let limit = if self.validators.options.failover {
-            ATTEMPT_TIMEOUT
-        } else {
-            self.validators.options.timeout
-        };
-        let mut candidates = self.validators.candidates();
-        candidates.sort_by_key(|validator| *validator != first);
-        let mut rotation = Rotation::new(candidates, Some(self.validators.tries()));
-        let (mut timer, mut first_failure) =
-            (PageTimer::new(self.validators.options.failover), None);
-        loop {
-            let validator = rotation.present();
-            let mut stub = self.validators.stub(validator);
-            // A single answer shows nothing of itself until it is whole.
-            let arrived = self.validators.connections[validator.index()].arrived();
-            let answer = stub.get_receipt(request);
-            let error = match timer.wait(validator, limit, &arrived, answer).await {
-                Ok(it) => {
-                    match audit::receipt(&self.validators.committee, position, it.into_inner()) {
-                        Ok(receipt) => return Ok(receipt),
-                        Err(lie) => lie.by(validator),
-                    }
-                }
-                Err(Interruption::Failed(error)) => error,
-                Err(Interruption::CutOff) => {
-                    rotation.cut_off(self.home());
-                    continue;
-                }
-            };
-            if !rotation.fail(&error, false) {
-                return Err(first_failure.unwrap_or(error));
-            }
-            if !matches!(error, Error::VoteOnly { .. }) {
-                first_failure.get_or_insert(error);
-            }
-        }
+        receipt::fetch(&self.validators, Some(first), position).await
     }
 
     /// Whether `validator` lets this client use `right` now. Nothing is submitted, and nothing is read.
@@ -211,7 +171,7 @@ impl Client {
         Ok(overview)
     }
 
-    /// What this client and its clones have exchanged with each validator so far, by id.
+    /// What this client and its clones have exchanged with each validator so far, by id, and then with each mirror.
     pub fn traffic(&self) -> Vec<Traffic> {
         self.validators.connections.iter().map(Connection::traffic).collect()
     }

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use tidelog_api::MAX_RESPONSE_BYTES;
 use tidelog_api::tidelog_client::TidelogClient;
@@ -13,17 +12,15 @@ use tidelog_core::ValidatorId;
 use tokio::time::timeout;
 use tokio_util::either::Either;
 use tokio_util::io::{InspectReader, InspectWriter};
-use tonic::body::Body;
-use tonic::codegen::http::Response;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
-use tower::util::MapResponse;
-use tower::{BoxError, ServiceExt, service_fn};
+use tower::{BoxError, service_fn};
 
 use crate::Error;
 use crate::dialer::Dialer;
+use crate::meter::{Arrived, Metered};
 use crate::tls::{Identity, Tls, server_name};
 use crate::trust::Trust;
 
@@ -45,7 +42,7 @@ pub struct Credentials {
     /// The certificates, in PEM, that `https` addresses are trusted by. One that is no authority's
     /// vouches only for the host that it names. They are refused if that leaves a doubt whose port it is.
     pub ca_pem: Option<Vec<u8>>,
-    /// For a validator that is listed here, these certificates take the place of `ca_pem`. They vouch for
+    /// For a validator that is listed here, or a mirror under its node id, these certificates take the place of `ca_pem`. They vouch for
     /// no other validator, whatever they name, and even if they are an authority's.
     pub ca_pem_by_validator: BTreeMap<ValidatorId, Vec<u8>>,
 }
@@ -59,33 +56,7 @@ pub struct Traffic {
     pub received_bytes: u64,
 }
 
-pub(crate) type Stub = TidelogClient<InterceptedService<MapResponse<Channel, Meter>, Bearer>>;
-type Meter = fn(Response<Body>) -> Response<Body>;
-
-/// How much has come so far. Every response has one for itself among its extensions.
-#[derive(Clone, Default)]
-pub(crate) struct Arrived(Arc<AtomicU64>);
-
-impl Arrived {
-    pub fn bytes(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-
-    pub fn add(&self, bytes: &[u8]) {
-        self.0.fetch_add(bytes.len() as u64, Relaxed);
-    }
-}
-
-fn metered(mut response: Response<Body>) -> Response<Body> {
-    let arrived = Arrived::default();
-    response.extensions_mut().insert(arrived.clone());
-    response.map(|body| {
-        Body::new(body.map_frame(move |frame| {
-            frame.data_ref().inspect(|data| arrived.add(data));
-            frame
-        }))
-    })
-}
+pub(crate) type Stub = TidelogClient<InterceptedService<Metered, Bearer>>;
 
 #[derive(Clone)]
 pub(crate) struct Bearer(Option<AsciiMetadataValue>);
@@ -108,32 +79,31 @@ pub(crate) struct Connection {
     dialer: Dialer,
     tls: Option<Tls>,
     bearer: Bearer,
-    shared: OnceLock<Stub>,
+    shared: OnceLock<Channel>,
     sent_bytes: Arc<AtomicU64>,
     received_bytes: Arc<AtomicU64>,
 }
 
 impl Connection {
-    /// The way to each validator, given the `addresses` of all. Only `home` is shown the token.
+    /// The way to each node, given the ids and `addresses` of all. Only `home` is shown the token.
     ///
     /// Each firm chooses its own address, so one that is of no use only makes that validator unreachable,
     /// as long as another is left.
     pub fn to_each(
-        addresses: &[String],
+        addresses: &[(ValidatorId, String)],
         credentials: &Credentials,
         home: ValidatorId,
     ) -> Result<Arc<[Self]>, Error> {
         let Credentials { token, identity, ca_pem, ca_pem_by_validator } = credentials;
-        let host = |address: &String| server_name(address.parse::<Uri>().ok()?.host()?);
+        let host = |(_, address): &(_, String)| server_name(address.parse::<Uri>().ok()?.host()?);
         let hosts = &Vec::from_iter(addresses.iter().filter_map(host));
         let shared = ca_pem.as_ref().map(|pem| Trust::Shared { pem, hosts });
-        let connect = |(validator, address): (ValidatorId, &String)| {
-            let own = ca_pem_by_validator.get(&validator).map(|pem| Trust::Own(pem));
-            let token = token.as_deref().filter(|_| validator == home);
+        let connect = |(validator, address): &(ValidatorId, String)| {
+            let own = ca_pem_by_validator.get(validator).map(|pem| Trust::Own(pem));
+            let token = token.as_deref().filter(|_| *validator == home);
             Self::new(address, own.or(shared), identity.as_ref(), token)
         };
-        let all: Arc<[Self]> =
-            (0..).map(ValidatorId).zip(addresses).map(connect).collect::<Result<_, _>>()?;
+        let all: Arc<[Self]> = addresses.iter().map(connect).collect::<Result<_, _>>()?;
         match all.iter().map(|it| it.uri.as_ref().err()).collect::<Option<Vec<_>>>().as_deref() {
             Some([why, ..]) => Err(Error::Setup(why.to_string())),
             _ => Ok(all),
@@ -199,18 +169,29 @@ impl Connection {
         }
     }
 
-    /// How much has come over all its connections, as that goes on.
-    pub fn arrived(&self) -> Arrived {
-        Arrived(self.received_bytes.clone())
-    }
-
     /// A stub on a connection that lasts as long as the client.
     pub fn shared(&self) -> Stub {
-        self.shared.get_or_init(|| self.transient()).clone()
+        self.open(true).0
     }
 
     /// A stub on a connection of its own, which closes with it.
     pub fn transient(&self) -> Stub {
+        self.open(false).0
+    }
+
+    /// A stub of either kind, with the count of what arrives for it.
+    pub fn open(&self, is_shared: bool) -> (Stub, Arrived) {
+        let channel = match is_shared {
+            true => self.shared.get_or_init(|| self.channel()).clone(),
+            false => self.channel(),
+        };
+        let arrived = Arrived::new(self.received_bytes.clone());
+        let metered = Metered { channel, arrived: arrived.clone() };
+        let stub = TidelogClient::with_interceptor(metered, self.bearer.clone());
+        (stub.max_decoding_message_size(MAX_RESPONSE_BYTES), arrived)
+    }
+
+    fn channel(&self) -> Channel {
         let (sent, received) = (self.sent_bytes.clone(), self.received_bytes.clone());
         let way = (self.dialer.clone(), self.uri.clone(), self.tls.clone(), sent, received);
         let connector = service_fn(move |_: Uri| {
@@ -227,10 +208,7 @@ impl Connection {
                 Ok::<_, BoxError>(TokioIo::new(socket))
             }
         });
-        let channel =
-            self.endpoint.connect_with_connector_lazy(connector).map_response(metered as Meter);
-        TidelogClient::with_interceptor(channel, self.bearer.clone())
-            .max_decoding_message_size(MAX_RESPONSE_BYTES)
+        self.endpoint.connect_with_connector_lazy(connector)
     }
 }
 

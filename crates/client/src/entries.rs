@@ -3,11 +3,10 @@
 //! A signed payment counts where it stands, so its reader remembers nothing and never looks back. Only the
 //! unsigned payments from before the cut-over have copies, and need the counter of rule E3.
 //!
-//! A reader that is resumed again and again polls the log, and a home that is cut off would tell it for ever
-//! that there is nothing new. So once home has had no new slot for [`ATTEMPT_TIMEOUT`], a read that finds
-//! none there goes on at another validator. If that has none either, the log is idle, and the wait begins anew.
-//! A new reader does not wait at all, since it may stand in for one that has waited long.
-//! A read also goes on elsewhere if home has new slots, and yet is shown to be behind (`lag`).
+//! A reader that is resumed again and again polls the log. A source that is cut off, or lies, could tell it for
+//! ever that there is little or nothing new. So a read goes on at a second source when the first has ended it: if
+//! the log was already proven to be longer, and in any case once in [`ATTEMPT_TIMEOUT`]. A new reader that finds
+//! nothing does so at once, since it may stand in for one that has waited long.
 
 use std::collections::HashMap;
 use std::iter::empty;
@@ -15,13 +14,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidelog_core::{Account, Meaning, Payment, Slot, ValidatorId, Verifier};
+use tidelog_core::{Account, Meaning, NodeId, Payment, Slot, ValidatorId, Verifier};
 use tokio::time::Instant;
 
 use crate::counting::Counter;
 use crate::memos::Memos;
 use crate::source::Source;
-use crate::validators::{ATTEMPT_TIMEOUT, Validators};
+use crate::validators::{ATTEMPT_TIMEOUT, Validators, numbered};
 use crate::{Entry, Error, Origin, Page, Read, Reader};
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
@@ -96,10 +95,11 @@ pub struct EntryReader {
     unjudged: Option<Entries>,
     current: bool,
     failed: bool,
-    /// When home last had a new slot, or another validator had none either.
-    home_trusted_at: Option<Instant>,
-    /// Where this read has turned from home to another validator, if it has.
-    left_home_at: Option<Slot>,
+    /// When it had its first new slot, or has last asked a second source.
+    checked_at: Option<Instant>,
+    /// The longest log that was proven to this client when the read began, and by whom.
+    longest: Option<(Slot, NodeId)>,
+    is_at_second_source: bool,
 }
 
 impl EntryReader {
@@ -116,8 +116,9 @@ impl EntryReader {
             unsigned,
             unjudged: None,
             failed: false,
-            home_trusted_at: None,
-            left_home_at: None,
+            checked_at: None,
+            longest: source.validators.ranking.longest(),
+            is_at_second_source: false,
             current,
             source,
             from,
@@ -149,7 +150,8 @@ impl EntryReader {
         self.reader =
             self.source.open(self.from, None, Read { follow, current, ..Read::default() });
         self.counter.interrupt();
-        (self.unjudged, self.left_home_at, self.failed) = (None, None, false);
+        self.longest = self.source.validators.ranking.longest();
+        (self.unjudged, self.is_at_second_source, self.failed) = (None, false, false);
     }
 
     /// How many unsigned payments it remembers, at 20 to 40 bytes each.
@@ -233,38 +235,44 @@ impl EntryReader {
 
     async fn next_page(&mut self) -> Result<Option<Page>, Error> {
         loop {
-            let Self { from, current, .. } = *self;
-            match (self.reader.next().await, self.left_home_at) {
-                (Some(Ok(page)), _) => {
-                    if page.next > from && page.validator == self.source.validators.home() {
-                        self.home_trusted_at = Some(Instant::now());
+            match self.reader.next().await {
+                Some(Ok(page)) => {
+                    if page.next > self.from {
+                        self.checked_at.get_or_insert_with(Instant::now);
                     }
                     return Ok(Some(page));
                 }
-                (Some(Err(error)), None) => return Err(error),
-                // Home has answered this read, so it does not fail for the others' sake.
-                (_, Some(left_at)) => {
-                    if left_at == from {
-                        self.home_trusted_at = Some(Instant::now());
-                    }
+                // The first source has answered this read, so it does not fail for the others' sake.
+                _ if self.is_at_second_source => {
+                    self.checked_at = Some(Instant::now());
                     return Ok(None);
                 }
-                (None, None) => {
-                    let is_old = |at: Instant| at.elapsed() >= ATTEMPT_TIMEOUT;
-                    let is_in_doubt = !current && self.home_trusted_at.is_none_or(is_old);
-                    let lead = self.source.validators.lead(self.source.validators.home());
-                    let ahead =
-                        lead.filter(|it| !current && from < it.slots).map(|it| it.validator);
-                    let other = self.source.validators.candidates().get(1).copied();
-                    let first @ Some(_) = ahead.or(other.filter(|_| is_in_doubt)) else {
-                        return Ok(None);
-                    };
+                Some(Err(error)) => return Err(error),
+                None => {
+                    let Some(second) = self.second_source() else { return Ok(None) };
                     let read = Read { follow: self.source.follow, ..Read::default() };
-                    self.reader = self.source.open(from, first, read);
-                    self.left_home_at = Some(from);
+                    self.reader = self.source.open(self.from, Some(numbered(second)), read);
+                    self.is_at_second_source = true;
                 }
             }
         }
+    }
+
+    /// Whom to ask whether the log really ends here, if that is in doubt.
+    fn second_source(&self) -> Option<NodeId> {
+        if self.current {
+            return None;
+        }
+        let validators = &self.source.validators;
+        let first = NodeId::founder(self.source.witness.unwrap_or(validators.home()));
+        if let Some((_, ahead)) = self.longest.filter(|it| self.from < it.0 && it.1 != first) {
+            validators.ranking.on_setback(first);
+            return Some(ahead);
+        }
+        let is_due = self.checked_at.is_none_or(|at| at.elapsed() >= ATTEMPT_TIMEOUT);
+        let others =
+            (is_due || validators.ranking.take_end_check()).then(|| validators.readers(None))?;
+        others.sources.into_iter().map(|(source, _)| source).find(|it| *it != first)
     }
 }
 

@@ -6,6 +6,7 @@ use tidelog_api::{Malformed, RETRY_ADVICE};
 use tidelog_core::{Account, MAX_TRANSACTION_BYTES, ProofError, ValidatorId};
 use tonic::Code;
 
+use crate::sources::Failure;
 use crate::text;
 
 /// Why a request failed.
@@ -99,6 +100,16 @@ impl Error {
             Code::FailedPrecondition => Self::VoteOnly { validator },
             Code::NotFound => Self::NotFound { validator, reason },
             _ => Self::Unavailable { validator, reason },
+        }
+    }
+
+    pub(crate) fn failure(&self) -> Failure {
+        match self {
+            Self::Denied { .. } => Failure::Denied,
+            Self::VoteOnly { .. } => Failure::VoteOnly,
+            Self::NotFound { .. } => Failure::NotFound,
+            Self::FalseAnswer { .. } => Failure::Lied,
+            _ => Failure::Unavailable,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tidelog_core::ValidatorId;
+use tidelog_core::{Mirrors, ValidatorId};
 
 use crate::Credentials;
 
@@ -31,6 +31,11 @@ pub struct Options {
     /// Whether to use others while that one is slow, overloaded, down or lying. A transaction that
     /// was sent to two validators can be in the log twice.
     pub failover: bool,
+    /// The cluster's mirrors. If their `agree` is set, a client with failover reads the log from them, and from
+    /// validators only when they do not serve it.
+    pub mirrors: Mirrors,
+    /// The name of the mirror to read from first, also without `agree` or failover.
+    pub mirror: Option<String>,
     /// Which receipts to ask for.
     pub receipts: Receipts,
     /// Token and certificates.
@@ -57,6 +62,8 @@ impl Default for Options {
         Self {
             home: ValidatorId(0),
             failover: true,
+            mirrors: Mirrors::default(),
+            mirror: None,
             receipts: Receipts::default(),
             credentials: Credentials::default(),
             timeout: Duration::from_secs(30),

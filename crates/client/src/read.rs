@@ -1,38 +1,30 @@
 //! Reading the log.
 //!
-//! A reader knows the next slot that it needs, and after any failure asks for exactly that one, of
-//! the next validator if it may fail over. So it never skips or repeats anything.
+//! A reader knows the next slot that it needs, and asks each source for exactly that one. Several may be sending
+//! at once ([`sources`](crate::sources)), and of each page it takes only what is new. So it never skips or
+//! repeats anything.
 //!
-//! A liar could draw a read out with one slot every few seconds. So with failover, validators take turns at a
-//! read that names its end, and any other read leaves a validator that is shown to be behind (`lag`).
-//!
-//! A current read sends a random challenge, and accepts only a barrier that was made from it. That
-//! barrier's slot is after all that was saved before, and the read ends there, unless it follows.
-//! A liar could also keep a plain read going for as long as the log grows. So one that lasts gets a barrier too.
+//! A current read ends at its barrier, unless it follows. A liar could keep a plain read going for as long as the
+//! log grows, so one that lasts gets a barrier too.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_api::{self as api, ReadRequest, digest, kind, present};
-use tidelog_core::{Position, Slot, ValidatorId};
+use tidelog_api::ReadRequest;
+use tidelog_core::{NodeId, Position, Slot, ValidatorId};
 use tokio::time::Instant;
-use tonic::Streaming;
 
-use crate::audit::Auditor;
-use crate::connection::Arrived;
-use crate::error::Lie;
-use crate::head::Head;
-use crate::lag::TURN;
-use crate::page::Match;
-use crate::page_timer::{Interruption, PageTimer};
+use crate::page_stream::{PageStream, Served};
+use crate::race::Race;
+use crate::recent_head::fresh_head;
 use crate::repeats::Repeats;
-use crate::rotation::Rotation;
-use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
-use crate::{Error, Page, SlotContent};
+use crate::sources::Plan;
+use crate::validators::Validators;
+use crate::{Error, Page};
 
-/// How long a reader that follows waits after a failure.
-const PAUSE: Duration = Duration::from_millis(200);
+/// A plain read that lasts this long asks for a head to end at.
+const LONG_READ: Duration = Duration::from_secs(10);
 
 /// What to read.
 #[derive(Clone, Copy, Debug)]
@@ -80,21 +72,10 @@ pub(crate) struct Scope {
     pub topic: Option<Bytes>,
     /// The read ends before this slot, and not sooner.
     pub until: Option<Slot>,
-    /// Whom to ask before home.
+    /// Whom to ask first.
     pub first: Option<ValidatorId>,
     /// The read fails once no page has been on its way for this long, whoever is left to ask.
     pub longest_lull: Option<Duration>,
-}
-
-/// One request to one validator.
-struct Answer {
-    pages: Streaming<api::Page>,
-    arrived: Arrived,
-    challenge: [u8; 32],
-    from: Slot,
-    began: Instant,
-    /// Only the first page may be empty, or a liar could hold the reader with empty ones for ever.
-    first: bool,
 }
 
 /// A read in progress.
@@ -102,44 +83,35 @@ pub struct Reader {
     validators: Validators,
     read: Read,
     scope: Scope,
-    auditor: Auditor,
     repeats: Option<Repeats>,
-    rotation: Rotation,
-    timer: PageTimer,
-    answer: Option<Answer>,
+    /// `None` while no request is open.
+    race: Option<Race<'static, Served>>,
     next: Slot,
     remaining: u64,
-    /// The verified barrier's slot.
+    /// The earliest slot of a verified barrier.
     barrier: Option<Slot>,
     /// When the read began, or last failed to get a head.
     began: Instant,
-    /// The head at which a plain read ends at the latest, once that has been asked for, or why none came.
-    latest_end: Option<Arc<OnceLock<Result<Slot, Error>>>>,
-    /// Failures since the last slot was received.
-    interruptions: u32,
-    /// Whether home has let an attempt run out with no page, and nobody has given one since.
-    was_home_silent: bool,
+    /// The head at which a plain read ends at the latest, once that has been asked for. It is `None` if none came.
+    latest_end: Option<Arc<OnceLock<Option<Slot>>>>,
+    /// An empty page that says where the log ends, while an older request may still show that it goes on.
+    doubted: Option<Page>,
+    has_given_page: bool,
     ended: bool,
 }
 
 impl Reader {
     pub(crate) fn new(validators: Validators, read: Read, scope: Scope) -> Self {
-        let mut candidates = validators.candidates();
-        let detour = validators.detour.validator();
-        candidates.sort_by_key(|it| (Some(*it) != scope.first, Some(*it) != detour));
         Self {
-            rotation: Rotation::new(candidates, (!read.follow).then(|| validators.tries())),
-            timer: PageTimer::new(validators.options.failover),
             began: Instant::now(),
             latest_end: None,
-            auditor: Auditor::new(validators.committee.clone()),
             repeats: read.mark_repeats.map(Repeats::new),
-            answer: None,
+            race: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
             remaining: read.limit.unwrap_or(u64::MAX),
             barrier: None,
-            interruptions: 0,
-            was_home_silent: false,
+            doubted: None,
+            has_given_page: false,
             ended: false,
             validators,
             read,
@@ -149,128 +121,75 @@ impl Reader {
 
     /// The next page, or `None` at the end and after an error. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Option<Result<Page, Error>> {
-        let mut lull_began = Instant::now();
-        while !self.ended {
-            let (began, home) = (Instant::now(), self.validators.home());
-            let error = match self.receive().await {
-                Ok(page) => {
-                    if let Some(page) = &page
-                        && std::mem::take(&mut self.was_home_silent)
-                        && page.validator != home
-                    {
-                        self.validators.detour.begin(page.validator);
-                    }
-                    self.ended = page.is_none() || self.remaining == 0;
-                    return page.map(Ok);
-                }
-                Err(Interruption::Failed(error)) => error,
-                Err(Interruption::CutOff) => {
-                    (self.answer, lull_began) = (None, Instant::now());
-                    self.rotation.cut_off(home);
-                    continue;
-                }
-            };
-            tracing::debug!(%error, "a read was interrupted");
-            let had_begun = self.answer.as_ref().is_some_and(|answer| !answer.first);
-            let advanced = self.answer.take().is_some_and(|answer| answer.from < self.next);
-            let asked = self.rotation.present();
-            self.validators.detour.end(asked);
-            self.was_home_silent |=
-                asked == home && !had_begun && began.elapsed() >= ATTEMPT_TIMEOUT;
-            if !self.rotation.fail(&error, advanced) {
-                self.ended = true;
-                return Some(Err(error));
-            }
-            if self.scope.longest_lull.is_some_and(|it| lull_began.elapsed() >= it) {
-                self.ended = true;
-                let why = format!("slot {} is not proven in time", self.next);
-                return Some(Err(Error::unavailable(asked, why)));
-            }
-            if matches!(error, Error::VoteOnly { .. }) && self.rotation.present() != asked {
-                continue;
-            }
-            self.interruptions = self.interruptions.saturating_add(1);
-            if self.read.follow {
-                tokio::time::sleep(PAUSE).await;
-            }
+        if self.ended {
+            return None;
         }
-        None
+        let page = self.receive().await.transpose();
+        self.has_given_page = true;
+        if !matches!(page, Some(Ok(_))) || self.remaining == 0 {
+            (self.race, self.ended) = (None, true);
+        }
+        page.or(self.doubted.take().map(Ok))
     }
 
-    /// Closes the stream, and forgets any failure. The next page is asked for anew.
+    /// Closes the streams, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
-        (self.answer, self.ended) = (None, false);
-        self.rotation.forget_failures();
+        (self.race, self.ended) = (None, false);
     }
 
-    async fn receive(&mut self) -> Result<Option<Page>, Interruption> {
+    async fn receive(&mut self) -> Result<Option<Page>, Error> {
         if self.end().is_some_and(|end| self.next >= end) {
             return Ok(None);
         }
-        self.end_turn();
-        let validator = self.rotation.present();
-        // An idle log looks the same as a validator that withholds it, so a reader with failover
-        // moves on after a timeout. That grows with each failure, since its own link may be what is
-        // slow.
-        let limit = match (self.validators.options.failover, self.read.follow) {
-            (true, _) => ATTEMPT_TIMEOUT * (1 + self.interruptions.min(3)),
-            (false, true) => Duration::MAX,
-            (false, false) => self.validators.options.timeout,
-        };
-        let limit = limit.min(self.scope.longest_lull.unwrap_or(limit));
-        let answer = match &mut self.answer {
-            Some(answer) => answer,
-            None => {
-                let challenge: [u8; 32] = rand::random();
-                let (mut stub, request) =
-                    (self.validators.stub(validator), self.request(&challenge));
-                let response = answered(validator, limit, stub.read(request)).await?;
-                let arrived: Arrived = response.extensions().get().cloned().unwrap_or_default();
-                self.answer.insert(Answer {
-                    arrived,
-                    pages: response.into_inner(),
-                    challenge,
-                    from: self.next,
-                    began: Instant::now(),
-                    first: true,
-                })
+        loop {
+            let (request, validators) = (self.request(), &self.validators);
+            let race = match &mut self.race {
+                Some(race) => race,
+                None => self.race.insert(Race::new(validators, &self.plan())),
+            };
+            let ask = |source, stub| PageStream::open(validators, source, stub, request.clone());
+            let Some((source, Served { page, from, barrier })) = race.next(ask).await? else {
+                return Ok(None);
+            };
+            if page.next > from {
+                race.advance(source, page.next);
+                if self.read.verify {
+                    validators.ranking.on_proven(source, page.next);
+                }
             }
-        };
-        let page =
-            self.timer.wait(validator, limit, &answer.arrived, answer.pages.message()).await?;
-        let (challenge, first) = (answer.challenge, std::mem::take(&mut answer.first));
-        let from = self.next;
-        Ok(match page {
-            Some(page) => match self.accept(page, &challenge) {
-                Ok(_) if self.next == from && !first => Err(Lie::Gap.by(validator)),
-                accepted => accepted.map(Some).map_err(|lie| lie.by(validator)),
-            },
-            None if self.read.follow || self.scope.until.is_some() => {
-                Err(Error::unavailable(validator, "it ended the stream"))
+            let is_doubted = !race.is_oldest(source) && !self.read.follow && barrier.is_none();
+            let earliest = self.barrier.into_iter().chain(barrier).min();
+            let has_new_barrier = std::mem::replace(&mut self.barrier, earliest) != earliest;
+            if page.next > self.next || has_new_barrier || !(self.has_given_page || is_doubted) {
+                self.scope.first = Some(page.validator);
+                return Ok(Some(self.take_new(page)));
             }
-            None if self.must_be_current() && self.barrier.is_none_or(|slot| self.next < slot) => {
-                Err(Lie::Stale.by(validator))
+            if !self.has_given_page {
+                self.doubted = Some(self.take_new(page));
             }
-            // Or a liar could cut short what an honest validator was serving.
-            None if self.rotation.end_stand_in() => return Err(Interruption::CutOff),
-            None => Ok(None),
-        }?)
+        }
     }
 
-    /// The slot before which the read ends, whatever a validator goes on sending, if that is known.
+    fn plan(&self) -> Plan {
+        let plan = self.validators.readers(self.scope.first.map(NodeId::founder));
+        let patience = self.scope.longest_lull.or(plan.patience.filter(|_| !self.read.follow));
+        Plan { retries: self.read.follow, patience, ..plan }
+    }
+
+    /// The slot before which the read ends, whatever a source goes on sending, if that is known.
     fn end(&mut self) -> Option<Slot> {
         if self.scope.until.is_some() || self.read.follow {
             return self.scope.until;
         }
-        if self.must_be_current() || !self.validators.options.failover {
+        if (self.read.current && self.read.verify) || !self.validators.options.failover {
             return self.barrier;
         }
-        if self.latest_end.is_none() && self.answer.is_some() && self.began.elapsed() > TURN {
+        if self.latest_end.is_none() && self.race.is_some() && self.began.elapsed() > LONG_READ {
             let (end, validators) =
                 (self.latest_end.insert(Arc::default()).clone(), self.validators.clone());
-            tokio::spawn(async move { end.set(Head::default().fresh(&validators).await) });
+            tokio::spawn(async move { end.set(fresh_head(&validators).await.ok().map(|it| it.1)) });
         }
-        let end = self.latest_end.as_ref()?.get()?.as_ref().ok().copied();
+        let end = *self.latest_end.as_ref()?.get()?;
         if end.is_none() {
             // The log may have stood still for a while. Without a head, a liar could go on for ever.
             (self.latest_end, self.began) = (None, Instant::now());
@@ -278,27 +197,7 @@ impl Reader {
         end
     }
 
-    fn end_turn(&mut self) {
-        let lead = self.validators.lead(self.rotation.present()).filter(|it| self.next < it.slots);
-        let is_over = |answer: &Answer| answer.from < self.next && answer.began.elapsed() > TURN;
-        let is_due = self.scope.until.is_some() || lead.is_some();
-        let wanted = lead.filter(|_| self.scope.until.is_none()).map(|it| it.validator);
-        if is_due && self.answer.as_ref().is_some_and(is_over) && self.rotation.turn_to(wanted) {
-            self.answer = None;
-        }
-    }
-
-    fn advance_to(&mut self, next: Slot) {
-        (self.next, self.interruptions) = (next, 0);
-        self.timer = PageTimer::new(self.validators.options.failover);
-        self.rotation.forget_failures();
-    }
-
-    fn must_be_current(&self) -> bool {
-        self.read.current && self.read.verify
-    }
-
-    fn request(&self, challenge: &[u8]) -> ReadRequest {
+    fn request(&self) -> ReadRequest {
         // How much comes before `from` is unknown while slots are read only to find repeats.
         let limited = self.read.limit.is_some() && self.next >= self.read.from.slot;
         ReadRequest {
@@ -310,114 +209,40 @@ impl Reader {
             },
             follow: self.read.follow,
             proofs: self.read.verify,
-            current: self.read.current,
-            challenge: Bytes::copy_from_slice(challenge),
+            // One barrier is enough for a follower, however many sources it asks later.
+            current: self.read.current && !(self.read.follow && self.barrier.is_some()),
             topic: self.scope.topic.clone(),
             until: self.scope.until.unwrap_or_default().0,
             ..ReadRequest::default()
         }
     }
 
-    fn accept(&mut self, mut page: api::Page, challenge: &[u8]) -> Result<Page, Lie> {
-        if self.must_be_current() {
-            self.verify_barrier(&mut page, challenge)?;
-        }
-        let (slots, (matches, lists_legacy)) = match self.scope.topic.clone() {
-            Some(topic) => (Vec::new(), self.accept_topic(&topic, &mut page)?),
-            None => (self.accept_slots(&mut page)?, Default::default()),
-        };
-        // A liar could overstate its prefix, and keep whoever reads up to there waiting for ever.
-        let proven = self.barrier.filter(|_| !self.read.follow);
-        Ok(Page {
-            is_before_cut_over: lists_legacy || slots.iter().any(|it| it.kind.is_legacy()),
-            slots,
-            matches,
-            next: self.next.max(self.read.from.slot),
-            retrieved: proven.unwrap_or(Slot(page.retrieved)),
-            current: if self.read.verify { self.barrier.is_some() } else { page.current },
-            validator: self.rotation.present(),
-        })
-    }
-
-    /// What the page lists, and whether any of its slots is a legacy one.
-    fn accept_topic(
-        &mut self,
-        topic: &[u8],
-        page: &mut api::Page,
-    ) -> Result<(Vec<Match>, bool), Lie> {
-        let mut matches = Vec::new();
-        let (next, has_legacy) = if self.read.verify {
-            let Some(proof) = page.topic.take() else { return Ok((matches, false)) };
-            let proven = self.auditor.topic(self.next, topic, proof)?;
-            for (offset, slot) in (0..).zip(&proven.slots) {
-                for (position, bytes) in slot.payments(self.next.plus(offset)) {
-                    matches.push(Match { position, transaction: bytes.clone(), kind: slot.kind });
-                }
-            }
-            let has_legacy = proven.slots.iter().any(|it| it.kind.is_legacy());
-            (self.next.plus(proven.slots.len() as u64), has_legacy)
-        } else {
-            for it in page.matches.drain(..) {
-                let position = Position { slot: Slot(it.slot), index: it.index };
-                matches.push(Match { position, transaction: it.transaction, kind: kind(it.kind)? });
-            }
-            (Slot(page.next), page.before_cut_over)
-        };
-        if next > self.next {
-            self.advance_to(next);
-        }
-        Ok((matches, has_legacy))
-    }
-
-    fn accept_slots(&mut self, page: &mut api::Page) -> Result<Vec<SlotContent>, Lie> {
-        let contents = if self.read.verify {
-            self.verify(page)?
-        } else {
-            page.slots.drain(..).map(unverified).collect::<Result<_, _>>()?
-        };
-        // Nothing fails from here on, so a page is taken whole or not at all.
-        let mut slots = Vec::new();
-        for mut content in contents {
+    /// What the read wants of `page`, and does not have yet.
+    fn take_new(&mut self, mut page: Page) -> Page {
+        let (had, start) = (self.next, self.read.from);
+        page.matches.retain(|it| it.position.slot >= had);
+        self.next = had.max(page.next);
+        for mut content in std::mem::take(&mut page.slots).into_iter().filter(|it| it.slot >= had) {
             let slot = content.slot;
             if let Some(repeats) = &mut self.repeats {
                 repeats.mark(&mut content);
             }
-            self.advance_to(slot.next());
-            if slot >= self.read.from.slot {
-                let from = if slot == self.read.from.slot { self.read.from.index } else { 0 };
-                content.trim(from, self.remaining);
+            if slot >= start.slot {
+                content.trim(if slot == start.slot { start.index } else { 0 }, self.remaining);
                 self.remaining -= content.entries().count() as u64;
-                slots.push(content);
+                page.slots.push(content);
             }
             if self.remaining == 0 {
+                self.next = slot.next();
                 break;
             }
         }
-        Ok(slots)
-    }
-
-    fn verify_barrier(&mut self, page: &mut api::Page, challenge: &[u8]) -> Result<(), Lie> {
-        let barrier = match self.barrier {
-            Some(slot) => slot,
-            None => self.auditor.barrier(page.barrier.take().ok_or(Lie::Stale)?, challenge)?,
+        let retrieved = match self.barrier {
+            // A liar could overstate its prefix, and keep whoever reads up to there waiting for ever.
+            Some(barrier) if !self.read.follow => barrier,
+            barrier => page.retrieved.max(barrier.unwrap_or_default()),
         };
-        self.barrier = Some(barrier);
-        if page.retrieved < barrier.0 { Err(Lie::Stale) } else { Ok(()) }
+        let current = page.current || self.barrier.is_some();
+        Page { next: self.next.max(start.slot), retrieved, current, ..page }
     }
-
-    fn verify(&mut self, page: &mut api::Page) -> Result<Vec<SlotContent>, Lie> {
-        let verify = |(offset, content): (u64, api::SlotContent)| {
-            let slot = self.next.plus(offset);
-            if content.slot != slot.0 {
-                return Err(Lie::Gap);
-            }
-            self.auditor.slot(slot, present(content.proof, "proof of a slot")?)
-        };
-        (0..).zip(page.slots.drain(..)).map(verify).collect()
-    }
-}
-
-fn unverified(content: api::SlotContent) -> Result<SlotContent, Lie> {
-    let (header, kind) = (digest(&content.header)?, kind(content.kind)?);
-    Ok(SlotContent::new(Slot(content.slot), header, kind, content.valid, content.transactions))
 }

@@ -1,31 +1,44 @@
-//! The validators that a client may ask, in which order, and for how long.
+//! The validators and mirrors that a client may ask, in which order, and for how long.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use rand::seq::{IteratorRandom, SliceRandom};
-use tidelog_core::{Committee, ValidatorId, Verifier};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tidelog_core::{Committee, NodeId, ValidatorId, Verifier};
 use tokio::time::timeout;
 
 use crate::connection::{Connection, Stub};
-use crate::detour::Detour;
-use crate::lag::{Lag, Lead};
+use crate::meter::Arrived;
+use crate::ranking::Ranking;
+use crate::sources::{Plan, Role};
 use crate::{Error, Options};
 
 /// How long one validator gets for a question that another could answer as well.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How many connections to other validators than home are kept, if any are.
+const RECENT_CONNECTIONS: usize = 4;
+
+/// The connections that were used last, newest first.
+type Recent = Mutex<VecDeque<(NodeId, Connection)>>;
 
 /// Clones share their connections.
 #[derive(Clone)]
 pub(crate) struct Validators {
     pub committee: Arc<Committee>,
     pub options: Arc<Options>,
+    /// To the validators by id, and then to the mirrors as they are listed.
     pub connections: Arc<[Connection]>,
+    /// Set by a user that asks the same few validators again and again.
+    pub recent: Option<Arc<Recent>>,
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
-    pub detour: Detour,
-    lag: Lag,
+    pub ranking: Ranking,
+    /// The mirror that `options` names.
+    chosen_mirror: Option<NodeId>,
     /// Once it is set, this takes the place of the home in `options`.
     later_home: Arc<OnceLock<ValidatorId>>,
 }
@@ -40,14 +53,25 @@ impl Validators {
         if addresses.len() != n {
             return Err(Error::Setup(format!("{} addresses for {n} validators", addresses.len())));
         }
+        let mirrors = options.mirrors.iter().map(|it| &it.node);
+        let named = |name: &String| {
+            let mirror = mirrors.clone().find(|it| it.operator.name == *name);
+            let why =
+                format!("no mirror is called {name}; give the `name` of one in the cluster file");
+            mirror.map(|it| it.id).ok_or(Error::Setup(why))
+        };
+        let chosen_mirror = options.mirror.as_ref().map(named).transpose()?;
+        let mut addresses = Vec::from_iter((0..).map(ValidatorId).zip(addresses));
+        addresses.extend(mirrors.map(|it| (numbered(it.id), it.addresses.client.clone())));
         let connections = Connection::to_each(&addresses, &options.credentials, options.home)?;
         let validators = Self {
             committee,
             options: Arc::new(options),
             connections,
+            recent: None,
             remembered: Arc::default(),
-            detour: Detour::default(),
-            lag: Lag::new(),
+            ranking: Ranking::default(),
+            chosen_mirror,
             later_home: Arc::default(),
         };
         validators.require_member(validators.home())?;
@@ -64,10 +88,36 @@ impl Validators {
         }
     }
 
-    /// Only the connection to home outlives its use, or a client would end up with one to everybody.
     pub fn stub(&self, validator: ValidatorId) -> Stub {
-        let connection = &self.connections[validator.index()];
-        if validator == self.home() { connection.shared() } else { connection.transient() }
+        self.open(NodeId::founder(validator)).0
+    }
+
+    /// A stub for a validator or a listed mirror. Only the connections to home and to the few mirrors outlive
+    /// their use, or a client would end up with one to everybody.
+    pub fn open(&self, source: NodeId) -> (Stub, Arrived) {
+        let mirror = self.options.mirrors.iter().position(|it| it.node.id == source);
+        let index = mirror.map_or(source.0.into(), |rank| self.committee.thresholds().n + rank);
+        let (connection, is_stranger) =
+            (&self.connections[index], self.role(source) == Role::Stranger);
+        let Some(recent) = self.recent.as_ref().filter(|_| is_stranger) else {
+            return connection.open(!is_stranger);
+        };
+        let mut recent = recent.lock();
+        let known =
+            recent.iter().position(|(it, _)| *it == source).and_then(|at| recent.remove(at));
+        recent.truncate(RECENT_CONNECTIONS - 1);
+        recent.push_front(known.unwrap_or_else(|| (source, connection.separate())));
+        recent[0].1.open(true)
+    }
+
+    pub fn role(&self, source: NodeId) -> Role {
+        if self.options.mirrors.iter().any(|it| it.node.id == source) {
+            Role::Mirror
+        } else if numbered(source) == self.home() {
+            Role::Home
+        } else {
+            Role::Stranger
+        }
     }
 
     /// Home, and then the others that this client may use, in random order.
@@ -80,12 +130,28 @@ impl Validators {
         candidates
     }
 
-    /// How long the log was a while ago, going by other validators than the one that is `serving` a read.
-    pub fn lead(&self, serving: ValidatorId) -> Option<Lead> {
-        self.lag.lead(&self.committee, || {
-            let others = self.candidates().into_iter().filter(|it| *it != serving);
-            others.choose(&mut rand::rng()).map(|other| (other, self.stub(other)))
-        })
+    /// The plan of a question that any validator can answer, though it only votes.
+    pub fn voters(&self) -> Plan {
+        let sources = self.candidates().into_iter().map(NodeId::founder);
+        let mut sources = Vec::from_iter(sources.map(|it| (it, self.role(it))));
+        let replacement = self.ranking.replacement();
+        sources.sort_by_key(|(it, _)| Some(*it) != replacement);
+        let (liars, patience) = (self.tries() - 1, Some(self.options.timeout));
+        Plan { sources, liars, retries: false, patience, deadline: None }
+    }
+
+    /// The plan of a read of the log: `first`, the mirrors that have answered soonest, and then the validators.
+    pub fn readers(&self, first: Option<NodeId>) -> Plan {
+        let Options { mirrors, failover, .. } = &*self.options;
+        let takes_all = *failover && mirrors.agree().is_some();
+        let ids = mirrors.iter().map(|it| it.node.id);
+        let mut ids = Vec::from_iter(ids.filter(|it| takes_all || Some(*it) == self.chosen_mirror));
+        ids.shuffle(&mut rand::rng());
+        ids.sort_by_cached_key(|it| (Some(*it) != self.chosen_mirror, self.ranking.delay(*it)));
+        let mut plan = self.voters();
+        plan.sources.splice(..0, ids.into_iter().map(|it| (it, Role::Mirror)));
+        plan.sources.sort_by_key(|(it, _)| Some(*it) != first);
+        plan
     }
 
     /// How many validators to ask before giving up: with failover f + 1, of which one is honest.
@@ -94,10 +160,15 @@ impl Validators {
     }
 
     pub fn require_member(&self, validator: ValidatorId) -> Result<(), Error> {
-        let last = self.connections.len() - 1;
+        let last = self.committee.thresholds().n - 1;
         let wrong = || Error::Setup(format!("no validator {validator}: they are 0 to {last}"));
         (validator.index() <= last).then_some(()).ok_or_else(wrong)
     }
+}
+
+/// How pages and errors name a source: a mirror goes by its node id, which no validator has.
+pub(crate) fn numbered(source: NodeId) -> ValidatorId {
+    ValidatorId(source.0)
 }
 
 /// The result of a call to `validator`, if it comes within `limit`.

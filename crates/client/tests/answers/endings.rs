@@ -257,7 +257,7 @@ async fn a_slow_page_arrives_if_only_home_admits_the_reader() {
 #[tokio::test]
 async fn a_slow_stranger_does_not_hold_a_reader_whom_all_others_deny() {
     let mut addresses = vec![locked_port(); 4];
-    addresses[1] = slow_port(Log::new(&[]).page(0), 60).await;
+    addresses[1] = slow_port(Log::new(&[]).page(0), 20).await;
     let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
     let mut search = client.scan(b"alice", Slot(0)..Slot(2));
     let answer = timeout(DEADLINE, search.next()).await.unwrap().map(drop);
@@ -318,7 +318,6 @@ async fn one_validator_that_is_down_does_not_count_as_two_while_an_answer_needs_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_receipt_arrives_at_3_kb_a_second_too() {
     let port = Script::Receipt(receipt_of_only(&[1; 60_000]).into()).serve();
     let addresses = vec![link(port, 3000).await; 4];
@@ -326,5 +325,5 @@ async fn a_receipt_arrives_at_3_kb_a_second_too() {
         Options { failover: false, timeout: Duration::from_secs(5), ..Options::default() };
     let client = Client::new(COMMITTEE.clone(), addresses, options).unwrap();
     let receipt = timeout(DEADLINE, client.receipt(Position::default())).await.unwrap();
-    assert!(receipt.is_ok(), "known issue: it was taken for silence: {receipt:?}");
+    assert!(receipt.is_ok(), "it was taken for silence: {receipt:?}");
 }

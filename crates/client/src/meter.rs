@@ -1,0 +1,73 @@
+//! Counts the bytes of an answer as they arrive, since gRPC shows nothing of a message until it is whole.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
+
+use futures::future::{BoxFuture, FutureExt, TryFutureExt};
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
+use tonic::body::Body;
+use tonic::codegen::http::{Request, Response};
+use tonic::transport::{Channel, Error};
+use tower::Service;
+
+/// The largest frame of HTTP/2 that the client accepts.
+const FRAME_BYTES: u64 = 16 << 10;
+
+/// How much has come for the calls of one stub. Clones share the count.
+#[derive(Clone)]
+pub(crate) struct Arrived {
+    /// All that was read from the source's sockets.
+    socket: Arc<AtomicU64>,
+    /// Once an answer has begun: the bytes of whole frames, and what `socket` was after the last of them.
+    frames: Arc<Mutex<Option<(u64, u64)>>>,
+}
+
+impl Arrived {
+    pub fn new(socket: Arc<AtomicU64>) -> Self {
+        Self { socket, frames: Arc::default() }
+    }
+
+    /// On a very thin link one frame takes many seconds. So up to a frame of what the sockets have read since the
+    /// last is counted too, though it may belong to another call.
+    pub fn bytes(&self) -> u64 {
+        let Some((framed, then)) = *self.frames.lock() else { return 0 };
+        framed + self.socket.load(Relaxed).saturating_sub(then).min(FRAME_BYTES)
+    }
+
+    fn add(&self, bytes: usize) {
+        let mut frames = self.frames.lock();
+        let framed = frames.map_or(0, |(framed, _)| framed) + bytes as u64;
+        *frames = Some((framed, self.socket.load(Relaxed)));
+    }
+}
+
+/// A channel whose answers are counted.
+#[derive(Clone)]
+pub(crate) struct Metered {
+    pub channel: Channel,
+    pub arrived: Arrived,
+}
+
+impl Service<Request<Body>> for Metered {
+    type Response = Response<Body>;
+    type Error = Error;
+    type Future = BoxFuture<'static, Result<Response<Body>, Error>>;
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
+        self.channel.poll_ready(context)
+    }
+
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        let arrived = self.arrived.clone();
+        let count = move |body: Body| {
+            arrived.add(0);
+            Body::new(body.map_frame(move |frame| {
+                frame.data_ref().inspect(|data| arrived.add(data.len()));
+                frame
+            }))
+        };
+        self.channel.call(request).map_ok(|response| response.map(count)).boxed()
+    }
+}

@@ -1,0 +1,174 @@
+//! One request of a read to one source, whose pages are verified as they come.
+//!
+//! A current read sends a random challenge, and accepts only a barrier that was made from it. That
+//! barrier's slot is after all that was saved before.
+
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
+use tidelog_api::{self as api, ReadRequest, digest, kind, present};
+use tidelog_core::{NodeId, Position, Slot, ValidatorId};
+use tonic::Streaming;
+
+use crate::audit::Auditor;
+use crate::connection::Stub;
+use crate::error::Lie;
+use crate::page::Match;
+use crate::race::Answers;
+use crate::validators::{Validators, numbered};
+use crate::{Error, Page, SlotContent};
+
+/// A page as its source has sent it. Another source may have given some of its slots already.
+pub(crate) struct Served {
+    pub page: Page,
+    /// Its first slot.
+    pub from: Slot,
+    /// The slot of the request's verified barrier.
+    pub barrier: Option<Slot>,
+}
+
+pub(crate) struct PageStream {
+    source: ValidatorId,
+    stub: Stub,
+    request: ReadRequest,
+    /// `None` until the request is sent.
+    pages: Option<Streaming<api::Page>>,
+    auditor: Auditor,
+    next: Slot,
+    barrier: Option<Slot>,
+}
+
+impl PageStream {
+    /// The pages with which `source` answers `request`. They end without an error only where the read may end.
+    pub fn open(
+        validators: &Validators,
+        source: NodeId,
+        stub: Stub,
+        request: ReadRequest,
+    ) -> Answers<'static, Served> {
+        let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 32]>());
+        let stream = Self {
+            source: numbered(source),
+            stub,
+            pages: None,
+            auditor: Auditor::new(validators.committee.clone()),
+            next: Slot(request.from),
+            barrier: None,
+            request: ReadRequest { challenge, ..request },
+        };
+        let step = |mut it: Self| async move { Ok(it.receive().await?.map(|page| (page, it))) };
+        stream::try_unfold(stream, step).boxed()
+    }
+
+    async fn receive(&mut self) -> Result<Option<Served>, Error> {
+        let (source, from, is_first) = (self.source, self.next, self.pages.is_none());
+        let failed = |status| Error::from_status(source, &status);
+        let pages = match &mut self.pages {
+            Some(pages) => pages,
+            None => {
+                let response = self.stub.read(self.request.clone()).await.map_err(failed)?;
+                self.pages.insert(response.into_inner())
+            }
+        };
+        let Some(page) = pages.message().await.map_err(failed)? else {
+            return self.accept_end().map(|()| None);
+        };
+        let page = self.accept(page).await?;
+        // Only the first page may be empty, or a liar could hold the reader with empty ones for ever.
+        if self.next == from && !is_first {
+            return Err(Lie::Gap.by(source));
+        }
+        Ok(Some(Served { page, from, barrier: self.barrier }))
+    }
+
+    fn accept_end(&self) -> Result<(), Error> {
+        if self.request.follow || self.request.until > 0 {
+            Err(Error::unavailable(self.source, "it ended the stream"))
+        } else if self.must_be_current() && self.barrier.is_none_or(|slot| self.next < slot) {
+            Err(Lie::Stale.by(self.source))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn must_be_current(&self) -> bool {
+        self.request.current && self.request.proofs
+    }
+
+    async fn accept(&mut self, mut page: api::Page) -> Result<Page, Error> {
+        let source = self.source;
+        if self.must_be_current() {
+            self.verify_barrier(&mut page).map_err(|lie| lie.by(source))?;
+        }
+        let (slots, (matches, lists_legacy)) = match self.request.topic.clone() {
+            Some(topic) => self.accept_topic(&topic, &mut page).map(|it| (Vec::new(), it)),
+            None => self.accept_slots(&mut page).map(|it| (it, Default::default())),
+        }
+        .map_err(|lie| lie.by(source))?;
+        Ok(Page {
+            is_before_cut_over: lists_legacy || slots.iter().any(|it| it.kind.is_legacy()),
+            slots,
+            matches,
+            next: self.next,
+            retrieved: Slot(page.retrieved),
+            current: if self.request.proofs { self.barrier.is_some() } else { page.current },
+            validator: source,
+        })
+    }
+
+    /// What the page lists, and whether any of its slots is a legacy one.
+    fn accept_topic(
+        &mut self,
+        topic: &[u8],
+        page: &mut api::Page,
+    ) -> Result<(Vec<Match>, bool), Lie> {
+        let mut matches = Vec::new();
+        let (next, has_legacy) = if self.request.proofs {
+            let Some(proof) = page.topic.take() else { return Ok((matches, false)) };
+            let proven = self.auditor.topic(self.next, topic, proof)?;
+            for (offset, slot) in (0..).zip(&proven.slots) {
+                for (position, bytes) in slot.payments(self.next.plus(offset)) {
+                    matches.push(Match { position, transaction: bytes.clone(), kind: slot.kind });
+                }
+            }
+            let has_legacy = proven.slots.iter().any(|it| it.kind.is_legacy());
+            (self.next.plus(proven.slots.len() as u64), has_legacy)
+        } else {
+            for it in page.matches.drain(..) {
+                let position = Position { slot: Slot(it.slot), index: it.index };
+                matches.push(Match { position, transaction: it.transaction, kind: kind(it.kind)? });
+            }
+            (Slot(page.next), page.before_cut_over)
+        };
+        self.next = self.next.max(next);
+        Ok((matches, has_legacy))
+    }
+
+    fn accept_slots(&mut self, page: &mut api::Page) -> Result<Vec<SlotContent>, Lie> {
+        let accept = |content: api::SlotContent| {
+            let content = match self.request.proofs {
+                true if content.slot != self.next.0 => return Err(Lie::Gap),
+                true => self.auditor.slot(self.next, present(content.proof, "proof of a slot")?)?,
+                false => unverified(content)?,
+            };
+            self.next = self.next.max(content.slot.next());
+            Ok(content)
+        };
+        page.slots.drain(..).map(accept).collect()
+    }
+
+    fn verify_barrier(&mut self, page: &mut api::Page) -> Result<(), Lie> {
+        let barrier = match (self.barrier, page.barrier.take()) {
+            (Some(slot), _) => slot,
+            (None, proof) => {
+                self.auditor.barrier(proof.ok_or(Lie::Stale)?, &self.request.challenge)?
+            }
+        };
+        self.barrier = Some(barrier);
+        if page.retrieved < barrier.0 { Err(Lie::Stale) } else { Ok(()) }
+    }
+}
+
+fn unverified(content: api::SlotContent) -> Result<SlotContent, Lie> {
+    let (header, kind) = (digest(&content.header)?, kind(content.kind)?);
+    Ok(SlotContent::new(Slot(content.slot), header, kind, content.valid, content.transactions))
+}

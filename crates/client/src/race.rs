@@ -1,0 +1,169 @@
+//! Runs the requests that [`Sources`] asks for, on real connections and tokio's clock.
+
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, StreamExt};
+use tidelog_core::{NodeId, Slot};
+use tokio::time::{Instant, timeout};
+
+use crate::Error;
+use crate::connection::Stub;
+use crate::meter::Arrived;
+use crate::sources::{Action, Plan, Role, Sources};
+use crate::unserved::Causes;
+use crate::validators::{Validators, numbered};
+
+/// The verified answers of one request.
+pub(crate) type Answers<'a, T> = BoxStream<'a, Result<T, Error>>;
+
+struct Open<'a, T> {
+    source: NodeId,
+    answers: Answers<'a, T>,
+    arrived: Arrived,
+    /// When it was asked, until it has answered.
+    asked: Option<Duration>,
+}
+
+/// One read, with its open requests.
+pub(crate) struct Race<'a, T> {
+    validators: Validators,
+    sources: Sources,
+    /// Oldest first.
+    open: Vec<Open<'a, T>>,
+    /// Where to begin polling them, so that none is starved.
+    turn: usize,
+    causes: Causes,
+    waited: Duration,
+}
+
+/// The time of a read, which passes only while its caller waits. No source is blamed for a caller that pauses.
+struct Stopwatch<'a> {
+    waited: &'a mut Duration,
+    resumed: Instant,
+}
+
+impl Stopwatch<'_> {
+    fn now(&self) -> Duration {
+        *self.waited + self.resumed.elapsed()
+    }
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        *self.waited = self.now();
+    }
+}
+
+impl<'a, T> Race<'a, T> {
+    pub fn new(validators: &Validators, plan: &Plan) -> Self {
+        let (open, turn, causes, waited) = Default::default();
+        let (validators, sources) = (validators.clone(), Sources::new(plan));
+        Self { validators, sources, open, turn, causes, waited }
+    }
+
+    /// The next answer of any source, or `None` at the end of the log. `ask` makes a request for what the caller
+    /// still needs. Cancelling this loses nothing.
+    pub async fn next(
+        &mut self,
+        mut ask: impl FnMut(NodeId, Stub) -> Answers<'a, T>,
+    ) -> Result<Option<(NodeId, T)>, Error> {
+        let Self { validators, sources, open, turn, causes, waited } = self;
+        let (clock, ranking) = (Stopwatch { waited, resumed: Instant::now() }, &validators.ranking);
+        loop {
+            let until = match sources.poll(clock.now()) {
+                Action::Ask(source) => {
+                    let ((stub, arrived), asked) = (validators.open(source), Some(clock.now()));
+                    open.push(Open { source, answers: ask(source, stub), arrived, asked });
+                    continue;
+                }
+                Action::Cancel(source) => {
+                    if open[0].source == source {
+                        ranking.on_setback(source);
+                    }
+                    open.retain(|it| it.source != source);
+                    causes.note_slow(source);
+                    continue;
+                }
+                Action::Wait(until) => until,
+                Action::End => return Ok(None),
+                Action::GiveUp => {
+                    open.drain(..).for_each(|it| causes.note_slow(it.source));
+                    return Err(causes.summary(|it| validators.role(it)));
+                }
+            };
+            let outcome = poll_fn(|context| poll_any(open, turn, context));
+            let outcome = timeout(until.saturating_sub(clock.now()), outcome).await;
+            let now = clock.now();
+            open.iter().for_each(|it| sources.handle_bytes(now, it.source, it.arrived.bytes()));
+            let Ok((rank, outcome)) = outcome else { continue };
+            let source = open[rank].source;
+            match outcome {
+                Some(Ok(answer)) => {
+                    if let Some(asked) = open[rank].asked.take() {
+                        ranking.on_first_answer(source, now - asked);
+                        for silent in open[..rank].iter().filter(|it| it.asked.is_some()) {
+                            ranking.on_setback(silent.source);
+                            if validators.role(silent.source) == Role::Home {
+                                ranking.replace_home_by(source);
+                            }
+                        }
+                    }
+                    return Ok(Some((source, answer)));
+                }
+                Some(Err(error)) => {
+                    tracing::debug!(%error, "a request of a read has failed");
+                    sources.handle_failure(now, source, error.failure());
+                    ranking.on_setback(source);
+                    causes.note(source, error);
+                }
+                None => sources.handle_end(now, source),
+            }
+            open.remove(rank);
+        }
+    }
+
+    /// The answer that `source` has just given has at least one slot, and ends before `reach`.
+    pub fn advance(&mut self, source: NodeId, reach: Slot) {
+        if self.sources.handle_answer(self.waited, source, reach) {
+            self.causes = Causes::default();
+        }
+    }
+
+    /// Whether no open request is older than that to `source`.
+    pub fn is_oldest(&self, source: NodeId) -> bool {
+        self.open.first().is_some_and(|it| it.source == source)
+    }
+}
+
+type Outcome<T> = Option<Result<T, Error>>;
+
+fn poll_any<T>(
+    open: &mut [Open<T>],
+    turn: &mut usize,
+    context: &mut Context,
+) -> Poll<(usize, Outcome<T>)> {
+    for _ in 0..open.len() {
+        *turn = (*turn + 1) % open.len();
+        if let Poll::Ready(outcome) = open[*turn].answers.poll_next_unpin(context) {
+            return Poll::Ready((*turn, outcome));
+        }
+    }
+    Poll::Pending
+}
+
+/// The first success of `call`, which asks one source and verifies its answer.
+pub(crate) async fn first_answer<T, F>(
+    validators: &Validators,
+    plan: Plan,
+    call: impl Fn(NodeId, Stub) -> F,
+) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>> + Send,
+{
+    let mut race = Race::new(validators, &plan);
+    let answer = race.next(move |source, stub| stream::once(call(source, stub)).boxed()).await?;
+    let ended = || Error::unavailable(numbered(plan.sources[0].0), "it gave no answer");
+    answer.map(|(_, answer)| answer).ok_or_else(ended)
+}

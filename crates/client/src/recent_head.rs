@@ -1,0 +1,78 @@
+//! The head of the log: a slot that was ordered just now (rule O6).
+//!
+//! Acks show that a slot is not too high. But a liar could show an old one.
+//! So a head is the slot of a barrier that answers this client's
+//! challenge, and its age is counted from when that challenge was drawn.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidelog_api::{HeadRequest, MAX_SMALL_RESPONSE_BYTES};
+use tidelog_core::Slot;
+use tokio::time::Instant;
+
+use crate::Error;
+use crate::audit::Auditor;
+use crate::connection::Stub;
+use crate::race::first_answer;
+use crate::sources::Plan;
+use crate::validators::{Validators, answered, numbered};
+
+/// An older head is not used, and one of half this age is renewed while it is still in use.
+const OLDEST: Duration = Duration::from_secs(10);
+
+/// Clones share what they know.
+#[derive(Clone, Default)]
+pub(crate) struct Head {
+    known: Arc<Mutex<Option<(Instant, Slot)>>>,
+    /// Held by whoever renews it, so that many callers share one barrier.
+    renewing: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Head {
+    /// A slot after all that was saved [`OLDEST`] ago.
+    pub async fn recent(&self, validators: &Validators) -> Result<Slot, Error> {
+        if let Some(slot) = self.younger_than(OLDEST) {
+            if self.younger_than(OLDEST / 2).is_none()
+                && let Ok(renewing) = self.renewing.clone().try_lock_owned()
+            {
+                let (head, validators) = (self.clone(), validators.clone());
+                tokio::spawn(async move { drop((head.fresh(&validators).await, renewing)) });
+            }
+            return Ok(slot);
+        }
+        let _renewing = self.renewing.lock().await;
+        match self.younger_than(OLDEST) {
+            Some(slot) => Ok(slot),
+            None => self.fresh(validators).await,
+        }
+    }
+
+    /// A slot after all that was saved before this call.
+    async fn fresh(&self, validators: &Validators) -> Result<Slot, Error> {
+        let (asked, slot) = fresh_head(validators).await?;
+        let mut known = self.known.lock();
+        *known = known.max(Some((asked, slot)));
+        Ok(slot)
+    }
+
+    fn younger_than(&self, age: Duration) -> Option<Slot> {
+        self.known.lock().filter(|(asked, _)| asked.elapsed() < age).map(|(_, slot)| slot)
+    }
+}
+
+/// A slot after all that was saved before this call, and when its challenge was drawn.
+pub(crate) async fn fresh_head(validators: &Validators) -> Result<(Instant, Slot), Error> {
+    let ask = |source, stub: Stub| async move {
+        let (asked, challenge) = (Instant::now(), rand::random::<[u8; 32]>());
+        let request = HeadRequest { challenge: Bytes::copy_from_slice(&challenge) };
+        let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
+        let proof = answered(numbered(source), OLDEST, stub.get_head(request)).await?.into_inner();
+        let slot = Auditor::new(validators.committee.clone()).barrier(proof, &challenge);
+        Ok((asked, slot.map_err(|lie| lie.by(numbered(source)))?))
+    };
+    let deadline = Some(validators.options.timeout);
+    first_answer(validators, Plan { retries: true, deadline, ..validators.voters() }, ask).await
+}

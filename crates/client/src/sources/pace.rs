@@ -1,0 +1,59 @@
+//! When to ask one more source, though none has failed.
+
+use std::time::Duration;
+
+/// How long nothing may arrive before another source is asked, and for how long two downloads are compared.
+pub const WINDOW: Duration = Duration::from_secs(2);
+/// An idle log looks the same as sources that withhold it, so a follower never waits longer than this.
+const LONGEST_SILENCE: Duration = Duration::from_secs(20);
+/// How often a validator that keeps answering is compared with another. That takes a new connection.
+const VALIDATOR_TURN: Duration = Duration::from_secs(10);
+/// A comparison waits until this many bytes have come for each that the last one has wasted.
+const BYTES_PER_WASTED: u64 = 32;
+/// A liar could trickle those, so that wait is at most this long for each download that was cancelled. It does
+/// not double, or a few liars in a row could take hours.
+const WAIT_PER_LOSS: Duration = Duration::from_secs(4);
+/// How many cancelled downloads are remembered beyond an answer.
+const KEPT_LOSSES: u32 = 15;
+
+#[derive(Default)]
+pub struct Pace {
+    /// When a request was last opened or cancelled, and whether an answer has come since the last was opened.
+    changed: Duration,
+    was_answered: bool,
+    /// Requests that were cancelled since the last answer. Each lets the next be silent for longer, since the
+    /// client's own link may be what is slow.
+    cancelled: u32,
+    /// Downloads that were cancelled, and the bytes that must come to make up for them.
+    losses: u32,
+    debt: u64,
+}
+
+impl Pace {
+    /// `heard` is when anything last arrived.
+    pub fn is_due(&self, now: Duration, heard: Duration, is_at_mirror: bool) -> bool {
+        let silence = (WINDOW * (1 + self.cancelled)).min(LONGEST_SILENCE);
+        let turn = if self.was_answered && !is_at_mirror { VALIDATOR_TURN } else { WINDOW };
+        let repayment = if self.debt > 0 { WAIT_PER_LOSS * self.losses } else { Duration::ZERO };
+        now >= self.changed.max(heard) + silence || heard >= self.changed + turn.max(repayment)
+    }
+
+    pub fn on_asked(&mut self, now: Duration) {
+        (self.changed, self.was_answered) = (now, false);
+    }
+
+    pub fn on_bytes(&mut self, bytes: u64) {
+        self.debt = self.debt.saturating_sub(bytes);
+    }
+
+    pub fn on_answer(&mut self) {
+        (self.was_answered, self.cancelled) = (true, 0);
+        self.losses = if self.debt > 0 { self.losses.min(KEPT_LOSSES) } else { 0 };
+    }
+
+    pub fn on_cancelled(&mut self, now: Duration, wasted: u64) {
+        (self.changed, self.debt) = (now, wasted.saturating_mul(BYTES_PER_WASTED));
+        self.cancelled += 1;
+        self.losses += u32::from(wasted > 0);
+    }
+}
