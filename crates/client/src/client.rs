@@ -1,6 +1,7 @@
 //! The handle from which everything starts.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,8 +15,8 @@ use crate::read::Scope;
 use crate::recent_head::Head;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{
-    EntryReader, Error, Options, Read, Reader, Saved, Saves, Scan, Select, Sender, Traffic,
-    pipeline, receipt, text,
+    EntryReader, Error, Options, Read, Reader, Receipts, Saved, Saves, Scan, Select, Sender,
+    Traffic, pipeline, receipt, text,
 };
 
 /// What a validator may let a client do.
@@ -52,6 +53,11 @@ impl Client {
     /// While calls keep coming it is renewed in the background, and they do not wait.
     pub async fn head(&self) -> Result<Slot, Error> {
         self.head.recent(&self.validators).await
+    }
+
+    /// A slot that is proven to be ordered, and to come after all that was saved before this call.
+    pub async fn fresh_head(&self) -> Result<Slot, Error> {
+        self.head.fresh(&self.validators).await
     }
 
     /// Starts a read of what counts: each payment once, with its payer.
@@ -150,6 +156,15 @@ impl Client {
         let mut status = answer.await?.into_inner();
         text::clean_status(&mut status);
         Ok(status)
+    }
+
+    /// A clone on the same connections, with other [`Options::receipts`] and [`Options::memos`].
+    #[must_use]
+    pub fn with(&self, receipts: Receipts, memos: Option<PathBuf>) -> Self {
+        let mut clone = self.clone();
+        let options = Arc::make_mut(&mut clone.validators.options);
+        (options.receipts, options.memos) = (receipts, memos);
+        clone
     }
 
     /// A clone with connections of its own. Readers that are not polled fill their connection's

@@ -21,7 +21,7 @@ use tower::{BoxError, service_fn};
 use crate::Error;
 use crate::dialer::Dialer;
 use crate::meter::{Arrived, Metered};
-use crate::tls::{Identity, Tls, server_name};
+use crate::tls::{Handshake, Identity, Tls, server_name};
 use crate::trust::Trust;
 
 const PING_EVERY: Duration = Duration::from_secs(5);
@@ -45,6 +45,8 @@ pub struct Credentials {
     /// For a validator that is listed here, or a mirror under its node id, these certificates take the place of `ca_pem`. They vouch for
     /// no other validator, whatever they name, and even if they are an authority's.
     pub ca_pem_by_validator: BTreeMap<ValidatorId, Vec<u8>>,
+    /// For an `https` address that is listed here, the program does TLS itself, with its own certificates.
+    pub own_tls: BTreeMap<String, Arc<dyn Handshake>>,
 }
 
 /// What a client has exchanged with one validator. Bytes include TLS, but not TCP/IP.
@@ -77,7 +79,7 @@ pub(crate) struct Connection {
     /// Where to connect to, or why the address is of no use.
     uri: Result<Uri, String>,
     dialer: Dialer,
-    tls: Option<Tls>,
+    tls: Option<Arc<dyn Handshake>>,
     bearer: Bearer,
     shared: OnceLock<Channel>,
     sent_bytes: Arc<AtomicU64>,
@@ -94,12 +96,13 @@ impl Connection {
         credentials: &Credentials,
         home: ValidatorId,
     ) -> Result<Arc<[Self]>, Error> {
-        let Credentials { token, identity, ca_pem, ca_pem_by_validator } = credentials;
+        let Credentials { token, identity, ca_pem, ca_pem_by_validator, own_tls } = credentials;
         let host = |(_, address): &(_, String)| server_name(address.parse::<Uri>().ok()?.host()?);
         let hosts = &Vec::from_iter(addresses.iter().filter_map(host));
         let shared = ca_pem.as_ref().map(|pem| Trust::Shared { pem, hosts });
         let connect = |(validator, address): &(ValidatorId, String)| {
             let own = ca_pem_by_validator.get(validator).map(|pem| Trust::Own(pem));
+            let own = own_tls.get(address).map(Trust::Foreign).or(own);
             let token = token.as_deref().filter(|_| *validator == home);
             Self::new(address, own.or(shared), identity.as_ref(), token)
         };
@@ -136,7 +139,7 @@ impl Connection {
             let host = uri.host().unwrap_or_default();
             if uri.scheme_str() == Some("https") {
                 let trust = trust.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
-                tls = Some(Tls::new(host, trust, identity).map_err(|error| wrong(&error))?);
+                tls = Some(Tls::to(host, trust, identity).map_err(|error| wrong(&error))?);
             } else if token.is_some() && !is_loopback(host) {
                 return Err(wrong(&"the token would travel in plain text; use https"));
             }
@@ -201,7 +204,9 @@ impl Connection {
                 let socket = InspectReader::new(socket, add_lengths_to(received));
                 let socket = InspectWriter::new(socket, add_lengths_to(sent));
                 let socket = match tls {
-                    Some(tls) => Either::Left(timeout(PING_TIMEOUT, tls.connect(socket)).await??),
+                    Some(tls) => {
+                        Either::Left(timeout(PING_TIMEOUT, tls.secure(Box::new(socket))).await??)
+                    }
                     None => Either::Right(socket),
                 };
                 let socket = InspectReader::new(socket, move |it: &[u8]| probation.on_read(it));

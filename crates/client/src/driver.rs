@@ -3,14 +3,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{Numbers, Placement, ReceiptKind, ReceiptWish, SubmitRequest, digests, present};
-use tidelog_core::{Position, ValidatorId, Verifier};
+use tidelog_core::{Position, ValidatorId};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -48,6 +48,10 @@ pub struct Driver {
     serial: u64,
     tasks: JoinSet<()>,
     denied_by: BTreeSet<ValidatorId>,
+    /// Those that have not lied.
+    hopeful: BTreeSet<ValidatorId>,
+    /// See [`Saves::dead_end`](crate::Saves::dead_end).
+    pub dead_end: Arc<OnceLock<Error>>,
     /// The unsaved transactions that some validator was sent and has not refused.
     sent: RangeSet<u64>,
     /// Those that were sent again after that.
@@ -67,16 +71,13 @@ impl Driver {
         saved: mpsc::UnboundedSender<Result<Saved, Error>>,
         trouble: Arc<Mutex<Option<Error>>>,
     ) -> Self {
-        let (now, home) = (Instant::now(), validators.home());
-        let router = if validators.options.failover {
-            Router::roaming(now, home, validators.committee.thresholds().n as u16, &mut rand::rng())
-        } else {
-            Router::pinned(now, home)
-        };
+        let (now, candidates) = (Instant::now(), validators.candidates());
         Self {
             auditor: Auditor::new(validators.committee.clone()),
             validators,
-            router,
+            hopeful: BTreeSet::from_iter(candidates.clone()),
+            dead_end: Arc::default(),
+            router: Router::new(now, candidates),
             streams: BTreeMap::new(),
             serial: 0,
             tasks: JoinSet::new(),
@@ -182,6 +183,10 @@ impl Driver {
                     self.router.lied(now, validator);
                     let error = lie.by(validator);
                     tracing::warn!(%error, "leaving a validator");
+                    self.hopeful.remove(&validator);
+                    if self.hopeful.is_empty() {
+                        let _ = self.dead_end.set(error.clone());
+                    }
                     *self.trouble.lock() = Some(error);
                 }
             }

@@ -25,6 +25,8 @@ pub enum Error {
     /// none of what is unsaved has left. Otherwise this is the `trouble` of a `Timeout`.
     #[error("validator {validator} denies access: {reason}")]
     Denied {
+        /// Whether it knows the client, which then only lacks a right.
+        known: bool,
         /// Who said so.
         validator: ValidatorId,
         /// What it said.
@@ -96,7 +98,8 @@ impl Error {
         let reason = causes.last().map_or(status.message().to_owned(), ToString::to_string);
         let reason = text::reason(&reason);
         match status.code() {
-            Code::Unauthenticated | Code::PermissionDenied => Self::Denied { validator, reason },
+            Code::Unauthenticated => Self::Denied { known: false, validator, reason },
+            Code::PermissionDenied => Self::Denied { known: true, validator, reason },
             Code::FailedPrecondition => Self::VoteOnly { validator },
             Code::NotFound => Self::NotFound { validator, reason },
             _ => Self::Unavailable { validator, reason },

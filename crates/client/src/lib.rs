@@ -77,4 +77,4 @@ pub use read::{Read, Reader};
 pub use saved::Saved;
 pub use scan::Scan;
 pub use tidelog_api::{Overview, RETRY_ADVICE, State, Status};
-pub use tls::Identity;
+pub use tls::{Handshake, Identity, Socket};

@@ -31,6 +31,8 @@ pub struct Options {
     /// Whether to use others while that one is slow, overloaded, down or lying. A transaction that
     /// was sent to two validators can be in the log twice.
     pub failover: bool,
+    /// The only other validators to use then, in the order of preference. By default they are all, in random order.
+    pub spares: Option<Vec<ValidatorId>>,
     /// The cluster's mirrors. If their `agree` is set, a client with failover reads the log from them, and from
     /// validators only when they do not serve it.
     pub mirrors: Mirrors,
@@ -62,6 +64,7 @@ impl Default for Options {
         Self {
             home: ValidatorId(0),
             failover: true,
+            spares: None,
             mirrors: Mirrors::default(),
             mirror: None,
             receipts: Receipts::default(),

@@ -4,7 +4,7 @@
 //! until its [`Saved`] has been taken, so a slow cluster and a slow consumer both make `send` wait.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -25,8 +25,10 @@ pub(crate) fn start(validators: Validators) -> (Sender, Saves) {
     let capacity = (validators.options.pipeline_bytes as usize).max(4 * MAX_TRANSACTION_BYTES);
     let room = Arc::new(Semaphore::new(capacity));
     let trouble = Arc::new(Mutex::new(None));
-    tokio::spawn(Driver::new(validators, report, trouble.clone()).run(submitted));
-    (Sender { runs, room: room.clone(), next: 0 }, Saves { saved, room, trouble })
+    let driver = Driver::new(validators, report, trouble.clone());
+    let dead_end = driver.dead_end.clone();
+    tokio::spawn(driver.run(submitted));
+    (Sender { runs, room: room.clone(), next: 0 }, Saves { saved, room, trouble, dead_end })
 }
 
 fn weight(run: &Run) -> usize {
@@ -71,6 +73,7 @@ pub struct Saves {
     saved: mpsc::UnboundedReceiver<Result<Saved, Error>>,
     room: Arc<Semaphore>,
     trouble: Arc<Mutex<Option<Error>>>,
+    dead_end: Arc<OnceLock<Error>>,
 }
 
 impl Saves {
@@ -90,6 +93,11 @@ impl Saves {
     /// What has gone wrong since anything was last saved, for telling a user why it takes so long.
     pub fn trouble(&self) -> Option<Error> {
         self.trouble.lock().clone()
+    }
+
+    /// The last lie, once every validator that the pipeline may use has told one. It goes on trying them.
+    pub fn dead_end(&self) -> Option<Error> {
+        self.dead_end.get().cloned()
     }
 }
 

@@ -51,7 +51,7 @@ impl Head {
     }
 
     /// A slot after all that was saved before this call.
-    async fn fresh(&self, validators: &Validators) -> Result<Slot, Error> {
+    pub async fn fresh(&self, validators: &Validators) -> Result<Slot, Error> {
         let (asked, slot) = fresh_head(validators).await?;
         let mut known = self.known.lock();
         *known = known.max(Some((asked, slot)));

@@ -5,17 +5,29 @@
 //! processor of about 2014 or later.
 
 use std::error::Error;
+use std::io;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::trust::{self, Trust};
+
+/// A connection, with or without TLS.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// The client's end of TLS to one host.
+pub trait Handshake: Send + Sync {
+    /// Secures `socket` for HTTP/2. It must fail unless the host has proved who it is.
+    fn secure(&self, socket: Box<dyn Socket>) -> BoxFuture<'_, io::Result<Box<dyn Socket>>>;
+}
 
 /// A client certificate with its key.
 #[derive(Clone)]
@@ -31,22 +43,22 @@ impl Identity {
     }
 }
 
-/// The client's end of TLS to one host.
-#[derive(Clone)]
+/// The library's own [`Handshake`].
 pub(crate) struct Tls {
     connector: TlsConnector,
     host: ServerName<'static>,
 }
 
 impl Tls {
-    pub fn new(
+    pub fn to(
         host: &str,
         trust: Trust,
         identity: Option<&Identity>,
-    ) -> Result<Self, Box<dyn Error>> {
+    ) -> Result<Arc<dyn Handshake>, Box<dyn Error>> {
         let host = server_name(host).ok_or("no certificate can name this host")?;
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(match trust {
+            Trust::Foreign(handshake) => return Ok(handshake.clone()),
             Trust::Own(pem) => certificates(pem)?,
             Trust::Shared { pem, hosts } => trust::vouching_for(&host, hosts, &certificates(pem)?)?,
         });
@@ -64,14 +76,14 @@ impl Tls {
             None => builder.with_no_client_auth(),
         };
         config.alpn_protocols = vec![b"h2".into()];
-        Ok(Self { connector: Arc::new(config).into(), host })
+        Ok(Arc::new(Self { connector: Arc::new(config).into(), host }))
     }
+}
 
-    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
-        self,
-        socket: S,
-    ) -> std::io::Result<TlsStream<S>> {
-        self.connector.connect(self.host, socket).await
+impl Handshake for Tls {
+    fn secure(&self, socket: Box<dyn Socket>) -> BoxFuture<'_, io::Result<Box<dyn Socket>>> {
+        let connecting = self.connector.connect(self.host.clone(), socket);
+        Box::pin(async { Ok(Box::new(connecting.await?) as _) })
     }
 }
 

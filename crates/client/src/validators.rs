@@ -74,7 +74,7 @@ impl Validators {
             chosen_mirror,
             later_home: Arc::default(),
         };
-        validators.require_member(validators.home())?;
+        validators.candidates().into_iter().try_for_each(|it| validators.require_member(it))?;
         Ok(validators)
     }
 
@@ -123,9 +123,10 @@ impl Validators {
     /// Home, and then the others that this client may use, in random order.
     pub fn candidates(&self) -> Vec<ValidatorId> {
         let (home, failover) = (self.home(), self.options.failover);
-        let all = self.committee.thresholds().validators();
-        let mut candidates: Vec<_> = all.filter(|id| failover && *id != home).collect();
-        candidates.shuffle(&mut rand::rng());
+        let mut all: Vec<_> = self.committee.thresholds().validators().collect();
+        all.shuffle(&mut rand::rng());
+        let mut candidates = self.options.spares.clone().unwrap_or(all);
+        candidates.retain(|id| failover && *id != home);
         candidates.insert(0, home);
         candidates
     }
@@ -154,9 +155,10 @@ impl Validators {
         plan
     }
 
-    /// How many validators to ask before giving up: with failover f + 1, of which one is honest.
+    /// How many validators to ask before giving up: with failover f + 1, of which one is honest, or all that were named.
     pub fn tries(&self) -> usize {
-        if self.options.failover { self.committee.thresholds().f + 1 } else { 1 }
+        let spares = self.options.spares.as_ref().map_or(self.committee.thresholds().f, Vec::len);
+        if self.options.failover { spares + 1 } else { 1 }
     }
 
     pub fn require_member(&self, validator: ValidatorId) -> Result<(), Error> {

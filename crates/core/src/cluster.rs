@@ -13,9 +13,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{blob, fixed};
+use crate::file::{parse_toml, require_text};
 use crate::{
     Committee, CommitteeError, Digest, FileError, LaneRates, Member, Membership, Mirror, Mirrors,
-    Node, NodeId, Payer, Payers, Protocol, Quota, Rules, ValidatorId, read_toml,
+    Node, NodeId, Payer, Payers, Protocol, Quota, Rules, ValidatorId,
 };
 
 const VERSION: u32 = 2;
@@ -189,7 +190,12 @@ impl From<Mirror> for MirrorTable {
 impl Cluster {
     /// Reads the file at `path`, and checks every key and address in it.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let Versioned { version } = read_toml(path, IF_MISSING)?;
+        Self::parse(path, &require_text(path, IF_MISSING)?)
+    }
+
+    /// The same for the `text` that was read from `path`.
+    pub fn parse(path: &Path, text: &str) -> Result<Self, FileError> {
+        let Versioned { version } = parse_toml(path, text)?;
         if version != VERSION {
             let problem = format!("`version` is {version}, and this program reads {VERSION}");
             return Err(FileError::new(path, problem, "use the release that wrote the file"));
@@ -204,7 +210,7 @@ impl Cluster {
             payer,
             mirror,
             ..
-        } = read_toml(path, IF_MISSING)?;
+        } = parse_toml(path, text)?;
 
         let SharedRules { protocol, window, leader_views, quota: default_quota } = rules;
         let payers = Payers::new(payer).map_err(|error| FileError::new(path, error, FRESH_COPY))?;

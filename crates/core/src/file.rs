@@ -47,9 +47,16 @@ pub fn read_text(path: &Path) -> io::Result<String> {
 /// Reads a TOML file that holds no secret: an error quotes the line at fault. `if_missing` is the
 /// remedy when it cannot be read at all.
 pub fn read_toml<T: DeserializeOwned>(path: &Path, if_missing: &str) -> Result<T, FileError> {
-    let text = read_text(path)
-        .map_err(|error| FileError::new(path, format!("cannot read it: {error}"), if_missing))?;
-    toml::from_str(&text).map_err(|error| {
+    parse_toml(path, &require_text(path, if_missing)?)
+}
+
+pub(crate) fn require_text(path: &Path, if_missing: &str) -> Result<String, FileError> {
+    read_text(path)
+        .map_err(|error| FileError::new(path, format!("cannot read it: {error}"), if_missing))
+}
+
+pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
+    toml::from_str(text).map_err(|error| {
         FileError::new(path, error, "correct that line; docs/operations.md describes every key")
     })
 }

@@ -39,7 +39,8 @@ impl Router {
         Self::new(now, validators)
     }
 
-    fn new(now: Instant, validators: Vec<ValidatorId>) -> Self {
+    /// A router that prefers the first of `validators`, and then the others in order.
+    pub(crate) fn new(now: Instant, validators: Vec<ValidatorId>) -> Self {
         let (state, choice) = (State::new(now, validators), Choice::new(now));
         Self { state, choice, loss_detection: LossDetection::new(), next_review: now }
     }
