@@ -215,7 +215,7 @@ impl Access {
         };
         match self.ca.as_deref() {
             Some(folder) if folder.is_dir() => {
-                let mirrors = options.mirrors.iter().map(|it| ValidatorId(it.node.id.0));
+                let mirrors = cluster.mirrors.iter().map(|it| ValidatorId(it.node.id.0));
                 for validator in cluster.committee.thresholds().validators().chain(mirrors) {
                     // Nothing vouches for a validator without a file.
                     let file = folder.join(format!("{}.pem", validator.0));
@@ -225,7 +225,8 @@ impl Access {
             }
             file => credentials.ca_pem = file.map(read).transpose()?.map(String::into_bytes),
         }
-        Ok(Client::new(cluster.committee.clone(), addresses, Options { credentials, ..options })?)
+        let options = Options { credentials, mirrors: cluster.mirrors.clone(), ..options };
+        Ok(Client::new(cluster.committee.clone(), addresses, options)?)
     }
 }
 

@@ -188,7 +188,7 @@ async fn order(
 }
 
 /// Asks `source` once for the batch at `slot`.
-pub(crate) async fn judged_batch(
+async fn judged_batch(
     committee: &Committee,
     source: ValidatorId,
     stub: Stub,

@@ -5,18 +5,21 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_api::{MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, Status, StatusRequest};
-use tidelog_core::{Committee, Position, Receipt, Slot, ValidatorId};
+use tidelog_api::{
+    MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
+};
+use tidelog_core::{Committee, NodeId, Position, Receipt, Slot, ValidatorId};
 use tokio::time::timeout;
 
 use crate::chains::Chains;
-use crate::connection::Connection;
+use crate::connection::{Connection, Stub};
+use crate::race::first_answer;
 use crate::read::Scope;
 use crate::recent_head::Head;
-use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
+use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered, numbered};
 use crate::{
     EntryReader, Error, Options, Read, Reader, Receipts, Saved, Saves, Scan, Select, Sender,
-    Traffic, pipeline, receipt, text,
+    Traffic, audit, pipeline, text,
 };
 
 /// What a validator may let a client do.
@@ -101,7 +104,7 @@ impl Client {
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
     /// One that keeps arriving is waited for, however thin the link.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
-        receipt::fetch(&self.validators, None, position).await
+        self.find_receipt(None, position).await
     }
 
     /// The same, but with failover it asks validator `first` before any other.
@@ -110,7 +113,21 @@ impl Client {
         first: ValidatorId,
         position: Position,
     ) -> Result<Receipt, Error> {
-        receipt::fetch(&self.validators, Some(first), position).await
+        self.find_receipt(Some(NodeId::founder(first)), position).await
+    }
+
+    async fn find_receipt(
+        &self,
+        first: Option<NodeId>,
+        position: Position,
+    ) -> Result<Receipt, Error> {
+        let request = ReceiptRequest { slot: position.slot.0, index: position.index };
+        let ask = |source, mut stub: Stub| async move {
+            let (source, answer) = (numbered(source), stub.get_receipt(request).await);
+            let answer = answer.map_err(|status| Error::from_status(source, &status))?.into_inner();
+            audit::receipt(&self.validators.committee, position, answer).map_err(|it| it.by(source))
+        };
+        first_answer(&self.validators, self.validators.readers(first), ask).await
     }
 
     /// Whether `validator` lets this client use `right` now. Nothing is submitted, and nothing is read.
@@ -147,10 +164,13 @@ impl Client {
         self.validators.settle_home(home);
     }
 
-    /// What `validator` says about itself. Nothing in it can be verified.
+    /// What `validator` says about itself, or the mirror with that id. Nothing in it can be verified.
     pub async fn status(&self, validator: ValidatorId) -> Result<Status, Error> {
-        self.validators.require_member(validator)?;
-        let stub = self.validators.connections[validator.index()].shared();
+        let node = NodeId::founder(validator);
+        if self.validators.mirror_name(node).is_none() {
+            self.validators.require_member(validator)?;
+        }
+        let stub = self.validators.connection(node).shared();
         let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_status(StatusRequest {}));
         let mut status = answer.await?.into_inner();

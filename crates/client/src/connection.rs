@@ -87,12 +87,14 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// The way to each node, given the ids and `addresses` of all. Only `home` is shown the token.
+    /// The way to each node, given the ids and `addresses` of the `validators` and then the mirrors.
+    /// Only `home` is shown the token.
     ///
     /// Each firm chooses its own address, so one that is of no use only makes that validator unreachable,
     /// as long as another is left.
     pub fn to_each(
         addresses: &[(ValidatorId, String)],
+        validators: usize,
         credentials: &Credentials,
         home: ValidatorId,
     ) -> Result<Arc<[Self]>, Error> {
@@ -104,7 +106,13 @@ impl Connection {
             let own = ca_pem_by_validator.get(validator).map(|pem| Trust::Own(pem));
             let own = own_tls.get(address).map(Trust::Foreign).or(own);
             let token = token.as_deref().filter(|_| *validator == home);
-            Self::new(address, own.or(shared), identity.as_ref(), token)
+            match Self::new(address, own.or(shared), identity.as_ref(), token) {
+                // A client that only pays, or keeps to one validator, need not trust any mirror's port.
+                Err(why) if validator.index() >= validators => {
+                    Ok(Self { uri: Err(why.to_string()), ..Self::new("", None, None, None)? })
+                }
+                connection => connection,
+            }
         };
         let all: Arc<[Self]> = addresses.iter().map(connect).collect::<Result<_, _>>()?;
         match all.iter().map(|it| it.uri.as_ref().err()).collect::<Option<Vec<_>>>().as_deref() {

@@ -45,7 +45,12 @@ pub enum Error {
     VoteOnly {
         /// Who said so.
         validator: ValidatorId,
+        /// What it said. A mirror refuses in the same way the slots before its first.
+        reason: String,
     },
+    /// No mirror has served a read, and no validator has the log. It says what happened at each.
+    #[error("no mirror serves this read: {0}")]
+    Unserved(String),
     /// The validator says that the log has no such position.
     #[error("validator {validator} says: {reason}")]
     NotFound {
@@ -100,7 +105,7 @@ impl Error {
         match status.code() {
             Code::Unauthenticated => Self::Denied { known: false, validator, reason },
             Code::PermissionDenied => Self::Denied { known: true, validator, reason },
-            Code::FailedPrecondition => Self::VoteOnly { validator },
+            Code::FailedPrecondition => Self::VoteOnly { validator, reason },
             Code::NotFound => Self::NotFound { validator, reason },
             _ => Self::Unavailable { validator, reason },
         }

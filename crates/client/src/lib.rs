@@ -47,7 +47,6 @@ mod pipeline;
 mod race;
 mod ranking;
 mod read;
-mod receipt;
 mod recent_head;
 mod repeats;
 pub mod routing;

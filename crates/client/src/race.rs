@@ -90,7 +90,7 @@ impl<'a, T> Race<'a, T> {
                 Action::End => return Ok(None),
                 Action::GiveUp => {
                     open.drain(..).for_each(|it| causes.note_slow(it.source));
-                    return Err(causes.summary(|it| validators.role(it)));
+                    return Err(causes.summary(validators));
                 }
             };
             let outcome = poll_fn(|context| poll_any(open, turn, context));

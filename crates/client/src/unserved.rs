@@ -1,13 +1,15 @@
 //! Why a read could not be served, source by source.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tidelog_core::NodeId;
 
 use crate::Error;
 use crate::sources::{Failure, Role};
-use crate::validators::numbered;
+use crate::validators::{Validators, numbered};
 
-/// A message names no more different causes than this, so that it fits in a gRPC status.
-const MOST_CAUSES: usize = 12;
+/// A message names no more different causes at validators than this, so that it fits in a gRPC status.
+const MOST_CAUSES: usize = 8;
 
 /// What has last gone wrong at each source, in the order of their first failures.
 #[derive(Default)]
@@ -28,45 +30,58 @@ impl Causes {
         }
     }
 
-    /// The error of the source that was most expected to serve, with the causes at all others added to its reason.
-    pub fn summary(&mut self, role: impl Fn(NodeId) -> Role) -> Error {
+    /// The error of the validator that was most expected to serve, with the causes at all other sources added to
+    /// its reason. A mirror's error never decides the kind, since any number of mirrors may lie.
+    pub fn summary(&mut self, validators: &Validators) -> Error {
         let mut all = std::mem::take(&mut self.0);
-        all.sort_by_key(|(source, error)| {
-            (error.failure() == Failure::VoteOnly, role(*source) == Role::Stranger)
-        });
-        let mut all = all.into_iter();
-        let Some((_, mut first)) = all.next() else { return Error::Stopped };
-        let mut groups: Vec<((&str, String), Vec<NodeId>)> = Vec::new();
-        for (source, error) in all {
-            let noun = if role(source) == Role::Mirror { "mirror" } else { "validator" };
-            let key = (noun, cause(&error));
-            match groups.iter_mut().find(|(it, _)| *it == key) {
-                Some((_, sources)) => sources.push(source),
-                None => groups.push((key, vec![source])),
-            }
-        }
+        let rank = |(source, error): &(NodeId, Error)| match validators.role(*source) {
+            Role::Mirror => 2,
+            _ if error.failure() == Failure::VoteOnly => 3,
+            role => u8::from(role == Role::Stranger),
+        };
+        all.sort_by_key(rank);
+        let Some(((_, first), others)) =
+            all.split_first().filter(|((it, _), _)| validators.role(*it) != Role::Mirror)
+        else {
+            return Error::Unserved(list(&all, validators));
+        };
+        let mut first = first.clone();
         if let Error::Denied { reason, .. }
         | Error::Unavailable { reason, .. }
         | Error::NotFound { reason, .. }
         | Error::FalseAnswer { reason, .. } = &mut first
+            && !others.is_empty()
         {
-            for ((noun, cause), mut sources) in groups.into_iter().take(MOST_CAUSES) {
-                sources.sort_unstable();
-                let plural = if sources.len() > 1 { "s" } else { "" };
-                let ids = Vec::from_iter(sources.iter().map(NodeId::to_string)).join(", ");
-                reason.push_str(&format!("; {noun}{plural} {ids}: {cause}"));
-            }
+            *reason = format!("{reason}; {}", list(others, validators));
         }
         first
     }
 }
 
+/// Each mirror by its name, and then the validators that have the same cause together.
+fn list(all: &[(NodeId, Error)], validators: &Validators) -> String {
+    let (mut parts, mut groups) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    for (source, error) in all {
+        match validators.mirror_name(*source) {
+            Some(name) => parts.push(format!("mirror {name}: {}", cause(error))),
+            None => _ = groups.entry(cause(error)).or_default().insert(*source),
+        }
+    }
+    for (cause, sources) in groups.into_iter().take(MOST_CAUSES) {
+        let plural = if sources.len() > 1 { "s" } else { "" };
+        let ids = Vec::from_iter(sources.iter().map(NodeId::to_string)).join(", ");
+        parts.push(format!("validator{plural} {ids}: {cause}"));
+    }
+    parts.join("; ")
+}
+
 fn cause(error: &Error) -> String {
     match error {
-        Error::Unavailable { reason, .. } | Error::NotFound { reason, .. } => reason.clone(),
+        Error::Unavailable { reason, .. }
+        | Error::NotFound { reason, .. }
+        | Error::VoteOnly { reason, .. } => reason.clone(),
         Error::Denied { reason, .. } => format!("access is denied ({reason})"),
         Error::FalseAnswer { reason, .. } => format!("the answer does not verify ({reason})"),
-        Error::VoteOnly { .. } => "only voting".into(),
         other => other.to_string(),
     }
 }

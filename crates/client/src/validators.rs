@@ -63,7 +63,7 @@ impl Validators {
         let chosen_mirror = options.mirror.as_ref().map(named).transpose()?;
         let mut addresses = Vec::from_iter((0..).map(ValidatorId).zip(addresses));
         addresses.extend(mirrors.map(|it| (numbered(it.id), it.addresses.client.clone())));
-        let connections = Connection::to_each(&addresses, &options.credentials, options.home)?;
+        let connections = Connection::to_each(&addresses, n, &options.credentials, options.home)?;
         let validators = Self {
             committee,
             options: Arc::new(options),
@@ -95,10 +95,8 @@ impl Validators {
     /// A stub for a validator or a listed mirror. Only the connections to home and to the few mirrors outlive
     /// their use, or a client would end up with one to everybody.
     pub fn open(&self, source: NodeId) -> (Stub, Arrived) {
-        let mirror = self.options.mirrors.iter().position(|it| it.node.id == source);
-        let index = mirror.map_or(source.0.into(), |rank| self.committee.thresholds().n + rank);
         let (connection, is_stranger) =
-            (&self.connections[index], self.role(source) == Role::Stranger);
+            (self.connection(source), self.role(source) == Role::Stranger);
         let Some(recent) = self.recent.as_ref().filter(|_| is_stranger) else {
             return connection.open(!is_stranger);
         };
@@ -110,8 +108,18 @@ impl Validators {
         recent[0].1.open(true)
     }
 
+    pub fn connection(&self, node: NodeId) -> &Connection {
+        let mirror = self.options.mirrors.iter().position(|it| it.node.id == node);
+        &self.connections[mirror.map_or(node.0.into(), |rank| self.committee.thresholds().n + rank)]
+    }
+
+    /// `None` if `node` is no listed mirror.
+    pub fn mirror_name(&self, node: NodeId) -> Option<&str> {
+        Some(&self.options.mirrors.iter().find(|it| it.node.id == node)?.node.operator.name)
+    }
+
     pub fn role(&self, source: NodeId) -> Role {
-        if self.options.mirrors.iter().any(|it| it.node.id == source) {
+        if self.mirror_name(source).is_some() {
             Role::Mirror
         } else if numbered(source) == self.home() {
             Role::Home
