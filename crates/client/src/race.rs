@@ -124,9 +124,10 @@ impl<'a, T> Race<'a, T> {
         }
     }
 
-    /// The answer that `source` has just given has at least one slot, and ends before `reach`.
-    pub fn advance(&mut self, source: NodeId, reach: Slot) {
-        if self.sources.handle_answer(self.waited, source, reach) {
+    /// The answer that `source` has just given has at least one slot, and ends before `reach`. It says that it
+    /// has the slots before `claim`.
+    pub fn advance(&mut self, source: NodeId, reach: Slot, claim: Slot) {
+        if self.sources.handle_answer(self.waited, source, reach, claim) {
             self.causes = Causes::default();
         }
     }

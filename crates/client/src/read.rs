@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_api::ReadRequest;
 use tidelog_core::{NodeId, Position, Slot, ValidatorId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::page_stream::{PageStream, Served};
 use crate::race::Race;
@@ -25,6 +25,7 @@ use crate::{Error, Page};
 
 /// A plain read that lasts this long asks for a head to end at.
 const LONG_READ: Duration = Duration::from_secs(10);
+const END_CHECK: Duration = Duration::from_secs(1);
 
 /// What to read.
 #[derive(Clone, Copy, Debug)]
@@ -138,21 +139,20 @@ impl Reader {
     }
 
     async fn receive(&mut self) -> Result<Option<Page>, Error> {
-        if self.end().is_some_and(|end| self.next >= end) {
-            return Ok(None);
-        }
-        loop {
+        while self.end().is_none_or(|end| self.next < end) {
             let (request, validators) = (self.request(), &self.validators);
             let race = match &mut self.race {
                 Some(race) => race,
                 None => self.race.insert(Race::new(validators, &self.plan())),
             };
             let ask = |source, stub| PageStream::open(validators, source, stub, request.clone());
-            let Some((source, Served { page, from, barrier })) = race.next(ask).await? else {
+            // The end may become known while a liar holds the read.
+            let Ok(answer) = timeout(END_CHECK, race.next(ask)).await else { continue };
+            let Some((source, Served { page, from, barrier })) = answer? else {
                 return Ok(None);
             };
             if page.next > from {
-                race.advance(source, page.next);
+                race.advance(source, page.next, page.retrieved);
                 if self.read.verify {
                     validators.ranking.on_proven(source, page.next);
                 }
@@ -168,6 +168,7 @@ impl Reader {
                 self.doubted = Some(self.take_new(page));
             }
         }
+        Ok(None)
     }
 
     fn plan(&self) -> Plan {

@@ -51,8 +51,8 @@ pub struct Sources {
     heard: Duration,
     /// When to replace a request that has ended.
     replace_at: Option<Duration>,
-    /// Who has said that the log ends at `reach`.
-    ended: Vec<NodeId>,
+    /// Whether a source has said that the log ends at `reach`.
+    is_end_claimed: bool,
     /// The first source that was asked and has not failed. Its word ends the read, and no single other's, or a
     /// liar could cut short what an honest source was serving.
     principal: Option<NodeId>,
@@ -71,7 +71,7 @@ impl Sources {
             reach: None,
             heard: Duration::ZERO,
             replace_at: None,
-            ended: Vec::new(),
+            is_end_claimed: false,
             principal: None,
         }
     }
@@ -84,25 +84,31 @@ impl Sources {
             (request.heard, self.heard) = (now, now);
         }
         (request.total, request.recent) = (total, request.recent + bytes);
-        request.download.get_or_insert(Download { began: now, own: 0, others: 0 }).own += bytes;
-        let others = self.open.iter_mut().filter(|it| it.source != source);
-        others.filter_map(|it| it.download.as_mut()).for_each(|it| it.others += bytes);
-        self.pace.on_bytes(bytes);
+        request.download.get_or_insert(Download { began: now, bytes: 0 }).bytes += bytes;
+        self.pace.on_bytes(now, bytes, bytes == total);
     }
 
-    /// `source` has given a verified answer, with at least one slot, that ends before `reach`. Returns whether
-    /// that takes the read further.
-    pub fn handle_answer(&mut self, now: Duration, source: NodeId, reach: Slot) -> bool {
+    /// `source` has given a verified answer, with at least one slot, that ends before `reach`. It says that it has
+    /// the slots before `claim`. Returns whether the answer takes the read further.
+    pub fn handle_answer(
+        &mut self,
+        now: Duration,
+        source: NodeId,
+        reach: Slot,
+        claim: Slot,
+    ) -> bool {
         let Some(rank) = self.rank(source) else { return false };
-        let (older, [request, younger @ ..]) = self.open.split_at_mut(rank) else { return false };
-        request.on_answer(now, reach, younger);
-        request.is_redundant |= older.iter().any(|it| it.has_reached(reach));
+        self.pace.on_idle(self.open[rank].idle_time(now));
+        self.open[rank].on_answer(now, reach, claim);
+        if self.open.iter().all(|it| it.source == source || it.download.is_none()) {
+            self.open[rank].download = None;
+        }
         let is_new = Some(reach) > self.reach;
         if is_new {
-            older.iter_mut().for_each(|it| _ = it.behind.get_or_insert((now, reach)));
+            self.open[..rank].iter_mut().for_each(|it| _ = it.behind.get_or_insert((now, reach)));
             (self.reach, self.heard) = (Some(reach), now);
             self.replace_at = None;
-            self.ended.clear();
+            self.is_end_claimed = false;
             self.roster.on_answer(source);
             self.pace.on_answer();
         }
@@ -112,7 +118,8 @@ impl Sources {
     /// `source` has ended its stream, and so says that the log goes no further.
     pub fn handle_end(&mut self, now: Duration, source: NodeId) {
         if self.close(now, source).is_some() {
-            self.ended.push(source);
+            self.is_end_claimed = true;
+            self.roster.on_failure(now, source, Failure::NotFound);
         }
     }
 
@@ -126,14 +133,17 @@ impl Sources {
         if !(was_serving && failure == Failure::Unavailable) {
             self.roster.on_failure(now, source, failure);
         }
+        if request.answered.is_none() {
+            self.pace.on_wasted(now, request.total);
+        }
     }
 
     /// What to do now. Call it until it says something other than to ask or to cancel.
     pub fn poll(&mut self, now: Duration) -> Action {
-        if !self.ended.is_empty() {
+        if self.is_end_claimed {
             match self.principal.map(|it| (it, self.rank(it))) {
                 Some((principal, None)) => return self.ask(now, principal),
-                Some((_, Some(rank))) if self.may_have_more(now, &self.open[rank]) => {}
+                Some((_, Some(rank))) if now < self.open[rank].heard + GRACE => {}
                 _ => return Action::End,
             }
         }
@@ -142,7 +152,7 @@ impl Sources {
         }
         let next = self.choose(now);
         if self.is_lost(now, next) {
-            return if self.ended.is_empty() { Action::GiveUp } else { Action::End };
+            return if self.is_end_claimed { Action::End } else { Action::GiveUp };
         }
         let is_due = match (self.replace_at, self.open.first()) {
             (Some(at), _) => now >= at,
@@ -158,29 +168,34 @@ impl Sources {
     }
 
     fn choose(&self, now: Duration) -> Option<NodeId> {
-        self.roster.choose(now, |it| self.rank(it).is_some() || self.ended.contains(&it))
-    }
-
-    /// Whether the `principal` is still sending, and is not contradicted by all the others.
-    fn may_have_more(&self, now: Duration, principal: &Request) -> bool {
-        let is_contradicted = self.ended.len() > 1 && self.choose(now).is_none();
-        now < principal.heard + GRACE && !is_contradicted && !self.roster.has_honest(&self.ended)
+        // A liar could hold the read for hours, in which those that have failed may recover.
+        let is_arriving = self.open.iter().any(|it| it.total > 0 && now < it.heard + GRACE);
+        self.roster.choose(now, is_arriving, |it| self.rank(it).is_some())
     }
 
     fn loser(&self, now: Duration) -> Option<usize> {
-        let furthest = self.open.iter().map(Request::partial).max()?;
-        self.open
-            .iter()
-            .rposition(|it| it.is_redundant || it.lags(now) || it.is_slower(now, furthest))
+        let downloads =
+            self.open.iter().enumerate().filter_map(|(at, it)| Some((at, it.download?)));
+        let furthest = downloads.rev().max_by_key(|(_, it)| it.bytes);
+        (0..self.open.len()).rfind(|rank| {
+            let request = &self.open[*rank];
+            request.lags(now)
+                || self.open[..*rank].iter().any(|older| request.is_redundant(now, older))
+                || furthest.is_some_and(|(at, it)| at != *rank && request.is_slower(now, it))
+        })
     }
 
     fn is_lost(&self, now: Duration, next: Option<NodeId>) -> bool {
-        let is_awaited =
-            |it: &Request| now < it.asked + GRACE || !self.roster.is_outvoted(it.source);
-        self.roster.is_hopeless()
+        let is_awaited = |it: &Request| {
+            it.answered.is_some() || now < it.asked + GRACE || !self.roster.is_outvoted(it.source)
+        };
+        let is_nobody_left = match self.retries {
+            true => self.open.is_empty() && self.roster.is_hopeless(),
+            false => next.is_none() && !self.open.iter().any(is_awaited),
+        };
+        is_nobody_left
             || self.patience.is_some_and(|it| now >= self.heard.saturating_add(it))
             || self.deadline.is_some_and(|it| now >= it)
-            || (!self.retries && next.is_none() && !self.open.iter().any(is_awaited))
     }
 
     /// If there is no room, the slowest request goes first. Of several silent ones the oldest stays, so that an
@@ -192,7 +207,7 @@ impl Sources {
             return self.cancel(now, (0..self.open.len()).min_by_key(speed).unwrap_or(0));
         }
         self.open.iter_mut().for_each(|it| it.recent = 0);
-        self.open.push(Request::new(now, source));
+        self.open.push(Request::new(now, source, self.pace.take_allowance()));
         self.principal.get_or_insert(self.open[0].source);
         self.replace_at = None;
         self.roster.on_asked(source);
@@ -202,8 +217,9 @@ impl Sources {
 
     fn cancel(&mut self, now: Duration, rank: usize) -> Action {
         let request = self.remove(rank);
-        self.pace.on_cancelled(now, request.recent);
-        if request.total == 0 || !self.ended.is_empty() {
+        self.pace.on_cancelled(now);
+        self.pace.on_wasted(now, request.recent);
+        if request.total == 0 || self.is_end_claimed {
             self.principal.take_if(|it| *it == request.source);
         }
         Action::Cancel(request.source)

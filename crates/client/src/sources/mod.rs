@@ -6,7 +6,7 @@
 //!
 //! 1. Another source is asked when one fails, when nothing arrives, and now and then in any case (`pace`).
 //! 2. The first verified answer is taken, whoever gives it.
-//! 3. Of downloads that compete, the one that has got furthest stays, and another only while it is twice as quick.
+//! 3. Of downloads that compete, the one that has got furthest stays, and another only while it is clearly quicker.
 //! 4. Of streams that answer, the older stays unless it lags behind the younger.
 //! 5. A read fails when nobody is left to ask or worth waiting for (`roster`), or nothing arrives for too long.
 

@@ -10,15 +10,20 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 const VALIDATOR_TURN: Duration = Duration::from_secs(10);
 /// A comparison waits until this many bytes have come for each that the last one has wasted.
 const BYTES_PER_WASTED: u64 = 32;
+/// Idle time counts as that many bytes.
+const IDLE_BYTES_PER_SECOND: f64 = 1e6;
 /// A liar could trickle those, so that wait is at most this long for each download that was cancelled. It does
 /// not double, or a few liars in a row could take hours.
 const WAIT_PER_LOSS: Duration = Duration::from_secs(4);
 /// How many cancelled downloads are remembered beyond an answer.
 const KEPT_LOSSES: u32 = 15;
+/// A liar can look quick by padding its pages. So now and then another source may finish a page of the usual size.
+const ALLOWANCE_BYTES: u64 = 1 << 20;
+const ALLOWANCE_EVERY_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub struct Pace {
-    /// When a request was last opened or cancelled, and whether an answer has come since the last was opened.
+    /// When a request was last opened, first heard or cancelled, and whether an answer has come since the last was opened.
     changed: Duration,
     was_answered: bool,
     /// Requests that were cancelled since the last answer. Each lets the next be silent for longer, since the
@@ -27,6 +32,7 @@ pub struct Pace {
     /// Downloads that were cancelled, and the bytes that must come to make up for them.
     losses: u32,
     debt: u64,
+    since_allowance: u64,
 }
 
 impl Pace {
@@ -42,8 +48,18 @@ impl Pace {
         (self.changed, self.was_answered) = (now, false);
     }
 
-    pub fn on_bytes(&mut self, bytes: u64) {
+    /// A request's first bytes begin a comparison, which must end before the next one begins.
+    pub fn on_bytes(&mut self, now: Duration, bytes: u64, are_first: bool) {
+        if are_first {
+            self.changed = now;
+        }
         self.debt = self.debt.saturating_sub(bytes);
+        self.since_allowance += bytes;
+    }
+
+    /// The link has had nothing to carry for `time`. Without this, the slower a source, the later it would be left.
+    pub fn on_idle(&mut self, time: Duration) {
+        self.debt = self.debt.saturating_sub((time.as_secs_f64() * IDLE_BYTES_PER_SECOND) as u64);
     }
 
     pub fn on_answer(&mut self) {
@@ -51,9 +67,23 @@ impl Pace {
         self.losses = if self.debt > 0 { self.losses.min(KEPT_LOSSES) } else { 0 };
     }
 
-    pub fn on_cancelled(&mut self, now: Duration, wasted: u64) {
-        (self.changed, self.debt) = (now, wasted.saturating_mul(BYTES_PER_WASTED));
-        self.cancelled += 1;
-        self.losses += u32::from(wasted > 0);
+    pub fn on_cancelled(&mut self, now: Duration) {
+        (self.changed, self.cancelled) = (now, self.cancelled + 1);
+    }
+
+    pub fn on_wasted(&mut self, now: Duration, bytes: u64) {
+        if bytes > 0 {
+            (self.changed, self.debt) = (now, bytes.saturating_mul(BYTES_PER_WASTED));
+            self.losses += 1;
+        }
+    }
+
+    /// How much the next request may download, however slowly.
+    pub fn take_allowance(&mut self) -> u64 {
+        if self.since_allowance < ALLOWANCE_EVERY_BYTES {
+            return 0;
+        }
+        self.since_allowance = 0;
+        ALLOWANCE_BYTES
     }
 }

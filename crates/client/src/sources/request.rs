@@ -8,6 +8,8 @@ use super::pace::WINDOW;
 
 /// A stream may be this far behind a younger one.
 const LAG: Duration = Duration::from_millis(500);
+/// A download that is not the furthest must be this many times as quick as that one.
+const QUICKER: f64 = 1.25;
 
 pub struct Request {
     pub source: NodeId,
@@ -17,41 +19,84 @@ pub struct Request {
     /// Its bytes: all of them, and those since the newest request was opened.
     pub total: u64,
     pub recent: u64,
-    /// The answer that is arriving.
+    /// Up to this many, it is not cancelled for being slower.
+    pub allowance: u64,
+    /// What it has received since it last answered with no other download beside it.
     pub download: Option<Download>,
-    /// When it first answered, and the slot after its last answer.
-    pub answered: Option<(Duration, Slot)>,
+    pub answered: Option<Answered>,
     /// Since when a younger request is ahead of it, and how far that had got then.
     pub behind: Option<(Duration, Slot)>,
-    /// Whether an older request has shown that it does as well as this one.
-    pub is_redundant: bool,
 }
 
 #[derive(Clone, Copy)]
 pub struct Download {
     pub began: Duration,
-    /// The bytes since then: its own, and those of all other requests.
-    pub own: u64,
-    pub others: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Answered {
+    /// When it first did, and how many slots it then said that it has.
+    first: Duration,
+    claim: Slot,
+    /// When it last did, and the slot after that answer.
+    last: Duration,
+    reach: Slot,
+}
+
+impl Download {
+    fn rate(self, now: Duration) -> f64 {
+        self.bytes as f64 / (now - self.began).as_secs_f64()
+    }
 }
 
 impl Request {
-    pub fn new(now: Duration, source: NodeId) -> Self {
-        let (total, recent, download, answered, behind, is_redundant) = Default::default();
-        let (asked, heard) = (now, now);
-        Self { source, asked, heard, total, recent, download, answered, behind, is_redundant }
+    pub fn new(now: Duration, source: NodeId, allowance: u64) -> Self {
+        let (total, recent, download, answered, behind) = Default::default();
+        Self {
+            source,
+            asked: now,
+            heard: now,
+            total,
+            recent,
+            allowance,
+            download,
+            answered,
+            behind,
+        }
     }
 
-    /// How much of its next answer has come.
-    pub fn partial(&self) -> u64 {
-        self.download.map_or(0, |it| it.own)
+    /// The pause before the answer that has just come, if that took clearly longer than the answer itself.
+    pub fn idle_time(&self, now: Duration) -> Duration {
+        let Some((answered, download)) = self.answered.zip(self.download) else {
+            return Duration::ZERO;
+        };
+        let pause = download.began.saturating_sub(answered.last);
+        if pause > LAG + (now - download.began) { pause } else { Duration::ZERO }
     }
 
-    /// Whether its download only takes a share of the link from one that has got to `furthest` bytes. The whole
-    /// download is weighed, so a liar cannot end an honest one with a short burst.
-    pub fn is_slower(&self, now: Duration, furthest: u64) -> bool {
-        self.download.is_some_and(|it| {
-            now >= it.began + WINDOW && it.own < furthest && it.own < 2 * it.others
+    pub fn on_answer(&mut self, now: Duration, reach: Slot, claim: Slot) {
+        let answered =
+            self.answered.get_or_insert(Answered { first: now, claim, last: now, reach });
+        (answered.last, answered.reach, self.heard) = (now, reach, now);
+        self.behind.take_if(|(_, slot)| reach >= *slot);
+    }
+
+    /// Whether it only takes a share of the link from the `furthest` download. Each is weighed from its start, so
+    /// a liar that has trickled cannot end an honest one with a burst.
+    pub fn is_slower(&self, now: Duration, furthest: Download) -> bool {
+        let is_slower =
+            |it: Download| now >= it.began + WINDOW && it.rate(now) < QUICKER * furthest.rate(now);
+        self.total > self.allowance
+            && self.answered.is_none_or(|it| it.last < furthest.began)
+            && self.download.is_some_and(is_slower)
+    }
+
+    /// Whether the `older` request has all that this one offers, or has kept up with it for a while.
+    pub fn is_redundant(&self, now: Duration, older: &Self) -> bool {
+        self.answered.is_some_and(|it| {
+            older.has_reached(it.reach.max(it.claim))
+                || (now >= it.first + WINDOW && older.behind.is_none())
         })
     }
 
@@ -59,19 +104,7 @@ impl Request {
         self.behind.is_some_and(|(since, _)| now >= since + LAG)
     }
 
-    /// Notes an answer that ends before `reach`, and which of the `younger` requests that makes redundant.
-    pub fn on_answer(&mut self, now: Duration, reach: Slot, younger: &mut [Self]) {
-        let first = self.answered.map_or(now, |(first, _)| first);
-        (self.heard, self.download, self.answered) = (now, None, Some((first, reach)));
-        let has_caught_up = self.behind.take_if(|(_, slot)| reach >= *slot).is_some();
-        for other in younger {
-            other.is_redundant |= other.answered.is_some_and(|(first, theirs)| {
-                reach >= theirs || (has_caught_up && now >= first + WINDOW)
-            });
-        }
-    }
-
     pub fn has_reached(&self, slot: Slot) -> bool {
-        self.answered.is_some_and(|(_, reach)| reach >= slot)
+        self.answered.is_some_and(|it| it.reach >= slot)
     }
 }

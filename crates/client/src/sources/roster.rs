@@ -6,10 +6,11 @@ use tidelog_core::NodeId;
 
 use super::{Failure, Plan, Role};
 
-/// For how long a validator that only votes is not asked again. That can change at any restart.
-const VOTER_REST: Duration = Duration::from_secs(10);
+/// For how long a source that has failed is not asked again. A read that retries spares only validators that just
+/// vote, which can change at any restart.
+const REST: Duration = Duration::from_secs(10);
 /// While mirrors serve a read, a validator is asked only after this many of them.
-const MIRRORS_IN_A_ROW: usize = 16;
+const MIRRORS_IN_A_ROW: usize = 8;
 
 struct Candidate {
     source: NodeId,
@@ -37,13 +38,20 @@ impl Roster {
 
     /// Whom to ask next. Once every mirror has been asked in vain, mirrors and validators alternate, so that a
     /// hundred validators that only vote do not stand between a follower and the next mirror.
-    pub fn choose(&self, now: Duration, is_busy: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let have_validators_failed = self.have_validators_failed();
+    /// Those that have rested are asked `again`, or if the read retries.
+    pub fn choose(
+        &self,
+        now: Duration,
+        again: bool,
+        is_busy: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let have_validators_failed = !self.retries && self.have_validators_failed();
         let mut free = self.queue.iter().filter(|it| match it.failure {
             _ if is_busy(it.source) => false,
-            None => it.role == Role::Mirror || !have_validators_failed,
-            Some((Failure::VoteOnly, at)) => self.retries && now >= at + VOTER_REST,
-            Some(_) => self.retries,
+            None => again || it.role == Role::Mirror || !have_validators_failed,
+            Some((failure, _)) if self.retries && failure != Failure::VoteOnly => true,
+            Some((Failure::Lied, _)) => false,
+            Some((_, at)) => (again || self.retries) && now >= at + REST,
         });
         let first = free.clone().next()?;
         if !self.queue.iter().any(|it| it.was_asked) {
@@ -79,11 +87,6 @@ impl Roster {
         self.queue.iter().find(|it| it.source == source).map_or(Role::Stranger, |it| it.role)
     }
 
-    /// Whether there must be an honest validator among `sources`.
-    pub fn has_honest(&self, sources: &[NodeId]) -> bool {
-        sources.iter().filter(|it| self.role(**it) != Role::Mirror).count() > self.liars
-    }
-
     /// Whether an honest validator has failed in a way that `source` would too, if it were honest. To wait for it
     /// then would let one liar hold for hours a read that nobody can serve.
     pub fn is_outvoted(&self, source: NodeId) -> bool {
@@ -111,6 +114,6 @@ impl Roster {
     fn has_honest_one_failed(&self, counts: impl Fn(Failure) -> bool) -> bool {
         let validators = self.queue.iter().filter(|it| it.role != Role::Mirror);
         let failed = validators.filter(|it| it.failure.is_some_and(|(it, _)| counts(it)));
-        !self.retries && failed.count() > self.liars
+        failed.count() > self.liars
     }
 }
