@@ -234,6 +234,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [Chunks were deleted for a release that a crash could forget](bug-release-used-before-it-was-saved.md)
 - [What a plain `fsck` has found was not known to the validator](bug-plain-fsck-tells-nobody.md)
 - [A reader with another list of payers named the wrong payer](bug-reader-names-the-wrong-payer.md)
+- [Two runs of `submit --lines` paid a line twice](bug-moved-lines-paid-twice.md)
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
 - [A file that was deleted during a start ended it](bug-file-deleted-during-a-start.md)
 - [After a power cut, `submit --key --lines` could refuse its own lines for good](bug-garbage-among-sent-lines.md)

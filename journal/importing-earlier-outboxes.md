@@ -46,11 +46,7 @@ its original's seals, if it has reached their numbers. And a missing key that ha
 It kept an expiry for each key, and hashes of the lines that it had sent, with a write-ahead mark of its own: 491 lines. Now it asks a gateway, and keeps nothing. The old files are
 only looked at, to refuse their keys.
 
-One guard had to be rebuilt. A line that is inserted into a file moves the last line to a key that nobody has used, and pipelining would pay it before the conflict in front of it was
-answered. So a run first finds, by asking for single keys, where the known lines end. It sends no new key until all before it have been recognised. That costs a new run two questions.
-
-That guard does not see a run that is still under way. An independent review started two at once, one with a line inserted, and 2 of 5 tries paid a line twice. The old hashes had prevented that
-on one machine, so a run now locks an empty file. To cover two machines, a gateway would have to take no key from a stream after its first conflict, which needs a new field in the interface.
+One guard had to be rebuilt: a line that is inserted into a file moves the last line to a key that nobody has used. [That took three attempts](bug-moved-lines-paid-twice.md).
 
 Lines are now text. Blank ones, carriage returns and byte order marks were paid as they stood. We refuse what is not UTF-8 or marked UTF-16, since nothing tells Windows-1252 from other
 bytes, and the same file saved again would otherwise be other payments.

@@ -16,5 +16,3 @@ pub fn of_submit() -> Option<PathBuf> {
 
 /// The folder in there, or in a gateway's, for the progress of long looks back.
 pub const MEMOS: &str = "memos";
-/// The folder in there with an empty file for each key of `submit --lines`, which a run locks.
-pub const RUNS: &str = "runs";

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::Refusal;
-use crate::driver::{Handle, Known, Offered, Settled, State};
+use crate::driver::{Handle, Known, Offered, Sequence, Settled, State};
 use crate::earlier::{self, Fate, Import};
 use crate::folder::Record;
 use crate::metrics::Metrics;
@@ -101,11 +101,21 @@ impl Payments {
         refusal.map_or(Ok(()), |error| Err(Refusal::Invalid(error.to_string())))
     }
 
-    /// Takes the new keys among `requests`, and answers the settled ones.
-    pub async fn accept(&self, requests: Vec<Request>, wait: Wait) -> Result<Accepted, Refusal> {
-        let Some(import) = &self.import else { return self.offer(requests, wait).await };
+    /// Takes the new keys among `requests`, and answers the settled ones. Those of a `sequence` must be conditional.
+    pub async fn accept(
+        &self,
+        requests: Vec<Request>,
+        wait: Wait,
+        sequence: Option<&Sequence>,
+    ) -> Result<Accepted, Refusal> {
+        let Some(import) = &self.import else { return self.offer(requests, wait, sequence).await };
         let (mut offered, mut earlier) = (Vec::with_capacity(requests.len()), Vec::new());
+        let has_refused = |earlier: &[(usize, Reply)]| matches!(earlier.last(), Some((_, Err(_))));
         for (place, request) in requests.into_iter().enumerate() {
+            if sequence.is_some() && has_refused(&earlier) {
+                earlier.push((place, Err(Refusal::Skipped.into())));
+                continue;
+            }
             let known = import.decided(request.envelope()).await;
             let answers =
                 |known: earlier::Known| known.answers(request.envelope()).then_some(known.fate);
@@ -120,16 +130,24 @@ impl Payments {
             }
         }
         self.count(earlier.iter().map(|(_, reply)| reply), earlier.len());
-        Ok(Accepted { earlier, ..self.offer(offered, wait).await? })
+        let accepted = self.offer(offered, wait, sequence).await?;
+        sequence.filter(|_| has_refused(&earlier)).into_iter().for_each(Sequence::stop);
+        Ok(Accepted { earlier, ..accepted })
     }
 
     /// The same, for keys that are the chain's to answer.
-    async fn offer(&self, requests: Vec<Request>, wait: Wait) -> Result<Accepted, Refusal> {
+    async fn offer(
+        &self,
+        requests: Vec<Request>,
+        wait: Wait,
+        sequence: Option<&Sequence>,
+    ) -> Result<Accepted, Refusal> {
         if requests.is_empty() {
             return Ok(Accepted::nothing());
         }
         let (since, requests) = (Instant::now(), Arc::new(requests));
-        let offered = self.patiently(wait, || self.driver.offer(requests.clone())).await;
+        let offered =
+            self.patiently(wait, || self.driver.offer(requests.clone(), sequence.cloned())).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
         let Offered { answers, taken, settled } = offered.inspect_err(refuse_all)?;
         let (mut replies, mut failure) = (Vec::with_capacity(answers.len()), None);
@@ -163,9 +181,10 @@ impl Payments {
         for Settled { place, record, other } in
             settled.await.map_err(|_| self.driver.why_dropped())?
         {
-            replies[place] = Some(match other {
-                Some(request) => self.compare(record, &request, &mut failure).await,
-                None => Ok(record.into()),
+            replies[place] = Some(match (record, other) {
+                (None, _) => Err(Refusal::Skipped.into()),
+                (Some(record), Some(request)) => self.compare(record, &request, &mut failure).await,
+                (Some(record), None) => Ok(record.into()),
             });
         }
         self.metrics.answer_seconds.observe(since.elapsed().as_secs_f64());
@@ -235,7 +254,7 @@ impl Payments {
         let mut groups = Vec::new();
         for group in import.unpaid().chunks(IMPORT_GROUP) {
             let requests = group.iter().cloned().map(Request::new).collect();
-            groups.push(self.offer(requests, Wait::ForRoom).await?);
+            groups.push(self.offer(requests, Wait::ForRoom, None).await?);
         }
         for accepted in groups {
             let mut refusals = self.outcomes(accepted).await?.into_iter().filter_map(Result::err);
@@ -310,7 +329,7 @@ impl Payments {
         request: &Request,
         failure: &mut Option<Refusal>,
     ) -> Reply {
-        if record.content.is_none_or(|paid| paid == request.content()) {
+        if !request.differs_from(record.content) {
             return Ok(record.into());
         }
         failure.clone().map_or(Ok(()), Err)?;

@@ -18,6 +18,11 @@ pub enum Refusal {
     TooLarge,
     #[error("this key belongs to a payment with other data or topics; give each its own key")]
     Conflict,
+    #[error(
+        "this key was sent in order behind one that was refused or has paid something else, so it was not \
+         taken; if it is still wanted, send it again on a new stream"
+    )]
+    Skipped,
     #[error("this payment was cancelled, and will never count; to try again, use a new key")]
     Cancelled,
     #[error("this gateway knows no payment with that key")]
@@ -108,6 +113,7 @@ impl Refusal {
             Self::Starting(_)
             | Self::Behind(_)
             | Self::Importing
+            | Self::Skipped
             | Self::Yielding
             | Self::CutOff
             | Self::NotReady(_)

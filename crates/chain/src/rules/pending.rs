@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidelog_core::Slot;
 
-use crate::data::{KeyHash, Number, Request, Signing};
+use crate::data::{KeyHash, KeyRecord, Number, Request, Signing};
 
 /// About what a pending key takes in memory beside its envelope.
 const OVERHEAD_BYTES: usize = 200;
@@ -136,6 +136,20 @@ impl Pending {
         self.bytes += request.envelope().bytes().len() + OVERHEAD_BYTES;
         self.entries.push_back(Some(Entry { request, taken_at }));
         number
+    }
+
+    /// Takes out the conditional keys behind the first to which `records` give other content. No batch
+    /// that may still count must hold them.
+    pub(super) fn withdraw_behind_conflict(&mut self, records: &[KeyRecord]) {
+        let conflict = |record: &KeyRecord| {
+            let number = self.number_of(record.key)?;
+            self.get(number)?.differs_from(record.content).then_some(number)
+        };
+        let Some(first) = records.iter().filter_map(conflict).min() else { return };
+        let behind = self.within(first..Number::MAX).filter(|(_, it)| it.is_conditional());
+        for key in Vec::from_iter(behind.map(|(_, it)| it.key())) {
+            self.settle(key);
+        }
     }
 
     /// Takes `key` out, if it is pending.

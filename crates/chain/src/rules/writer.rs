@@ -221,6 +221,7 @@ impl Writer {
                 let batch =
                     batch.expect("the reader passes on another's batch only with its bytes");
                 let keys = keys_of(&batch);
+                self.pending.withdraw_behind_conflict(&keys);
                 (batch, keys)
             }
         };

@@ -3,7 +3,7 @@
 //! It kept a file for each in the user's state folder. No gateway knows those keys, and would pay them again.
 
 use std::collections::HashSet;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::io::ErrorKind;
 
 use anyhow::{Context, Result, ensure};
@@ -25,10 +25,9 @@ impl EarlierKeys {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(HashSet::new()),
             listing => listing.and_then(|it| it.map(|entry| Ok(entry?.file_name())).collect()),
         };
-        let mut files: HashSet<_> = files.with_context(|| {
+        let files = files.with_context(|| {
             format!("cannot look for the keys of earlier releases in {}", folder.display())
         })?;
-        files.remove(OsStr::new(state::RUNS));
         Ok(Self { cluster, files })
     }
 

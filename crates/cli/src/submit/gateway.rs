@@ -136,10 +136,12 @@ fn reason(status: Status) -> String {
     cause.map_or_else(|| status.message().into(), ToString::to_string)
 }
 
-/// Groups of payments on one stream, which are answered in order.
+/// Groups of payments on one stream, which are paid and answered in order.
 #[derive(Default)]
 pub(super) struct Submissions {
     unanswered: VecDeque<SubmitRequest>,
+    /// The outcomes of the first payments of the oldest group, which are not sent again.
+    answered: Vec<Outcome>,
     stream: Option<(UnboundedSender<SubmitRequest>, Streaming<SubmitResponse>)>,
 }
 
@@ -150,35 +152,47 @@ impl Submissions {
         self.unanswered.push_back(request);
     }
 
-    /// The final outcomes of the oldest unanswered group, of which there must be one. Nothing is lost
-    /// if this is dropped before it ends.
+    /// The final outcomes of the oldest unanswered group, of which there must be one. They end with the first
+    /// refusal, after which the caller must not go on. Nothing is lost if this is dropped before it ends.
     pub async fn next(&mut self, gateway: &Gateway) -> Result<Vec<Outcome>> {
         let attempt = async || {
-            let outcomes = self.receive(gateway).await;
-            self.stream.take_if(|_| outcomes.is_err());
-            outcomes
+            let received = self.receive(gateway).await;
+            self.stream.take_if(|_| received.is_err());
+            received
         };
-        let outcomes = gateway.insist(attempt).await?;
-        let asked = self.unanswered.pop_front().map_or(0, |request| request.payments.len());
-        ensure!(outcomes.len() == asked, "{} has not answered each payment", gateway.url);
-        Ok(outcomes)
+        gateway.insist(attempt).await?;
+        self.unanswered.pop_front();
+        Ok(std::mem::take(&mut self.answered))
     }
 
-    async fn receive(&mut self, gateway: &Gateway) -> Result<Vec<Outcome>, Status> {
+    async fn receive(&mut self, gateway: &Gateway) -> Result<(), Status> {
         let (_, responses) = match &mut self.stream {
             Some(stream) => stream,
             closed => {
                 let (sender, requests) = unbounded();
                 self.unanswered.iter().for_each(|it| drop(sender.unbounded_send(it.clone())));
-                let responses = gateway.stub.clone().submit(gateway.request(requests)).await?;
+                let responses =
+                    gateway.stub.clone().submit_in_order(gateway.request(requests)).await?;
                 closed.insert((sender, responses.into_inner()))
             }
         };
         let response = responses.message().await?;
         let SubmitResponse { outcomes } = response.ok_or(Status::unavailable("it has hung up"))?;
-        match outcomes.iter().find(|outcome| outcome.state() == State::Unavailable) {
-            Some(outcome) => Err(Status::unavailable(&outcome.detail)),
-            None => Ok(outcomes),
+        let payments = &mut self.unanswered[0].payments;
+        if outcomes.len() != payments.len() {
+            return Err(Status::data_loss("it has not answered each payment"));
         }
+        for (place, outcome) in outcomes.into_iter().enumerate() {
+            let state = outcome.state();
+            if state == State::Unavailable {
+                payments.drain(..place);
+                return Err(Status::unavailable(outcome.detail));
+            }
+            self.answered.push(outcome);
+            if !matches!(state, State::Saved | State::Cancelled) {
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -8,7 +8,6 @@ mod input;
 mod output;
 mod payments;
 mod plain;
-mod turn;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! `submit --key` and `--topic`: paying through a gateway, so that each payment counts once.
 //!
-//! With `--lines`, the N-th line that is not blank has the key K/N. A line that has moved since an earlier
-//! run would so be paid again. Hence no new key is sent until the gateway has recognised all known ones.
+//! With `--lines`, the N-th line that is not blank has the key K/N. A line that has another number in another
+//! run would so be paid again. Hence the lines are submitted in order, and none is paid behind a conflict.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,7 +17,6 @@ use super::earlier_keys::EarlierKeys;
 use super::gateway::{Address, Gateway, Submissions};
 use super::input::{Groups, Input};
 use super::output::Output;
-use super::turn::Turn;
 use crate::read::describe;
 
 /// How many groups of lines may be unanswered, and how many receipts are fetched at once.
@@ -54,7 +53,6 @@ pub(super) struct Payer {
     /// Whether the user chose the key, and so may have run this command before.
     is_repeatable: bool,
     topics: Vec<String>,
-    timeout: Duration,
 }
 
 impl Payer {
@@ -67,7 +65,6 @@ impl Payer {
             key: key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
             cluster,
             topics,
-            timeout,
         })
     }
 
@@ -75,8 +72,6 @@ impl Payer {
         match input {
             Input::One(data) => self.pay_one(&data, output).await,
             Input::Lines(groups) => {
-                let turn = Turn::take(self.cluster.committee.id(), &self.key, self.timeout);
-                let _turn = if self.is_repeatable { Some(turn.await?) } else { None };
                 let outcome = self.pay_lines(groups, &mut output).await;
                 output.finish(outcome)
             }
@@ -101,7 +96,7 @@ impl Payer {
     }
 
     async fn pay_lines(&self, mut groups: Groups, output: &mut Output) -> Result<()> {
-        let (mut run, mut is_repeating) = (Run::default(), self.is_repeatable);
+        let mut run = Run::default();
         let ending = loop {
             let group = tokio::select! {
                 answers = run.submissions.next(&self.gateway), if !run.groups.is_empty() => {
@@ -111,19 +106,10 @@ impl Payer {
                 group = groups.recv(), if run.groups.len() < MOST_GROUPS => group,
             };
             let Some(group) = group else { break Ok(()) };
-            let mut group = match group.and_then(|it| self.envelopes(output.progress.sent, &it)) {
-                Ok(group) => group,
+            match group.and_then(|it| self.envelopes(output.progress.sent, &it)) {
+                Ok(group) => self.send(&mut run, group, output),
                 Err(error) => break Err(error),
-            };
-            if is_repeating {
-                let new = group.split_off(self.known_of(&group).await?);
-                self.send(&mut run, std::mem::replace(&mut group, new), output);
-                is_repeating = group.is_empty();
-                if !is_repeating {
-                    self.drain(&mut run, output).await?;
-                }
             }
-            self.send(&mut run, group, output);
         };
         self.drain(&mut run, output).await?;
         ending?;
@@ -132,22 +118,6 @@ impl Payer {
             "those that are cancelled will never count\nremedy: send them under a new --key; --json names them"
         );
         Ok(())
-    }
-
-    /// How many of `group` the gateway knows. It takes lines in order, so those come first.
-    async fn known_of(&self, group: &[Envelope]) -> Result<usize> {
-        let (mut known, mut unknown) = (0, group.len());
-        // All of a group are mostly known, or none.
-        let mut first_probes = [group.len() - 1, 0].into_iter();
-        while known < unknown {
-            let probe = first_probes.next().unwrap_or(known.midpoint(unknown));
-            let found = self.gateway.look_up(key(&group[probe])).await;
-            match found.map_err(|error| self.in_doubt(error))? {
-                Some(_) => known = probe + 1,
-                None => unknown = probe,
-            }
-        }
-        Ok(known)
     }
 
     fn send(&self, run: &mut Run, group: Vec<Envelope>, output: &mut Output) {

@@ -8,8 +8,9 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::gateway::harness::{start, start_in};
+use crate::gateway::harness::{App, send, start, start_in};
 use crate::harness::{Cluster, Process, until};
+use crate::signing::block_on;
 
 fn read(cluster: &Cluster, more: &[&str]) -> Vec<Value> {
     let read = cluster.ok(&[&["read", "--current", "--json"], more].concat());
@@ -109,39 +110,47 @@ fn lines_that_have_moved_since_the_last_run_are_not_paid_again() {
     assert_eq!(paid(&cluster), Vec::from_iter(text.lines().chain(["pay carol"])));
 }
 
-/// Starts a run, and has a second with the folder `state` send a longer text while the first is under way.
-/// The first then gets a text with one more line. Returns what the second said.
-fn overlap(cluster: &Cluster, state: &str) -> String {
-    let _gateway = start(cluster, &[]);
-    let mut first = Process(cluster.command(&lines("k")).stdin(Stdio::piped()).spawn().unwrap());
-    let mut input = first.0.stdin.take().unwrap();
-    input.write_all(b"pay a\n").unwrap();
-    until("the first line counts", || paid(cluster) == ["pay a"]);
+#[test]
+fn runs_with_other_lines_at_once_pay_no_line_twice_through_one_gateway_or_two() {
+    for has_two in [false, true] {
+        let cluster = Cluster::running(4);
+        let (gateway, own) = start(&cluster, &[]);
+        let (_copy, other) = start_in(&cluster, "copy", 1, &[]);
+        let mut first =
+            Process(cluster.command(&lines("k")).stdin(Stdio::piped()).spawn().unwrap());
+        let mut input = first.0.stdin.take().unwrap();
+        input.write_all(b"pay a\n").unwrap();
+        until("the first line counts", || paid(&cluster) == ["pay a"]);
 
-    fs::write(cluster.path("text"), "pay a\npay c\n").unwrap();
-    let mut second = cluster.command(&["submit", "--lines", "text", "--key", "k", "--timeout"]);
-    let timeout = if state == "state" { "1" } else { "120" };
-    let said = second.arg(timeout).env("TIDELOG_STATE", state).output().unwrap().stderr;
-    input.write_all(b"pay b\npay c\n").unwrap();
-    drop(input);
-    first.0.wait().unwrap();
-    String::from_utf8(said).unwrap()
+        // A gateway that is held up takes the first run's lines before it learns of the second's.
+        if has_two {
+            gateway.signal(Signal::STOP);
+        }
+        let address = if has_two { &other.address } else { &own.address };
+        cluster.piped(&[&lines("k")[..], &["--gateway", address]].concat(), b"pay a\npay c\n");
+        input.write_all(b"pay b\npay c\n").unwrap();
+        drop(input);
+        if has_two {
+            (0..4).for_each(|node| cluster.signal(node, Signal::STOP));
+            gateway.signal(Signal::CONT);
+            let status =
+                || block_on(send(App::at(own.address.clone()).get("/v1/transactions/k%2F2")));
+            until("the moved line is pending", || status().1["state"] == "pending");
+            (0..4).for_each(|node| cluster.signal(node, Signal::CONT));
+        }
+        assert_eq!(first.0.wait().unwrap().code(), Some(1));
+        cluster.ok(&["submit", "last", "--key", "last", "--timeout", "120"]);
+        assert_eq!(paid(&cluster), ["pay a", "pay c", "last"]);
+    }
 }
 
 #[test]
-fn a_run_sends_nothing_while_another_with_its_key_is_under_way() {
+fn a_run_with_fewer_topics_is_a_retry_and_pays_the_lines_that_it_adds() {
     let cluster = Cluster::running(4);
-    let said = overlap(&cluster, "state");
-    assert_eq!(paid(&cluster), ["pay a", "pay b", "pay c"]);
-    assert!(said.contains("another run with the key k"), "{said}");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn runs_with_other_lines_on_two_machines_at_once_pay_no_line_twice() {
-    let cluster = Cluster::running(4);
-    overlap(&cluster, "another-machine");
-    assert_eq!(paid(&cluster).iter().filter(|it| *it == "pay c").count(), 1, "known issue");
+    let _gateway = start(&cluster, &[]);
+    cluster.piped(&[&lines("k")[..], &["--topic", "alice"]].concat(), b"pay a\n");
+    cluster.piped(&lines("k"), b"pay a\npay b\n");
+    assert_eq!(paid(&cluster), ["pay a", "pay b"]);
 }
 
 #[test]

@@ -7,13 +7,14 @@ use tidelog_chain::{KeyHash, Request, Role};
 use tidelog_core::{Slot, ValidatorId};
 use tokio::sync::oneshot;
 
+use super::sequence::Sequence;
 use crate::Refusal;
 use crate::folder::{Record, Usage};
 
 pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
 
 pub enum Message {
-    Offer(Arc<Vec<Request>>, Reply<Offered>),
+    Offer(Arc<Vec<Request>>, Option<Sequence>, Reply<Offered>),
     Status(KeyHash, Reply<Option<Known>>),
     Claim(Reply<()>),
     /// Asks for the chain to be read. The reply is the folder's clock.
@@ -40,7 +41,8 @@ pub struct Offered {
 pub struct Settled {
     /// Its place among the requests.
     pub place: usize,
-    pub record: Record,
+    /// `None` if the key was conditional, and has been withdrawn.
+    pub record: Option<Record>,
     /// What was pending, if another copy has paid something else under the key.
     pub other: Option<Box<Request>>,
 }

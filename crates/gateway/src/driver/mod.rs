@@ -8,6 +8,7 @@
 mod calls;
 mod merging;
 mod messages;
+mod sequence;
 mod session;
 mod waiting;
 
@@ -20,6 +21,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use self::messages::Message;
 pub use self::messages::{Condition, Known, Offered, Settled, State};
+pub use self::sequence::Sequence;
 use self::session::Session;
 pub use self::session::Setup;
 use crate::{Error, Refusal};
@@ -50,8 +52,12 @@ impl Handle {
     }
 
     /// Takes those of `requests` that have new keys. It takes none if it says that it is busy or starting.
-    pub async fn offer(&self, requests: Arc<Vec<Request>>) -> Result<Offered, Refusal> {
-        self.call(|reply| Message::Offer(requests, reply)).await
+    pub async fn offer(
+        &self,
+        requests: Arc<Vec<Request>>,
+        sequence: Option<Sequence>,
+    ) -> Result<Offered, Refusal> {
+        self.call(|reply| Message::Offer(requests, sequence, reply)).await
     }
 
     /// What is known of `key`. If that is pending, it is durable.

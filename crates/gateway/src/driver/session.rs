@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use super::calls::{Calls, News};
 use super::merging::MergeThread;
 use super::messages::{Condition, Known, Message, Offered, State};
+use super::sequence::Sequence;
 use super::waiting::Waiting;
 use crate::folder::{Folder, Limits, Owner};
 use crate::metrics::Metrics;
@@ -141,9 +142,9 @@ impl Session {
     fn handle(&mut self, message: Message) -> Result<(), Error> {
         let release: Release = match message {
             // Its application has given up, perhaps long ago, while the disk hung.
-            Message::Offer(_, reply) if reply.is_closed() => return Ok(()),
-            Message::Offer(requests, reply) => {
-                let offered = self.offer(&requests)?;
+            Message::Offer(.., reply) if reply.is_closed() => return Ok(()),
+            Message::Offer(requests, sequence, reply) => {
+                let offered = self.offer(&requests, sequence)?;
                 Box::new(|| drop(reply.send(offered)))
             }
             Message::Status(key, reply) => {
@@ -164,7 +165,11 @@ impl Session {
         Ok(())
     }
 
-    fn offer(&mut self, requests: &[Request]) -> Result<Result<Offered, Refusal>, Error> {
+    fn offer(
+        &mut self,
+        requests: &[Request],
+        sequence: Option<Sequence>,
+    ) -> Result<Result<Offered, Refusal>, Error> {
         let (now, state) = (self.now(), self.state());
         let obstacle = state.obstacle().or(state.is_busy().then_some(Refusal::Busy));
         let absent_at = self.folder.tip().map_or(Digest::ZERO, |tip| tip.hash);
@@ -173,6 +178,9 @@ impl Session {
         for (place, request) in requests.iter().enumerate() {
             if self.payer.pending().number_of(request.key()).is_none() {
                 let answer = match (self.look_up(request.key())?, &obstacle) {
+                    (Ok(None), _) if sequence.as_ref().is_some_and(Sequence::is_stopped) => {
+                        Some(Err(Refusal::Skipped))
+                    }
                     (Ok(None), Some(wait @ (Refusal::Busy | Refusal::Starting(_)))) => {
                         return Ok(Err(wait.clone()));
                     }
@@ -180,6 +188,8 @@ impl Session {
                     (found, _) => found.transpose(),
                 };
                 if let Some(answer) = answer {
+                    let is_own = matches!(answer, Ok(Known::Settled(it)) if !request.differs_from(it.content));
+                    sequence.iter().filter(|_| !is_own).for_each(Sequence::stop);
                     answers.push(answer.map_err(Box::new));
                     continue;
                 }
@@ -187,7 +197,7 @@ impl Session {
             let number = match self.payer.handle_request(now, request, absent_at) {
                 Admission::Pending(number) => number,
                 Admission::New(number) => {
-                    self.folder.take(request.envelope());
+                    self.folder.take(request);
                     taken += 1;
                     number
                 }
@@ -202,10 +212,11 @@ impl Session {
                 waiters.push((place, number, pending.clone()));
                 answers.push(Ok(Known::Pending));
             } else {
+                sequence.iter().for_each(Sequence::stop);
                 answers.push(Err(Box::new(Refusal::Conflict)));
             }
         }
-        Ok(Ok(Offered { answers, taken, settled: self.waiting.add(waiters) }))
+        Ok(Ok(Offered { answers, taken, settled: self.waiting.add(waiters, sequence) }))
     }
 
     fn status(&mut self, key: KeyHash) -> Result<Result<Option<Known>, Refusal>, Error> {

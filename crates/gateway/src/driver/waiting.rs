@@ -4,6 +4,7 @@ use tidelog_chain::{Number, Pending, Request};
 use tokio::sync::oneshot;
 
 use super::messages::Settled;
+use super::sequence::Sequence;
 use crate::Error;
 use crate::folder::Folder;
 
@@ -15,6 +16,7 @@ struct Group {
     /// The lowest number among those.
     first: Number,
     settled: Vec<Settled>,
+    sequence: Option<Sequence>,
     reply: oneshot::Sender<Vec<Settled>>,
 }
 
@@ -22,10 +24,14 @@ struct Group {
 pub struct Waiting(Vec<Group>);
 
 impl Waiting {
-    pub fn add(&mut self, open: Vec<Waiter>) -> oneshot::Receiver<Vec<Settled>> {
+    pub fn add(
+        &mut self,
+        open: Vec<Waiter>,
+        sequence: Option<Sequence>,
+    ) -> oneshot::Receiver<Vec<Settled>> {
         let (reply, receiver) = oneshot::channel();
         match lowest(&open) {
-            Some(first) => self.0.push(Group { open, first, settled: Vec::new(), reply }),
+            Some(first) => self.0.push(Group { open, first, settled: Vec::new(), sequence, reply }),
             None => drop(reply.send(Vec::new())),
         }
         receiver
@@ -40,8 +46,9 @@ impl Waiting {
     ) -> Result<(), Error> {
         for group in self.0.iter_mut().filter(|it| !in_order || pending.get(it.first).is_none()) {
             for (place, _, request) in group.open.extract_if(.., |it| pending.get(it.1).is_none()) {
-                let record = folder.get(request.key())?.expect("a settled key is in the index");
-                let differs = record.content.is_some_and(|it| it != request.content());
+                let record = folder.get(request.key())?;
+                let differs = record.is_none_or(|it| request.differs_from(it.content));
+                group.sequence.iter().filter(|_| differs).for_each(Sequence::stop);
                 group.settled.push(Settled {
                     place,
                     record,

@@ -34,8 +34,9 @@ struct Entry {
     owner: Owner,
     clock: Duration,
     progress: Progress,
-    /// The envelopes of the keys that were taken since the last entry. They have the highest numbers.
-    taken: Vec<Bytes>,
+    /// The envelopes of the keys that were taken since the last entry, and whether each is conditional.
+    /// They have the highest numbers.
+    taken: Vec<(Bytes, bool)>,
     signings: Vec<Signing>,
 }
 
@@ -56,7 +57,7 @@ pub struct Journal {
     open_number: u32,
     progress: Progress,
     clock: Duration,
-    taken: Vec<Bytes>,
+    taken: Vec<(Bytes, bool)>,
     signings: Vec<Signing>,
 }
 
@@ -99,8 +100,11 @@ impl Journal {
             closed.push_back(Closed { number, bytes, next_number });
         }
         let pending = progress.pending.iter().flat_map(|it| envelopes.range(it.clone()));
-        let request = |(number, bytes): (&Number, &Bytes)| {
-            Some((*number, Request::new(Envelope::parse(bytes.clone())?)))
+        let request = |(number, (bytes, is_conditional)): (&Number, &(Bytes, bool))| {
+            Some((
+                *number,
+                Request::new(Envelope::parse(bytes.clone())?).conditional(*is_conditional),
+            ))
         };
         let Progress { next_number, absent_before, .. } = progress;
         let requests = pending.filter_map(request).collect();
@@ -125,8 +129,8 @@ impl Journal {
         self.closed.iter().map(|it| it.bytes).chain(self.open.as_ref().map(Appender::size)).sum()
     }
 
-    pub fn take(&mut self, envelope: &Envelope) {
-        self.taken.push(envelope.bytes().clone());
+    pub fn take(&mut self, request: &Request) {
+        self.taken.push((request.envelope().bytes().clone(), request.is_conditional()));
     }
 
     pub fn sign(&mut self, signing: Signing) {

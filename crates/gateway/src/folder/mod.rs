@@ -25,8 +25,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_chain::{Backlog, KeyHash, Link, Pending, Signing, Tip};
-use tidelog_core::{Ack, Envelope, OrderProof};
+use tidelog_chain::{Backlog, KeyHash, Link, Pending, Request, Signing, Tip};
+use tidelog_core::{Ack, OrderProof};
 use tidelog_store::Disk;
 
 use self::frames::Files;
@@ -133,9 +133,13 @@ impl Folder {
         let history = History::open(files, owner, needed, run_bytes)?;
         let (files, usage) = (files.clone(), Usage::default());
         let mut folder = Self { files, owner, limits, journal, history, usage };
+        // The history can be ahead of the journal, which then lacks the withdrawals too.
+        let mut has_conflict = false;
         for (number, request) in std::mem::take(&mut backlog.requests) {
-            if folder.get(request.key())?.is_none() {
-                backlog.requests.push((number, request));
+            match folder.get(request.key())? {
+                Some(record) => has_conflict |= request.differs_from(record.content),
+                None if has_conflict && request.is_conditional() => {}
+                None => backlog.requests.push((number, request)),
             }
         }
         folder.measure(folder.clock())?;
@@ -168,8 +172,8 @@ impl Folder {
     }
 
     /// Adds the key that has just become pending.
-    pub fn take(&mut self, envelope: &Envelope) {
-        self.journal.take(envelope);
+    pub fn take(&mut self, request: &Request) {
+        self.journal.take(request);
     }
 
     /// Adds a batch that has just been signed.

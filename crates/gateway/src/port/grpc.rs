@@ -28,6 +28,7 @@ use super::shared::Shared;
 use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::api::{self, DESCRIPTORS};
+use crate::driver::Sequence;
 use crate::payments::{Outcome, Status};
 use crate::reads::{self, Cursor, Page};
 
@@ -42,7 +43,11 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
     };
     let (method, built) = (|name| format!("/{SERVICE_NAME}/{name}"), "the schemas were compiled");
     let methods = axum::Router::new()
-        .route(&method("Submit"), post(submit))
+        .route(&method("Submit"), post(|shared, body| submit(shared, body, None)))
+        .route(
+            &method("SubmitInOrder"),
+            post(|shared, body| submit(shared, body, Some(Sequence::default()))),
+        )
         .route(&method("GetTransaction"), post(get_transaction))
         .route(&method("Read"), post(read))
         .route(&method("{*other}"), post(async || Failed(Refusal::Method)))
@@ -55,9 +60,13 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
         .into_axum_router()
 }
 
-async fn submit(State(shared): State<Arc<Shared>>, body: Body) -> Result<Response, Failed> {
+async fn submit(
+    State(shared): State<Arc<Shared>>,
+    body: Body,
+    sequence: Option<Sequence>,
+) -> Result<Response, Failed> {
     let place = shared.streams.clone().try_acquire_owned().map_err(|_| Refusal::Busy)?;
-    Ok(respond(intake::respond_to(body, shared.payments()?.clone(), place)))
+    Ok(respond(intake::respond_to(body, shared.payments()?.clone(), place, sequence)))
 }
 
 async fn get_transaction(

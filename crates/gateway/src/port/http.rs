@@ -104,7 +104,7 @@ async fn submit(
     drop((data, headers));
 
     let pay = async {
-        let accepted = payments.accept(vec![draft], Wait::Briefly).await?;
+        let accepted = payments.accept(vec![draft], Wait::Briefly, None).await?;
         drop(room);
         payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
         // The first answer too is made from the disk, so that all later ones are the same.

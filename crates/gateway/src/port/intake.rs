@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Refusal;
 use crate::api::{self, State};
+use crate::driver::Sequence;
 use crate::payments::{Accepted, Outcome, Payments, Reply, Wait};
 use crate::request::{self, REQUEST_BYTES, REQUEST_PAYMENTS};
 
@@ -56,6 +57,7 @@ pub fn respond_to(
     body: Body,
     payments: Payments,
     place: OwnedSemaphorePermit,
+    sequence: Option<Sequence>,
 ) -> impl Stream<Item = Result<api::SubmitResponse, Refusal>> {
     // Each group in it holds room for its payments.
     let (groups, mut waiting) = mpsc::unbounded_channel();
@@ -64,9 +66,10 @@ pub fn respond_to(
         let (sender, requests) = mpsc::channel(GATHERED);
         // What has arrived before a bad request is still paid.
         let received = async { Ok(receive(body, sender).await) };
+        let taken = take(&taker, sequence.as_ref(), requests, &groups);
         tokio::select! {
             () = groups.closed() => {}
-            both = futures::future::try_join(received, take(&taker, requests, &groups)) => {
+            both = futures::future::try_join(received, taken) => {
                 let _ = both.and_then(|(received, ())| received).map_err(|why| groups.send(Err(why)));
             }
         }
@@ -94,15 +97,17 @@ async fn receive(body: Body, requests: mpsc::Sender<Request>) -> Result<(), Refu
 /// Accepts all requests that wait, again and again.
 async fn take(
     payments: &Payments,
+    sequence: Option<&Sequence>,
     mut waiting: mpsc::Receiver<Request>,
     groups: &mpsc::UnboundedSender<Result<Group, Refusal>>,
 ) -> Result<(), Refusal> {
     let room = Arc::new(Semaphore::new(UNANSWERED as usize));
+    let mut drafter = Drafter { payments, is_in_order: sequence.is_some(), has_refused: false };
     while let Some(first) = waiting.recv().await {
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
         let mut bad_request = None;
         while let Some((request, charge)) = next {
-            let request = match draft_all(payments, request) {
+            let request = match drafter.draft_all(request) {
                 Ok(request) => request,
                 Err(why) => {
                     bad_request = Some(why);
@@ -118,7 +123,7 @@ async fn take(
         if !requests.is_empty() {
             let room = room.clone().acquire_many_owned(count as u32).await.expect("it stays open");
             let drafts = requests.iter_mut().flat_map(|request| request.drafts.drain(..));
-            let accepted = payments.accept(drafts.collect(), Wait::ForRoom).await?;
+            let accepted = payments.accept(drafts.collect(), Wait::ForRoom, sequence).await?;
             let requests = requests.into_iter().map(|request| request.refusals).collect();
             let _ = groups.send(Ok(Group { requests, accepted, room }));
         }
@@ -127,14 +132,32 @@ async fn take(
     Ok(())
 }
 
-fn draft_all(payments: &Payments, request: Bytes) -> Result<Drafted, Refusal> {
-    let decoded = request::payments(request)?;
-    let (mut drafts, mut refusals) = (Vec::new(), Vec::with_capacity(decoded.len()));
-    for payment in decoded {
-        let draft = payment.and_then(|it| payments.draft(&it.key, &it.topics, &it.data));
-        refusals.push(draft.map(|draft| drafts.push(draft)).err().map(Box::new));
+/// Checks the payments of one stream.
+struct Drafter<'a> {
+    payments: &'a Payments,
+    is_in_order: bool,
+    has_refused: bool,
+}
+
+impl Drafter<'_> {
+    fn draft_all(&mut self, request: Bytes) -> Result<Drafted, Refusal> {
+        let decoded = request::payments(request)?;
+        let (mut drafts, mut refusals) = (Vec::new(), Vec::with_capacity(decoded.len()));
+        for payment in decoded {
+            let draft = payment.and_then(|it| self.draft(&it));
+            self.has_refused |= draft.is_err();
+            refusals.push(draft.map(|draft| drafts.push(draft)).err().map(Box::new));
+        }
+        Ok(Drafted { drafts, refusals })
     }
-    Ok(Drafted { drafts, refusals })
+
+    fn draft(&self, payment: &api::Payment) -> Result<tidelog_chain::Request, Refusal> {
+        let draft = self.payments.draft(&payment.key, &payment.topics, &payment.data)?;
+        if self.is_in_order && self.has_refused {
+            return Err(Refusal::Skipped);
+        }
+        Ok(draft.conditional(self.is_in_order))
+    }
 }
 
 /// The responses of a group, each of which is made only when it can be sent.

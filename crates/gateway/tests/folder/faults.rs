@@ -88,3 +88,29 @@ fn power_cuts_failed_syncs_and_a_full_disk_can_follow_each_other() {
         run_to_the_end(&disk, &mut log, &mut told, end);
     }
 }
+
+#[test]
+fn conditional_keys_behind_another_copys_conflict_are_not_paid_wherever_the_power_is_cut() {
+    for changes in 0.. {
+        let (disk, mut log) = (memory(changes), Log::new());
+        let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+        gateway.finish(&mut log).unwrap();
+        gateway.is_in_order = true;
+        gateway.take(0..5, 100).unwrap();
+        gateway.is_in_order = false;
+        gateway.take([5], 100).unwrap();
+        let mut rival = Gateway::open(&memory(0), SMALL).unwrap();
+        rival.pay(&mut log, 0..1, 100).unwrap();
+        rival.pay(&mut log, 2..3, 99).unwrap();
+
+        disk.cut_power_after(changes);
+        let has_lasted = gateway.finish(&mut log).is_ok();
+        drop(gateway);
+        disk.power_cut();
+        Gateway::open(&disk, SMALL).unwrap().finish(&mut log).unwrap();
+        assert_eq!(Vec::from_iter(log.positions.into_keys()), [0, 1, 2, 5], "after {changes}");
+        if has_lasted {
+            break;
+        }
+    }
+}

@@ -104,6 +104,8 @@ pub struct Gateway {
     pub folder: Folder,
     pub payer: Payer,
     pub now: Duration,
+    /// Whether the keys that it takes are conditional.
+    pub is_in_order: bool,
     actions: VecDeque<Action>,
 }
 
@@ -121,18 +123,19 @@ impl Gateway {
             seed: Digest::of(&disk.changes().to_be_bytes()),
         };
         let payer = Payer::new(now, config, folder.tip(), backlog);
-        Ok(Self { folder, payer, now, actions: VecDeque::new() })
+        Ok(Self { folder, payer, now, is_in_order: false, actions: VecDeque::new() })
     }
 
     /// Takes those of `keys` that are new, each with `bytes` of data, and sends nothing.
     pub fn take(&mut self, keys: impl IntoIterator<Item = u32>, bytes: usize) -> Result<(), Error> {
         for key in keys {
             let envelope = Envelope::payment(key.to_string().as_bytes(), ["t"], &vec![7; bytes]);
-            let (request, tip) = (Request::new(envelope.unwrap()), self.folder.tip().unwrap());
+            let request = Request::new(envelope.unwrap()).conditional(self.is_in_order);
+            let tip = self.folder.tip().unwrap();
             if self.folder.get(hash(key))?.is_none()
                 && let Admission::New(_) = self.payer.handle_request(self.now, &request, tip.hash)
             {
-                self.folder.take(request.envelope());
+                self.folder.take(&request);
             }
         }
         self.round()?;
