@@ -38,7 +38,12 @@ had stopped, and a seal with a true MAC that the folder has not made shows that 
 
 A folder that lacks keys may also lack the word that one of its pending payments had expired. It therefore pays none of them unasked.
 
-**What remains.** 77a5a8b made no seals, so its backups pass, as they did under that release. So does a machine that was resumed with its memory and stopped again before it had read
+77a5a8b made no seals, and we first called its backups undetectable. They are, since a stranger can write the very bytes that the original would have. But the question was wrong: a retry needs to know
+only whether payees have booked this key with this data, and not who sent it. So that import always reads the outbox's topic from its last settlement on, and keeps the position of each unknown payment under a hash
+of its key and data. A retry that matches fetches the receipt, and adopts it. Nothing else does, so a planted key can neither be called saved unasked nor block a payment with other data. To refuse the folder instead
+would have let one planted payment stop any upgrade. The price is that a backup cannot give 422 for a key that it lacks, and that any such payment leaves the pending keys to their retries.
+
+**What remains.** A machine under 190bdfcc passes that was resumed with its memory and stopped again before it had read
 its original's seals, if it has reached their numbers. And a missing key that had expired has left nothing in the log, so its retry would be paid.
 
 ## `submit --key`

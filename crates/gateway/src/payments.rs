@@ -116,7 +116,8 @@ impl Payments {
                 earlier.push((place, Err(Refusal::Skipped.into())));
                 continue;
             }
-            let known = import.decided(request.envelope()).await;
+            let is_unused = async { Ok(self.driver.status(request.key()).await?.is_none()) };
+            let known = import.decided(request.envelope(), is_unused).await;
             let answers =
                 |known: earlier::Known| known.answers(request.envelope()).then_some(known.fate);
             match known.map(|known| known.map(answers)) {

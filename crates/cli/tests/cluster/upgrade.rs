@@ -184,13 +184,30 @@ async fn a_backup_of_an_earlier_outbox_pays_no_key_again_and_none_unasked() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_backup_of_an_outbox_without_seals_pays_no_key_again() {
     let cluster = upgraded("77a5a8b");
     emptied(&cluster, ["settled", "pending"]);
+    let (killed, app) = gateway(&cluster);
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    drop(killed);
+    for _start in 0..2 {
+        assert_retries_count_once(&cluster).await;
+    }
+}
+
+/// To an outbox that does not know them, its original's payments are just what a stranger could have planted.
+#[tokio::test]
+async fn a_payment_in_the_name_of_an_outbox_without_seals_answers_for_nothing_else() {
+    let cluster = upgraded("77a5a8b");
+    emptied(&cluster, ["settled", "pending"]);
     let (_gateway, app) = gateway(&cluster);
-    let first = position(&earlier_answers(&cluster)["settled"]);
-    assert_eq!(position(&pay(&app, "settled").await), first, "known issue");
+    assert_eq!(insist(app.get("/v1/transactions/settled")).await.0, 404);
+    for (key, topics, data) in
+        [("settled", "?topic=bob", "other data"), ("in-the-log", "?topic=carol", "pay in-the-log")]
+    {
+        assert!(verify(&cluster, &app.pay(key, topics, data).await).contains("paid by payer-0"));
+    }
+    assert_eq!(insist(app.post("settled", "?topic=bob", "pay settled")).await.0, 422);
 }
 
 #[test]

@@ -51,8 +51,27 @@ impl Import {
         known.map_or_else(|| readiness.map(|()| None), |known| Ok(Some(known)))
     }
 
-    /// The payment with the key of `request`. It waits for the search if that has a say in it.
-    pub async fn decided(&self, request: &Envelope) -> Result<Option<Known>, Refusal> {
+    /// The payment with the key of `request`. It waits for the search if that has a say in it. A payment that
+    /// only the log has stands for the key if it is the one that is asked for, and the key `is_unused` since.
+    pub async fn decided(
+        &self,
+        request: &Envelope,
+        is_unused: impl Future<Output = Result<bool, Refusal>>,
+    ) -> Result<Option<Known>, Refusal> {
+        let known = self.after_search(request).await?;
+        let strays = self.earlier.strays(request);
+        if known.is_none() && !strays.is_empty() && is_unused.await? {
+            for position in strays {
+                let (stray, wanted) = (self.client.receipt(position).await?, request.clone());
+                if self.blocking(move |earlier| earlier.adopt(stray, &wanted)).await? {
+                    return self.after_search(request).await;
+                }
+            }
+        }
+        Ok(known)
+    }
+
+    async fn after_search(&self, request: &Envelope) -> Result<Option<Known>, Refusal> {
         let mut searched = self.searched.subscribe();
         loop {
             match self.look_up(request.key(), Some(request)).await {

@@ -2,7 +2,7 @@
 //!
 //! The list is held in memory, at 16 bytes for each key, so that a new key costs no read of the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -40,6 +40,8 @@ enum Record {
     /// Payments without a settlement, each with its position if the log has it.
     Unsettled(Vec<(Bytes, Option<Position>)>),
     Reached(Step),
+    /// [Strays](Earlier::strays), by the hash of their key and data.
+    Strays(Vec<(u64, Position)>),
 }
 
 /// How far the import has come.
@@ -57,8 +59,17 @@ pub(super) enum Step {
 pub(super) struct Search {
     /// Those that may hold an unsettled payment.
     pub slots: Option<Range<Slot>>,
-    /// Whether they may also hold keys that the outbox does not know.
-    lacks_keys: bool,
+    /// Whether they also hold keys that the outbox does not know.
+    lacks_keys: Lacks,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Lacks {
+    #[default]
+    No,
+    /// It has no seals, so a payment in its name may be its original's or a stranger's.
+    Perhaps,
+    Yes,
 }
 
 impl Search {
@@ -67,10 +78,10 @@ impl Search {
         *slots = slots.start.min(more.start)..slots.end.max(more.end);
     }
 
-    /// Makes it take every payment that the outbox lacks, of those that were valid in `slot` or later.
-    pub fn include_missing(&mut self, slot: Slot) {
+    /// Makes it look for every payment that the outbox lacks, of those that were valid in `slot` or later.
+    pub fn include_missing(&mut self, slot: Slot, lacks_keys: Lacks) {
         self.include(slot.minus(Validity::LONGEST.into())..Slot(u64::MAX));
-        self.lacks_keys = true;
+        self.lacks_keys = self.lacks_keys.max(lacks_keys);
     }
 }
 
@@ -99,8 +110,7 @@ pub struct Known {
 impl Known {
     /// Whether `request` is a retry of it: it has the same data, and names no other topic.
     pub fn answers(&self, request: &Envelope) -> bool {
-        let has = |topic| self.payment.topics().any(|it| it == topic);
-        request.data() == self.payment.data() && request.topics().all(has)
+        answers(&self.payment, request)
     }
 
     /// Its receipt, if the outbox holds one. That of any other saved payment comes from the log.
@@ -128,6 +138,7 @@ struct Progress {
     step: Option<Step>,
     /// By each of their names, and then by key.
     unsettled: BTreeMap<(u64, Vec<u8>), (Payment, Option<Position>)>,
+    strays: BTreeSet<(u64, Position)>,
 }
 
 impl Progress {
@@ -143,6 +154,7 @@ impl Progress {
                     }
                 }
             }
+            Record::Strays(strays) => self.strays.extend(strays),
             Record::Begun | Record::Settled(..) => {}
         }
     }
@@ -205,8 +217,39 @@ impl Earlier {
 
     /// Whether no key can be called new until the search has ended.
     pub fn may_lack_keys(&self) -> bool {
-        let step = &self.progress.lock().step;
-        matches!(step, Some(Step::Unchecked(..) | Step::Listed(Search { lacks_keys: true, .. })))
+        self.lacks_keys() != Lacks::No
+    }
+
+    fn lacks_keys(&self) -> Lacks {
+        match &self.progress.lock().step {
+            Some(Step::Unchecked(..)) => Lacks::Perhaps,
+            Some(Step::Listed(search)) => search.lacks_keys,
+            _ => Lacks::No,
+        }
+    }
+
+    /// Where a *stray* may answer `request`, earliest first. That is a payment in the outbox's name, which the
+    /// outbox does not know, and which a stranger may have made.
+    pub(super) fn strays(&self, request: &Envelope) -> Vec<Position> {
+        let strays = &self.progress.lock().strays;
+        if strays.is_empty() {
+            return Vec::new();
+        }
+        let name = stray_name(request.key(), &request.data());
+        let named = strays.range((name, Position::default())..).take_while(|it| it.0 == name);
+        named.map(|(_, position)| *position).collect()
+    }
+
+    /// Makes a stray one of the outbox's payments, if it answers `request`. Payees have booked it, whoever made it.
+    pub(super) fn adopt(&self, stray: Receipt, request: &Envelope) -> Result<bool, ImportError> {
+        let position = Some(stray.position());
+        let payment = Payment::parse(stray.transaction);
+        let Some(payment) = payment.filter(|it| has_key(it, request.key()) && answers(it, request))
+        else {
+            return Ok(false);
+        };
+        self.write(Record::Unsettled(vec![(payment.bytes().clone(), position)]))?;
+        Ok(true)
     }
 
     /// The payment with `key`. Earlier releases took outer spaces and quotes for part of a key, and such a
@@ -220,9 +263,7 @@ impl Earlier {
         let settled = names.iter().flat_map(|name| self.rows_of(*name)).map(|row| self.read(row));
         let mut found = settled.collect::<Result<Vec<_>, _>>()?;
         found.extend(names.into_iter().flat_map(|name| self.unsettled(name)));
-        found.retain(|it| {
-            it.payment.key() == key || alias(it.payment.key()).as_deref() == Some(key)
-        });
+        found.retain(|it| has_key(&it.payment, key));
         Ok(found.into_iter().min_by_key(|it| {
             let is_other = request.is_some_and(|request| !it.answers(request));
             (it.payment.key() != key, is_other, it.fate == Fate::Expired)
@@ -287,16 +328,24 @@ impl Earlier {
 
     /// Takes note of a valid copy of `payment`. Copies must come in the log's order.
     pub(super) fn note(&self, position: Position, payment: Payment) -> Result<(), ImportError> {
-        let is_missing = self.may_lack_keys() && payment.topics().any(|it| it == self.topic);
+        let is_named = payment.topics().any(|it| it == self.topic);
+        let lacks_keys = if is_named { self.lacks_keys() } else { Lacks::No };
         let is_news =
             match self.get(payment.key(), None)?.filter(|it| it.payment.key() == payment.key()) {
                 // Seals and salts were added when it was sent, so it may have more topics than its draft.
                 Some(Known { fate: Fate::Undecided, payment: draft, .. }) => {
                     let has = |topic| payment.topics().any(|it| it == topic);
-                    is_missing || (draft.data() == payment.data() && draft.topics().all(has))
+                    lacks_keys == Lacks::Yes
+                        || (draft.data() == payment.data() && draft.topics().all(has))
                 }
                 Some(_) => false,
-                None => is_missing,
+                None if lacks_keys == Lacks::Perhaps => {
+                    let keys =
+                        [Some(payment.key().into()), alias(payment.key())].into_iter().flatten();
+                    let strays = keys.map(|key| (stray_name(&key, &payment.data()), position));
+                    return Ok(self.add(Record::Strays(strays.collect()))?);
+                }
+                None => lacks_keys == Lacks::Yes,
             };
         if is_news {
             self.add(Record::Unsettled(vec![(payment.bytes().clone(), Some(position))]))?;
@@ -310,7 +359,8 @@ impl Earlier {
 
     /// An outbox that lacks keys may also lack the word that a payment has expired. So it pays only on a retry.
     pub(super) fn mark_searched(&self) -> Result<(), ImportError> {
-        let step = if self.may_lack_keys() { Step::Paid } else { Step::Searched };
+        let is_suspect = self.lacks_keys() == Lacks::Yes || !self.progress.lock().strays.is_empty();
+        let step = if is_suspect { Step::Paid } else { Step::Searched };
         Ok(self.write(Record::Reached(step))?)
     }
 
@@ -378,17 +428,32 @@ fn list(
     }
     let mut search = Search::default();
     payments.into_values().filter_map(|(_, slots)| slots).for_each(|slots| search.include(slots));
-    gap.into_iter().for_each(|slot| search.include_missing(slot));
+    gap.into_iter().for_each(|slot| search.include_missing(slot, Lacks::Yes));
     log.push(&Record::Reached(match label.sealer.clone() {
         Some(sealer) => Step::Unchecked(search, sealer, seals),
-        None if search.slots.is_some() => Step::Listed(search),
-        None => Step::Searched,
+        None => {
+            search.include_missing(reached, Lacks::Perhaps);
+            Step::Listed(search)
+        }
     }))?;
     log.sync()
 }
 
 fn hash(key: &[u8]) -> u64 {
     u64::from_be_bytes(*Digest::of(key).0.first_chunk().expect("a digest is longer"))
+}
+
+fn stray_name(key: &[u8], data: &[u8]) -> u64 {
+    hash(&[&Digest::of(data).0, key].concat())
+}
+
+fn has_key(payment: &Payment, key: &[u8]) -> bool {
+    payment.key() == key || alias(payment.key()).as_deref() == Some(key)
+}
+
+fn answers(payment: &Payment, request: &Envelope) -> bool {
+    let has = |topic| payment.topics().any(|it| it == topic);
+    request.data() == payment.data() && request.topics().all(has)
 }
 
 /// The key that a request with this text has today, if that is another.

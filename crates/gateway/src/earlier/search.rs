@@ -7,7 +7,7 @@ use tidelog_client::{Page, Scan};
 use tidelog_core::{Meaning, Payment, Position, Slot};
 
 use super::answers::Import;
-use super::keys::{Earlier, Step};
+use super::keys::{Earlier, Lacks, Step};
 use super::seals::{Made, Sealer};
 use crate::Refusal;
 
@@ -28,7 +28,7 @@ impl Import {
                     "the earlier outbox is a backup or a copy, as slot {slot} shows, so the keys that it \
                      lacks are taken from the log"
                 );
-                search.include_missing(slot);
+                search.include_missing(slot, Lacks::Yes);
             }
             self.blocking(|earlier| earlier.mark_checked(search)).await?;
             self.searched.send_replace(());
