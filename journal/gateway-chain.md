@@ -65,7 +65,8 @@ before its first page is written, which costs one sync for each segment. A sync 
 
 That extra sync moved the faults of a seeded test, which then found an older bug. An error left a link unsynced, the next opening's sync failed, and the opening after that
 read the link from the page cache and took it for durable. A power cut then lost it, so its keys were neither pending nor known until the log was read again. Nothing could be paid twice.
-A history now cuts off what it has not synced when it is dropped. A kill in place of the first error still leaves that state.
+Our first fix cut off what was not synced when the history was dropped, but a kill in place of the first error left the same state. Writing the tail again in place could tear links that were durable,
+and a copy of the segment needs room. So an opening now syncs the journal and the newest segment, drops their pages from the cache with `posix_fadvise`, and only then reads them. That needs no room, and replaces the first fix.
 
 Each key is stored twice: with its order proof (35 bytes), and in the index (54). The first copy is what lets a lost index be made again without the batches, which are dropped first.
 A folder of 20 MB, filled with payments of 250 bytes in batches of 250, held a key for each **104 bytes** of its limit, margins included. Its proofs had no acks. Those of 43 validators would add 19 bytes a key at 25 batches a second.

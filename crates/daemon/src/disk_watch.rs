@@ -123,6 +123,10 @@ impl Disk for WatchedDisk {
         self.watch.during(|| self.disk.sync(path))
     }
 
+    fn drop_cache(&self, path: &str) -> io::Result<()> {
+        self.watch.during(|| self.disk.drop_cache(path))
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.watch.during(|| self.disk.rename(from, to))
     }

@@ -59,6 +59,11 @@ impl Files {
         self.call_if_present(folder, |disk| disk.sync_folder(folder))
     }
 
+    /// Makes all durable that can be read of a file from now on, whatever an earlier process left undone.
+    pub fn make_durable(&self, path: &str) -> Result<(), Error> {
+        self.call_if_present(path, |disk| disk.sync(path).and_then(|()| disk.drop_cache(path)))
+    }
+
     /// The numbers of the files in `folder`, rising. Whatever else is there is not ours, and is left alone.
     pub fn numbers(&self, folder: &str) -> Result<Vec<u32>, Error> {
         Ok(self.list(folder)?.iter().filter_map(|name| parse_number(name)).collect())
@@ -162,18 +167,11 @@ impl Appender {
         Ok(offset)
     }
 
-    /// Cuts off what has not been synced, if the disk lets it. Nothing may be pushed afterwards.
-    pub fn undo(&self) {
-        if self.synced < self.size {
-            _ = self.files.0.truncate(&self.path, self.synced);
-        }
-    }
-
     pub fn sync(&mut self) -> Result<(), Error> {
         if self.synced < self.size {
             // After a failed sync the bytes can still be read, and yet never reach the disk.
-            let synced = self.files.call(&self.path, |disk| disk.sync(&self.path));
-            synced.inspect_err(|_| self.undo())?;
+            let undo = |_: &Error| drop(self.files.0.truncate(&self.path, self.synced));
+            self.files.call(&self.path, |disk| disk.sync(&self.path)).inspect_err(undo)?;
             self.synced = self.size;
         }
         if !self.is_named {

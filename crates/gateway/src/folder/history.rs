@@ -73,6 +73,10 @@ impl History {
         needed: Option<Slot>,
         run_bytes: u64,
     ) -> Result<Option<Self>, Error> {
+        // A segment is begun only once the one before it is synced.
+        if let Some(&newest) = files.numbers(LINKS)?.last() {
+            [LINKS, BATCHES].iter().try_for_each(|it| files.make_durable(&numbered(it, newest)))?;
+        }
         let mut segments = VecDeque::new();
         if let Some((first, hash)) = label::read(files, owner)? {
             segments = (first..)
@@ -184,15 +188,6 @@ impl History {
         [LINKS, BATCHES, ACKS]
             .iter()
             .try_for_each(|it| self.files.remove(&numbered(it, number - 1)))
-    }
-}
-
-/// An error can leave links that were never synced. If the sync of the next opening failed, a later one
-/// would read them, and take them for durable.
-impl Drop for History {
-    fn drop(&mut self) {
-        self.links.undo();
-        self.batches.undo();
     }
 }
 

@@ -69,6 +69,7 @@ impl Journal {
         let (mut envelopes, mut signings) = (BTreeMap::new(), Vec::<Signing>::new());
         for number in files.numbers(FOLDER)? {
             let path = numbered(FOLDER, number);
+            files.make_durable(&path)?;
             let (mut scan, mut has_bad_entry, mut has_entry) = (files.scan(&path)?, false, false);
             while let Some(entry) = scan.next::<Entry>() {
                 let Some(entry) = entry else {
@@ -95,7 +96,6 @@ impl Journal {
                 files.remove(&path)?;
                 continue;
             }
-            files.call(&path, |disk| disk.sync(&path))?;
             let (bytes, next_number) = (files.size(&path)?, progress.next_number);
             closed.push_back(Closed { number, bytes, next_number });
         }

@@ -114,3 +114,24 @@ fn conditional_keys_behind_another_copys_conflict_are_not_paid_wherever_the_powe
         }
     }
 }
+
+#[test]
+fn what_a_kill_and_then_a_failed_sync_leave_in_the_cache_is_not_taken_for_durable() {
+    let whole = memory(0);
+    run(&whole, &mut Log::new(), &mut Told::default(), 500).unwrap();
+    for changes in 0..whole.changes() {
+        for good_syncs in 0..4 {
+            let (disk, mut log, mut told) = (memory(changes), Log::new(), Told::default());
+            // A kill ends all writing as a power cut does, but the cache outlives it.
+            disk.cut_power_after(changes);
+            run(&disk, &mut log, &mut told, 500).unwrap_err();
+            disk.cut_power_after(u32::MAX.into());
+            disk.fail_sync_after(good_syncs);
+            drop(Gateway::open(&disk, SMALL));
+            disk.fail_sync_after(u32::MAX.into());
+            run_to_the_end(&disk, &mut log, &mut told, 500);
+            disk.power_cut();
+            run_to_the_end(&disk, &mut log, &mut told, 500);
+        }
+    }
+}

@@ -172,6 +172,12 @@ impl Disk for FolderDisk {
         self.writable(path)?.sync_data()
     }
 
+    #[cfg(target_os = "linux")]
+    fn drop_cache(&self, path: &str) -> io::Result<()> {
+        let file = self.find(File::open(self.root.join(path)))?;
+        Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.close(from);
         self.close(to);

@@ -375,6 +375,14 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn drop_cache(&self, path: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        let Inode { cached, durable, unsynced } = state.inode(path)?;
+        cached.clone_from(durable);
+        unsynced.iter().for_each(|edit| edit.apply(cached));
+        Ok(())
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = self.0.lock();
         state.draw_power()?;

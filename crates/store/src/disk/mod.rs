@@ -56,6 +56,12 @@ pub trait Disk: Send + Sync {
     /// Makes the content of a file durable.
     fn sync(&self, path: &str) -> io::Result<()>;
 
+    /// Makes reads of a file that was just synced come from the device. After a failed sync, of any process,
+    /// the cache can hold bytes that no later sync writes.
+    fn drop_cache(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Renames a file within its folder, replacing any file of the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
