@@ -63,3 +63,18 @@ So the limit follows the speed of the last large upload, and is the old one at f
 
 The same review swapped lists of payers at random among validators that it killed, beside a gateway for each list (M8). No two lists were ever in force. But **the gateway with the losing list
 called keys saved that it had never paid**: its account's number was the other payer's, and it read that chain as its own. [Acks now cover the list](bug-reader-names-the-wrong-payer.md), which ends that for gateways and readers alike.
+
+## A backup that is copied over the files
+
+`cp -a BACKUP/. DATA/` keeps the journal's file, so the folder was no copy, and without a witness it voted at once.
+
+| option | verdict |
+| --- | --- |
+| The journal's change time is later than its modification time | `chown` and `chmod` leave just the same, and Kubernetes runs them on every volume at a start. More than f such false alarms stop a cluster. A plain `cp` would pass. |
+| The journal holds the time of its last write | It fails on `touch`, and on a clock that steps. |
+| Replace the journal every second | It narrows the gap, and puts a rewrite and two syncs in the way of votes. |
+| The stamp in an extended attribute | `cp -a` copies those too. |
+| **The stamp in a name** | Chosen. Copying overwrites content and adds names, but removes none. |
+
+The witness's thread renames an empty folder once a second, with no sync. A name is made only from a stamp that is durable, so it can never be ahead of a true journal, whatever happens to times, owners or the power.
+A tool that also deletes newer names escapes it, as a snapshot of the device does.

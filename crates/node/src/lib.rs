@@ -20,6 +20,7 @@ pub mod reading;
 mod reload;
 mod run;
 mod status;
+mod trail;
 mod warnings;
 mod witnessing;
 

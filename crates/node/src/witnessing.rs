@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::Config;
 use crate::status::StatusBoard;
+use crate::trail::Trail;
 
 /// How often a new stamp is written, and a failed call repeated.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +37,7 @@ pub(crate) struct Witnessing {
 
 impl Witnessing {
     /// The witness is the folder that `config` names, or else the archive's `bucket`. With neither, the
-    /// orderer goes ahead at once.
+    /// orderer goes ahead at once, and the stamps are kept in a [`Trail`].
     pub fn start(
         config: &Config,
         bucket: Option<Arc<dyn Archive>>,
@@ -52,19 +53,23 @@ impl Witnessing {
         let claim = move || {
             archive_of.upgrade().map_or(Ok(()), |it| it.claim_archive()).map_err(io::Error::other)
         };
-        let is_waived = witness.is_none() || !config.file.witness.wait;
-        let (testify, testimony) = watch::channel(is_waived.then_some(Testimony::Waived));
+        let trail = Trail::new(config.data(), owner.cluster);
+        let (testify, testimony) = watch::channel(match witness {
+            Some(_) => (!config.file.witness.wait).then_some(Testimony::Waived),
+            None => Some(Testimony::Trail(trail.newest()?)),
+        });
         let (stamps, newest) = watch::channel(None);
-        let Some(witness) = witness else {
-            return Ok(Self { testimony, stamps, thread: None });
-        };
         let (stop, stopped) = mpsc::channel();
-        let keeper = Keeper { witness, board, stopped };
+        let keeper = Keeper { board, stopped };
         let thread = thread::Builder::new().name("witness".into()).spawn(move || {
-            if let Some(stamp) = keeper.repeat("read", || keeper.witness.read()) {
+            let Some(witness) = witness else {
+                // The store raises its own alarms about a disk that fails.
+                return keeper.keep(newest, |stamp| trail.write(stamp).ok());
+            };
+            if let Some(stamp) = keeper.repeat("read", || witness.read()) {
                 testify.send_replace(Some(Testimony::Read(stamp)));
                 if keeper.repeat("write to", &claim).is_some() {
-                    keeper.keep(newest);
+                    keeper.keep(newest, |it| keeper.attempt("write to", || witness.write(&it)));
                 }
             }
         })?;
@@ -83,7 +88,6 @@ impl Drop for Witnessing {
 }
 
 struct Keeper {
-    witness: Witness,
     board: Arc<StatusBoard>,
     stopped: mpsc::Receiver<()>,
 }
@@ -100,16 +104,18 @@ impl Keeper {
     }
 
     /// Writes the `newest` stamp whenever it has changed, and once more when the validator stops.
-    fn keep(&self, newest: watch::Receiver<Option<WitnessStamp>>) {
+    fn keep(
+        &self,
+        newest: watch::Receiver<Option<WitnessStamp>>,
+        write: impl Fn(WitnessStamp) -> Option<()>,
+    ) {
         let (mut written, mut is_last) = (None, false);
         loop {
             let (began, stamp, mut pause) = (Instant::now(), *newest.borrow(), LOOK_EVERY);
             let is_there =
                 |it| written.is_some_and(|(last, at)| last == it && began - at < REFRESH);
             if let Some(stamp) = stamp.filter(|it| !is_there(*it)) {
-                written = self
-                    .attempt("write to", || self.witness.write(&stamp))
-                    .map(|()| (stamp, began));
+                written = write(stamp).map(|()| (stamp, began));
                 pause = INTERVAL.saturating_sub(began.elapsed());
             }
             if is_last {

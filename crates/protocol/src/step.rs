@@ -141,6 +141,8 @@ pub enum Testimony {
     Waived,
     /// The witness was read, and had this stamp. One that is forged counts as none.
     Read(Option<WitnessStamp>),
+    /// It has none, and a name in its data folder held this stamp. That cannot vouch for a copy of the folder.
+    Trail(Option<WitnessStamp>),
 }
 
 /// What one poll asks of the world. Steps take effect in the order in which they were made.

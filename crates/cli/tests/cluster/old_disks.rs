@@ -4,6 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::harness::{Cluster, until};
 use crate::s3_server::{Objects, serve};
 use crate::storage::{caught_up_log, config};
@@ -138,6 +140,33 @@ fn when_all_disks_are_put_back_with_cp_nothing_is_saved() {
 #[test]
 fn when_all_disks_are_put_back_in_place_their_witnesses_let_nothing_be_saved() {
     all_are_put_back(true, Restore::InPlace);
+}
+
+#[test]
+fn backups_that_are_copied_over_the_files_are_exposed_with_no_witness_and_no_peer() {
+    let mut cluster = running(false);
+    cluster.signal(3, Signal::STOP);
+    let backup = back_up(&cluster, 3, Restore::ByCp);
+    cluster.signal(3, Signal::CONT);
+    pay_and_stop(&mut cluster, "after");
+    cp("-a", &backup.join("."), &cluster.data(3));
+    cluster.start(3);
+    until_recovering(&cluster, 3);
+    until("it finds out", || cluster.has_metric(3, "tidelog_disk_was_old 1"));
+}
+
+#[test]
+fn kills_and_changed_times_and_modes_of_all_files_begin_no_recovery() {
+    let mut cluster = running(false);
+    let log = ALL.map(|node| cluster.submit(node, &format!("before {node}")));
+    for node in ALL {
+        cluster.kill(node);
+        let change = ["-exec", "touch", "{}", "+", "-exec", "chmod", "g+r", "{}", "+"];
+        assert!(
+            Command::new("find").arg(cluster.data(node)).args(change).status().unwrap().success()
+        );
+    }
+    assert_goes_on_without_a_recovery(&mut cluster, log.into());
 }
 
 #[test]

@@ -281,7 +281,7 @@ impl Recovery {
         if self.testimony.replace(testimony).is_none() {
             self.ask_for_newest(cx, &cx.env.everyone());
         }
-        if let Testimony::Read(stamp) = testimony {
+        if let Testimony::Read(stamp) | Testimony::Trail(stamp) = testimony {
             if let Some(stamp) = stamp.filter(|stamp| self.counter.is_ahead(*stamp)) {
                 self.on_forgotten_stamp(cx, head, stamp);
             }
@@ -470,6 +470,8 @@ impl Recovery {
         // This stamp replaces those from before a loss, when its head may have been higher than
         // now, though never within W of the horizon.
         let head = head.max(self.horizon()?.minus(cx.env.window()));
-        self.counter.stamp(cx, head).filter(|_| matches!(self.testimony, Some(Testimony::Read(_))))
+        self.counter
+            .stamp(cx, head)
+            .filter(|_| self.testimony.is_some_and(|it| it != Testimony::Waived))
     }
 }

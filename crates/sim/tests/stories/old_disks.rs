@@ -1,8 +1,6 @@
 //! Disks that are put back, and what notices that (rules K2, X18 and X19). `docs/guarantees.md` says
 //! what nothing can notice.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_protocol::VotingState;
@@ -68,14 +66,11 @@ fn a_copy_or_a_witness_keeps_an_old_disk_from_voting_though_no_peer_exposes_it()
     }
 }
 
+/// No protocol can avoid this. It shows that the story above would fork the log without its protections.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_snapshot_with_no_witness_does_not_fork_the_log_beside_f_liars() {
-    let attempt = AssertUnwindSafe(|| drop(put_back_unseen_by_peers(false, IN_PLACE)));
-    let Err(broken) = catch_unwind(attempt) else { return };
-    let is_fork = broken.downcast_ref::<String>().is_some_and(|it| it.contains("is both"));
-    assert!(!is_fork, "known issue: an old disk that nobody can expose votes, and the log forks");
-    resume_unwind(broken);
+#[should_panic(expected = "is both")]
+fn a_snapshot_of_the_device_with_no_witness_counts_as_one_more_liar() {
+    put_back_unseen_by_peers(false, IN_PLACE);
 }
 
 #[test]

@@ -1,0 +1,59 @@
+//! What a validator without a witness has instead: its newest stamp as a name in its data folder (rule X18).
+//!
+//! A backup that is copied over the folder replaces what files hold, and leaves newer names where they are.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use tidelog_core::{BlockNumber, Digest};
+use tidelog_protocol::wire::WitnessStamp;
+
+const FOLDER: &str = "trail";
+
+pub(crate) struct Trail {
+    folder: PathBuf,
+    /// What each name ends with, so that one which another cluster has left begins no recovery.
+    suffix: String,
+}
+
+impl Trail {
+    pub fn new(data: &Path, cluster: Digest) -> Self {
+        Self { folder: data.join(FOLDER), suffix: format!(".{cluster}") }
+    }
+
+    pub fn newest(&self) -> io::Result<Option<WitnessStamp>> {
+        Ok(self.stamps()?.into_iter().max_by_key(|it| it.counter))
+    }
+
+    /// Leaves `stamp` as the only name. This needs no sync, since an older name or none does no harm.
+    pub fn write(&self, stamp: WitnessStamp) -> io::Result<()> {
+        let mut earlier = self.stamps()?;
+        let Some(kept) = earlier.pop() else {
+            if !self.folder.exists() {
+                fs::create_dir(&self.folder)?;
+            }
+            return fs::create_dir(self.path(stamp));
+        };
+        earlier.into_iter().try_for_each(|it| fs::remove_dir(self.path(it)))?;
+        fs::rename(self.path(kept), self.path(stamp))
+    }
+
+    fn path(&self, WitnessStamp { incarnation, counter, block }: WitnessStamp) -> PathBuf {
+        self.folder.join(format!("{counter}-{block}-{incarnation}{}", self.suffix))
+    }
+
+    fn stamps(&self) -> io::Result<Vec<WitnessStamp>> {
+        if !self.folder.is_dir() {
+            return Ok(Vec::new());
+        }
+        let parse = |entry: fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            let mut numbers = name.strip_suffix(&self.suffix)?.split('-');
+            let mut next = || numbers.next()?.parse().ok();
+            let (counter, block, incarnation) = (next()?, BlockNumber(next()?), next()?);
+            Some(WitnessStamp { incarnation, counter, block })
+                .filter(|it| self.path(*it) == entry.path())
+        };
+        fs::read_dir(&self.folder)?.filter_map(|entry| entry.map(parse).transpose()).collect()
+    }
+}
