@@ -28,11 +28,13 @@ Bytes that belong to no transaction are under no leaf (P1). A forger of k bucket
 | more than k recodings | Only k honest validators need have one, so the liars could keep the batch from being read. |
 | a plain form, with the transactions packed and zeros after them | It follows from the leaf, but is not what the chunks give (F6), so it would differ with no forger at all. Its recoding has another root, too. Validators that had repaired and those that had not could then both be fewer than k, and the batch be lost. |
 
+It is a limit and no bug: k is more than f, no read or receipt gives those bytes as content, and since releases have ended (H11) no new batch can be affected.
+
 ## Test
 
 `a_forged_recoding_misleads_nobody_however_many_give_it` and `k_forged_archives_mislead_no_new_disk_and_are_repaired` fail without the check of the leaf.
 `a_forged_recoding_in_the_place_of_one_that_never_had_a_tag_is_repaired_once_and_for_all` fails without the repair. `untagged_archives.rs` also upgrades a whole cluster at once.
-`forged_packs_do_not_change_the_padding_of_a_mended_batch` shows what is open.
+`forged_recodings_that_give_the_true_leaf_change_no_transaction` shows that what stays open reaches no transaction.
 
 ## Cost
 

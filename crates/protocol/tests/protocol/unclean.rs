@@ -157,8 +157,9 @@ fn a_forged_recoding_misleads_nobody_however_many_give_it() {
     }
 }
 
-/// What a reader makes of a liar's batch that ends with bytes of no transaction, once archives have others there.
-fn with_forged_filler() -> (Stored, Batch) {
+/// A liar's batch ends with bytes of no transaction, which no leaf covers, and archives have others there.
+#[test]
+fn forged_recodings_that_give_the_true_leaf_change_no_transaction() {
     let plain = Stored::of(PAYMENT);
     let ending_with = |filler: &[u8]| {
         let bytes = [plain.batch.bytes(), filler].concat();
@@ -170,20 +171,7 @@ fn with_forged_filler() -> (Stored, Batch) {
     reader.run(60 * SECOND, holding(|peer, form| recoded(&forged, stored.leaf(), peer, form)));
     let entry = reader.entry().unwrap();
     assert_eq!(entry.leaf, stored.leaf());
-    let batch = entry.batch.clone().unwrap();
-    (stored, batch)
-}
-
-#[test]
-fn forged_recodings_that_give_the_true_leaf_change_no_transaction() {
-    assert_eq!(Vec::from_iter(with_forged_filler().1.transactions()), [PAYMENT]);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn forged_packs_do_not_change_the_padding_of_a_mended_batch() {
-    let (stored, read) = with_forged_filler();
-    assert_eq!(read, stored.batch, "known issue: no leaf covers those bytes");
+    assert_eq!(Vec::from_iter(entry.batch.as_ref().unwrap().transactions()), [PAYMENT]);
 }
 
 #[test]
