@@ -3,7 +3,8 @@
 use serde_json::json;
 use tidelog_core::*;
 
-use crate::epochs::{attest, attester, mirror};
+use crate::epochs::mirror;
+use crate::report::{Report, attester};
 use crate::signed_log::{ACME, BOLT, SignedLog, payment};
 
 const MIRRORS: [u8; 3] = [4, 5, 6];
@@ -12,53 +13,16 @@ const SOURCE: NodeId = NodeId(4);
 const PAID: usize = 4;
 const STALE: usize = 5;
 
-/// The log as some mirrors report it.
-struct Report<'a> {
-    log: &'a SignedLog,
-    leaves: Vec<Leaf>,
-    batches: Vec<Batch>,
-}
-
-impl<'a> Report<'a> {
-    fn honest(log: &'a SignedLog) -> Self {
-        Self { log, leaves: log.leaves(), batches: log.batches.clone() }
-    }
-
-    /// Says that Acme has paid `batch` at `slot`, or else that the batch there is invalid.
-    fn lying(log: &'a SignedLog, slot: usize, batch: Option<Batch>) -> Self {
-        let mut report = Self::honest(log);
-        let leaf = &mut report.leaves[slot];
-        leaf.kind = SlotKind::Counted(ACME);
-        leaf.contents = batch.as_ref().map(|it| Contents::of(it, leaf.kind));
-        report.batches[slot] = batch.unwrap_or_default();
-        report
-    }
-
-    fn tree(&self, block: &Block) -> merkle::Tree {
-        Attestation::tree(&self.leaves[block.first_slot.0 as usize..block.end_slot().0 as usize])
-    }
-
-    fn attestation(&self, id: u8, block: &Block) -> Attestation {
-        attest(id, &*self.log.committee, block, self.tree(block).root())
-    }
-
-    fn page(&self, topic: &str, slots: std::ops::Range<usize>) -> AttestedPage {
-        let (ChainProof { links, acks }, topic) = (self.log.chain_proof(), topic.as_bytes());
-        let part = |link: &ChainLink| {
-            let own =
-                Vec::from_iter(slots.clone().filter(|it| link.block.contains(Slot(*it as u64))));
-            let prove =
-                |at: &usize| TopicIndex::of(&self.batches[*at], self.leaves[*at].kind).prove(topic);
-            let first = Slot(*own.first()? as u64);
-            BlockPart::new((link, &self.tree(&link.block)), first, topic, own.iter().map(prove))
-        };
-        let blocks = links.iter().map(|it| it.block).collect();
-        AttestedPage { blocks, acks, parts: links.iter().filter_map(part).collect() }
+impl Report {
+    fn honest(log: &SignedLog) -> Self {
+        let (committee, batches) = (log.committee.clone(), log.batches.clone());
+        Self { committee, chain: log.chain_proof(), leaves: log.leaves(), batches }
     }
 
     /// What it tells Bob of `slot`, with the attestations of `signers`.
     fn claim(&self, slot: usize, signers: &[u8]) -> Claim {
-        let mut claim = verify(self.log, slot, self.page("bob", slot..slot + 1)).unwrap().remove(0);
+        let mut claim =
+            verify(&self.committee, slot, self.page("bob", slot..slot + 1)).unwrap().remove(0);
         self.attest_to(&mut claim, signers);
         claim
     }
@@ -66,13 +30,17 @@ impl<'a> Report<'a> {
     fn attest_to(&self, claim: &mut Claim, signers: &[u8]) {
         for id in signers {
             let word = self.attestation(*id, claim.block());
-            assert!(claim.hear(&*self.log.committee, &attester(*id), &word));
+            assert!(claim.hear(&*self.committee, &attester(*id), &word));
         }
     }
 }
 
-fn verify(log: &SignedLog, first: usize, page: AttestedPage) -> Result<Vec<Claim>, ProofError> {
-    AttestedStream::default().verify(&*log.committee, Slot(first as u64), b"bob", page)
+fn verify(
+    committee: &Committee,
+    first: usize,
+    page: AttestedPage,
+) -> Result<Vec<Claim>, ProofError> {
+    AttestedStream::default().verify(committee, Slot(first as u64), b"bob", page)
 }
 
 fn payee() -> Payee {
@@ -123,7 +91,7 @@ fn every_range_of_slots_lists_what_a_checkpoint_proves() {
     let (report, proven, end) = (Report::honest(&log), log.topic_page("bob"), log.batches.len());
     for (first, end) in (0..end).flat_map(|first| (first + 1..=end).map(move |end| (first, end))) {
         let mut slots = Vec::new();
-        for mut claim in verify(&log, first, report.page("bob", first..end)).unwrap() {
+        for mut claim in verify(&log.committee, first, report.page("bob", first..end)).unwrap() {
             report.attest_to(&mut claim, &[5, 6]);
             assert_eq!(payee().rule(SOURCE, &claim), Ruling::Accept);
             slots.extend(
@@ -165,22 +133,23 @@ fn a_page_cannot_change_the_order_or_the_marks() {
     for (number, change) in changes.iter().enumerate() {
         let mut page = Report::honest(&log).page("bob", 0..log.batches.len());
         change(&mut page);
-        assert!(verify(&log, 0, page).is_err(), "change {number}");
+        assert!(verify(&log.committee, 0, page).is_err(), "change {number}");
     }
 }
 
 #[test]
 fn an_unmarked_slot_lists_nothing_after_the_cut_over() {
     let log = SignedLog::of_every_kind();
-    let page =
-        Report::lying(&log, STALE, Some(log.batches[STALE].clone())).page("bob", STALE..STALE + 1);
-    assert_eq!(verify(&log, STALE, page), Err(ProofError::Uncounted));
+    let page = Report::honest(&log)
+        .lying(STALE, Some(log.batches[STALE].clone()))
+        .page("bob", STALE..STALE + 1);
+    assert_eq!(verify(&log.committee, STALE, page), Err(ProofError::Uncounted));
 }
 
 #[test]
 fn a_claim_needs_as_many_different_signers_as_must_agree() {
     let log = SignedLog::of_every_kind();
-    let (honest, lying) = (Report::honest(&log), Report::lying(&log, PAID, None));
+    let (honest, lying) = (Report::honest(&log), Report::honest(&log).lying(PAID, None));
     let rule = |agreeing: &[u8], dissenting: &[u8]| {
         let mut claim = honest.claim(PAID, agreeing);
         lying.attest_to(&mut claim, dissenting);
@@ -196,7 +165,8 @@ fn a_claim_needs_as_many_different_signers_as_must_agree() {
 fn all_mirrors_together_cannot_misreport_an_honest_payer() {
     let log = SignedLog::of_every_kind();
     for lie in lies() {
-        let (mut payee, claim) = (payee(), Report::lying(&log, PAID, lie).claim(PAID, &MIRRORS));
+        let (mut payee, claim) =
+            (payee(), Report::honest(&log).lying(PAID, lie).claim(PAID, &MIRRORS));
         assert_eq!(settle(&mut payee, &log, SOURCE, &claim), (Ruling::Refuse, 1));
         assert_eq!(culprits(&payee), MIRRORS.map(|it| Culprit::Node(NodeId(it.into()))));
         assert!(payee.has_too_few_signers());
@@ -206,7 +176,7 @@ fn all_mirrors_together_cannot_misreport_an_honest_payer() {
 #[test]
 fn a_faulty_mirror_counts_no_more_and_its_lie_is_fetched_once() {
     let (log, mut payee) = (SignedLog::of_every_kind(), payee());
-    let (honest, lying) = (Report::honest(&log), Report::lying(&log, PAID, None));
+    let (honest, lying) = (Report::honest(&log), Report::honest(&log).lying(PAID, None));
     let mut settle = |source, claim| settle(&mut payee, &log, NodeId(source), &claim);
     assert_eq!(settle(4, lying.claim(PAID, &[])), (Ruling::Refuse, 1));
     assert_eq!(settle(4, honest.claim(PAID, &[5, 6])), (Ruling::Refuse, 0));
@@ -229,8 +199,9 @@ fn a_lying_payer_costs_one_download_and_weakens_no_other_key() {
 
     log.order([log.takeover(ACME, 1, 1)]);
     log.order([log.next(ACME, &Batch::of([payment("spare", "bob")]).unwrap())]);
-    let hidden =
-        Report::lying(&log, log.batches.len() - 1, None).claim(log.batches.len() - 1, &MIRRORS);
+    let hidden = Report::honest(&log)
+        .lying(log.batches.len() - 1, None)
+        .claim(log.batches.len() - 1, &MIRRORS);
     assert_eq!(settle(&mut payee, &log, SOURCE, &hidden), (Ruling::Refuse, 1));
 }
 
@@ -239,7 +210,7 @@ fn a_lying_payer_with_one_mirror_cannot_show_what_its_batch_lacks() {
     let mut log = SignedLog::of_every_kind();
     let shown = cheat(&mut log);
     let slot = log.batches.len() - 1;
-    let mut claim = Report::lying(&log, slot, Some(shown)).claim(slot, &[4]);
+    let mut claim = Report::honest(&log).lying(slot, Some(shown)).claim(slot, &[4]);
     assert_eq!(payee().rule(SOURCE, &claim), Ruling::Wait);
     Report::honest(&log).attest_to(&mut claim, &[5, 6]);
     assert_eq!(payee().rule(SOURCE, &claim), Ruling::Refuse);
@@ -250,7 +221,7 @@ fn signers_that_could_not_agree_or_would_count_twice_are_refused() {
     let new = |ids: &[u8], agree| Signers::new(ids.iter().map(|it| attester(*it)).collect(), agree);
     assert_eq!(new(&[4, 5], 0), Err(SignersError::Agree(2)));
     assert_eq!(new(&[4, 5], 3), Err(SignersError::Agree(2)));
-    assert_eq!(new(&[4, 4], 2), Err(SignersError::Repeated("node-4".into())));
+    assert_eq!(new(&[4, 4], 2), Err(SignersError::Repeated("mirror-4".into())));
     assert_eq!(Signers::listed(&Mirrors::new(vec![mirror(4)], 0).unwrap()), None);
 }
 

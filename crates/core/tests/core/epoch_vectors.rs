@@ -4,6 +4,7 @@ use serde_json::json;
 use tidelog_core::*;
 
 use crate::epochs::*;
+use crate::report::attest;
 
 #[test]
 fn the_formats_of_epochs_are_those_of_the_published_vectors() {

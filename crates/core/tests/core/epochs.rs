@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ed25519_dalek::{Signer as _, SigningKey};
+use ed25519_dalek::SigningKey;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tidelog_core::*;
@@ -32,18 +32,6 @@ pub fn fresh_keys(seed: u8) -> Member {
 pub fn mirror(id: u8) -> Mirror {
     let signing_key = SigningKey::from_bytes(&[id; 32]).verifying_key().to_bytes();
     Mirror { node: node(id.into()), signing_key }
-}
-
-pub fn attester(id: u8) -> Attester {
-    let Mirror { node, signing_key } = mirror(id);
-    Attester { id: node.id, name: node.operator.name, key: signing_key }
-}
-
-pub fn attest(id: u8, verifier: &dyn Verifier, block: &Block, topics: Digest) -> Attestation {
-    Attestation::sign(block, topics, |statement| {
-        let message = statement.message(&verifier.cluster(), verifier.epoch());
-        Signature(SigningKey::from_bytes(&[id; 32]).sign(&message.0).to_bytes())
-    })
 }
 
 /// A payer whose keys are given by their numbers and seeds.

@@ -3,6 +3,7 @@
 use tidelog_core::*;
 
 use crate::epochs::*;
+use crate::report::{attest, attester};
 
 fn false_ack(seat: u16) -> HandoverError {
     ProofError::FalseAck(ValidatorId(seat)).into()

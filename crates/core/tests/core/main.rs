@@ -15,6 +15,7 @@ mod pages;
 mod payments;
 mod reads;
 mod receipts;
+mod report;
 mod signed_batches;
 mod signed_log;
 mod signed_vectors;
