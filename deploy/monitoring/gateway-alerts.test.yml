@@ -26,6 +26,11 @@ tests:
       - { series: 'tidelog_gateway_halts_total{instance="quiet"}', values: 0+1x30 }
       - { series: 'tidelog_gateway_disk_wait_seconds{instance="hanging"}', values: 0+30x30 }
       - { series: 'tidelog_gateway_cut_off{instance="replaced"}', values: 1x30 }
+      - { series: 'tidelog_gateway_waiting_for_signers{instance="waiting"}', values: 1x30 }
+      - { series: 'tidelog_gateway_unattested_reads_total{instance="unattested"}', values: 0+5x30 }
+      - { series: 'tidelog_gateway_faulty_mirrors{instance="misled"}', values: 1x30 }
+      - { series: 'tidelog_gateway_dissenting_signers{instance="misled"}', values: 0x30 }
+      - { series: 'tidelog_gateway_lying_payer_keys{instance="cheated"}', values: 1x30 }
       - { series: 'tidelog_gateway_behind_seconds{instance="behind"}', values: 0+30x30 }
       - { series: 'tidelog_gateway_takeovers_total{instance="contested"}', values: 0+2x30 }
       - { series: 'tidelog_gateway_full{instance="full"}', values: 1x30 }
@@ -55,6 +60,10 @@ tests:
           - { labels: '{alertname="GatewayHalted", instance="quiet"}', value: 1 }
           - { labels: '{alertname="GatewayDiskHangs", instance="hanging"}', value: 1 }
           - { labels: '{alertname="GatewayCutOff", instance="replaced"}', value: 1 }
+          - { labels: '{alertname="GatewayLacksAttestations", instance="waiting"}', value: 1 }
+          - { labels: '{alertname="GatewayLacksAttestations", instance="unattested"}', value: 1 }
+          - { labels: '{alertname="GatewayMirrorLies", instance="misled"}', value: 1 }
+          - { labels: '{alertname="GatewayPayerLies", instance="cheated"}', value: 1 }
           - { labels: '{alertname="GatewayBehind", instance="behind"}', value: 1 }
           - { labels: '{alertname="GatewayTakesOverOften", instance="contested"}', value: 1 }
           - { labels: '{alertname="GatewayFull", instance="full"}', value: 1 }

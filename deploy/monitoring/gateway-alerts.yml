@@ -56,6 +56,28 @@ groups:
           summary: "A spare key has taken over the account of {{ $labels.instance }}"
           description: It can never pay again with its own key. Restart it with the spare as --payer-key. If your firm has not used a spare, that key is stolen too.
 
+      - alert: GatewayLacksAttestations
+        expr: tidelog_gateway_waiting_for_signers == 1 or increase(tidelog_gateway_unattested_reads_total[2m]) > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "Reads by topic at {{ $labels.instance }} have stopped, because too few mirrors attest"
+          description: Its log and the errors of its reads name the mirrors. See that they run, keep up, and let this gateway read.
+
+      - alert: GatewayMirrorLies
+        expr: tidelog_gateway_faulty_mirrors + tidelog_gateway_dissenting_signers > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A mirror has misreported the log to {{ $labels.instance }}"
+          description: The gateway's log names the mirror and the place. Tell its operator. Restart the gateway once that mirror is mended or unlisted.
+
+      - alert: GatewayPayerLies
+        expr: tidelog_gateway_lying_payer_keys > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has found a batch whose payer signed false topics"
+          description: The gateway's log names the account and the key. Tell that payer, whose key may be stolen.
+
       - alert: GatewayBehind
         expr: tidelog_gateway_behind_seconds > 120
         labels: { severity: page }

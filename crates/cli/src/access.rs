@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Client, Credentials, Error, Identity, Options, Right};
-use tidelog_core::{Cluster, ValidatorId, Verifier, read_text};
+use tidelog_core::{Cluster, Mirrors, ValidatorId, Verifier, read_text};
 use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep};
 
@@ -225,7 +225,11 @@ impl Access {
             }
             file => credentials.ca_pem = file.map(read).transpose()?.map(String::into_bytes),
         }
-        let options = Options { credentials, mirrors: cluster.mirrors.clone(), ..options };
+        // `--via` promises to contact nobody else, unless other nodes are named too.
+        let takes_mirrors =
+            self.via.is_none() || options.mirror.is_some() || options.signers.is_some();
+        let mirrors = if takes_mirrors { cluster.mirrors.clone() } else { Mirrors::default() };
+        let options = Options { credentials, mirrors, ..options };
         Ok(Client::new(cluster.committee.clone(), addresses, options)?)
     }
 }
@@ -370,7 +374,10 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
             "check that --cluster is this cluster's file, or try another --node"
         }
         Error::VoteOnly { .. } => {
-            "leave --node out, or name one that `tidelog status` shows reading"
+            "leave --node out, or name one that `tidelog status` shows reading, or add --mirror NAME"
+        }
+        Error::Unattested(_) => {
+            "have the missing mirrors started and let this client read there, or name other --signers"
         }
         Error::BeforeCutOver => "add --unsigned to get those too, which name no payer",
         Error::Size(_) => "send at least one byte, and split what is larger",

@@ -11,6 +11,8 @@ use rustix::process::{Signal, getpid, kill_process};
 use tidelog_daemon::log::{STDERR, STDOUT};
 use tracing_subscriber::EnvFilter;
 
+/// The filter of a command that has no log, but must pass on what its reads find out about mirrors.
+pub const WARNINGS: &str = "tidelog_client=warn";
 /// How long an ending waits for each output to be taken. A validator's stop then still takes under 3 s.
 const DRAIN_AFTER_STOP: Duration = Duration::from_millis(125);
 /// The reason for a failure is worth a longer wait.
@@ -51,19 +53,7 @@ pub struct Daemon {
 impl Daemon {
     /// With `json`, the log has a JSON object a line.
     pub fn start(&self, json: bool) -> Result<()> {
-        // The gateway's index would report every table that it writes.
-        let filter =
-            EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,object_store=warn,{}", self.log))?;
-        let logs = tracing_subscriber::fmt()
-            .with_env_filter(filter)
-            .with_writer(|| &*STDERR)
-            .with_ansi(io::stderr().is_terminal())
-            .log_internal_errors(false);
-        if json {
-            logs.json().init();
-        } else {
-            logs.with_target(false).init();
-        }
+        start_log(&self.log, json)?;
         if self.stop_with_input {
             std::thread::spawn(|| {
                 let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -72,4 +62,22 @@ impl Daemon {
         }
         Ok(())
     }
+}
+
+/// Logs what `filter` lets pass to standard error.
+pub fn start_log(filter: &str, json: bool) -> Result<()> {
+    // The gateway's index would report every table that it writes.
+    let filter =
+        EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,object_store=warn,{filter}"))?;
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(|| &*STDERR)
+        .with_ansi(io::stderr().is_terminal())
+        .log_internal_errors(false);
+    if json {
+        logs.json().init();
+    } else {
+        logs.with_target(false).init();
+    }
+    Ok(())
 }

@@ -17,6 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::access::Access;
 use crate::daemon::Daemon;
+use crate::mirror_choice::MirrorChoice;
 use crate::state;
 
 const MB: u64 = 1_000_000;
@@ -27,6 +28,8 @@ const REMEMBERED_BYTES: u64 = 40;
 pub struct Args {
     #[command(flatten)]
     access: Access,
+    #[command(flatten)]
+    mirrors: MirrorChoice,
     /// Where applications reach it. Off loopback it needs --listen-identity and --listen-token-file
     #[arg(long, default_value = "127.0.0.1:7408", value_name = "ADDRESS", value_parser = resolve)]
     listen: SocketAddr,
@@ -97,7 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
     let remembered_payments = (u64::from(args.read_mb) * MB / REMEMBERED_BYTES) as usize;
     let key = args.payer_key.as_deref().map(read_secret).transpose()?;
     let memos = args.dir.as_ref().map(|dir| dir.join(state::MEMOS));
-    let options = Options { remembered_payments, memos, ..Options::default() };
+    let options = Options { remembered_payments, memos, ..args.mirrors.options(&cluster)? };
     let needs: &[Right] =
         if key.is_some() { &[Right::Submit, Right::Read] } else { &[Right::Read] };
     let client = args.access.client(&cluster, options, needs, true).await?;

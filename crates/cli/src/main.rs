@@ -10,6 +10,7 @@ mod export;
 mod found;
 mod fsck;
 mod gateway;
+mod mirror_choice;
 mod node;
 mod read;
 mod state;

@@ -12,6 +12,8 @@ use tidelog_client::{Client, Entry, Options, Origin, Page, Read, Right, Select};
 use tidelog_core::{Envelope, Payment, Position, Slot, SlotKind, ValidatorId};
 
 use crate::access::{Access, with_remedy};
+use crate::daemon::{WARNINGS, start_log};
+use crate::mirror_choice::MirrorChoice;
 
 const ENCODED: &str = "base64:";
 /// What is percent-encoded in a key, beside all that is not ASCII, so that it is one harmless word.
@@ -58,15 +60,19 @@ pub struct Args {
     mark_repeats: Option<u64>,
     #[command(flatten)]
     access: Access,
+    #[command(flatten)]
+    mirrors: MirrorChoice,
 }
 
 /// Who served the last page, and how many slots it holds.
 type End = Option<(ValidatorId, Slot)>;
 
 pub async fn run(args: Args) -> Result<()> {
-    let options = Options { failover: args.access.node.is_none(), ..Options::default() };
-    let client =
-        args.access.client(&args.access.load()?, options, &[Right::Read], args.follow).await?;
+    start_log(WARNINGS, false)?;
+    let cluster = args.access.load()?;
+    let options =
+        Options { failover: args.access.node.is_none(), ..args.mirrors.options(&cluster)? };
+    let client = args.access.client(&cluster, options, &[Right::Read], args.follow).await?;
     let end = if args.copies || args.mark_repeats.is_some() {
         read_copies(&client, &args).await?
     } else {

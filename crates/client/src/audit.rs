@@ -11,9 +11,9 @@ use bytes::Bytes;
 use tidelog_api::{self as api, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Ack, Body, ChainProof, CheckpointProof, Committee, Digest, Meaning, OrderProof, PageProof,
-    Position, ProofError, Receipt, Slot, SlotKind, SlotProof, Statement, TopicPage, Verifier,
-    verify_acks,
+    Ack, AttestedStream, Body, ChainProof, CheckpointProof, Committee, Digest, Meaning, OrderProof,
+    PageProof, Position, ProofError, Receipt, Slot, SlotKind, SlotProof, Statement, TopicPage,
+    Verifier, verify_acks,
 };
 
 use crate::error::Lie;
@@ -126,6 +126,17 @@ impl Auditor {
         page.verify_paths(first, topic)?;
         self.acks(page.checkpoint.statement(), &mut page.acks)?;
         Ok(page)
+    }
+
+    /// What the next page of `stream` claims that those slots list. Only their order and marks are proven.
+    pub fn claims(
+        &self,
+        stream: &mut AttestedStream,
+        first: Slot,
+        topic: &[u8],
+        page: api::AttestedPage,
+    ) -> Result<Vec<tidelog_core::Claim>, Lie> {
+        Ok(stream.verify(&*self.committee, first, topic, page.try_into()?)?)
     }
 
     /// A slot that was ordered after `challenge` was drawn.

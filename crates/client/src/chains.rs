@@ -17,6 +17,7 @@ use crate::connection::{Connection, Stub};
 use crate::error::Lie;
 use crate::race::first_answer;
 use crate::sources::Plan;
+use crate::sources::Role;
 use crate::validators::{Validators, numbered};
 
 /// A validator that sends next to nothing for this long has failed.
@@ -89,10 +90,12 @@ impl Chains {
         self.ask(validator, |stub| judged_batch(committee, validator, stub, slot)).await
     }
 
-    /// As [`Self::order`], from whichever validator answers first.
+    /// As [`Self::order`], from whichever validator answers first, or else from a mirror.
     pub async fn fetch_order(&self, slot: Slot) -> Result<OrderProof, Error> {
         let ask = |source, stub| order(&self.validators.committee, numbered(source), stub, slot);
-        first_answer(&self.validators, self.validators.voters(), ask).await
+        let mut plan = self.validators.readers(None);
+        plan.sources.sort_by_key(|(_, role)| *role == Role::Mirror);
+        first_answer(&self.validators, plan, ask).await
     }
 
     /// As [`Self::batch`], from whichever validator answers first.

@@ -18,8 +18,8 @@ use crate::read::Scope;
 use crate::recent_head::Head;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered, numbered};
 use crate::{
-    EntryReader, Error, Options, Read, Reader, Receipts, Saved, Saves, Scan, Select, Sender,
-    Traffic, audit, pipeline, text,
+    Alerts, EntryReader, Error, Options, Read, Reader, Receipts, Saved, Saves, Scan, Select,
+    Sender, Traffic, audit, pipeline, text,
 };
 
 /// What a validator may let a client do.
@@ -151,6 +151,11 @@ impl Client {
             Ok(())
         };
         answered(validator, ATTEMPT_TIMEOUT, call).await
+    }
+
+    /// What the reads by topic of this client and its clones have found wrong with signers and payers.
+    pub fn alerts(&self) -> Alerts {
+        self.validators.findings.as_ref().map(|it| it.borrow().alerts()).unwrap_or_default()
     }
 
     /// The validator that it asks first.

@@ -91,6 +91,9 @@ pub enum Error {
          file, and start again with that"
     )]
     UnknownPayer(Account),
+    /// A read by topic lacks the attestations that it needs. The text says where each signer stands.
+    #[error("{0}")]
+    Unattested(String),
     /// The pipeline has failed, or its [`Saves`](crate::Saves) were dropped.
     #[error("the pipeline has stopped")]
     Stopped,
@@ -139,6 +142,8 @@ pub(crate) enum Lie {
     Gap,
     #[error("it passes off an old log as current")]
     Stale,
+    #[error("it has misreported a batch, and is proven faulty")]
+    Misreported,
 }
 
 impl Lie {

@@ -25,6 +25,7 @@
 //! The library is pure Rust. For TLS it uses the rustls provider that the program has installed as
 //! its default, or else Graviola, which needs a 64-bit ARM or x86 processor of about 2014 or later.
 
+mod attestations;
 mod audit;
 mod carrier;
 mod chains;
@@ -36,6 +37,7 @@ mod driver;
 mod entries;
 mod entry;
 mod error;
+mod findings;
 mod key;
 mod look_back;
 mod memos;
@@ -60,6 +62,7 @@ mod trust;
 mod unsent;
 mod unserved;
 mod validators;
+mod vetting;
 
 pub use carrier::Carrier;
 pub use chains::{Chains, JudgedBatch};
@@ -68,6 +71,7 @@ pub use connection::{Credentials, Traffic};
 pub use entries::{CROWDED_ENTRIES, Entries, EntryReader, Select};
 pub use entry::{Entry, Origin};
 pub use error::Error;
+pub use findings::Alerts;
 pub use key::{KeyError, MAX_KEY_BYTES, check_key};
 pub use options::{Options, Receipts};
 pub use page::{Page, SlotContent};

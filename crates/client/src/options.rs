@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tidelog_core::{Mirrors, ValidatorId};
+use tidelog_core::{Mirrors, Signers, ValidatorId};
 
 use crate::Credentials;
 
@@ -38,6 +38,9 @@ pub struct Options {
     pub mirrors: Mirrors,
     /// The name of the mirror to read from first, also without `agree` or failover.
     pub mirror: Option<String>,
+    /// Whose attestations a verified read by topic relies on, in place of the listed `mirrors`. If neither has
+    /// an `agree`, it relies on checkpoints.
+    pub signers: Option<Signers>,
     /// Which receipts to ask for.
     pub receipts: Receipts,
     /// Token and certificates.
@@ -67,6 +70,7 @@ impl Default for Options {
             spares: None,
             mirrors: Mirrors::default(),
             mirror: None,
+            signers: None,
             receipts: Receipts::default(),
             credentials: Credentials::default(),
             timeout: Duration::from_secs(30),

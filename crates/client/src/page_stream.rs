@@ -3,10 +3,12 @@
 //! A current read sends a random challenge, and accepts only a barrier that was made from it. That
 //! barrier's slot is after all that was saved before.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use tidelog_api::{self as api, ReadRequest, digest, kind, present};
-use tidelog_core::{NodeId, Position, Slot, ValidatorId};
+use tidelog_core::{AttestedStream, ClaimedSlot, Listed, NodeId, Position, Slot, ValidatorId};
 use tonic::Streaming;
 
 use crate::audit::Auditor;
@@ -15,6 +17,7 @@ use crate::error::Lie;
 use crate::page::Match;
 use crate::race::Answers;
 use crate::validators::{Validators, numbered};
+use crate::vetting::Vetting;
 use crate::{Error, Page, SlotContent};
 
 /// A page as its source has sent it. Another source may have given some of its slots already.
@@ -33,6 +36,8 @@ pub(crate) struct PageStream {
     /// `None` until the request is sent.
     pages: Option<Streaming<api::Page>>,
     auditor: Auditor,
+    /// Only if the pages of a topic rest on attestations.
+    attested: Option<(AttestedStream, Arc<Vetting>)>,
     next: Slot,
     barrier: Option<Slot>,
 }
@@ -44,7 +49,11 @@ impl PageStream {
         source: NodeId,
         stub: Stub,
         request: ReadRequest,
+        vetting: Option<Arc<Vetting>>,
     ) -> Answers<'static, Served> {
+        if let Err(error) = validators.require_unconvicted(source) {
+            return stream::iter([Err(error)]).boxed();
+        }
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 32]>());
         let stream = Self {
             source: numbered(source),
@@ -53,7 +62,8 @@ impl PageStream {
             auditor: Auditor::new(validators.committee.clone()),
             next: Slot(request.from),
             barrier: None,
-            request: ReadRequest { challenge, ..request },
+            request: ReadRequest { challenge, attested: vetting.is_some(), ..request },
+            attested: vetting.map(|it| (AttestedStream::default(), it)),
         };
         let step = |mut it: Self| async move { Ok(it.receive().await?.map(|page| (page, it))) };
         stream::try_unfold(stream, step).boxed()
@@ -100,6 +110,9 @@ impl PageStream {
             self.verify_barrier(&mut page).map_err(|lie| lie.by(source))?;
         }
         let (slots, (matches, lists_legacy)) = match self.request.topic.clone() {
+            Some(topic) if self.attested.is_some() => {
+                Ok((Vec::new(), self.accept_attested(&topic, &mut page).await?))
+            }
             Some(topic) => self.accept_topic(&topic, &mut page).map(|it| (Vec::new(), it)),
             None => self.accept_slots(&mut page).map(|it| (it, Default::default())),
         }
@@ -140,6 +153,32 @@ impl PageStream {
             (Slot(page.next), page.before_cut_over)
         };
         self.next = self.next.max(next);
+        Ok((matches, has_legacy))
+    }
+
+    /// The same, once the read's signers have attested to it.
+    async fn accept_attested(
+        &mut self,
+        topic: &[u8],
+        page: &mut api::Page,
+    ) -> Result<(Vec<Match>, bool), Error> {
+        let (mut matches, mut has_legacy) = (Vec::new(), false);
+        let Some(((stream, vetting), page)) = self.attested.as_mut().zip(page.attested.take())
+        else {
+            return Ok((matches, has_legacy));
+        };
+        let claims = self.auditor.claims(stream, self.next, topic, page);
+        for claim in claims.map_err(|lie| lie.by(self.source))? {
+            self.next = claim.end();
+            for ClaimedSlot { slot, kind, payments } in
+                vetting.vet(NodeId(self.source.0), claim).await?
+            {
+                has_legacy |= kind.is_legacy();
+                for Listed { index, transaction } in payments {
+                    matches.push(Match { position: Position { slot, index }, transaction, kind });
+                }
+            }
+        }
         Ok((matches, has_legacy))
     }
 

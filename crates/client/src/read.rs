@@ -21,6 +21,7 @@ use crate::recent_head::fresh_head;
 use crate::repeats::Repeats;
 use crate::sources::Plan;
 use crate::validators::Validators;
+use crate::vetting::Vetting;
 use crate::{Error, Page};
 
 /// A plain read that lasts this long asks for a head to end at.
@@ -71,6 +72,8 @@ impl Default for Read {
 pub(crate) struct Scope {
     /// Only the payments that are listed under this.
     pub topic: Option<Bytes>,
+    /// Whether a topic needs checkpoints even if the client has signers.
+    pub needs_checkpoints: bool,
     /// The read ends before this slot, and not sooner.
     pub until: Option<Slot>,
     /// Whom to ask first.
@@ -87,6 +90,8 @@ pub struct Reader {
     repeats: Option<Repeats>,
     /// `None` while no request is open.
     race: Option<Race<'static, Served>>,
+    /// Likewise, and unless the read rests on attestations.
+    vetting: Option<Arc<Vetting>>,
     next: Slot,
     remaining: u64,
     /// The earliest slot of a verified barrier.
@@ -108,6 +113,7 @@ impl Reader {
             latest_end: None,
             repeats: read.mark_repeats.map(Repeats::new),
             race: None,
+            vetting: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
             remaining: read.limit.unwrap_or(u64::MAX),
             barrier: None,
@@ -125,17 +131,34 @@ impl Reader {
         if self.ended {
             return None;
         }
-        let page = self.receive().await.transpose();
+        let page = self.receive_vetted().await.transpose();
         self.has_given_page = true;
         if !matches!(page, Some(Ok(_))) || self.remaining == 0 {
-            (self.race, self.ended) = (None, true);
+            (self.race, self.vetting, self.ended) = (None, None, true);
         }
         page.or(self.doubted.take().map(Ok))
     }
 
     /// Closes the streams, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
-        (self.race, self.ended) = (None, false);
+        (self.race, self.vetting, self.ended) = (None, None, false);
+    }
+
+    async fn receive_vetted(&mut self) -> Result<Option<Page>, Error> {
+        let takes_signers =
+            self.scope.topic.is_some() && self.read.verify && !self.scope.needs_checkpoints;
+        if takes_signers && self.vetting.is_none() {
+            self.vetting = Vetting::start(&self.validators, self.next);
+        }
+        let Some(vetting) = self.vetting.clone() else { return self.receive().await };
+        let follows = self.read.follow;
+        let page = tokio::select! {
+            biased;
+            page = self.receive() => page.map_err(|error| vetting.blame(error)),
+            error = vetting.failure(follows) => Err(error),
+        };
+        vetting.advance_to(self.next);
+        page
     }
 
     async fn receive(&mut self) -> Result<Option<Page>, Error> {
@@ -145,7 +168,9 @@ impl Reader {
                 Some(race) => race,
                 None => self.race.insert(Race::new(validators, &self.plan())),
             };
-            let ask = |source, stub| PageStream::open(validators, source, stub, request.clone());
+            let ask = |source, stub| {
+                PageStream::open(validators, source, stub, request.clone(), self.vetting.clone())
+            };
             // The end may become known while a liar holds the read.
             let Ok(answer) = timeout(END_CHECK, race.next(ask)).await else { continue };
             let Some((source, Served { page, from, barrier })) = answer? else {

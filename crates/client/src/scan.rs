@@ -2,7 +2,7 @@
 //!
 //! A read by topic downloads least, but its proof waits until f + 1 validators have downloaded the slots (E7).
 //! So while that is late, a scan reads the same slots whole. That needs only one validator that has
-//! them (O7), and finds the same copies.
+//! them (O7), and finds the same copies. It never takes mirrors' word, on which a key could be paid twice.
 
 use std::future::ready;
 use std::ops::Range;
@@ -98,8 +98,13 @@ impl Scan {
         let mut reader = self.reader.take().unwrap_or_else(|| {
             let read = Read { from: Position { slot: from, index: 0 }, ..Read::default() };
             let longest_lull = Some(limit.saturating_mul(self.patience));
-            let scope =
-                Scope { topic, until: Some(self.until), first: Some(witness), longest_lull };
+            let scope = Scope {
+                topic,
+                needs_checkpoints: true,
+                until: Some(self.until),
+                first: Some(witness),
+                longest_lull,
+            };
             Reader::new(self.validators.clone(), read, scope)
         });
         let page = loop {

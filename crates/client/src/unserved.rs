@@ -75,7 +75,7 @@ fn list(all: &[(NodeId, Error)], validators: &Validators) -> String {
     parts.join("; ")
 }
 
-fn cause(error: &Error) -> String {
+pub(crate) fn cause(error: &Error) -> String {
     match error {
         Error::Unavailable { reason, .. }
         | Error::NotFound { reason, .. }

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tidelog_core::{Committee, NodeId, ValidatorId, Verifier};
+use tidelog_core::{Committee, Culprit, NodeId, Signers, ValidatorId, Verifier};
 use tokio::time::timeout;
 
 use crate::connection::{Connection, Stub};
+use crate::error::Lie;
+use crate::findings::SharedFindings;
 use crate::meter::Arrived;
 use crate::ranking::Ranking;
 use crate::sources::{Plan, Role};
@@ -32,6 +34,10 @@ pub(crate) struct Validators {
     pub options: Arc<Options>,
     /// To the validators by id, and then to the mirrors as they are listed.
     pub connections: Arc<[Connection]>,
+    /// The same again, for answers that must not queue behind pages.
+    beside_pages: Arc<[Connection]>,
+    /// `None` if reads by topic rely on checkpoints.
+    pub findings: Option<SharedFindings>,
     /// Set by a user that asks the same few validators again and again.
     pub recent: Option<Arc<Recent>>,
     /// How many payments the readers remember between them.
@@ -64,7 +70,10 @@ impl Validators {
         let mut addresses = Vec::from_iter((0..).map(ValidatorId).zip(addresses));
         addresses.extend(mirrors.map(|it| (numbered(it.id), it.addresses.client.clone())));
         let connections = Connection::to_each(&addresses, n, &options.credentials, options.home)?;
+        let signers = options.signers.clone().or_else(|| Signers::listed(&options.mirrors));
         let validators = Self {
+            beside_pages: connections.iter().map(Connection::separate).collect(),
+            findings: signers.map(|it| SharedFindings::new(it, &options.mirrors)),
             committee,
             options: Arc::new(options),
             connections,
@@ -75,7 +84,26 @@ impl Validators {
             later_home: Arc::default(),
         };
         validators.candidates().into_iter().try_for_each(|it| validators.require_member(it))?;
+        for signer in validators.options.signers.iter().flat_map(Signers::iter) {
+            if validators.role(signer.id) != Role::Mirror {
+                validators.require_member(numbered(signer.id))?;
+            }
+        }
         Ok(validators)
+    }
+
+    /// A clone whose connections carry no pages.
+    pub fn beside_pages(&self) -> Self {
+        Self { connections: self.beside_pages.clone(), ..self.clone() }
+    }
+
+    /// Fails for a source that a batch has proven faulty (rule X15).
+    pub fn require_unconvicted(&self, source: NodeId) -> Result<(), Error> {
+        let is_faulty = |it: &SharedFindings| it.borrow().payee.is_proven(Culprit::Node(source));
+        match self.findings.as_ref().is_some_and(is_faulty) {
+            true => Err(Lie::Misreported.by(numbered(source))),
+            false => Ok(()),
+        }
     }
 
     pub fn home(&self) -> ValidatorId {
@@ -151,10 +179,14 @@ impl Validators {
 
     /// The plan of a read of the log: `first`, the mirrors that have answered soonest, and then the validators.
     pub fn readers(&self, first: Option<NodeId>) -> Plan {
-        let Options { mirrors, failover, .. } = &*self.options;
+        let Options { mirrors, failover, signers, .. } = &*self.options;
         let takes_all = *failover && mirrors.agree().is_some();
+        let is_named = |id: &NodeId| {
+            Some(*id) == self.chosen_mirror
+                || signers.iter().flat_map(Signers::iter).any(|it| it.id == *id)
+        };
         let ids = mirrors.iter().map(|it| it.node.id);
-        let mut ids = Vec::from_iter(ids.filter(|it| takes_all || Some(*it) == self.chosen_mirror));
+        let mut ids = Vec::from_iter(ids.filter(|it| takes_all || is_named(it)));
         ids.shuffle(&mut rand::rng());
         ids.sort_by_cached_key(|it| (Some(*it) != self.chosen_mirror, self.ranking.delay(*it)));
         let mut plan = self.voters();

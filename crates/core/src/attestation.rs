@@ -70,6 +70,11 @@ pub enum SignersError {
     /// No node has this name or number.
     #[error("the cluster file has no mirror or validator `{0}`; give a signer's name or number")]
     Unknown(String),
+    /// Firms choose their own names, so a guess could let one pose as another's signer.
+    #[error(
+        "the signer `{0}` fits both nodes {1} and {2}; give a name or number that only one has"
+    )]
+    Ambiguous(String, NodeId, NodeId),
     /// One node would count twice.
     #[error("the signer {0} is named twice")]
     Repeated(String),
@@ -111,9 +116,15 @@ impl Signers {
         });
         let nodes = Vec::from_iter(attesters(&cluster.mirrors).chain(validators));
         let find = |name: &str| {
-            let by_number = || nodes.iter().find(|it| name.parse() == Ok(it.id.0));
-            let found = nodes.iter().find(|it| it.name == name).or_else(by_number);
-            found.cloned().ok_or_else(|| SignersError::Unknown(name.into()))
+            let mut found =
+                nodes.iter().filter(|it| it.name == name || name.parse() == Ok(it.id.0));
+            match (found.next(), found.next()) {
+                (Some(only), None) => Ok(only.clone()),
+                (Some(one), Some(other)) => {
+                    Err(SignersError::Ambiguous(name.into(), one.id, other.id))
+                }
+                (None, _) => Err(SignersError::Unknown(name.into())),
+            }
         };
         let list = names.iter().map(|name| find(name.as_ref())).collect::<Result<_, _>>()?;
         Self::new(list, agree.unwrap_or(names.len()))

@@ -133,7 +133,8 @@ impl BlockPart {
             return Err(ProofError::Path("marks"));
         }
         let root = root(attested, &self.topics_path).ok_or(ProofError::Path("topics"))?;
-        Ok(Claim { block: *block, slots, root, disputes, attested: BTreeMap::new() })
+        let end = first.plus(slots.len() as u64);
+        Ok(Claim { block: *block, slots, end, root, disputes, attested: BTreeMap::new() })
     }
 }
 
@@ -171,7 +172,8 @@ impl AttestedStream {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Claim {
     pub(crate) block: Block,
-    pub(crate) slots: Vec<ClaimedSlot>,
+    slots: Vec<ClaimedSlot>,
+    end: Slot,
     /// The root that signers attest to, if the page is true.
     pub(crate) root: Digest,
     pub(crate) disputes: Vec<Dispute>,
@@ -203,6 +205,11 @@ impl Claim {
     /// The block, which is proven.
     pub fn block(&self) -> &Block {
         &self.block
+    }
+
+    /// The slot after those that it covers.
+    pub fn end(&self) -> Slot {
+        self.end
     }
 
     /// The root that signers attest to, if the page is true.

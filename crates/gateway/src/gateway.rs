@@ -21,6 +21,7 @@ use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
 use crate::receipts::Receipts;
+use crate::signer_metrics::SignerMetrics;
 
 /// A gateway that was just killed holds its folder until the kernel has finished its last write.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
@@ -74,6 +75,7 @@ impl Gateway {
         let listener = Listener::bind(&listen)?;
         let metrics = Metrics::new(paying.is_some(), |registry| {
             listener.metrics().register(registry);
+            registry.register_collector(Box::new(SignerMetrics(client.clone())));
             tidelog_daemon::log::register(registry);
             tidelog_daemon::release::register(registry);
         });

@@ -26,6 +26,7 @@ mod reads;
 mod receipts;
 mod refusal;
 pub mod request;
+mod signer_metrics;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.
 #[allow(missing_docs, reason = "generated")]

@@ -26,6 +26,8 @@ use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access::{self, Access};
+use crate::daemon::{WARNINGS, start_log};
+use crate::mirror_choice::MirrorChoice;
 use crate::state;
 use database::{Database, is_passing};
 use table::{Names, Rows, Source, Table};
@@ -69,14 +71,18 @@ pub struct Args {
     state: Option<PathBuf>,
     #[command(flatten)]
     access: Access,
+    #[command(flatten)]
+    mirrors: MirrorChoice,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { database, table: names, topic, unsigned, from, follow, state, access } = args;
+    let Args { database, table: names, topic, unsigned, from, follow, state, access, mirrors } =
+        args;
+    start_log(WARNINGS, false)?;
     topic.iter().try_for_each(|topic| Envelope::check_topic(topic.as_bytes()))?;
     let cluster = access.load()?;
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
-    let options = Options { failover: access.node.is_none(), memos, ..Options::default() };
+    let options = Options { failover: access.node.is_none(), memos, ..mirrors.options(&cluster)? };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let table = Table { names: &names, source: &source };
     let mut export = Export {

@@ -21,7 +21,7 @@ const NAMES: [&str; 2] = ["acme", "rival"];
 
 pub static LOG: LazyLock<SignedLog> = LazyLock::new(SignedLog::new);
 
-fn key(account: u16) -> PayerKey {
+pub fn key(account: u16) -> PayerKey {
     PayerKey { secret: [100 + account as u8; 32] }
 }
 
@@ -53,7 +53,7 @@ pub struct SignedLog {
 }
 
 impl SignedLog {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let committee = committee(2);
         let (counting, parent) = (Counting::of(&*committee), Tip::none(ValidatorId(0)));
         let plain = |transactions: &[Bytes]| {
@@ -101,7 +101,12 @@ impl SignedLog {
         self.blocks.iter().find_map(prove).unwrap()
     }
 
-    fn leaf(&self, slot: usize) -> Leaf {
+    pub fn chain(&self) -> ChainProof {
+        let links = Vec::from_iter(self.blocks.iter().map(ChainLink::of));
+        ChainProof { acks: acks(links.last().unwrap().block.statement()), links }
+    }
+
+    pub fn leaf(&self, slot: usize) -> Leaf {
         let order = self.order(slot);
         Leaf::new(order.slot, &order.header, order.kind(), &Ok(self.batches[slot].clone()))
     }
@@ -135,11 +140,9 @@ impl SignedLog {
             let topic = TopicPage { slots: slots.map(narrow).collect(), path, checkpoint, acks };
             return api::Page { topic: Some(topic.into()), ..page };
         }
-        let links = Vec::from_iter(self.blocks.iter().map(ChainLink::of));
-        let chain = ChainProof { acks: acks(links.last().unwrap().block.statement()), links };
         let content = |slot: usize| {
             let proof = SlotProof {
-                chain: (slot == slots.start).then(|| chain.clone()),
+                chain: (slot == slots.start).then(|| self.chain()),
                 header: self.order(slot).header,
                 body: Body::Batch(self.batches[slot].bytes().clone()),
             };

@@ -1,0 +1,135 @@
+//! What all reads of one client have found out about its signers and about payers' keys (rule X15).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidelog_core::{
+    Account, Claim, Culprit, KeyNumber, Mirrors, NodeId, Payee, Signers, Slot, Stance,
+};
+use tokio::sync::watch;
+
+/// What an operator should know about a client's reads by topic. All of it is forgotten with the client.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Alerts {
+    /// The mirrors and validators that a batch has proven faulty, by name. Nothing more is taken from them.
+    pub faulty: Vec<String>,
+    /// The keys that have signed a false topics root. What they pay is taken on the signers' word.
+    pub lying_keys: Vec<(Account, KeyNumber)>,
+    /// The signers that have attested to another root than an accepted one. Each is faulty, or all who agreed are.
+    pub dissenting: BTreeSet<String>,
+    /// Why a read has been waiting for its signers for some seconds, if one has.
+    pub waiting: Option<String>,
+    /// How many reads have ended with [`Error::Unattested`](crate::Error::Unattested).
+    pub unattested_reads: u64,
+}
+
+/// Clones share the findings.
+#[derive(Clone)]
+pub(crate) struct SharedFindings(watch::Sender<Findings>);
+
+impl SharedFindings {
+    pub fn new(signers: Signers, mirrors: &Mirrors) -> Self {
+        let mirrors = mirrors.iter().map(|it| (it.node.id, it.node.operator.name.clone()));
+        let names = mirrors.chain(signers.iter().map(|it| (it.id, it.name.clone()))).collect();
+        let (payee, (dissenting, unattested_reads, waiting, is_fetching, fetch_failure)) =
+            (Payee::new(signers), Default::default());
+        Self(watch::Sender::new(Findings {
+            payee,
+            names,
+            dissenting,
+            unattested_reads,
+            waiting,
+            is_fetching,
+            fetch_failure,
+        }))
+    }
+
+    pub fn borrow(&self) -> watch::Ref<'_, Findings> {
+        self.0.borrow()
+    }
+
+    /// It is told whenever a ruling may have changed, or another batch can be fetched.
+    pub fn subscribe(&self) -> watch::Receiver<Findings> {
+        self.0.subscribe()
+    }
+
+    pub fn update<T>(&self, change: impl FnOnce(&mut Findings) -> T) -> T {
+        let mut outcome = None;
+        self.0.send_if_modified(|findings| {
+            let (known, was_fetching) = (findings.payee.culprits().len(), findings.is_fetching);
+            outcome = Some(change(findings));
+            let new = &findings.payee.culprits()[known..];
+            new.iter().for_each(|(culprit, slot)| findings.announce(*culprit, *slot));
+            !new.is_empty() || findings.is_fetching != was_fetching
+        });
+        outcome.expect("the change is always made")
+    }
+}
+
+pub(crate) struct Findings {
+    pub payee: Payee,
+    /// Those of the signers and the listed mirrors.
+    names: BTreeMap<NodeId, String>,
+    dissenting: BTreeSet<String>,
+    pub unattested_reads: u64,
+    /// Why each read waits that has waited long. An entry lapses once its read has dropped its own copy.
+    waiting: Vec<Arc<str>>,
+    /// Whether a disputed batch is being fetched. One at a time is, so that many reads share one download.
+    pub is_fetching: bool,
+    /// Why the last such fetch has failed, if it has.
+    pub fetch_failure: Option<String>,
+}
+
+impl Findings {
+    /// Notes the signers that contradict an `accepted` claim.
+    pub fn note_dissent(&mut self, accepted: &Claim) {
+        let payee = &self.payee;
+        for signer in
+            payee.signers().iter().filter(|it| payee.stance(it.id, accepted) == Stance::Dissents)
+        {
+            if self.dissenting.insert(signer.name.clone()) {
+                let (signer, block) = (&signer.name, accepted.block().number.0);
+                tracing::warn!(%signer, block, "a signer contradicts the others about a block, so it or they are faulty; tell their operators");
+            }
+        }
+    }
+
+    /// Shows that a read waits, for as long as the result is kept.
+    pub fn note_waiting(&mut self, why: &str) -> Arc<str> {
+        self.waiting.retain(is_held);
+        self.waiting.push(why.into());
+        self.waiting[self.waiting.len() - 1].clone()
+    }
+
+    pub fn alerts(&self) -> Alerts {
+        let waiting = self.waiting.iter().find(|it| is_held(it)).map(ToString::to_string);
+        let (dissenting, unattested_reads) = (self.dissenting.clone(), self.unattested_reads);
+        let mut alerts = Alerts { dissenting, waiting, unattested_reads, ..Alerts::default() };
+        for (culprit, _) in self.payee.culprits() {
+            match *culprit {
+                Culprit::Node(node) => alerts.faulty.push(self.name(node)),
+                Culprit::Key(account, key) => alerts.lying_keys.push((account, key)),
+            }
+        }
+        alerts
+    }
+
+    fn name(&self, node: NodeId) -> String {
+        self.names.get(&node).cloned().unwrap_or_else(|| format!("validator {node}"))
+    }
+
+    fn announce(&self, culprit: Culprit, slot: Slot) {
+        match culprit {
+            Culprit::Node(node) => {
+                tracing::warn!(node = %self.name(node), %slot, "a node is proven faulty: it has misreported the batch at this slot, and is not used any more; tell its operator");
+            }
+            Culprit::Key(account, key) => {
+                tracing::warn!(%account, %key, %slot, "a payer's key has signed a false topics root, so its payments now rest on the signers' word; tell the payer, whose key may be stolen");
+            }
+        }
+    }
+}
+
+fn is_held(why: &Arc<str>) -> bool {
+    Arc::strong_count(why) > 1
+}

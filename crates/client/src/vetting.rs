@@ -1,0 +1,245 @@
+//! Holding each page of a read by topic until its signers have attested to it (rules U5 and X15).
+//!
+//! [`Payee`](tidelog_core::Payee) decides. This gets it the attestations and batches that it asks for, and says why a read waits.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidelog_core::{Claim, ClaimedSlot, Culprit, NodeId, Ruling, Signers, Slot, Stance};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Error;
+use crate::attestations::{FromSigner, Received, Subscription};
+use crate::chains::Chains;
+use crate::findings::SharedFindings;
+use crate::unserved::cause;
+use crate::validators::{Validators, numbered};
+
+/// How long a read waits in silence for signers that are down or late.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How often it looks whether that time is up, and how soon a disputed batch is asked for again.
+const TICK: Duration = Duration::from_millis(250);
+/// For how many accepted claims a slower signer's dissent is still noticed.
+const REVIEWED: usize = 64;
+
+/// All requests of one read share it. Dropping it ends the requests to the signers.
+pub(crate) struct Vetting {
+    /// With connections that carry no pages, behind which attestations would queue.
+    validators: Validators,
+    findings: SharedFindings,
+    signers: Signers,
+    received: watch::Sender<Received>,
+    _subscriptions: JoinSet<Infallible>,
+    /// Since when a page has been held, and its last claim, without the payments.
+    held: Mutex<Option<(Instant, Claim)>>,
+    /// The last accepted claims on which not every signer was heard.
+    accepted: Mutex<VecDeque<Claim>>,
+    /// Keeps this read's wait among the findings.
+    alert: Mutex<Option<Arc<str>>>,
+}
+
+impl Vetting {
+    /// Begins to follow the signers at `from`. It is `None` for a client that relies on checkpoints.
+    pub fn start(validators: &Validators, from: Slot) -> Option<Arc<Self>> {
+        let (findings, validators) = (validators.findings.clone()?, validators.beside_pages());
+        let signers = findings.borrow().payee.signers().clone();
+        let received = watch::Sender::new(Received::new(from, signers.iter().count()));
+        let subscriptions = signers.iter().enumerate().map(|(rank, signer)| {
+            let (validators, received) = (validators.clone(), received.clone());
+            Subscription { validators, received, signer: signer.id, rank }.run()
+        });
+        let (_subscriptions, (held, accepted, alert)) =
+            (subscriptions.collect(), Default::default());
+        Some(Arc::new(Self {
+            validators,
+            findings,
+            signers,
+            received,
+            _subscriptions,
+            held,
+            accepted,
+            alert,
+        }))
+    }
+
+    /// The slots of `claim` once they are believed, or none if another source has given them meanwhile.
+    pub async fn vet(&self, source: NodeId, mut claim: Claim) -> Result<Vec<ClaimedSlot>, Error> {
+        let (mut received, mut findings) = (self.received.subscribe(), self.findings.subscribe());
+        let slots = claim.take_slots();
+        self.received.send_if_modified(|it| it.want(claim.block()));
+        while claim.end() > self.received.borrow().next() {
+            self.hear(&mut claim);
+            match self.findings.update(|it| it.payee.rule(source, &claim)) {
+                Ruling::Accept => {
+                    self.accepted.lock().push_back(claim);
+                    self.review(REVIEWED);
+                    return Ok(slots);
+                }
+                Ruling::Refuse => {
+                    self.validators.require_unconvicted(source)?;
+                    let reason = self.explain(Some(&claim));
+                    return Err(Error::FalseAnswer { validator: numbered(source), reason });
+                }
+                Ruling::Judge(slot) => self.fetch(source, &claim, slot),
+                Ruling::Wait => {}
+            }
+            let since = self.held.lock().as_ref().map_or_else(Instant::now, |(since, _)| *since);
+            *self.held.lock() = Some((since, claim.clone()));
+            tokio::select! {
+                _ = received.changed() => {}
+                _ = findings.changed() => {}
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The read has all slots before `next`.
+    pub fn advance_to(&self, next: Slot) {
+        if next <= self.received.borrow().next() {
+            return;
+        }
+        (*self.held.lock(), *self.alert.lock()) = (None, None);
+        let oldest = self.review(REVIEWED);
+        self.received.send_modify(|it| it.advance_to(next, oldest.unwrap_or(next)));
+    }
+
+    /// Ends with the error of a read that its signers cannot serve. One that `follows` outlasts signers that are
+    /// down or late, and raises an alert meanwhile. Cancelling this loses nothing.
+    pub async fn failure(&self, follows: bool) -> Error {
+        let mut findings = self.findings.subscribe();
+        loop {
+            let are_down = self.are_too_many_down();
+            if (are_down && !follows) || self.findings.borrow().payee.has_too_few_signers() {
+                return self.give_up();
+            }
+            let was_raised = self.alert.lock().is_some();
+            let mut alert = None;
+            if are_down || self.is_held_for(PATIENCE) {
+                let why = self.explain_wait();
+                if !was_raised {
+                    tracing::warn!(%why, "a read by topic waits for its signers");
+                }
+                alert = Some(self.findings.update(|it| it.note_waiting(&why)));
+            }
+            *self.alert.lock() = alert;
+            let _ = timeout(TICK, findings.changed()).await;
+        }
+    }
+
+    /// What to say of a read that has ended with `error`. Its sources are not to blame for a page that was held.
+    pub fn blame(&self, error: Error) -> Error {
+        let is_cause =
+            self.is_held_for(PATIENCE) || self.findings.borrow().payee.has_too_few_signers();
+        if is_cause { self.give_up() } else { error }
+    }
+
+    /// Gives `claim` the attestations that have come, and returns whether every signer's has.
+    fn hear(&self, claim: &mut Claim) -> bool {
+        let words =
+            Vec::from_iter(self.received.borrow().signers.iter().map(|it| it.on(claim.block())));
+        for (signer, word) in self.signers.iter().zip(&words) {
+            word.inspect(|word| _ = claim.hear(&*self.validators.committee, signer, word));
+        }
+        words.iter().all(Option::is_some)
+    }
+
+    /// Notes who dissents from the accepted claims. At most `kept` of them go on waiting for a signer, and this
+    /// returns where the oldest of those begins.
+    fn review(&self, kept: usize) -> Option<Slot> {
+        let mut accepted = self.accepted.lock();
+        while let Some(mut claim) = accepted.pop_front() {
+            if !self.hear(&mut claim) && accepted.len() < kept {
+                accepted.push_front(claim);
+                break;
+            }
+            self.findings.update(|it| it.note_dissent(&claim));
+        }
+        accepted.front().map(|it| it.block().first_slot)
+    }
+
+    /// Has the batch at `slot` judged, unless one is on its way. That goes on though the read is paused or dropped.
+    fn fetch(&self, source: NodeId, claim: &Claim, slot: Slot) {
+        if self.findings.update(|it| std::mem::replace(&mut it.is_fetching, true)) {
+            return;
+        }
+        let (chains, findings, claim) =
+            (Chains::new(self.validators.clone()), self.findings.clone(), claim.clone());
+        tokio::spawn(async move {
+            let fetched = chains.fetch_batch(slot).await;
+            if fetched.is_err() {
+                sleep(TICK).await;
+            }
+            findings.update(|findings| {
+                let judged =
+                    fetched.map(|it| findings.payee.judge(source, &claim, slot, it.batch.as_ref()));
+                let why = |error| {
+                    format!("slot {slot} is disputed, and its batch cannot be fetched ({error})")
+                };
+                (findings.is_fetching, findings.fetch_failure) = (false, judged.err().map(why));
+            });
+        });
+    }
+
+    fn give_up(&self) -> Error {
+        self.findings.update(|it| it.unattested_reads += 1);
+        Error::Unattested(self.explain_wait())
+    }
+
+    fn is_held_for(&self, time: Duration) -> bool {
+        self.held.lock().as_ref().is_some_and(|(since, _)| since.elapsed() >= time)
+    }
+
+    /// Whether the signers that have been failing for a while leave too few for what the read needs next.
+    fn are_too_many_down(&self) -> bool {
+        let held = self.held.lock().as_ref().map(|(_, claim)| claim.block().first_slot);
+        let (findings, received) = (self.findings.borrow(), self.received.borrow());
+        let needed = received.next().max(held.unwrap_or_default());
+        let is_down = |it: &FromSigner| {
+            !it.has_passed(needed)
+                && it.failure().is_some_and(|(since, _)| since.elapsed() >= PATIENCE)
+        };
+        let left = (self.signers.iter().zip(&received.signers)).filter(|(signer, from)| {
+            !is_down(from) && !findings.payee.is_proven(Culprit::Node(signer.id))
+        });
+        left.count() < self.signers.agree()
+    }
+
+    fn explain_wait(&self) -> String {
+        let mut held = self.held.lock().clone().map(|(_, claim)| claim);
+        held.iter_mut().for_each(|claim| _ = self.hear(claim));
+        self.explain(held.as_ref())
+    }
+
+    /// Where each signer stands, on `claim` if there is one.
+    fn explain(&self, claim: Option<&Claim>) -> String {
+        let (findings, received) = (self.findings.borrow(), self.received.borrow());
+        let payee = &findings.payee;
+        let parts = self.signers.iter().zip(&received.signers).map(|(signer, from)| {
+            let (name, stance) = (&signer.name, claim.map(|it| payee.stance(signer.id, it)));
+            match (stance, from.failure()) {
+                _ if payee.is_proven(Culprit::Node(signer.id)) => {
+                    format!("{name} is proven faulty")
+                }
+                (Some(Stance::Agrees), _) => format!("{name} attests"),
+                (Some(Stance::Dissents), _) => format!("{name} attests to other contents"),
+                (_, Some((_, error))) => format!("{name} is missing ({})", cause(error)),
+                (Some(_), None) => format!("{name} is missing (no valid attestation has come)"),
+                (None, None) => format!("{name} has not failed"),
+            }
+        });
+        let parts = Vec::from_iter(parts.chain(findings.fetch_failure.clone())).join("; ");
+        let slot = received.next().max(claim.map(|it| it.block().first_slot).unwrap_or_default());
+        format!("{} of the signers must attest to slot {slot}: {parts}", self.signers.agree())
+    }
+}
+
+impl Drop for Vetting {
+    fn drop(&mut self) {
+        self.review(0);
+    }
+}

@@ -1,0 +1,252 @@
+//! What a payee makes of mirrors that lie or are missing (rules U5 and X15).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use tidelog_api as api;
+use tidelog_client::{Alerts, Client, Error, Options, Select};
+use tidelog_core::{Batch, KeyNumber, Signers, Slot};
+
+use crate::mirrors::*;
+use crate::report::attester;
+use crate::signed_log::{REPLAYED, SignedLog, TOPIC, envelope};
+
+/// The data of a read's entries, up to its end or its error.
+async fn read_with(client: &Client, select: Select) -> (Vec<String>, Option<Error>) {
+    let (mut reader, mut data) =
+        (client.entries(Select { topic: Some(TOPIC.into()), ..select }), Vec::new());
+    loop {
+        match reader.next().await {
+            Some(Ok(page)) => data
+                .extend(page.entries.iter().map(|it| String::from_utf8(it.data().into()).unwrap())),
+            end => return (data, end.and_then(Result::err)),
+        }
+    }
+}
+
+async fn read(client: &Client) -> Vec<String> {
+    let (data, error) = read_with(client, Select::default()).await;
+    assert!(error.is_none(), "{error:?}");
+    data
+}
+
+/// Reads two honest payments again and again, since a read can end before a liar is heard.
+async fn read_until(client: &Client, is_found_out: fn(Alerts) -> bool) {
+    for _ in 0..1000 {
+        assert_eq!(read(client).await, ["1", "2"]);
+        if is_found_out(client.alerts()) {
+            return;
+        }
+    }
+    panic!("the liar is never found out");
+}
+
+/// Why a read has failed before it gave anything.
+async fn unattested(client: &Client, follow: bool) -> String {
+    match read_with(client, Select { follow, ..Select::default() }).await {
+        (data, Some(Error::Unattested(why))) if data.is_empty() => why,
+        other => panic!("the read was not refused for lack of attestations: {other:?}"),
+    }
+}
+
+/// Acme pays 1 to `payments`, each in the slot of that number.
+fn honest_log(payments: usize) -> Arc<SignedLog> {
+    let batches = (1..=payments).map(|it| batch(&format!("key-{it}"), TOPIC, &it.to_string()));
+    log_of(batches.map(|it| (it.clone(), it)))
+}
+
+/// Acme pays Carol twice, and signs as if it paid the payee.
+fn cheating_log() -> (Arc<SignedLog>, Batch) {
+    let shown = batch("key", TOPIC, "1000");
+    (log_of(["one", "two"].map(|key| (batch(key, "carol", "1"), shown.clone()))), shown)
+}
+
+/// Ways to misreport slot 1 of an honest log: hide its payment, invent one, change it, and call the batch invalid.
+fn lies() -> [Option<Batch>; 4] {
+    let invented = Batch::of([envelope("key-1", TOPIC, "1"), envelope("other", TOPIC, "9")]);
+    [Some(batch("key-1", "carol", "1")), invented, Some(batch("key-1", TOPIC, "9")), None]
+}
+
+fn changing(conduct: Conduct, change: fn(&mut api::Page)) -> Conduct {
+    Box::new(move |id, request| {
+        conduct(id, request).map_ok(move |mut page| (change(&mut page), page).1).boxed()
+    })
+}
+
+#[tokio::test]
+async fn a_page_of_many_blocks_is_read_with_no_download_and_no_alert() {
+    let log = honest_log(200);
+    let (client, fetched) =
+        client(&log, [(); 3].map(|()| reporting(&truth(&log))), Options::default());
+    assert_eq!(read(&client).await, Vec::from_iter((1..=200).map(|it| it.to_string())));
+    assert_eq!((client.alerts(), fetched.load(Relaxed)), (Alerts::default(), 0));
+}
+
+#[tokio::test]
+async fn a_mirror_that_misreports_a_batch_is_proven_faulty_by_one_download() {
+    let log = honest_log(2);
+    let honest = || reporting(&truth(&log));
+    for (lie, attests_to_it) in lies().into_iter().flat_map(|it| [(it.clone(), true), (it, false)])
+    {
+        let lying = || reporting(&truth(&log).lying(1, lie.clone()));
+        let liar = two_faced(lying(), if attests_to_it { lying() } else { honest() });
+        let (client, fetched) = client(&log, [liar, honest(), honest()], Options::default());
+        read_until(&client, |it| !it.faulty.is_empty()).await;
+        assert_eq!(read(&client).await, ["1", "2"]);
+        assert_eq!((client.alerts().faulty, fetched.load(Relaxed)), (vec!["mirror-4".into()], 1));
+    }
+}
+
+#[tokio::test]
+async fn one_mirror_that_is_missing_or_sends_nonsense_stops_nobody() {
+    let log = honest_log(2);
+    let honest = || reporting(&truth(&log));
+    let troubles = [
+        dead(),
+        silent(),
+        changing(honest(), |page| page.attestations.reverse()),
+        changing(honest(), |page| {
+            page.attestations.iter_mut().for_each(|it| it.topics.truncate(3))
+        }),
+        changing(honest(), |page| page.attested.iter_mut().for_each(|it| it.acks.truncate(1))),
+        changing(honest(), |page| page.attested.iter_mut().for_each(|it| _ = it.parts.remove(1))),
+    ];
+    for trouble in troubles {
+        let (client, _) = client(&log, [trouble, honest(), honest()], Options::default());
+        assert_eq!(read(&client).await, ["1", "2"]);
+    }
+}
+
+#[tokio::test]
+async fn a_false_attestation_raises_an_alert_and_gets_no_honest_mirror_dropped() {
+    let log = honest_log(2);
+    let honest = || reporting(&truth(&log));
+    let liar = two_faced(honest(), reporting(&truth(&log).lying(1, None)));
+    let (client, fetched) = client(&log, [honest(), liar, honest()], Options::default());
+    read_until(&client, |it| !it.dissenting.is_empty()).await;
+    assert_eq!(
+        client.alerts(),
+        Alerts { dissenting: ["mirror-5".into()].into(), ..Alerts::default() }
+    );
+    assert_eq!(fetched.load(Relaxed), 0);
+}
+
+#[tokio::test]
+async fn all_mirrors_together_cannot_misreport_an_honest_payer() {
+    let log = honest_log(2);
+    for (lie, follow) in lies().into_iter().zip([false, true].into_iter().cycle()) {
+        let report = truth(&log).lying(1, lie);
+        let (client, fetched) =
+            client(&log, [(); 3].map(|()| reporting(&report)), Options::default());
+        let why = unattested(&client, follow).await;
+        assert!(why.matches("is proven faulty").count() >= 2, "{why}");
+        assert_eq!(fetched.load(Relaxed), 1);
+    }
+}
+
+#[tokio::test]
+async fn all_mirrors_together_cannot_make_a_stale_batch_pay() {
+    let log = Arc::new(SignedLog::new());
+    let report = truth(&log).lying(REPLAYED, Some(log.batches[REPLAYED].clone()));
+    let (client, _) = client(&log, [(); 3].map(|()| reporting(&report)), Options::default());
+    let (data, error) =
+        read_with(&client, Select { from: Slot(REPLAYED as u64), ..Select::default() }).await;
+    assert!(
+        data.is_empty() && error.is_some_and(|it| it.to_string().contains("does not count there"))
+    );
+}
+
+#[tokio::test]
+async fn a_lying_payer_costs_one_download_however_often_it_lies() {
+    let (log, _) = cheating_log();
+    let (client, fetched) =
+        client(&log, [(); 3].map(|()| reporting(&truth(&log))), Options::default());
+    let reads = futures::future::join_all([(); 3].map(|()| read(&client))).await;
+    assert!(reads.concat().is_empty());
+    assert_eq!(
+        client.alerts(),
+        Alerts { lying_keys: vec![(ACME, KeyNumber(0))], ..Alerts::default() }
+    );
+    assert_eq!(fetched.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_lying_payer_needs_as_many_mirrors_as_must_agree() {
+    let (log, shown) = cheating_log();
+    let (honest, lying) = (truth(&log), truth(&log).lying(1, Some(shown)));
+    let (with_one, _) = client(&log, [&lying, &honest, &honest].map(reporting), Options::default());
+    assert!(read(&with_one).await.is_empty());
+
+    // This is the condition of G14, which a payee can tighten by needing all three.
+    let mirrors = || [reporting(&lying), reporting(&lying), two_faced(dead(), reporting(&honest))];
+    assert_eq!(read(&client(&log, mirrors(), Options::default()).0).await, ["1000"]);
+    let signers = Signers::new([4, 5, 6].map(attester).into(), 3).ok();
+    let (strict, _) = client(&log, mirrors(), Options { signers, ..Options::default() });
+    let (data, error) = read_with(&strict, Select::default()).await;
+    assert!(
+        data.is_empty()
+            && error.is_some_and(|it| it.to_string().contains("mirror-6 attests to other"))
+    );
+}
+
+#[tokio::test]
+async fn with_two_mirrors_dead_a_read_names_them_and_takes_nothing_from_the_third() {
+    let log = honest_log(2);
+    let (client, _) = client(&log, [reporting(&truth(&log)), dead(), dead()], Options::default());
+    assert_eq!(
+        unattested(&client, false).await.split_once("; ").unwrap().1,
+        "mirror-5 is missing (it is down); mirror-6 is missing (it is down)"
+    );
+    assert_eq!(client.alerts().unattested_reads, 1);
+}
+
+#[tokio::test]
+async fn a_follower_says_whom_it_waits_for_and_goes_on_when_a_second_mirror_attests() {
+    let (log, is_back) = (honest_log(2), Arc::new(AtomicBool::new(false)));
+    let (honest, switch) = (reporting(&truth(&log)), is_back.clone());
+    let returning: Conduct = Box::new(move |id, request| match switch.load(Relaxed) {
+        true => honest(id, request),
+        false => dead()(id, request),
+    });
+    // The third passes the first mirror's attestations off as its own.
+    let copy = reporting(&truth(&log));
+    let parrot: Conduct = Box::new(move |_, request| copy(4, request));
+    let (client, _) =
+        client(&log, [reporting(&truth(&log)), returning, parrot], Options::default());
+    let mut reader =
+        client.entries(Select { topic: Some(TOPIC.into()), follow: true, ..Select::default() });
+    let names_both =
+        |why: String| why.contains("mirror-5 is missing") && why.contains("mirror-6 is missing");
+    while !client.alerts().waiting.is_some_and(names_both) {
+        assert!(tokio::time::timeout(Duration::from_millis(100), reader.next()).await.is_err());
+    }
+    is_back.store(true, Relaxed);
+    assert_eq!(reader.next().await.unwrap().unwrap().entries.len(), 2);
+    assert_eq!(client.alerts(), Alerts::default());
+}
+
+#[tokio::test]
+async fn unsigned_history_is_read_on_the_mirrors_word_and_only_when_asked_for() {
+    let log = Arc::new(SignedLog::new());
+    let (client, _) = client(&log, [(); 3].map(|()| reporting(&truth(&log))), Options::default());
+    assert!(matches!(read_with(&client, Select::default()).await.1, Some(Error::BeforeCutOver)));
+    let (data, error) = read_with(&client, Select { unsigned: true, ..Select::default() }).await;
+    assert!(data == ["old", "1000", "1000"] && error.is_none(), "{data:?} {error:?}");
+}
+
+#[tokio::test]
+async fn the_search_of_an_old_outbox_takes_no_mirrors_word() {
+    let log = Arc::new(SignedLog::new());
+    let hiding = || -> Conduct {
+        let (log, lying) = (log.clone(), reporting(&truth(&log).lying(1, None)));
+        Box::new(move |id, request| match request.attested || request.attestations {
+            true => lying(id, request),
+            false => futures::stream::iter([Ok(log.page(&request))]).boxed(),
+        })
+    };
+    let (client, _) = client(&log, [(); 3].map(|()| hiding()), Options::default());
+    let page = client.scan(TOPIC.as_bytes(), Slot(0)..Slot(2)).next().await.unwrap().unwrap();
+    assert!(page.entries().any(|(position, _)| position.slot == Slot(1)));
+}

@@ -1,0 +1,131 @@
+//! Three scripted mirrors of which two must agree, and validators that only hand out single batches.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use tidelog_api as api;
+use tidelog_client::{Client, Options};
+use tidelog_core::*;
+
+use crate::report::{Report, attester};
+use crate::signed_log::{self, SignedLog, TOPIC, committee, envelope};
+use crate::validator::Script;
+
+pub const ACME: Account = Account(0);
+
+pub type Pages = BoxStream<'static, tonic::Result<api::Page>>;
+/// How the mirror with this id answers a read.
+pub type Conduct = Box<dyn Fn(u8, api::ReadRequest) -> Pages + Send + Sync>;
+
+pub fn batch(key: &str, topic: &str, data: &str) -> Batch {
+    Batch::of([envelope(key, topic, data)]).unwrap()
+}
+
+/// Acme's takeover, and then a block for each of `batches`. Beside each is the batch whose topics root Acme signs.
+pub fn log_of(batches: impl IntoIterator<Item = (Batch, Batch)>) -> Arc<SignedLog> {
+    let committee = committee(2);
+    let counting = Counting::of(&*committee);
+    let signer = PayerSigner::new(&counting, &signed_log::key(ACME.0)).unwrap();
+    let mut head = FullBlock::genesis(counting.thresholds);
+    let order = |(batch, signed_for): (Batch, Batch)| {
+        let previous = head.accounts.get(ACME).map_or(Digest::ZERO, |it| it.chain);
+        let mut header = signer.sign(&counting, 1, previous, 0, &batch).header;
+        header.part.topics = TopicIndex::of(&signed_for, SlotKind::Counted(ACME)).root();
+        let header = signer.sign_header(&counting, header);
+        let header = Header::carrying(&Tip::none(ValidatorId(0)), &header, Digest::ZERO);
+        head = head.child(&counting, Digest::ZERO, vec![header], head.tips.clone(), Bytes::new());
+        (head.clone(), batch)
+    };
+    let (blocks, batches) = [Default::default()].into_iter().chain(batches).map(order).unzip();
+    Arc::new(SignedLog { blocks, batches })
+}
+
+pub fn truth(log: &SignedLog) -> Report {
+    let leaves = (0..log.batches.len()).map(|slot| log.leaf(slot)).collect();
+    Report { committee: committee(2), chain: log.chain(), leaves, batches: log.batches.clone() }
+}
+
+/// Serves `report`, and attests to it.
+pub fn reporting(report: &Report) -> Conduct {
+    let report = report.clone();
+    Box::new(move |id, request| {
+        let (from, end) = (request.from as usize, report.leaves.len());
+        let mut page = api::Page { retrieved: end as u64, ..api::Page::default() };
+        let blocks = report
+            .chain
+            .links
+            .iter()
+            .map(|it| it.block)
+            .filter(|it| it.end_slot().0 > request.from);
+        if request.attestations {
+            let attest = |block| report.attestation(id, &block).into();
+            page.attestations = blocks.take(request.limit as usize).map(attest).collect();
+        } else if from < end {
+            assert!(request.attested);
+            page.attested = Some(report.page(TOPIC, from..end).into());
+        }
+        let is_full = request.limit > 0 && page.attestations.len() as u64 == request.limit;
+        let rest = stream::pending().take(usize::from(request.follow && !is_full));
+        stream::iter([Ok(page)]).chain(rest).boxed()
+    })
+}
+
+pub fn dead() -> Conduct {
+    Box::new(|_, _| stream::iter([Err(tonic::Status::unavailable("it is down"))]).boxed())
+}
+
+pub fn silent() -> Conduct {
+    Box::new(|_, _| stream::pending().boxed())
+}
+
+/// Serves pages in one way, and attests in another.
+pub fn two_faced(serves: Conduct, attests: Conduct) -> Conduct {
+    Box::new(
+        move |id, request| {
+            if request.attestations { attests(id, request) } else { serves(id, request) }
+        },
+    )
+}
+
+/// A client that asks the first of `mirrors` first, with the number of batches that it has fetched.
+pub fn client(
+    log: &Arc<SignedLog>,
+    mirrors: [Conduct; 3],
+    options: Options,
+) -> (Client, Arc<AtomicUsize>) {
+    let serve = |(id, conduct): (u8, Conduct)| {
+        let client = Script::Stream(Box::new(move |request| conduct(id, request))).serve();
+        let Attester { id, name, key } = attester(id);
+        let (operator, peer) = (Operator { name, ..Operator::default() }, String::new());
+        Mirror {
+            node: Node { id, operator, addresses: Addresses { peer, client } },
+            signing_key: key,
+        }
+    };
+    let mirrors = Mirrors::new((4..).zip(mirrors).map(serve).collect(), 2).unwrap();
+    let (log, fetched) = (log.clone(), Arc::<AtomicUsize>::default());
+    let counter = fetched.clone();
+    let home = Script::Batch(Box::new(move |request| {
+        counter.fetch_add(1, Relaxed);
+        let (order, batch) =
+            (log.order(request.slot as usize), &log.batches[request.slot as usize]);
+        let body = SlotProof {
+            chain: None,
+            header: order.header,
+            body: Body::Batch(batch.bytes().clone()),
+        };
+        api::OrderedBatch {
+            order: Some((&order).into()),
+            body: Some((&body).into()),
+            ..Default::default()
+        }
+    }));
+    let mut addresses = vec![Script::NoReceipt(tonic::Code::Unavailable).serve(); 4];
+    addresses[0] = home.serve();
+    let (mirror, timeout) = (Some("mirror-4".into()), Duration::from_secs(600));
+    let options = Options { mirrors, mirror, timeout, ..options };
+    (Client::new(committee(2), addresses, options).unwrap(), fetched)
+}
