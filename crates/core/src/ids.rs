@@ -108,6 +108,48 @@ impl NodeId {
     }
 }
 
+/// A node by its part in the cluster. Whatever counts to f + 1 takes a [`ValidatorId`], and so cannot
+/// be given a mirror (rule U1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    /// The holder of this seat.
+    Validator(ValidatorId),
+    /// This node, which has none.
+    Mirror(NodeId),
+}
+
+impl Peer {
+    /// Its seat, unless it is a mirror.
+    pub fn seat(self) -> Option<ValidatorId> {
+        if let Self::Validator(seat) = self { Some(seat) } else { None }
+    }
+
+    /// Whether it has no seat.
+    pub fn is_mirror(self) -> bool {
+        self.seat().is_none()
+    }
+
+    /// Which chunk its stores keep. A mirror keeps one only beside a mended batch, and takes the first.
+    pub fn chunk(self) -> ValidatorId {
+        self.seat().unwrap_or_default()
+    }
+}
+
+impl From<ValidatorId> for Peer {
+    fn from(seat: ValidatorId) -> Self {
+        Self::Validator(seat)
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Validator(seat) => write!(f, "validator {seat}"),
+            Self::Mirror(id) => write!(f, "mirror {id}"),
+        }
+    }
+}
+
 /// Where a transaction is in the log. Written `SLOT.INDEX`.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

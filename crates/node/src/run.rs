@@ -194,7 +194,7 @@ async fn serve(
     let Setup { verifier, signer, .. } = setup(config);
     let parts = reading::Setup {
         verifier,
-        signer,
+        signer: Some(signer),
         store: store.clone(),
         mesh: mesh.clone(),
         inbox: inboxes.bulk,

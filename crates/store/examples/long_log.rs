@@ -65,7 +65,7 @@ fn live(store: &Store, settings: &Settings) -> Result<(), Box<dyn Error>> {
             Arc::new(newest.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new()));
         commit.put_block(newest.clone());
         for (slot, &header) in newest.slots() {
-            commit.put_chunk(header, encoding.chunk(settings.me));
+            commit.put_chunk(header, encoding.chunk(settings.me.chunk()));
             commit.put_record(header.lane.0.to_be_bytes(), header.digest().0.to_vec());
             let leaf = Leaf::new(slot, &header, SlotKind::Legacy, &Ok(batch.clone()));
             entries.push(LogEntry {

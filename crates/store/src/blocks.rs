@@ -322,7 +322,13 @@ impl Blocks {
     /// The oldest run of blocks below the newest that should be fetched from peers, because they
     /// are missing, damaged or unreadable. The last two show here once they have been met.
     pub fn first_gap(&self) -> Option<Range<BlockNumber>> {
-        let below_newest = 1..self.newest_number()?.0.max(1);
+        self.gaps().into_iter().next()
+    }
+
+    /// All such runs, from the block with which the log begins.
+    pub(crate) fn gaps(&self) -> Vec<Range<BlockNumber>> {
+        let first = self.losses.look(|lost| lost.log_start.0.0).max(1);
+        let below_newest = first..self.newest_number().unwrap_or_default().0.max(first);
         let needed = self.first_needed_at_start();
         let mut usable = self.held.lock().clone();
         for run in self.unreadable.lock().iter().filter(|run| run.start < needed) {
@@ -330,8 +336,7 @@ impl Blocks {
         }
         // After a restart, the manifest still counts these as held.
         self.losses.look(|lost| lost.blocks.iter().for_each(|run| usable.remove(run.clone())));
-        let gap = usable.gaps(&below_newest).next()?;
-        Some(BlockNumber(gap.start)..BlockNumber(gap.end))
+        usable.gaps(&below_newest).map(|gap| BlockNumber(gap.start)..BlockNumber(gap.end)).collect()
     }
 
     /// The newest blocks that were found damaged, and have not been written again with the proofs of

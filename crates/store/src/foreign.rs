@@ -50,7 +50,7 @@ fn holds_foreign_bytes(settings: &Settings, section: Section, frame: &Frame) -> 
     match section {
         Section::Spilled => frame.value::<(Slot, Stored)>().is_some_and(|(_, stored)| {
             if stored.is_chunk_of(&stored.header) {
-                !stored.chunk.has_both_paths(thresholds, &stored.header, me)
+                !stored.chunk.has_both_paths(thresholds, &stored.header, me.chunk())
             } else {
                 !frame
                     .value()

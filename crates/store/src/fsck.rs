@@ -128,7 +128,7 @@ pub(crate) fn inspect(
         .try_for_each(|lane| inspector.try_read(store.evidence(lane)).map(drop))?;
 
     let mut damaged = RangeSet::new();
-    for slot in (0..report.slots.0).map(Slot) {
+    for slot in (store.log().start().0..report.slots.0).map(Slot) {
         match inspector.try_read(inspector.slot(slot))? {
             None | Some(Some(Held::Whole(_))) => {}
             Some(Some(Held::Thinned(_))) => report.thinned_slots += 1,
@@ -209,7 +209,7 @@ impl Inspector<'_> {
         let mut count = 0;
         for segment in manifest.first..=manifest.last {
             for (location, stored) in Location::scan::<Stored>(files, chunks::FOLDER, segment)? {
-                match stored.chunk.verify(thresholds, &stored.header, me) {
+                match stored.chunk.verify(thresholds, &stored.header, me.chunk()) {
                     Some(_) => count += 1,
                     None => {
                         location.report_damage(files, chunks::FOLDER);
@@ -242,7 +242,8 @@ impl Inspector<'_> {
                 read => read.flatten(),
             };
             if number != last.next() {
-                report.missing_blocks.push(last.next()..number);
+                let missing = last.next().max(self.store.losses.look(|it| it.log_start.0))..number;
+                report.missing_blocks.extend((!missing.is_empty()).then_some(missing));
                 hash = None;
             }
             let fits = |full: &FullBlock| {

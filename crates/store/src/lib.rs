@@ -34,6 +34,7 @@ mod format;
 mod fsck;
 mod health;
 mod inherited;
+mod late_start;
 mod legacy;
 mod log;
 mod losses;

@@ -66,6 +66,9 @@ pub(crate) struct Lost {
     /// The legacy end is never below this slot, whatever `legacy_end` says.
     #[serde(deserialize_with = "default_if_absent")]
     pub confirmed_legacy_end: Slot,
+    /// No block and no slot before these is missed, since the log [begins](crate::late_start) there.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub log_start: (BlockNumber, Slot),
 }
 
 pub(crate) struct Losses {
@@ -125,7 +128,9 @@ impl Losses {
                 lost.log_end = before.max(end);
                 end > before
             }
-            Loss::Blocks(numbers) => lost.blocks.insert(numbers),
+            Loss::Blocks(numbers) => {
+                lost.blocks.insert(numbers.start.max(lost.log_start.0.0)..numbers.end)
+            }
             Loss::Unknown => true,
         };
         *news += u64::from(is_new);

@@ -7,7 +7,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Digest, ValidatorId};
+use tidelog_core::{Digest, NodeId};
 
 use crate::{
     Error, Result,
@@ -22,18 +22,18 @@ use crate::{
 
 pub(crate) const PATH: &str = "owner";
 
-/// A validator of a cluster.
+/// A validator or mirror of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
     /// The cluster's identity.
     pub cluster: Digest,
-    /// The validator's place in it.
-    pub validator: ValidatorId,
+    /// The node's id in it.
+    pub node: NodeId,
 }
 
 impl fmt::Display for Owner {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "validator {} of cluster {}", self.validator, self.cluster)
+        write!(f, "node {} of cluster {}", self.node, self.cluster)
     }
 }
 

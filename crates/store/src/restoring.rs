@@ -56,7 +56,7 @@ impl Store {
         if state.fetched_bytes < 2 * BYTES_AT_ONCE
             && let Some(header) = state.wanted.remove(&slot)
         {
-            let frame = ShareFrame::new(self.settings.me, header, chunks);
+            let frame = ShareFrame::new(self.settings.me.chunk(), header, chunks);
             state.fetched_bytes += Draft::size_of(&frame);
             state.fetched.insert(slot, frame);
         }

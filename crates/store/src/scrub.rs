@@ -136,14 +136,22 @@ impl Scrub {
         self.log.answer_for_segments(log::FOLDER, store);
 
         let share = pace * DISK_BYTES;
-        let numbers = || 1..blocks.newest_number().unwrap_or_default().next().0;
+        let numbers = || {
+            blocks.number_after(BlockNumber(0)).map_or(1, |it| it.0)
+                ..blocks.newest_number().unwrap_or_default().next().0
+        };
         self.blocks.step(
             share,
             &mut AnyTime,
             numbers,
             each(|number| blocks.scrub(BlockNumber(number))),
         );
-        self.log.step(share, &mut AnyTime, || 0..log.len().0, each(|slot| log.scrub(Slot(slot))));
+        self.log.step(
+            share,
+            &mut AnyTime,
+            || log.start().0..log.len().0,
+            each(|slot| log.scrub(Slot(slot))),
+        );
         self.chunks.step(
             share,
             &mut AnyTime,
@@ -154,7 +162,7 @@ impl Scrub {
         let share = pace * ARCHIVE_BYTES;
         let afresh = |end| {
             packs.forget_cached();
-            0..end
+            log.start().0..end
         };
         // While the archive does not answer, every read fails at once, and a pass would skip it all.
         if packs.is_readable() {

@@ -1,7 +1,7 @@
 //! Whose store it is, and how much room it may take.
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Digest, Thresholds, ValidatorId};
+use tidelog_core::{Digest, NodeId, Peer, Slot, Thresholds};
 
 use crate::{ArchiveKey, Owner};
 
@@ -10,8 +10,8 @@ use crate::{ArchiveKey, Owner};
 pub struct Settings {
     /// The cluster's identity.
     pub cluster: Digest,
-    /// The validator, which also says which chunk is its own.
-    pub me: ValidatorId,
+    /// The validator or mirror, which also says which chunk is its own.
+    pub me: Peer,
     /// The cluster's size.
     pub thresholds: Thresholds,
     /// What tags the archived slots. Without it, no verdict is taken from an archive that the disk does not know.
@@ -20,10 +20,12 @@ pub struct Settings {
     pub chunk_budget: u64,
     /// The bytes of whole batches to keep out of the archive, if not all.
     pub log_budget: Option<u64>,
-    /// What goes to the archive when the whole log outgrows its budget.
+    /// What goes to the archive when the whole log outgrows its budget. A mirror always keeps all.
     pub retention: Retention,
     /// The size at which a new file is begun, unless a small budget calls for smaller ones.
     pub segment_bytes: u32,
+    /// A mirror's log that is still empty begins with the block of this slot (rule U3).
+    pub first_slot: Slot,
 }
 
 /// How old batches are kept in the archive.
@@ -42,22 +44,32 @@ pub enum Retention {
 
 impl Settings {
     /// The defaults: 1,024 MB of chunks, and the whole log for ever.
-    pub fn new(cluster: Digest, me: ValidatorId, thresholds: Thresholds) -> Self {
+    pub fn new(cluster: Digest, me: impl Into<Peer>, thresholds: Thresholds) -> Self {
         Self {
             cluster,
-            me,
+            me: me.into(),
             thresholds,
             archive_key: None,
             chunk_budget: 1_024_000_000,
             log_budget: None,
             retention: Retention::default(),
             segment_bytes: 16_000_000,
+            first_slot: Slot(0),
         }
     }
 
     /// Whose store it is.
     pub fn owner(&self) -> Owner {
-        Owner { cluster: self.cluster, validator: self.me }
+        let node = match self.me {
+            Peer::Validator(seat) => NodeId::founder(seat),
+            Peer::Mirror(id) => id,
+        };
+        Owner { cluster: self.cluster, node }
+    }
+
+    /// Whether batches go to the archive whole.
+    pub(crate) fn archives_whole(&self) -> bool {
+        self.retention == Retention::Whole || self.me.is_mirror()
     }
 
     /// Room is freed a segment at a time, so a budget must hold many of them.

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
+use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Slot, Thresholds, ValidatorId};
 
 use crate::{
     Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, OwnBatch, Result, Settings,
@@ -287,7 +287,7 @@ impl Store {
     }
 
     /// Whose it is.
-    pub fn validator(&self) -> ValidatorId {
+    pub fn me(&self) -> Peer {
         self.settings.me
     }
 
@@ -378,6 +378,7 @@ impl Store {
         let has_more = match kind {
             Maintenance::StartFiles => {
                 self.watch_start_files();
+                self.find_log_start()?;
                 false
             }
             Maintenance::UnreadablePacks => self.packs.retry_unreadable_packs(),

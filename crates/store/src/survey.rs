@@ -75,7 +75,8 @@ fn look(Progress { has_been_round, next, .. }: Progress, store: &Store) -> Resul
         log.survey(folder)?;
         store.chunks.survey_spilled(folder, store)?;
     }
-    let next = Some(next + 1).filter(|next| Some(*next) <= last_folder(store));
+    let next = Some((next + 1).max(log.start().0 / FOLDER_SLOTS))
+        .filter(|next| Some(*next) <= last_folder(store));
     let has_been_round = has_been_round || next.is_none();
     let steps_to_wait = if has_been_round { STEPS_BETWEEN_LOOKS } else { 0 };
     Ok(Progress { has_been_round, next: next.unwrap_or(0), steps_to_wait, has_failed: false })

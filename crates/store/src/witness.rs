@@ -41,8 +41,8 @@ impl Witness {
         Self::new(Place::Folder(folder), owner, key)
     }
 
-    fn new(place: Place, Owner { cluster, validator }: Owner, key: ArchiveKey) -> Self {
-        Self { place, name: format!("witness-{validator}.{cluster}"), key }
+    fn new(place: Place, Owner { cluster, node }: Owner, key: ArchiveKey) -> Self {
+        Self { place, name: format!("witness-{node}.{cluster}"), key }
     }
 
     /// The stamp that it keeps, unless that is missing, damaged or forged.

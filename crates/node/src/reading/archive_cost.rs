@@ -56,7 +56,7 @@ fn is_on_disk(store: &Store, form: Form, slot: Slot, header: &Header) -> bool {
         Form::Whole => is_in_log,
         Form::FullShare(_) => false,
         Form::Chunk => store.has_chunk(header),
-        Form::ChunkOf(owner) if owner != store.validator() => is_in_log,
+        Form::ChunkOf(owner) if store.me() != owner.into() => is_in_log,
         Form::ChunkOf(_) | Form::Unclean => is_in_log && store.has_chunk(header),
     }
 }

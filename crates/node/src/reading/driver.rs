@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use tidelog_core::{FullBlock, codec};
+use tidelog_core::{FullBlock, Peer, codec};
 use tidelog_net::pacing::Upload;
-use tidelog_net::{Channel, Event, Inbox, Mesh, Urgency};
+use tidelog_net::{Channel, Event, Inbox, Mesh, Urgency, Who};
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::{Input, Transfer};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -72,7 +72,7 @@ impl Driver {
         let step = self.retriever.poll(start.elapsed(), &self.stores);
         let mut outbox = self.mesh.outbox();
         for (peer, envelope) in &step.sends {
-            outbox.send(*peer, Channel::Bulk, codec::encode(envelope), Urgency::Prompt);
+            outbox.send(who(*peer), Channel::Bulk, codec::encode(envelope), Urgency::Prompt);
         }
         drop(outbox);
         step.transfers.into_iter().for_each(|transfer| self.transfer(transfer));
@@ -89,17 +89,23 @@ impl Driver {
         match transfer {
             Transfer::Upload { to, tag, is_urgent, parts } => {
                 let parts = parts.iter().map(codec::encode).collect();
-                self.mesh.upload(to, Upload { tag, is_urgent, parts });
+                self.mesh.upload(who(to), Upload { tag, is_urgent, parts });
             }
-            Transfer::Withdraw { to, tag } => self.mesh.withdraw(to, tag),
-            Transfer::Expect { from, bytes } => self.mesh.expect(from, bytes),
+            Transfer::Withdraw { to, tag } => self.mesh.withdraw(who(to), tag),
+            Transfer::Expect { from, bytes } => self.mesh.expect(who(from), bytes),
         }
     }
 }
 
-/// Retrieval goes by seat, and so hears no node that has none.
+fn who(peer: Peer) -> Who {
+    match peer {
+        Peer::Validator(seat) => Who::Seat(seat),
+        Peer::Mirror(id) => Who::Node(id),
+    }
+}
+
 fn input(mesh: &Mesh, event: Event) -> Option<Input> {
-    let peer = mesh.seat_of(event.peer())?;
+    let peer = mesh.seat_of(event.peer()).map_or(Peer::Mirror(event.peer()), Peer::Validator);
     match event {
         Event::Connected { .. } => Some(Input::Connected(peer)),
         Event::Uploaded { tag, .. } => Some(Input::Uploaded(peer, tag)),

@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_core::{
-    Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Slot,
-    Thresholds, ValidatorId, codec, merkle,
+    Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Peer,
+    Slot, Thresholds, ValidatorId, codec, merkle,
 };
 use tidelog_protocol::retrieval::{
     Certified, Entry, Event, Evidence, Fetched, Outcome, Storage, Task,
@@ -29,11 +29,11 @@ use super::archive_cost::{ArchiveCost, waits_for_archive};
 /// downloaded in vain. Repairs that readers have begun would go on however full it is.
 const REPAIR_OVERSHOOT: u64 = 32 << 20;
 
-/// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
+/// One validator's or mirror's stores, as retrieval uses them. Every method blocks, and any thread may call it.
 #[derive(Clone)]
 pub struct LogStores {
     store: Arc<Store>,
-    me: ValidatorId,
+    me: Peer,
     thresholds: Thresholds,
     /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
     failing: Arc<AtomicBool>,
@@ -44,8 +44,9 @@ pub struct LogStores {
 }
 
 impl LogStores {
-    /// The stores of validator `me`.
-    pub fn new(store: Arc<Store>, me: ValidatorId, thresholds: Thresholds) -> Self {
+    /// The view of `store`.
+    pub fn new(store: Arc<Store>) -> Self {
+        let (me, thresholds) = (store.me(), store.thresholds());
         let (failing, failed_append, restore_to) = Default::default();
         Self { store, me, thresholds, failing, failed_append, restore_to }
     }
@@ -150,7 +151,7 @@ impl LogStores {
                 let slots = fetched.iter().map(Fetched::slot).collect();
                 for fetched in fetched {
                     let slot = fetched.slot();
-                    if let Some(chunks) = fetched.into_share(self.me, self.thresholds) {
+                    if let Some(chunks) = fetched.into_share(self.me.chunk(), self.thresholds) {
                         self.store.keep_share(slot, chunks);
                     }
                 }
@@ -199,6 +200,7 @@ impl LogStores {
                     let header = self.header_to_serve(slot, &mut cost)?;
                     room = room.checked_sub(form.weight(self.thresholds, &header))?;
                     match form {
+                        _ if self.me.is_mirror() && form != Form::Whole => None,
                         _ if !cost.allows(&self.store, form, slot, &header) => None,
                         Form::Whole => self.whole(slot, &header).map(Holding::Whole),
                         Form::FullShare(place) => {
@@ -260,8 +262,9 @@ impl LogStores {
     /// Keeps the promise of rule S1: the chunk as it was stored, or else coded again from the batch.
     /// Of an unclean batch, it gives its verdict instead of coding (rule R6).
     fn chunk(&self, form: Form, slot: Slot, header: &Header) -> Holding {
-        let owner = form.owner(self.me);
-        let stored = (owner == self.me).then(|| or_later(self.store.chunk(header, slot))).flatten();
+        let Peer::Validator(me) = self.me else { return Holding::Missing };
+        let owner = form.owner(me);
+        let stored = (owner == me).then(|| or_later(self.store.chunk(header, slot))).flatten();
         let stored =
             if form == Form::Unclean { stored } else { stored.map(Chunk::without_row_path) };
         // The usual request is answered without a look at the log.
@@ -317,7 +320,8 @@ impl LogStores {
             Some(Held::Whole(LogEntry { leaf, recoding, bytes, .. })) => {
                 (leaf.contents.is_some() && recoding.is_none()).then_some(bytes)
             }
-            _ => (header.lane == self.me).then(|| or_later(self.store.own_batch(&header.root)))?,
+            _ => (self.me == header.lane.into())
+                .then(|| or_later(self.store.own_batch(&header.root)))?,
         }
     }
 
@@ -412,7 +416,7 @@ impl Storage for LogStores {
     }
 
     fn first_gap(&self) -> Option<Range<BlockNumber>> {
-        self.store.blocks().first_gap()
+        or_later(self.store.wanted_blocks())
     }
 
     fn durable(&self) -> Slot {
@@ -438,6 +442,10 @@ impl Storage for LogStores {
         self.store.wanted_shares()
     }
 
+    fn first_slot(&self) -> Slot {
+        self.store.first_slot()
+    }
+
     fn first_whole(&self) -> Slot {
         self.store.log().thinned_below()
     }
@@ -445,6 +453,7 @@ impl Storage for LogStores {
     fn download_end(&self) -> Slot {
         let wanted = match self.store.is_vote_only() {
             true => self.store.must_retrieve_below(),
+            false if self.store.awaits_log_start() => Slot(0),
             false => Slot(u64::MAX),
         };
         self.store.log().download_end().map_or(wanted, |end| end.min(wanted))

@@ -25,7 +25,7 @@ use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use tidelog_core::{FullBlock, Signer, Verifier};
+use tidelog_core::{FullBlock, Peer, Signer, Verifier};
 use tidelog_net::{Inbox, Mesh};
 pub use tidelog_protocol::retrieval::Entry;
 use tidelog_protocol::{Retriever, Retrieving, Summary};
@@ -46,8 +46,8 @@ const READER_REQUESTS: usize = 1024;
 pub struct Setup {
     /// The committee.
     pub verifier: Arc<dyn Verifier>,
-    /// This validator's keys.
-    pub signer: Arc<dyn Signer>,
+    /// The validator's keys, or `None` if the stores are a mirror's.
+    pub signer: Option<Arc<dyn Signer>>,
     /// Its stores.
     pub store: Arc<Store>,
     /// Its end of the mesh.
@@ -71,9 +71,12 @@ pub fn start(
     wrap: impl FnOnce(Retriever) -> Box<dyn Retrieving>,
 ) -> io::Result<Reading> {
     let Setup { verifier, signer, store, mesh, inbox, vote_only } = setup;
-    let stores =
-        LogStores::new(store.clone(), signer.id(), verifier.thresholds()).with_vote_only(vote_only);
-    let retriever = wrap(Retriever::new(verifier, signer, store.log().len()));
+    let stores = LogStores::new(store.clone()).with_vote_only(vote_only);
+    let retriever = wrap(match (store.me(), signer) {
+        (Peer::Validator(_), Some(signer)) => Retriever::new(verifier, signer, store.log().len()),
+        (Peer::Mirror(me), None) => Retriever::at_mirror(verifier, me, store.log().len()),
+        (me, _) => return Err(io::Error::other(format!("these are not the keys of {me}"))),
+    });
 
     let (request, requests) = mpsc::channel(READER_REQUESTS);
     let (done, outcomes) = mpsc::unbounded_channel();

@@ -193,6 +193,11 @@ impl Reader {
         self.0.retrieved.subscribe()
     }
 
+    /// The first slot that is kept here. Only a mirror's is above zero, and it refuses earlier ones (rule U3).
+    pub fn first_slot(&self) -> Slot {
+        self.0.stores.first_slot()
+    }
+
     /// The entries from slot `from` on: about `max_bytes` of them, at least one, and none only at
     /// the end of the retrieved prefix. What is thinned or damaged here is rebuilt from peers.
     pub async fn read(

@@ -81,7 +81,7 @@ fn a_checkpoint_is_certified_by_f_plus_one_signers_and_no_fewer() {
         [(5, cluster[0].store().log().root(slots).unwrap().unwrap()), (6, Digest::ZERO)]
     {
         let envelope = Message::Ack(Checkpoint { slots, root }, Signature([1; 64])).into();
-        cluster.tell(0, Input::Message { from: ValidatorId(from), envelope });
+        cluster.tell(0, Input::Message { from: ValidatorId(from).into(), envelope });
     }
     assert_eq!(cluster.run_for(seconds(1))[0].certified, None, "forged acks counted");
     assert!(cluster.bring_back(4).run_for(seconds(3))[0].certified.is_some());
@@ -102,7 +102,9 @@ fn only_a_prefix_that_ends_with_a_block_is_signed() {
     for (slots, acks) in [(0, 0), (3, 0), (4, 1), (5, 0), (8, 1)] {
         let (before, slots) = (cluster[0].acks_sent, Slot(slots));
         let envelope = Message::WantAck { slots, oldest: slots }.into();
-        cluster.tell(0, Input::Message { from: ValidatorId(1), envelope }).run_for(seconds(1));
+        cluster
+            .tell(0, Input::Message { from: ValidatorId(1).into(), envelope })
+            .run_for(seconds(1));
         assert_eq!(cluster[0].acks_sent - before, acks, "for {slots} slots");
     }
 }

@@ -146,7 +146,7 @@ struct Watched(Retriever, mpsc::Sender<(ValidatorId, Answer)>);
 impl Retrieving for Watched {
     fn handle(&mut self, now: Duration, input: Input) {
         if let Input::Done(_, Outcome::Served(peer, answer)) = &input {
-            _ = self.1.send((*peer, answer.clone()));
+            _ = self.1.send((peer.chunk(), answer.clone()));
         }
         self.0.handle(now, input);
     }
@@ -170,7 +170,7 @@ impl Retrieving for Watched {
 
 fn request(from: ValidatorId, question: Question) -> Input {
     let envelope = Message::Request(Request { id: RequestId(0), question }).into();
-    Input::Message { from, envelope }
+    Input::Message { from: from.into(), envelope }
 }
 
 fn empty_bucket() -> Arc<Bucket> {
@@ -191,8 +191,14 @@ impl Server {
         let (committee, runtime) = (Arc::new(dealt.0), Runtime::new().unwrap());
         let (mesh, inbox) = runtime.block_on(lonely_mesh(&committee));
         let signer = Arc::new(Keyring::new(committee.clone(), &dealt.1[ME.index()]).unwrap());
-        let setup =
-            reading::Setup { verifier: committee, signer, store, mesh, inbox, vote_only: false };
+        let setup = reading::Setup {
+            verifier: committee,
+            signer: Some(signer),
+            store,
+            mesh,
+            inbox,
+            vote_only: false,
+        };
         let (served, answers) = mpsc::channel();
         let reading = reading::start(setup, |mut retriever| {
             inputs.into_iter().for_each(|input| retriever.handle(Duration::ZERO, input));

@@ -36,7 +36,7 @@ fn a_true_verdict_for_an_earlier_process_does_not_make_an_honest_batch_invalid()
     cluster.order();
     cluster.run_for(seconds(1) / 100);
     for (_, envelope) in late {
-        cluster.tell(VICTIM, Input::Message { from: ValidatorId(SLOW as u16), envelope });
+        cluster.tell(VICTIM, Input::Message { from: ValidatorId(SLOW as u16).into(), envelope });
     }
     cluster.run_for(seconds(10));
     assert_eq!(cluster[VICTIM].store().log().judged(slot).unwrap(), Some(Judged::Clean));

@@ -8,7 +8,7 @@ use crate::cluster::{Cluster, seconds};
 use crate::validator::Manner;
 
 fn from_liar(message: Message) -> Input {
-    Input::Message { from: ValidatorId(3), envelope: message.into() }
+    Input::Message { from: ValidatorId(3).into(), envelope: message.into() }
 }
 
 fn request(id: u64, question: Question) -> Input {
@@ -83,7 +83,7 @@ fn absurd_messages_do_no_harm() {
         cluster.tell(0, from_liar(Message::Part(part)));
         cluster.tell(0, from_liar(Message::WantAck { slots: far.minus(id), oldest: Slot(0) }));
         cluster.tell(0, from_liar(Message::WantAck { slots: Slot(0), oldest: far }));
-        cluster.tell(0, Input::Connected(ValidatorId(u16::MAX)));
+        cluster.tell(0, Input::Connected(ValidatorId(u16::MAX).into()));
     }
     cluster.run_for(seconds(3)).assert_has_log(0);
 }

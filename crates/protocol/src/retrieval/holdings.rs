@@ -1,9 +1,10 @@
 //! What may enter the download buffer, from peers and from the own stores (rules R2 and R6).
 //!
 //! A chunk must verify against the ordered header, and a whole batch is checked when it is judged.
-//! What a peer says that it has judged counts only together with what others say.
+//! What a peer says that it has judged counts only together with what others say, and what a
+//! mirror says counts for nothing: only whole batches are taken from it (rule U1).
 
-use tidelog_core::{Chunk, Recoding, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Chunk, Peer, Recoding, Slot, Thresholds, ValidatorId};
 
 use super::buffer::DownloadBuffer;
 use super::judge::{Claim, Material};
@@ -12,7 +13,7 @@ use crate::wire::retrieval::{Answer, Form, Holding, Recoded};
 
 /// Checks holdings, and puts those that pass in the buffer.
 pub struct Holdings {
-    me: ValidatorId,
+    me: Peer,
     thresholds: Thresholds,
     /// The slots whose second pass has begun, because enough validators call them unclean.
     pub unclean: Vec<Slot>,
@@ -24,20 +25,20 @@ pub struct Holdings {
 type Source = (ValidatorId, Form);
 
 impl Holdings {
-    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+    pub fn new(me: Peer, thresholds: Thresholds) -> Self {
         Self { me, thresholds, unclean: Vec::new(), accepted: Vec::new() }
     }
 
     /// Takes what the own stores have, which is all that [`Form::Unclean`] would get.
     pub fn take_own(&mut self, buffer: &mut DownloadBuffer, slot: Slot, holding: Holding) {
-        self.take(buffer, slot, (self.me, Form::Unclean), holding);
+        self.take(buffer, slot, self.me, Form::Unclean, holding);
     }
 
     /// Takes `peer`'s answer to a request for `slots` in `form`, up to the first false holding.
     pub fn take_answer(
         &mut self,
         buffer: &mut DownloadBuffer,
-        (peer, form): Source,
+        (peer, form): (Peer, Form),
         slots: &[Slot],
         answer: Answer,
     ) -> Check {
@@ -56,7 +57,7 @@ impl Holdings {
             return Check::Failed;
         }
         let mut pairs = slots.iter().zip(holdings);
-        let passed = pairs.all(|(slot, held)| self.take(buffer, *slot, (peer, form), held));
+        let passed = pairs.all(|(slot, held)| self.take(buffer, *slot, peer, form, held));
         if passed { Check::Passed } else { Check::Failed }
     }
 
@@ -65,7 +66,8 @@ impl Holdings {
         &mut self,
         buffer: &mut DownloadBuffer,
         slot: Slot,
-        source @ (peer, _): Source,
+        peer: Peer,
+        form: Form,
         holding: Holding,
     ) -> bool {
         let Some((header, chunks)) = buffer.chunks(slot) else { return true };
@@ -78,6 +80,23 @@ impl Holdings {
                 buffer.gather(slot, Material::Whole(bytes, Some(peer).filter(|it| *it != self.me)));
                 true
             }
+            held => {
+                peer.seat().is_some_and(|it| self.take_from_seat(buffer, slot, (it, form), held))
+            }
+        }
+    }
+
+    /// The same for what only a validator may give.
+    fn take_from_seat(
+        &mut self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
+        source @ (peer, _): Source,
+        holding: Holding,
+    ) -> bool {
+        let Some((_, chunks)) = buffer.chunks(slot) else { return true };
+        match holding {
+            Holding::Missing | Holding::Whole(_) => true,
             Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, chunk),
             Holding::FullShare(owner, chunk) => {
                 chunks.hear_of_full_share(self.thresholds);
@@ -144,7 +163,7 @@ impl Holdings {
         voted: Option<Chunk>,
     ) -> bool {
         if let Some((_, chunks)) = buffer.chunks(slot)
-            && chunks.hear_unclean(self.thresholds, peer, peer == self.me)
+            && chunks.hear_unclean(self.thresholds, peer, self.me == peer.into())
         {
             self.accepted.retain(|(of, ..)| *of != slot);
             self.unclean.push(slot);
@@ -154,7 +173,8 @@ impl Holdings {
 
     fn take_invalid(&self, buffer: &mut DownloadBuffer, slot: Slot, peer: ValidatorId) {
         if let Some((_, chunks)) = buffer.chunks(slot)
-            && let Some(material) = chunks.hear_invalid(self.thresholds, peer, peer == self.me)
+            && let Some(material) =
+                chunks.hear_invalid(self.thresholds, peer, self.me == peer.into())
         {
             buffer.gather(slot, material);
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Recoding, Slot,
+    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Peer, Recoding, Slot,
     SlotKind, Thresholds, TopicOutline, ValidatorId, Verdict, VerifiedChunk, check, mend, rebuild,
 };
 
@@ -92,7 +92,7 @@ pub(super) enum Material {
     /// k different chunks, or none for a batch of no bytes.
     Chunks(Vec<VerifiedChunk>),
     /// Bytes that a peer, or else the own disk, says are the batch.
-    Whole(Bytes, Option<ValidatorId>),
+    Whole(Bytes, Option<Peer>),
     /// k different chunks with both paths, of a batch that is thought to be unclean.
     Unclean(Vec<FingerprintedChunk>),
     /// What k validators say of a mended batch, and their chunks under that root.
@@ -121,7 +121,7 @@ pub struct Judgement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// The bytes from this peer, or else the own disk, are not the batch. That proves nothing more.
-    FalseBytes(Option<ValidatorId>),
+    FalseBytes(Option<Peer>),
     /// The batch is unclean, and chunks with both paths are needed.
     Unclean,
     /// The chunks under this root do not give this leaf. So an archive was forged, and its validator
@@ -137,15 +137,16 @@ enum Found {
 }
 
 impl Material {
-    fn bytes_from_peers(&self, me: ValidatorId, header: &Header) -> usize {
+    fn bytes_from_peers(&self, me: Peer, header: &Header) -> usize {
         let length = header.length as usize;
         let (chunks, has_own) = match self {
             Self::Chunks(chunks) | Self::Recoded(_, chunks) => {
-                (chunks.len(), chunks.iter().any(|chunk| chunk.holder() == me))
+                (chunks.len(), chunks.iter().any(|chunk| Some(chunk.holder()) == me.seat()))
             }
-            Self::Unclean(chunks) => {
-                (chunks.len(), chunks.iter().any(|chunk| chunk.verified().holder() == me))
-            }
+            Self::Unclean(chunks) => (
+                chunks.len(),
+                chunks.iter().any(|chunk| Some(chunk.verified().holder()) == me.seat()),
+            ),
             Self::Whole(_, Some(_)) => return length,
             Self::Whole(_, None) | Self::Invalid => return 0,
         };
@@ -188,13 +189,13 @@ impl Material {
 }
 
 impl Gathered {
-    /// Rebuilds and checks the batch at validator `me`. This is most of retrieval's work for the
+    /// Rebuilds and checks the batch at node `me`. This is most of retrieval's work for the
     /// processor.
-    pub fn judge(self, me: ValidatorId, thresholds: Thresholds) -> Judgement {
+    pub fn judge(self, me: Peer, thresholds: Thresholds) -> Judgement {
         Judgement { slot: self.slot, entry: self.into_entry(me, thresholds) }
     }
 
-    fn into_entry(self, me: ValidatorId, thresholds: Thresholds) -> Result<Entry, Failure> {
+    fn into_entry(self, me: Peer, thresholds: Thresholds) -> Result<Entry, Failure> {
         let Self { slot, header, kind, material } = self;
         let downloaded = material.bytes_from_peers(me, &header);
         let (verdict, is_clean, chunks) = match material.read(thresholds, slot, &header, kind)? {
@@ -209,7 +210,8 @@ impl Gathered {
         let outline = index.as_ref().map(TopicOutline::encode).unwrap_or_default();
         let batch = verdict.ok();
         let mended = batch.as_ref().filter(|_| !is_clean);
-        let recoding = mended.map(|batch| Recoding::of(thresholds, batch.bytes(), me).into());
+        let recoding =
+            mended.map(|batch| Recoding::of(thresholds, batch.bytes(), me.chunk()).into());
         Ok(Entry { header, leaf, batch, outline, recoding, evidence, downloaded })
     }
 }

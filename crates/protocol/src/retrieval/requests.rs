@@ -5,10 +5,10 @@
 //! bounds what a liar can keep in memory. If a request is repeated because its answer has broken off, a
 //! newer answer may take the place of that one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use tidelog_core::{Digest, ValidatorId, ValidatorSet};
+use tidelog_core::{Digest, Peer};
 
 use super::step::{Step, Transfer};
 use crate::wire::retrieval::{
@@ -67,10 +67,10 @@ impl Open {
 pub struct Requests {
     /// No honest block is larger, with every lane's whole allowance in it.
     largest_block: usize,
-    open: BTreeMap<(ValidatorId, RequestId), Open>,
-    answered: BTreeMap<(ValidatorId, RequestId), (Question, Answer)>,
+    open: BTreeMap<(Peer, RequestId), Open>,
+    answered: BTreeMap<(Peer, RequestId), (Question, Answer)>,
     /// The peers whose debt has changed since the mesh was told.
-    changed: ValidatorSet,
+    changed: BTreeSet<Peer>,
 }
 
 impl Requests {
@@ -79,12 +79,12 @@ impl Requests {
         Self { largest_block, open, answered, changed }
     }
 
-    fn open_with(&self, peer: ValidatorId) -> impl Iterator<Item = &Open> {
+    fn open_with(&self, peer: Peer) -> impl Iterator<Item = &Open> {
         self.open.range((peer, RequestId(0))..=(peer, RequestId(u64::MAX))).map(|(_, open)| open)
     }
 
     /// `request` is being sent to `peer`.
-    pub fn open(&mut self, peer: ValidatorId, request: &Request) {
+    pub fn open(&mut self, peer: Peer, request: &Request) {
         debug_assert!(
             self.open_with(peer).count() < OPEN_REQUESTS,
             "too many requests to one peer"
@@ -98,20 +98,20 @@ impl Requests {
     }
 
     /// The request is being sent again, after a long silence.
-    pub fn repeat(&mut self, peer: ValidatorId, id: RequestId) {
+    pub fn repeat(&mut self, peer: Peer, id: RequestId) {
         if let Some(open) = self.open.get_mut(&(peer, id)) {
             open.was_repeated = open.serial.is_some();
         }
     }
 
     /// Drops what has come of the answer, and ignores the rest.
-    pub fn close(&mut self, peer: ValidatorId, id: RequestId) {
+    pub fn close(&mut self, peer: Peer, id: RequestId) {
         self.open.remove(&(peer, id));
         self.changed.insert(peer);
     }
 
     /// `None` if the part does not count.
-    pub fn handle_part(&mut self, from: ValidatorId, part: Part) -> Option<Received> {
+    pub fn handle_part(&mut self, from: Peer, part: Part) -> Option<Received> {
         // Even a part that does not count has used up credit.
         self.changed.insert(from);
         let open = self.open.get_mut(&(from, part.id))?;
@@ -147,7 +147,7 @@ impl Requests {
     }
 
     /// A complete answer, with its question. Nothing in it has been checked.
-    pub fn take_answer(&mut self, from: ValidatorId, id: RequestId) -> Option<(Question, Answer)> {
+    pub fn take_answer(&mut self, from: Peer, id: RequestId) -> Option<(Question, Answer)> {
         self.answered.remove(&(from, id))
     }
 
@@ -158,7 +158,7 @@ impl Requests {
             Some(rest) => rest + (rest / PART_BYTES + 1) * ENVELOPE_BYTES,
             None => open.received.len(),
         };
-        for from in mem::take(&mut self.changed).iter() {
+        for from in mem::take(&mut self.changed) {
             let bytes = self.open_with(from).map(rest).sum();
             step.transfers.push(Transfer::Expect { from, bytes });
         }

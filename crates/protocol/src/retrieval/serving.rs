@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidelog_core::{Digest, MAX_BATCH_BYTES, Slot, Thresholds, ValidatorId, chunk_size, codec};
+use tidelog_core::{Digest, MAX_BATCH_BYTES, Peer, Slot, Thresholds, chunk_size, codec};
 
 use super::step::{Step, Task, Transfer};
 use super::ticket::Ticket;
@@ -55,7 +55,7 @@ pub struct Serving {
     /// How long a request may wait for a block.
     block_lag: Duration,
     /// The queues that are not empty.
-    queues: BTreeMap<ValidatorId, PeerQueue>,
+    queues: BTreeMap<Peer, PeerQueue>,
     /// Answers have tags of their own, since a liar can give all its requests one id.
     next_tag: u64,
 }
@@ -67,13 +67,7 @@ impl Serving {
     }
 
     /// Queues `request`, or drops it if it is beyond the bounds.
-    pub fn handle_request(
-        &mut self,
-        now: Duration,
-        from: ValidatorId,
-        request: Request,
-        is_urgent: bool,
-    ) {
+    pub fn handle_request(&mut self, now: Duration, from: Peer, request: Request, is_urgent: bool) {
         if let Question::Batches { slots, bytes, .. } | Question::Shares { slots, bytes, .. } =
             &request.question
         {
@@ -92,12 +86,7 @@ impl Serving {
     }
 
     /// The peer has given up on the requests that are `meant`.
-    pub fn cancel(
-        &mut self,
-        peer: ValidatorId,
-        meant: impl Fn(RequestId) -> bool,
-        step: &mut Step,
-    ) {
+    pub fn cancel(&mut self, peer: Peer, meant: impl Fn(RequestId) -> bool, step: &mut Step) {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
         queue.waiting.retain(|waiting| !meant(waiting.request.id));
         if let Some(loading) = &mut queue.loading {
@@ -108,7 +97,7 @@ impl Serving {
     }
 
     /// The task with this `ticket` has found the `answer` for `peer`.
-    pub fn served(&mut self, ticket: &Ticket, peer: ValidatorId, answer: &Answer, step: &mut Step) {
+    pub fn served(&mut self, ticket: &Ticket, peer: Peer, answer: &Answer, step: &mut Step) {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
         let loading = queue.loading.take_if(|loading| loading.ticket == *ticket);
         let Some(Loading { id: Some(id), question, is_urgent, .. }) = loading else { return };
@@ -127,7 +116,7 @@ impl Serving {
     }
 
     /// The answer with this `tag` has left.
-    pub fn uploaded(&mut self, peer: ValidatorId, tag: u64) {
+    pub fn uploaded(&mut self, peer: Peer, tag: u64) {
         if let Some(queue) = self.queues.get_mut(&peer) {
             queue.sending.retain(|sending| sending.1 != tag);
         }

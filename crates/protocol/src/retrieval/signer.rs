@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Checkpoint, Signature, Signer, Slot, ValidatorId};
+use tidelog_core::{Checkpoint, Peer, Signature, Signer, Slot};
 
 use super::step::Storage;
 use crate::timer::Timer;
@@ -22,9 +22,9 @@ const SPACING: Duration = Duration::from_millis(8);
 pub struct CheckpointSigner {
     signer: Arc<dyn Signer>,
     /// The prefixes that each asker waits for. No set is empty.
-    pending: BTreeMap<ValidatorId, BTreeSet<Slot>>,
+    pending: BTreeMap<Peer, BTreeSet<Slot>>,
     /// By asker: until when its budget is spent.
-    spent_until: BTreeMap<ValidatorId, Duration>,
+    spent_until: BTreeMap<Peer, Duration>,
     signed: BTreeMap<Slot, (Checkpoint, Signature)>,
 }
 
@@ -40,7 +40,7 @@ impl CheckpointSigner {
     }
 
     /// `from` wants an ack on the first `slots` slots, and none on fewer than `oldest`.
-    pub fn handle_request(&mut self, from: ValidatorId, slots: Slot, oldest: Slot) {
+    pub fn handle_request(&mut self, from: Peer, slots: Slot, oldest: Slot) {
         let pending = self.pending.entry(from).or_default();
         pending.retain(|prefix| *prefix >= oldest);
         pending.insert(slots);
@@ -55,7 +55,7 @@ impl CheckpointSigner {
         retrieved: Slot,
         storage: &dyn Storage,
         timer: &mut Timer,
-    ) -> Vec<(ValidatorId, Checkpoint, Signature)> {
+    ) -> Vec<(Peer, Checkpoint, Signature)> {
         let mut acks = Vec::new();
         for (asker, pending) in &mut self.pending {
             let spent_until = self.spent_until.entry(*asker).or_default();

@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, Epoch, FullBlock, Header, Slot,
-    ValidatorId,
+    Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, Epoch, FullBlock, Header, Peer, Slot,
 };
 
 use super::judge::{Entry, Gathered, Judgement};
@@ -19,14 +18,14 @@ pub enum Input {
     /// A peer sent a message.
     Message {
         /// The authenticated sender.
-        from: ValidatorId,
+        from: Peer,
         /// What it sent.
         envelope: Envelope,
     },
     /// A new connection to this peer is up, and what was under way on the old one is lost.
-    Connected(ValidatorId),
+    Connected(Peer),
     /// The [`Transfer::Upload`] to this peer with this tag has left.
-    Uploaded(ValidatorId, u64),
+    Uploaded(Peer, u64),
     /// The downlink has so many bytes a second for downloads. This affects only speed.
     Budget(f64),
     /// A block is decided and in [`Storage`]. There may be a gap before it.
@@ -52,7 +51,7 @@ pub enum Input {
 #[derive(Debug, Default)]
 pub struct Step {
     /// Messages to send at once.
-    pub sends: Vec<(ValidatorId, Envelope)>,
+    pub sends: Vec<(Peer, Envelope)>,
     /// What the mesh is to pace, in order.
     pub transfers: Vec<Transfer>,
     /// Slow work, to be done on any thread and in any order.
@@ -62,8 +61,8 @@ pub struct Step {
 }
 
 impl Step {
-    pub(crate) fn send(&mut self, to: ValidatorId, message: Message) {
-        self.sends.push((to, message.into()));
+    pub(crate) fn send(&mut self, to: impl Into<Peer>, message: Message) {
+        self.sends.push((to.into(), message.into()));
     }
 
     /// Hands out `task`. Whatever waits for its outcome keeps the ticket.
@@ -80,7 +79,7 @@ pub enum Transfer {
     /// Send an answer as the link allows, and then give an [`Input::Uploaded`].
     Upload {
         /// The peer that asked.
-        to: ValidatorId,
+        to: Peer,
         /// A name for this upload.
         tag: u64,
         /// Whether it goes before those that are not.
@@ -91,14 +90,14 @@ pub enum Transfer {
     /// Drop what has not been sent of an upload.
     Withdraw {
         /// Its receiver.
-        to: ValidatorId,
+        to: Peer,
         /// Its name.
         tag: u64,
     },
     /// Let a peer send what it still owes.
     Expect {
         /// The peer.
-        from: ValidatorId,
+        from: Peer,
         /// How much that is at most.
         bytes: usize,
     },
@@ -127,7 +126,7 @@ impl Job {
 #[derive(Clone, Debug)]
 pub enum Task {
     /// Find the answer to a peer's question. Each peer has one of these at a time.
-    Serve(ValidatorId, Question),
+    Serve(Peer, Question),
     /// Find what this validator itself has of these batches.
     LookUp(Vec<(Slot, Header)>),
     /// Call [`Gathered::judge`] on each.
@@ -146,7 +145,7 @@ pub enum Task {
 #[derive(Clone, Debug)]
 pub enum Outcome {
     /// The answer for this peer.
-    Served(ValidatorId, Answer),
+    Served(Peer, Answer),
     /// What this validator has at each slot. That is true of the slot whichever task found it.
     LookedUp(Vec<(Slot, Holding)>),
     /// What was found for each slot.
@@ -221,6 +220,11 @@ pub trait Storage {
     /// Some of the slots whose shares are lost, with their headers (rule S7).
     fn wanted_shares(&self) -> Vec<(Slot, Header)> {
         Vec::new()
+    }
+
+    /// Where the whole log begins, which only a mirror's may do later than at zero (rule U3).
+    fn first_slot(&self) -> Slot {
+        Slot(0)
     }
 
     /// About where the slots begin that the whole log has not thinned or adopted.

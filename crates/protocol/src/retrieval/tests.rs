@@ -123,7 +123,7 @@ fn only(mut jobs: Vec<Job>) -> (Ticket, Task) {
 /// Polls, and does the judging that is asked for.
 fn judge(buffer: &mut DownloadBuffer) -> (Ticket, Vec<Judgement>) {
     let (ticket, Task::Judge(gathered)) = only(poll(buffer)) else { panic!("nothing to judge") };
-    (ticket, gathered.into_iter().map(|it| it.judge(ME, thresholds())).collect())
+    (ticket, gathered.into_iter().map(|it| it.judge(ME.into(), thresholds())).collect())
 }
 
 /// Takes `slot` from its header to a verdict, and returns the jobs that follow at once.
@@ -168,13 +168,13 @@ fn a_failure_from_before_the_log_was_cut_back_is_not_taken_for_that_of_a_new_tas
     let mut judge_false_bytes = |from| {
         buffer.start_afresh(Slot(0));
         buffer.admit(Slot(3), usize::MAX, &storage);
-        buffer.gather(Slot(1), Material::Whole("a".into(), Some(ValidatorId(from))));
+        buffer.gather(Slot(1), Material::Whole("a".into(), Some(ValidatorId(from).into())));
         judge(&mut buffer)
     };
     let failures = [judge_false_bytes(2), judge_false_bytes(3)].map(|(ticket, found)| {
         Vec::from_iter(buffer.judged(&ticket, found, step).iter().map(|it| it.failure))
     });
-    assert_eq!(failures, [vec![], vec![Failure::FalseBytes(Some(ValidatorId(3)))]]);
+    assert_eq!(failures, [vec![], vec![Failure::FalseBytes(Some(ValidatorId(3).into()))]]);
 }
 
 #[test]

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use tidelog_core::ValidatorId;
+use tidelog_core::{Peer, ValidatorId};
 
 use super::state::Retriever;
 use crate::policy::retrieval::Reply;
-use crate::retrieval::{Certified, Failed, Failure, Input, Outcome, Received, Ticket};
+use crate::retrieval::{
+    Certified, Failed, Failure, Input, LegacyBounds, Outcome, Received, Ticket,
+};
 use crate::wire::retrieval::Message;
 
 /// How many recalls of each kind one poll takes. Readers repeat theirs.
@@ -16,7 +18,9 @@ impl Retriever {
     pub(super) fn handle_input(&mut self, now: Duration, input: Input) {
         match input {
             Input::Message { from, envelope } if self.is_peer(from) => {
-                self.legacy.handle_claim(from, envelope.legacy, envelope.whole.end);
+                if let Some((legacy, seat)) = self.legacy_with(from) {
+                    legacy.handle_claim(seat, envelope.legacy, envelope.whole.end);
+                }
                 self.policy.handle_progress(from, envelope.whole);
                 self.handle_message(now, from, envelope.message);
             }
@@ -24,9 +28,13 @@ impl Retriever {
                 self.policy.handle_connected(now, peer);
                 self.act();
                 self.serving.cancel(peer, |_| true, &mut self.step);
-                self.legacy.handle_connected(peer);
+                if let Some((legacy, seat)) = self.legacy_with(peer) {
+                    legacy.handle_connected(seat);
+                }
                 self.step.send(peer, Message::Progress);
-                self.checkpoints.handle_connected(peer, &mut self.step);
+                if let Peer::Validator(seat) = peer {
+                    self.checkpoints.handle_connected(seat, &mut self.step);
+                }
             }
             Input::Message { .. } | Input::Connected(_) => {}
             Input::Uploaded(peer, tag) => self.serving.uploaded(peer, tag),
@@ -40,7 +48,9 @@ impl Retriever {
             }
             Input::Epoch(epoch) => {
                 self.checkpoints.set_verifier(epoch.verifier);
-                epoch.signer.into_iter().for_each(|it| self.signer.set_signer(it));
+                if let Some((duties, signer)) = self.duties.as_mut().zip(epoch.signer) {
+                    duties.signer.set_signer(signer);
+                }
                 // Entering may have skipped blocks that have no slots.
                 self.backfill.look();
             }
@@ -62,11 +72,16 @@ impl Retriever {
         }
     }
 
-    fn is_peer(&self, id: ValidatorId) -> bool {
-        id != self.me && self.thresholds.contains(id)
+    fn is_peer(&self, id: Peer) -> bool {
+        id != self.me && id.seat().is_none_or(|seat| self.thresholds.contains(seat))
     }
 
-    pub(super) fn handle_message(&mut self, now: Duration, from: ValidatorId, message: Message) {
+    /// The legacy slots are a matter between validators.
+    fn legacy_with(&mut self, peer: Peer) -> Option<(&mut LegacyBounds, ValidatorId)> {
+        Some((&mut self.duties.as_mut()?.legacy, peer.seat()?))
+    }
+
+    pub(super) fn handle_message(&mut self, now: Duration, from: Peer, message: Message) {
         match message {
             Message::Request(request) => {
                 let is_urgent = self.policy.is_urgent(&request.question);
@@ -88,11 +103,19 @@ impl Retriever {
             }
             Message::Progress => {}
             Message::Released(checkpoint, acks) => {
-                self.legacy.handle_release(from, Certified { checkpoint, acks })
+                if let Some((legacy, seat)) = self.legacy_with(from) {
+                    legacy.handle_release(seat, Certified { checkpoint, acks });
+                }
             }
-            Message::WantAck { slots, oldest } => self.signer.handle_request(from, slots, oldest),
+            Message::WantAck { slots, oldest } => {
+                if let Some(duties) = &mut self.duties {
+                    duties.signer.handle_request(from, slots, oldest);
+                }
+            }
             Message::Ack(checkpoint, signature) => {
-                self.checkpoints.handle_ack(from, checkpoint, signature);
+                if let Peer::Validator(signer) = from {
+                    self.checkpoints.handle_ack(signer, checkpoint, signature);
+                }
             }
         }
     }
@@ -132,7 +155,9 @@ impl Retriever {
                 self.buffer.repaired(ticket, &slots);
                 self.is_repair_due = true;
             }
-            Outcome::KeptShares(slots) => self.restoring.kept(&slots),
+            Outcome::KeptShares(slots) => {
+                self.duties.iter_mut().for_each(|it| it.restoring.kept(&slots))
+            }
             Outcome::Backfilled(stored) => self.backfill.stored(now, ticket, stored),
         }
     }

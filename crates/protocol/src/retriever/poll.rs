@@ -3,9 +3,9 @@
 use std::mem;
 use std::time::Duration;
 
-use tidelog_core::{Slot, ValidatorId};
+use tidelog_core::{Peer, Slot};
 
-use super::state::Retriever;
+use super::state::{Duties, Retriever};
 use crate::policy::parameters::retrieval::schedule::INSPECTION;
 use crate::retrieval::{Check, Event, Step, Storage, Transfer};
 use crate::timer::Timer;
@@ -32,7 +32,9 @@ impl Retriever {
         self.policy.set_timer(timer);
         self.requests.poll(&mut self.step);
 
-        let (whole, legacy) = (storage.first_whole()..self.buffer.retrieved(), storage.legacy());
+        // A mirror's archive has its batches whole too.
+        let first = if self.me.is_mirror() { storage.first_slot() } else { storage.first_whole() };
+        let (whole, legacy) = (first..self.buffer.retrieved(), storage.legacy());
         let address = |it: &mut Envelope| (it.whole, it.legacy) = (whole.clone(), legacy);
         for (to, envelope) in &mut self.step.sends {
             debug_assert_ne!(*to, self.me, "messages to itself never leave a validator");
@@ -55,7 +57,7 @@ impl Retriever {
         }
     }
 
-    /// The whole log also grows by the slots that its archive has kept (rule S10).
+    /// The whole log also grows by the slots that its archive has kept (rule S10), or that it skips (rule U3).
     fn follow_adoption(&mut self, now: Duration, first_whole: Slot) {
         // What is being appended can be thinned before the outcome is here, and must still be announced.
         if first_whole > self.buffer.retrieved() && !self.buffer.is_appending() {
@@ -66,7 +68,7 @@ impl Retriever {
     }
 
     /// Has an answer checked. Its question comes from the rules' record, not the policy's.
-    fn check_answer(&mut self, now: Duration, peer: ValidatorId, id: RequestId) -> Check {
+    fn check_answer(&mut self, now: Duration, peer: Peer, id: RequestId) -> Check {
         let Some((question, answer)) = self.requests.take_answer(peer, id) else {
             return Check::Unchecked;
         };
@@ -78,9 +80,12 @@ impl Retriever {
                 check
             }
             Question::Shares { slots, .. } => {
-                let wanted = self.restoring.wanted().len();
-                let check = self.restoring.take_answer(&slots, answer);
-                if self.restoring.wanted().len() < wanted {
+                let Some(Duties { restoring, .. }) = &mut self.duties else {
+                    return Check::Unchecked;
+                };
+                let wanted = restoring.wanted().len();
+                let check = restoring.take_answer(&slots, answer);
+                if restoring.wanted().len() < wanted {
                     self.policy.handle_shares(peer);
                 }
                 check
@@ -88,13 +93,15 @@ impl Retriever {
             Question::Blocks { first, last } => {
                 let is_full = answer.has_all_blocks_that_fit(first);
                 let check = self.backfill.handle_blocks(last, answer, &mut self.step);
-                if matches!(check, Check::Passed) {
-                    self.policy.handle_blocks(now, peer, is_full);
+                if let (Check::Passed, Peer::Validator(seat)) = (&check, peer) {
+                    self.policy.handle_blocks(now, seat, is_full);
                 }
                 check
             }
             Question::BlockHash(number) => {
-                self.backfill.handle_hash(peer, number, answer);
+                if let Peer::Validator(seat) = peer {
+                    self.backfill.handle_hash(seat, number, answer);
+                }
                 Check::Unchecked
             }
             Question::Leaf { slot, .. } => match self.proofs.handle_leaf(slot, answer) {
@@ -114,14 +121,11 @@ impl Retriever {
             self.announce_progress(storage);
             self.backfill.look();
             (self.is_repair_due, self.repair_from) = (true, Slot(0));
-            self.legacy.poll(self.buffer.retrieved(), storage, &mut self.step);
-            for slot in self.restoring.want(storage.wanted_shares()) {
-                self.cancel_share(now, slot);
-            }
-            self.policy.want_shares(self.restoring.wanted());
+            self.inspect_duties(now, storage);
         }
         // Searches for evidence and shares use the repair's budget, so it has the first call on any room.
-        let has_rivals = !self.evidence_recalls.is_empty() || !self.restoring.wanted().is_empty();
+        let has_rivals = !self.evidence_recalls.is_empty()
+            || self.duties.as_ref().is_some_and(|it| !it.restoring.wanted().is_empty());
         if mem::take(&mut self.is_repair_due) || has_rivals {
             self.recall_damaged(now, storage);
         }
@@ -139,6 +143,14 @@ impl Retriever {
         }
     }
 
+    fn inspect_duties(&mut self, now: Duration, storage: &dyn Storage) {
+        let Some(Duties { restoring, legacy, .. }) = &mut self.duties else { return };
+        legacy.poll(self.buffer.retrieved(), storage, &mut self.step);
+        let unwanted = restoring.want(storage.wanted_shares());
+        self.policy.want_shares(restoring.wanted());
+        unwanted.into_iter().for_each(|slot| self.cancel_share(now, slot));
+    }
+
     /// Between inspections it only moves forward, so a repair that fails or is undone cannot spin.
     fn recall_damaged(&mut self, now: Duration, storage: &dyn Storage) {
         if let Some(damaged) = storage.first_damaged().filter(|run| run.start >= self.repair_from) {
@@ -150,12 +162,13 @@ impl Retriever {
 
     /// Hands the fetched shares to the stores, and asks helpers for the others or rebuilds them (rule S7).
     fn poll_shares(&mut self, now: Duration, storage: &dyn Storage) {
+        let Some(Duties { restoring, .. }) = &mut self.duties else { return };
         for event in &self.step.events {
             if let Event::Recalled(entries) = event {
-                entries.iter().for_each(|entry| self.restoring.take_entry(entry));
+                entries.iter().for_each(|entry| restoring.take_entry(entry));
             }
         }
-        for slot in self.restoring.poll(&mut self.step) {
+        for slot in restoring.poll(&mut self.step) {
             self.cancel_share(now, slot);
         }
         self.policy.fetch_shares(now);
@@ -179,8 +192,7 @@ impl Retriever {
     fn announce_progress(&mut self, storage: &dyn Storage) {
         let progress = (self.buffer.retrieved(), storage.legacy());
         if mem::replace(&mut self.announced, progress) != progress {
-            let peers = self.thresholds.validators().filter(|id| *id != self.me);
-            peers.for_each(|peer| self.step.send(peer, Message::Progress));
+            self.policy.peers().for_each(|peer| self.step.send(peer, Message::Progress));
         }
     }
 
@@ -206,10 +218,13 @@ impl Retriever {
 
     fn poll_checkpoints(&mut self, storage: &dyn Storage, timer: &mut Timer) {
         let (ordered, retrieved) = (self.backlog.ordered(), self.buffer.retrieved());
-        for (asker, checkpoint, signature) in self.signer.poll(retrieved, storage, timer) {
+        let acks = self.duties.iter_mut().flat_map(|it| it.signer.poll(retrieved, storage, timer));
+        for (asker, checkpoint, signature) in acks {
             self.step.send(asker, Message::Ack(checkpoint, signature));
         }
-        self.checkpoints.poll(retrieved, timer, &mut self.step);
+        // A log that begins late has no paths to a checkpoint, so it asks for them all.
+        let provable = if storage.first_slot() == Slot(0) { retrieved } else { Slot(0) };
+        self.checkpoints.poll(provable, timer, &mut self.step);
         self.proofs.cover(ordered, storage, &self.checkpoints);
         self.policy.fetch_leaves(self.proofs.leaves(), timer);
         self.act();

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Quota, Signer, Slot, Thresholds, ValidatorId, Verifier};
+use tidelog_core::{NodeId, Peer, Quota, Signer, Slot, Thresholds, Verifier};
 
 use crate::policy::parameters::retrieval::{schedule, search};
 use crate::policy::retrieval::{Action, RetrievalPolicy};
@@ -15,9 +15,16 @@ use crate::retrieval::{
 use crate::wire::Channel;
 use crate::wire::retrieval::{Legacy, Message};
 
-/// One validator's retrieval.
+/// What a validator does, and a mirror does not.
+pub(super) struct Duties {
+    pub signer: CheckpointSigner,
+    pub restoring: Restoring,
+    pub legacy: LegacyBounds,
+}
+
+/// The retrieval of one validator or mirror.
 pub struct Retriever {
-    pub(super) me: ValidatorId,
+    pub(super) me: Peer,
     pub(super) thresholds: Thresholds,
     pub(super) policy: RetrievalPolicy,
     pub(super) backlog: Backlog,
@@ -26,11 +33,9 @@ pub struct Retriever {
     pub(super) buffer: DownloadBuffer,
     pub(super) backfill: Backfill,
     pub(super) serving: Serving,
-    pub(super) signer: CheckpointSigner,
     pub(super) checkpoints: Checkpoints,
     pub(super) proofs: Proofs,
-    pub(super) restoring: Restoring,
-    pub(super) legacy: LegacyBounds,
+    pub(super) duties: Option<Duties>,
     /// The slots that readers want, until the next poll.
     pub(super) recalls: Vec<Range<Slot>>,
     /// The unclean slots whose chunks are wanted, until the next poll.
@@ -49,7 +54,27 @@ pub struct Retriever {
 impl Retriever {
     /// Goes on from a whole log of `retrieved` slots. Give it the newest stored block first.
     pub fn new(verifier: Arc<dyn Verifier>, signer: Arc<dyn Signer>, retrieved: Slot) -> Self {
-        let (me, thresholds) = (signer.id(), verifier.thresholds());
+        let me = signer.id();
+        let duties = Duties {
+            signer: CheckpointSigner::new(signer),
+            restoring: Restoring::new(me, verifier.thresholds()),
+            legacy: LegacyBounds::new(me, verifier.clone()),
+        };
+        Self::with(verifier, me.into(), Some(duties), retrieved)
+    }
+
+    /// The same at a mirror, which signs nothing and owes no share (rule U3).
+    pub fn at_mirror(verifier: Arc<dyn Verifier>, me: NodeId, retrieved: Slot) -> Self {
+        Self::with(verifier, Peer::Mirror(me), None, retrieved)
+    }
+
+    fn with(
+        verifier: Arc<dyn Verifier>,
+        me: Peer,
+        duties: Option<Duties>,
+        retrieved: Slot,
+    ) -> Self {
+        let thresholds = verifier.thresholds();
         // An old block was made under the quota of its time, which may have been the highest.
         let highest = Quota { batches_per_s: u32::MAX, ..verifier.rules().default_quota };
         let largest_block = Channel::Control.largest_message(thresholds, highest);
@@ -71,11 +96,9 @@ impl Retriever {
             buffer: DownloadBuffer::new(thresholds, retrieved, schedule::APPEND_RETRY),
             backfill: Backfill::new(thresholds, intervals),
             serving: Serving::new(thresholds, schedule::BLOCK_LAG),
-            signer: CheckpointSigner::new(signer),
-            checkpoints: Checkpoints::new(verifier.clone(), intervals),
+            checkpoints: Checkpoints::new(verifier, intervals),
             proofs: Proofs::default(),
-            restoring: Restoring::new(me, thresholds),
-            legacy: LegacyBounds::new(me, verifier),
+            duties,
             recalls: Vec::new(),
             evidence_recalls: Vec::new(),
             is_repair_due: false,
@@ -85,6 +108,16 @@ impl Retriever {
             step: Step::default(),
             deadline: Duration::ZERO,
         }
+    }
+
+    /// Whose it is.
+    pub fn me(&self) -> Peer {
+        self.me
+    }
+
+    /// Those of its cluster.
+    pub fn thresholds(&self) -> Thresholds {
+        self.thresholds
     }
 
     /// Does what the policy has decided.

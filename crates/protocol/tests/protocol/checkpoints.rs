@@ -84,7 +84,7 @@ fn those_that_have_not_signed_are_asked_again_on_a_new_connection_and_after_a_wh
     reader.input(Input::Prove(Slot(0)));
     reader.wait(MOMENT);
     reader.send(1, ack(1, invalid()));
-    [1, 2].into_iter().for_each(|id| reader.input(Input::Connected(ValidatorId(id))));
+    [1, 2].into_iter().for_each(|id| reader.input(Input::Connected(ValidatorId(id).into())));
     assert_eq!(asked(reader.wait(MOMENT)), [2]);
     assert_eq!(asked(reader.wait(60 * SECOND))[..2], [2, 3]);
 }

@@ -32,7 +32,8 @@ impl Cluster {
     /// Hands a validator's retrieval a message in another's name, at once and past all obstacles.
     pub fn inject(&mut self, from: u16, to: u16, envelope: Envelope) -> &mut Self {
         let from = ValidatorId(from);
-        self.world.tell_retriever(to.into(), retrieval::Input::Message { from, envelope });
+        self.world
+            .tell_retriever(to.into(), retrieval::Input::Message { from: from.into(), envelope });
         self
     }
 

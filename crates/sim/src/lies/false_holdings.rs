@@ -5,21 +5,21 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Batch, Chunk, Header, Leaf, Recoding, Slot, SlotKind, Thresholds, ValidatorId};
+use tidelog_core::{Batch, Chunk, Header, Leaf, Peer, Recoding, Slot, SlotKind, Thresholds};
 use tidelog_protocol::retrieval::{Job, Storage, Task};
 use tidelog_protocol::wire::retrieval::{Form, Holding, Question, Recoded};
 
 type Ordered = (Slot, Header);
 
 pub(super) struct FalseHoldings {
-    me: ValidatorId,
+    me: Peer,
     thresholds: Thresholds,
     /// What each peer has asked for, while the stores look for it.
-    asked: BTreeMap<ValidatorId, (Form, Vec<Option<Ordered>>)>,
+    asked: BTreeMap<Peer, (Form, Vec<Option<Ordered>>)>,
 }
 
 impl FalseHoldings {
-    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+    pub fn new(me: Peer, thresholds: Thresholds) -> Self {
         Self { me, thresholds, asked: BTreeMap::new() }
     }
 
@@ -39,7 +39,7 @@ impl FalseHoldings {
 
     /// Answers a request of `asker` for whole batches with bytes of the right lengths, or says that
     /// it lacks them after all, so that the asker turns to chunks.
-    pub fn make_up(&mut self, asker: ValidatorId, holdings: &mut [Holding], rng: &mut ChaCha8Rng) {
+    pub fn make_up(&mut self, asker: Peer, holdings: &mut [Holding], rng: &mut ChaCha8Rng) {
         let Some((Form::Whole, headers)) = self.asked.remove(&asker) else { return };
         for (holding, header) in holdings.iter_mut().zip(headers) {
             let made_up =
@@ -51,7 +51,7 @@ impl FalseHoldings {
     /// Changes the true `holdings` for `asker`. `miscoded` gives the bytes of the liars' batches.
     pub fn spoil(
         &mut self,
-        asker: ValidatorId,
+        asker: Peer,
         holdings: &mut [Holding],
         miscoded: impl Fn(&Header) -> Option<Bytes>,
         rng: &mut ChaCha8Rng,
@@ -70,7 +70,7 @@ impl FalseHoldings {
                 _ if rng.random() => Holding::Invalid(None),
                 _ => {
                     let zeros = vec![0; header.length as usize];
-                    let recoding = Recoding::of(self.thresholds, &zeros, self.me);
+                    let recoding = Recoding::of(self.thresholds, &zeros, self.me.chunk());
                     let leaf = Leaf::new(
                         slot,
                         &header,

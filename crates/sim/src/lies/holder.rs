@@ -9,15 +9,15 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Aggregate, AggregateSignature, Ballot, BlockNumber, Checkpoint, Digest, FullBlock, Signature,
-    Signer, Slot, Thresholds, ValidatorId, View, codec,
+    Aggregate, AggregateSignature, Ballot, BlockNumber, Checkpoint, Digest, FullBlock, Peer,
+    Signature, Signer, Slot, ValidatorId, View, codec,
 };
-use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage, Transfer};
 use tidelog_protocol::wire::retrieval::{
     ANSWER_BYTES, Answer, Form, Holding, Message, Part, Question, Request, RequestId,
 };
 use tidelog_protocol::wire::{Cut, Decision, ElectedCertificate, QuorumCertificate};
+use tidelog_protocol::{Retriever, Retrieving};
 
 use super::false_holdings::FalseHoldings;
 use super::false_marks::falsify_marks;
@@ -33,15 +33,16 @@ const TRICKLES: usize = 32;
 const DROPS: usize = 100;
 
 pub(super) struct LyingHolder {
-    retriever: Box<dyn Retrieving>,
-    signer: Arc<dyn Signer>,
+    retriever: Retriever,
+    /// A mirror has none.
+    signer: Option<Arc<dyn Signer>>,
     /// The last checkpoint ack that it has heard or given.
     last_ack: Option<Signature>,
     misbehaviour: Misbehaviour,
     false_holdings: FalseHoldings,
     rng: ChaCha8Rng,
-    peers: BTreeSet<ValidatorId>,
-    trickles: VecDeque<(ValidatorId, Part)>,
+    peers: BTreeSet<Peer>,
+    trickles: VecDeque<(Peer, Part)>,
     next_tick: Duration,
     leech: DownloadLeech,
     tarpit: Tarpit,
@@ -49,14 +50,13 @@ pub(super) struct LyingHolder {
 
 impl LyingHolder {
     pub fn new(
-        retriever: Box<dyn Retrieving>,
-        signer: Arc<dyn Signer>,
-        thresholds: Thresholds,
+        retriever: Retriever,
+        signer: Option<Arc<dyn Signer>>,
         misbehaviour: Misbehaviour,
     ) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(misbehaviour.seed());
         let (peers, trickles, next_tick, leech) = Default::default();
-        let false_holdings = FalseHoldings::new(signer.id(), thresholds);
+        let false_holdings = FalseHoldings::new(retriever.me(), retriever.thresholds());
         Self {
             retriever,
             signer,
@@ -73,10 +73,10 @@ impl LyingHolder {
     }
 
     fn holds_requests(&self, now: Duration) -> bool {
-        self.misbehaviour.is_on(&Lie::Tarpit) && Tarpit::is_slow(now, self.signer.id())
+        self.misbehaviour.is_on(&Lie::Tarpit) && Tarpit::is_slow(now, self.retriever.me())
     }
 
-    fn spoil(&mut self, asker: ValidatorId, answer: &mut Answer) {
+    fn spoil(&mut self, asker: Peer, answer: &mut Answer) {
         match answer {
             Answer::Holdings(holdings) => {
                 let miscoded =
@@ -97,13 +97,14 @@ impl LyingHolder {
     fn misplace_acks(&mut self, step: &mut Step) {
         for (_, envelope) in &mut step.sends {
             if let Message::Ack(checkpoint, signature) = &mut envelope.message
+                && let Some(signer) = &self.signer
                 && self.misbehaviour.tells(&Lie::Replay)
             {
                 match self.last_ack.replace(*signature).filter(|_| self.rng.random()) {
                     Some(older) => *signature = older,
                     None => {
                         checkpoint.root = Digest::of(&checkpoint.root.0);
-                        *signature = self.signer.sign(&checkpoint.statement());
+                        *signature = signer.sign(&checkpoint.statement());
                     }
                 }
             }
@@ -254,7 +255,11 @@ impl Retrieving for LyingHolder {
             }
             if self.misbehaviour.is_on(&Lie::Leech) {
                 let liars = self.misbehaviour.pool.lock().liars.clone();
-                let victims = self.peers.iter().copied().filter(|peer| !liars.contains(*peer));
+                let victims = self
+                    .peers
+                    .iter()
+                    .copied()
+                    .filter(|peer| peer.seat().is_none_or(|it| !liars.contains(it)));
                 let retrieved = self.retriever.retrieved();
                 let asked = self.leech.ask(now, &mut self.rng, victims, retrieved, &mut step);
                 self.misbehaviour.count(&Lie::Leech, asked);

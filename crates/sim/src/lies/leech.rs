@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Slot, Tip, ValidatorId, View};
+use tidelog_core::{Peer, Slot, Tip, View};
 use tidelog_protocol::retrieval::{Step, Transfer};
 use tidelog_protocol::wire::retrieval::{
     self, ANSWER_BYTES, Form, OPEN_REQUESTS, Question, Request, RequestId,
@@ -59,13 +59,13 @@ impl Strategy for OrderLeech {
 #[derive(Default)]
 pub(super) struct DownloadLeech {
     /// When each request was sent.
-    open: BTreeMap<(ValidatorId, RequestId), Duration>,
+    open: BTreeMap<(Peer, RequestId), Duration>,
     sent: u64,
 }
 
 impl DownloadLeech {
     /// Whether `message` answers one of its requests.
-    pub fn takes(&mut self, from: ValidatorId, message: &retrieval::Message) -> bool {
+    pub fn takes(&mut self, from: Peer, message: &retrieval::Message) -> bool {
         let retrieval::Message::Part(part) = message else { return false };
         if part.last {
             self.open.remove(&(from, part.id));
@@ -78,7 +78,7 @@ impl DownloadLeech {
         &mut self,
         now: Duration,
         rng: &mut ChaCha8Rng,
-        peers: impl Iterator<Item = ValidatorId>,
+        peers: impl Iterator<Item = Peer>,
         retrieved: Slot,
         step: &mut Step,
     ) -> u64 {
@@ -90,7 +90,8 @@ impl DownloadLeech {
                 let id = RequestId(FIRST_ID + self.sent);
                 self.sent += 1;
                 // Coding a chunk again costs the peer most work, and a whole batch most bytes.
-                let form = if rng.random_ratio(1, 4) { Form::ChunkOf(peer) } else { Form::Whole };
+                let form =
+                    if rng.random_ratio(1, 4) { Form::ChunkOf(peer.chunk()) } else { Form::Whole };
                 let slots = (retrieved.minus(16).0..retrieved.0).map(Slot).collect();
                 let question = Question::Batches { form, slots, bytes: ANSWER_BYTES as u32 };
                 let request = Request { id, question };

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidelog_core::ValidatorId;
+use tidelog_core::Peer;
 use tidelog_protocol::retrieval::Input;
 use tidelog_protocol::wire::retrieval::{Message, RequestId};
 
@@ -18,7 +18,7 @@ const FIRST_HOLD: Duration = Duration::from_millis(500);
 const BOLDER: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(super) struct Tarpit(BTreeMap<ValidatorId, Asker>);
+pub(super) struct Tarpit(BTreeMap<Peer, Asker>);
 
 struct Asker {
     hold: Duration,
@@ -30,8 +30,8 @@ struct Asker {
 
 impl Tarpit {
     /// Whether liar `me` is in the slow part of its cycle.
-    pub fn is_slow(now: Duration, me: ValidatorId) -> bool {
-        (now + PROMPT * me.0.into()).as_millis() % CYCLE.as_millis() >= PROMPT.as_millis()
+    pub fn is_slow(now: Duration, me: Peer) -> bool {
+        (now + PROMPT * me.chunk().0.into()).as_millis() % CYCLE.as_millis() >= PROMPT.as_millis()
     }
 
     /// Keeps `input` if it is a request, and otherwise hands it back.

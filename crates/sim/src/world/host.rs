@@ -176,14 +176,11 @@ impl World {
         let is_waived = self.hosts[host].off_disk.as_ref().is_none_or(|it| !it.is_awaited);
         let retriever = Retriever::new(self.keys.verifier.clone(), signer.clone(), next_slot);
         self.hosts[host].process = Some(Process {
-            stores: LogStores::new(store.clone(), *id, self.shape.thresholds())
-                .with_vote_only(*vote_only),
+            stores: LogStores::new(store.clone()).with_vote_only(*vote_only),
             retriever: match misbehaviour {
-                Some(misbehaviour) => misbehaviour.wrap_retriever(
-                    retriever,
-                    self.keys.signer(*id),
-                    self.shape.thresholds(),
-                ),
+                Some(misbehaviour) => {
+                    misbehaviour.wrap_retriever(retriever, Some(self.keys.signer(*id)))
+                }
                 None => Box::new(retriever),
             },
             started: self.now,

@@ -203,7 +203,7 @@ impl World {
         match turn {
             Turn::Connected(peer) => {
                 self.tell_orderer(host, tidelog_protocol::Input::Connected(peer));
-                self.tell_retriever(host, Input::Connected(peer));
+                self.tell_retriever(host, Input::Connected(peer.into()));
             }
             Turn::PollOrderer => self.poll_orderer(host),
             Turn::Sync { attempt } => self.sync(host, attempt),

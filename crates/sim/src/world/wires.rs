@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidelog_core::{ValidatorId, ValidatorSet};
+use tidelog_core::{Peer, ValidatorId, ValidatorSet};
 use tidelog_protocol::wire::Message;
 use tidelog_protocol::wire::retrieval::Envelope;
 use tidelog_protocol::{Input, retrieval};
@@ -43,7 +43,8 @@ impl World {
         to.iter().for_each(|peer| self.send(host, epoch, peer, &payload));
     }
 
-    pub(super) fn send_bulk(&mut self, host: HostId, to: ValidatorId, it: Envelope) {
+    pub(super) fn send_bulk(&mut self, host: HostId, to: Peer, it: Envelope) {
+        let Peer::Validator(to) = to else { return };
         tracing::trace!("to {to}: {:.200}", format!("{it:?}"));
         for part in self.late_answer(host, to, &it).into_iter().flatten() {
             self.send(to.index(), 0, self.hosts[host].id, &Payload::Bulk(Rc::new(part)));
@@ -90,7 +91,10 @@ impl World {
             }
             Payload::Bulk(envelope) => {
                 let envelope = Rc::unwrap_or_clone(envelope);
-                self.tell_retriever(host, retrieval::Input::Message { from, envelope });
+                self.tell_retriever(
+                    host,
+                    retrieval::Input::Message { from: from.into(), envelope },
+                );
             }
         }
     }

@@ -29,7 +29,7 @@ fn assert_serves_without_blocks(cluster: &mut Cluster, slot: Slot) {
     assert!(cluster.stores(0).store().blocks().containing(slot).unwrap().is_none());
 
     let question = Question::Batches { form: Form::Chunk, slots: vec![slot], bytes: 100_000 };
-    let served = cluster.stores(0).perform(Task::Serve(ValidatorId(3), question));
+    let served = cluster.stores(0).perform(Task::Serve(ValidatorId(3).into(), question));
     let Outcome::Served(_, Answer::Holdings(holdings)) = served else { panic!("{served:?}") };
     let [Holding::Chunk(chunk)] = &holdings[..] else { panic!("it has {holdings:?}") };
     let (thresholds, header) = (cluster.verifier().thresholds(), block.header(slot).unwrap());

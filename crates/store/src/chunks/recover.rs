@@ -95,7 +95,7 @@ impl Chunks {
     fn own_frames(&self, segment: u32) -> Result<Vec<(Location, Stored)>> {
         let Settings { thresholds, me, .. } = self.settings;
         let is_own = |(_, it): &(Location, Stored)| {
-            it.chunk.clone().verify(thresholds, &it.header, me).is_some()
+            it.chunk.clone().verify(thresholds, &it.header, me.chunk()).is_some()
         };
         let mut frames = Vec::from_iter(Location::scan::<Stored>(&self.files, FOLDER, segment)?);
         // An empty batch has the same chunk for everybody.

@@ -94,7 +94,9 @@ impl Appender {
     pub fn recover(log: &WholeLog, replay: Replay) -> Result<Self> {
         let segment_bytes = log.settings.segment_bytes_within(log.settings.log_budget);
         let doubt = || log.losses.add(Loss::Unknown);
-        let series = Series::<Closed>::resume(&log.files, FOLDER, segment_bytes, doubt)?;
+        let mut series = Series::<Closed>::resume(&log.files, FOLDER, segment_bytes, doubt)?;
+        let Closed { len, thinned_below, .. } = &mut series.manifest.state;
+        (*len, *thinned_below) = (log.start().max(*len), log.start().max(*thinned_below));
         let (first, last) = (series.manifest.first, series.manifest.last);
         let closed = series.manifest.state;
         let rows = log.rows.len()?;
@@ -114,7 +116,8 @@ impl Appender {
         let is_from_memory = edge.is_none() && synced.is_some();
         let edge = edge.or_else(|| synced.clone());
         let from_scratch = edge.is_none();
-        let mut appender = Self { series, edge: edge.unwrap_or_default(), rows: Vec::new() };
+        let mut appender =
+            Self { series, edge: edge.unwrap_or_else(|| log.tree.empty_edge()), rows: Vec::new() };
         log.extent.lock().first_segment = first;
 
         // To an edge from memory, every frame would look like a repair.
@@ -122,7 +125,7 @@ impl Appender {
         for segment in segments.filter(|_| !is_from_memory) {
             let frames = Location::scan::<(Leaf, Option<Recoding>)>(&log.files, FOLDER, segment)?;
             for (location, (leaf, recoding)) in frames {
-                if appender.bridge(log, leaf.slot, replay)? {
+                if leaf.slot >= log.start() && appender.bridge(log, leaf.slot, replay)? {
                     appender.note(log, location, leaf, recoding.is_some());
                 }
             }

@@ -25,7 +25,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Body, Chunk, Contents, Header, Leaf, Recoding, Slot, ValidatorId, check};
+use tidelog_core::{
+    BlockNumber, Body, Chunk, Contents, Header, Leaf, Recoding, Slot, ValidatorId, check,
+};
 
 use self::{
     adopt::Adoption,
@@ -37,7 +39,7 @@ use crate::{
     Error, Result, Settings,
     archive::packs::Packs,
     disk::Files,
-    format::{Location, Table},
+    format::{Location, Origin, Table},
     losses::{Loss, Losses},
     writer::Writer,
 };
@@ -75,7 +77,7 @@ impl LogEntry {
         let batch =
             leaf.contents.and_then(|_| check(thresholds, &Header { root, ..header }, bytes).ok());
         leaf.contents == batch.as_ref().map(|batch| Contents::of(batch, leaf.kind))
-            && recoding.is_none_or(|it| it.verify(thresholds, &header, me).is_some())
+            && recoding.is_none_or(|it| it.verify(thresholds, &header, me.chunk()).is_some())
             && (chunks.is_empty()
                 || Body::Chunks(chunks).judge(thresholds, leaf.slot, &header) == Ok(batch))
     }
@@ -139,8 +141,8 @@ impl Row {
 /// Wide enough for any slot below 2⁶³, since a batch has fewer than 2²¹ indices.
 type Rows = Table<Row, 129>;
 
-fn rows(files: &Files) -> Rows {
-    Table::new(files, "log/index")
+fn rows(files: &Files, origin: Origin) -> Rows {
+    Table::from_origin(files, "log/index", origin)
 }
 
 /// What readers may rely on.
@@ -170,6 +172,8 @@ pub struct WholeLog {
     settings: Settings,
     packs: Arc<Packs>,
     losses: Arc<Losses>,
+    /// Its first slot.
+    start: Origin,
     rows: Rows,
     tree: Tree,
     extent: Mutex<Extent>,
@@ -210,13 +214,16 @@ impl WholeLog {
     }
 
     fn new(files: &Files, settings: Settings, packs: Arc<Packs>, losses: Arc<Losses>) -> Self {
+        let start = Origin::default();
+        start.set(losses.look(|lost| lost.log_start.1.0));
         Self {
             files: files.clone(),
             settings,
             packs,
             losses,
-            rows: rows(files),
-            tree: Tree::new(files),
+            rows: rows(files, start.clone()),
+            tree: Tree::new(files, start.clone()),
+            start,
             extent: Mutex::default(),
             synced: Mutex::default(),
             writer: Writer::new(),
@@ -230,7 +237,30 @@ impl WholeLog {
         self.writer.with(|| Appender::recover(self, Replay::Needed), work)
     }
 
-    /// How many slots are durable. It falls only if a slot is lost along with its hash.
+    /// Has the log, which must be empty, begin with slot `start`, and miss nothing before `block`.
+    pub(crate) fn begin_at(&self, block: BlockNumber, start: Slot) -> Result<()> {
+        self.writer.reset(|| {
+            self.losses.strike(|lost| {
+                lost.log_start = (block, start);
+                lost.blocks.remove(0..block.0);
+            });
+            self.losses.save()?;
+            self.start.set(start.0);
+            *self.synced.lock() = None;
+            Appender::recover(self, Replay::Needed)
+        })
+    }
+
+    /// Its first slot. Only a mirror's is ever above zero (rule U3).
+    pub fn start(&self) -> Slot {
+        Slot(self.start.get())
+    }
+
+    fn has(&self, slot: Slot) -> bool {
+        (self.start()..self.len()).contains(&slot)
+    }
+
+    /// Where the durable slots end. It falls only if a slot is lost along with its hash.
     pub fn len(&self) -> Slot {
         self.extent.lock().len
     }
@@ -261,7 +291,7 @@ impl WholeLog {
     /// Makes slots whole again. Refuses an entry whose leaf is not the one in the tree.
     pub fn repair(&self, entries: &[LogEntry]) -> Result<()> {
         for LogEntry { leaf, .. } in entries {
-            if leaf.slot >= self.len()
+            if !self.has(leaf.slot)
                 || self.tree.leaf_hash(leaf.slot)?.is_some_and(|hash| hash != leaf.hash())
             {
                 return Err(Error::Misplaced(leaf.slot));
@@ -297,7 +327,7 @@ impl WholeLog {
 
     fn row(&self, slot: Slot) -> Result<Option<Row>> {
         let row = self.rows.get(slot.0)?;
-        if row.is_none() {
+        if row.is_none() && slot >= self.start() {
             self.rows.report_damage();
         }
         Ok(row)

@@ -8,7 +8,7 @@ use crate::{Result, archive::packs::Section, format::Draft};
 impl WholeLog {
     /// What there is of `slot`, if the log is that long. An old slot is looked up in the archive.
     pub fn read(&self, slot: Slot) -> Result<Option<Held>> {
-        if slot >= self.len() {
+        if !self.has(slot) {
             return Ok(None);
         }
         let held = self.find(slot, self.row(slot)?);
@@ -23,7 +23,7 @@ impl WholeLog {
     /// Whether [`Self::read`] would ask the archive for `slot`, which may take any time. This does not.
     pub fn needs_archive(&self, slot: Slot) -> bool {
         let is_local = |row: Row| self.is_local(&row.location);
-        slot < self.len() && self.row(slot).is_ok_and(|row| !row.is_some_and(is_local))
+        self.has(slot) && self.row(slot).is_ok_and(|row| !row.is_some_and(is_local))
     }
 
     fn find(&self, slot: Slot, row: Option<Row>) -> Result<Held> {
@@ -58,7 +58,7 @@ impl WholeLog {
 
     /// The leaf of `slot`, if the log is that long and the leaf is not damaged.
     pub fn leaf(&self, slot: Slot) -> Result<Option<Leaf>> {
-        if slot >= self.len() {
+        if !self.has(slot) {
             return Ok(None);
         }
         if let Some(row) = self.row(slot)? {
@@ -72,7 +72,7 @@ impl WholeLog {
 
     /// How `slot` was judged, if the log is that long. If that is lost, the slot is listed for repair.
     pub fn judged(&self, slot: Slot) -> Result<Option<Judged>> {
-        if slot >= self.len() {
+        if !self.has(slot) {
             return Ok(None);
         }
         let row = match self.row(slot)? {
@@ -97,20 +97,24 @@ impl WholeLog {
         })
     }
 
+    fn has_prefix(&self, size: Slot) -> bool {
+        self.start() == Slot(0) && size <= self.len()
+    }
+
     /// The root of the tree over the first `size` slots, if the log is that long.
     pub fn root(&self, size: Slot) -> Result<Option<Digest>> {
-        if size <= self.len() { self.tree.root(size) } else { Ok(None) }
+        if self.has_prefix(size) { self.tree.root(size) } else { Ok(None) }
     }
 
     /// The path of `slot` in the tree over the first `size` slots, if the log is that long.
     pub fn path(&self, slot: Slot, size: Slot) -> Result<Option<Vec<Digest>>> {
-        if slot < size && size <= self.len() { self.tree.path(slot, size) } else { Ok(None) }
+        if slot < size && self.has_prefix(size) { self.tree.path(slot, size) } else { Ok(None) }
     }
 
     /// Reads a slot, its row and its nodes only to detect damage, and says how many bytes that
     /// took. The archive has a slower pace, and so a pass of its own.
     pub(crate) fn scrub(&self, slot: Slot) -> Result<u64> {
-        if slot >= self.len() {
+        if !self.has(slot) {
             return Ok(0);
         }
         let held = if self.archived_row(slot)?.is_some() { None } else { self.read(slot)? };

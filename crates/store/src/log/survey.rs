@@ -12,8 +12,8 @@ use crate::{
 impl WholeLog {
     /// Lists as lost the slots that were moved to this `folder` of the archive, and are not there now.
     pub(crate) fn survey(&self, folder: u64) -> Result<()> {
-        let first = folder * FOLDER_SLOTS;
-        let end = self.archived_end(Slot(first), Slot(first + FOLDER_SLOTS))?.0;
+        let first = self.start().0.max(folder * FOLDER_SLOTS);
+        let end = self.archived_end(Slot(first), Slot((folder + 1) * FOLDER_SLOTS))?.0;
         if end <= first {
             return Ok(());
         }

@@ -11,7 +11,7 @@ use tidelog_core::{Chunk, Encoding, Header, Leaf, Recoding, Slot};
 
 use super::{Appender, Extent, FOLDER, LogEntry, WholeLog};
 use crate::{
-    Result, Retention, Settings,
+    Result, Settings,
     format::{Draft, Location, segment_path},
     losses::Loss,
     reserve::Reserve,
@@ -27,7 +27,7 @@ pub(crate) enum Archived {
 
 impl Archived {
     fn of(entry: LogEntry, settings: &Settings) -> Self {
-        if settings.retention == Retention::Whole || entry.bytes.is_empty() {
+        if settings.archives_whole() || entry.bytes.is_empty() {
             return Self::Whole(LogEntry { chunks: Vec::new(), ..entry });
         }
         let LogEntry { leaf, recoding, header, bytes, .. } = entry;
@@ -71,9 +71,11 @@ impl Archived {
             (*settings, self.leaf(), self.header());
         let has_sound_bytes = match self {
             Self::Whole(entry) => entry.is_sound(settings),
-            Self::Thinned { chunk, .. } => chunk.clone().verify(thresholds, header, me).is_some(),
+            Self::Thinned { chunk, .. } => {
+                chunk.clone().verify(thresholds, header, me.chunk()).is_some()
+            }
             Self::Recoded { recoding, .. } => {
-                recoding.clone().verify(thresholds, header, me).is_some()
+                recoding.clone().verify(thresholds, header, me.chunk()).is_some()
             }
         };
         has_sound_bytes && leaf.header == header.digest()
@@ -90,7 +92,7 @@ impl Archived {
 }
 
 fn own_chunk(batch: &[u8], settings: &Settings) -> Chunk {
-    Encoding::of(settings.thresholds, batch).chunk_without_row_path(settings.me)
+    Encoding::of(settings.thresholds, batch).chunk_without_row_path(settings.me.chunk())
 }
 
 impl WholeLog {

@@ -3,22 +3,32 @@
 //! Only the roots of perfect subtrees are stored, since they never change. They lie in the order in
 //! which they are completed, so the file only grows at its end. Any other node, of the tree at any
 //! size, folds from at most 64 of them. A damaged node is computed again from its children.
+//!
+//! If the log [begins late](crate::late_start), so do the leaves. Such a tree proves nothing, and only keeps
+//! their hashes for recovery.
 
 use std::ops::Range;
 
 use tidelog_core::{Digest, Slot, merkle};
 
 use super::Rows;
-use crate::{Result, disk::Files, format::Table};
+use crate::{
+    Result,
+    disk::Files,
+    format::{Origin, Table},
+};
 
 pub(crate) struct Tree {
     nodes: Table<Digest, 32>,
     rows: Rows,
+    /// The slot of the first leaf, and the number of the first node.
+    origin: Origin,
 }
 
 /// The right edge of the tree, which is all that appending needs.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Edge {
+    origin: u64,
     len: u64,
     /// The roots of the largest perfect subtrees, from left to right.
     peaks: Vec<Digest>,
@@ -42,29 +52,40 @@ fn peaks(leaves: Range<u64>) -> impl Iterator<Item = (u64, u32)> {
 
 impl Edge {
     pub fn len(&self) -> Slot {
-        Slot(self.len)
+        Slot(self.origin + self.len)
     }
 
     pub fn push(&mut self, mut hash: Digest) {
         self.len += 1;
-        self.unwritten.push((place(self.len, 0), hash));
+        self.unwritten.push((self.origin + place(self.len, 0), hash));
         let merged = self.peaks.len() - self.len.trailing_zeros() as usize;
         for (left, height) in self.peaks.drain(merged..).rev().zip(1..) {
             hash = merkle::node(&left, &hash);
-            self.unwritten.push((place(self.len, height), hash));
+            self.unwritten.push((self.origin + place(self.len, height), hash));
         }
         self.peaks.push(hash);
     }
 }
 
 impl Tree {
-    pub fn new(files: &Files) -> Self {
-        Self { nodes: Table::new(files, "log/tree"), rows: super::rows(files) }
+    pub fn new(files: &Files, origin: Origin) -> Self {
+        let nodes = Table::from_origin(files, "log/tree", origin.clone());
+        Self { nodes, rows: super::rows(files, origin.clone()), origin }
     }
 
-    /// The edge of the tree at `len` leaves, unless it is damaged beyond repair.
+    /// How many leaves come before that of `slot`.
+    fn leaf(&self, slot: Slot) -> u64 {
+        slot.minus(self.origin.get()).0
+    }
+
+    pub fn empty_edge(&self) -> Edge {
+        Edge { origin: self.origin.get(), len: 0, peaks: Vec::new(), unwritten: Vec::new() }
+    }
+
+    /// The edge of the tree of the slots before `len`, unless it is damaged beyond repair.
     pub fn edge(&self, len: Slot) -> Result<Option<Edge>> {
-        Ok(self.peaks(0..len.0)?.map(|peaks| Edge { len: len.0, peaks, unwritten: Vec::new() }))
+        let len = self.leaf(len);
+        Ok(self.peaks(0..len)?.map(|peaks| Edge { len, peaks, ..self.empty_edge() }))
     }
 
     /// Writes the nodes that `edge` has completed.
@@ -74,8 +95,8 @@ impl Tree {
 
     /// Builds the tree again from the leaves of `len` slots, and reports a stored node that differs.
     pub fn verify(&self, len: Slot) -> Result<()> {
-        let mut edge = Edge::default();
-        for slot in 0..len.0 {
+        let mut edge = self.empty_edge();
+        for slot in edge.origin..len.0 {
             let hash = match self.rows.get(slot)? {
                 Some(row) => Some(row.leaf.hash()),
                 None => self.leaf_hash(Slot(slot))?,
@@ -93,7 +114,7 @@ impl Tree {
 
     /// Reads the nodes that `slot` completed, which repairs any that are damaged.
     pub fn scrub(&self, slot: Slot) -> Result<()> {
-        let end = slot.next().0;
+        let end = self.leaf(slot) + 1;
         (0..=end.trailing_zeros()).try_for_each(|height| self.node(end, height).map(drop))
     }
 
@@ -101,8 +122,8 @@ impl Tree {
     /// them while it was lost. A node that needs another lost row is left until that is back too.
     pub fn mend_over(&self, slot: Slot, len: Slot) -> Result<()> {
         for height in 0..u64::BITS {
-            let end = slot.next().0.next_multiple_of(1 << height);
-            if end > len.0 || self.node(end, height)?.is_none() {
+            let end = (self.leaf(slot) + 1).next_multiple_of(1 << height);
+            if end > self.leaf(len) || self.node(end, height)?.is_none() {
                 break;
             }
         }
@@ -114,7 +135,7 @@ impl Tree {
     }
 
     pub fn leaf_hash(&self, slot: Slot) -> Result<Option<Digest>> {
-        self.node(slot.next().0, 0)
+        self.node(self.leaf(slot) + 1, 0)
     }
 
     pub fn root(&self, size: Slot) -> Result<Option<Digest>> {
@@ -148,7 +169,8 @@ impl Tree {
     }
 
     fn node(&self, end: u64, height: u32) -> Result<Option<Digest>> {
-        if let Some(hash) = self.nodes.get(place(end, height))? {
+        let place = self.origin.get() + place(end, height);
+        if let Some(hash) = self.nodes.get(place)? {
             return Ok(Some(hash));
         }
         self.nodes.report_damage();
@@ -161,7 +183,7 @@ impl Tree {
         };
         if let Some(hash) = hash {
             // If the repair cannot be written, the next reader computes it again.
-            self.nodes.put(&[(place(end, height), hash)]).ok();
+            self.nodes.put(&[(place, hash)]).ok();
         }
         Ok(hash)
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use tidelog_core::{Digest, Slot};
 
 use super::{Archived, Row, WholeLog};
-use crate::{ArchiveKey, Result, Retention, archive::packs::Section};
+use crate::{ArchiveKey, Result, archive::packs::Section};
 
 /// A segment has repairs of old slots among its new ones, and a pack is fetched by every reader of a slot between
 /// its first and its last. So a segment is cut at its widest steps: only at a few, since each takes one more put.
@@ -31,7 +31,7 @@ impl WholeLog {
     /// back to zero, and the next thinnings may not bring it up at once. So the archive has a say too.
     fn repairs_end(&self) -> Slot {
         let extent = self.extent.lock();
-        let is_forgotten = extent.first_segment > 0 && extent.thinned_below == Slot(0);
+        let is_forgotten = extent.first_segment > 0 && extent.thinned_below == self.start();
         match self.archive_end.get() {
             Some(end) if !is_forgotten => extent.thinned_below.max(*end),
             _ => extent.len,
@@ -64,7 +64,7 @@ impl WholeLog {
     /// Whether it is all that this validator is to keep. Earlier releases did not note whether they archived a
     /// slot whole, so a forger may have left a chunk in the place of the batch.
     fn is_enough(&self, archived: &Archived) -> bool {
-        archived.is_whole() || self.settings.retention == Retention::Thin
+        archived.is_whole() || !self.settings.archives_whole()
     }
 
     /// What can be believed of all that the archive has of `slot`.

@@ -119,7 +119,8 @@ fn a_good_checksum_over_the_wrong_batch_or_bytes_counts_for_nothing() {
 fn nothing_is_adopted_from_the_archive_of_another_validator() {
     let (machine, history) = thinned(Retention::Thin);
     lose_all_but_the_archive(&machine);
-    let other = Settings { me: ValidatorId(machine.settings.me.0 + 1), ..machine.settings };
+    let other =
+        Settings { me: ValidatorId(machine.settings.me.chunk().0 + 1).into(), ..machine.settings };
     let store = Machine::with(machine.disk.snapshot(), other).open();
     store.blocks().backfill(&history.blocks[1..]).unwrap();
     tidy(&store).unwrap();

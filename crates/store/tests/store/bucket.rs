@@ -29,7 +29,7 @@ fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
     });
     let claim = |me| {
         let bucket = Arc::new(bucket_at(&endpoint));
-        let settings = Settings { me: ValidatorId(me), ..settings() };
+        let settings = Settings { me: ValidatorId(me).into(), ..settings() };
         let (store, _) = Store::open(Arc::new(MemoryDisk::new(0)), bucket, settings).unwrap();
         store.claim_archive().map_err(|refusal| refusal.to_string())
     };
@@ -38,7 +38,7 @@ fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
     });
     let winner = claims.iter().position(Result::is_ok).unwrap();
     let refusal = claims[1 - winner].as_ref().unwrap_err();
-    assert!(refusal.contains(&format!("it belongs to validator {winner}")), "{refusal}");
+    assert!(refusal.contains(&format!("it belongs to node {winner}")), "{refusal}");
     assert_eq!(*server.puts.lock().unwrap(), 1, "the name of the owner was overwritten");
 }
 

@@ -21,7 +21,7 @@ fn packs_of_a_peer(downloads: bool) -> Objects {
         let voted = Encoding::of(thresholds(), &batch.bytes).chunk(me);
         (batch.row_path, batch.chunk) = (voted.row_path.clone(), voted.without_row_path());
     }
-    packs_of(Settings { me, ..settings() }, &history, downloads)
+    packs_of(Settings { me: me.into(), ..settings() }, &history, downloads)
 }
 
 /// The packs of the validator with the same id in a cluster with another log.
@@ -80,7 +80,7 @@ fn the_archive_of_another_cluster_is_refused_though_it_names_no_owner() {
 fn harm_to_the_name_of_the_owner_begins_a_search_also_while_it_runs() {
     let history = History::of(BLOCKS, 1000);
     let (aged, _) = aged(&history, true);
-    let other = Machine::new(Settings { me: ValidatorId(3), ..aged.settings });
+    let other = Machine::new(Settings { me: ValidatorId(3).into(), ..aged.settings });
     other.open().claim_archive().unwrap();
     let name_of = |machine: &Machine| objects(machine).remove(OWNER);
 

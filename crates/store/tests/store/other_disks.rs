@@ -60,7 +60,7 @@ fn peer(settings: Settings, blocks: usize) -> Machine {
         let voted = Encoding::of(thresholds(), &batch.bytes).chunk(me);
         (batch.row_path, batch.chunk) = (voted.row_path.clone(), voted.without_row_path());
     }
-    let machine = Machine::new(Settings { me, ..settings });
+    let machine = Machine::new(Settings { me: me.into(), ..settings });
     let mut validator = Validator::start(&machine, &history, Role::Downloads, 0);
     (0..blocks).for_each(|_| validator.take_part_in_a_block());
     drop(validator);

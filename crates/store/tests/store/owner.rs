@@ -13,7 +13,10 @@ use crate::{
 };
 
 fn strangers(to: Settings) -> [Settings; 2] {
-    [Settings { me: ValidatorId(3), ..to }, Settings { cluster: Digest::of(b"another"), ..to }]
+    [
+        Settings { me: ValidatorId(3).into(), ..to },
+        Settings { cluster: Digest::of(b"another"), ..to },
+    ]
 }
 
 /// Makes `path` begin as the files of release 0.1 do.
@@ -40,7 +43,7 @@ fn the_folder_of_another_validator_or_cluster_is_refused_untouched() {
             machine.settings = stranger;
             let refusal = machine.try_open().err().unwrap();
             assert!(matches!(refusal, Error::Foreign { .. }));
-            let owner = format!("validator 2 of cluster {}, and this is", settings().cluster);
+            let owner = format!("node 2 of cluster {}, and this is", settings().cluster);
             assert!(refusal.to_string().contains(&owner), "{refusal}");
         }
         assert_eq!(machine.disk.changes(), changes);
@@ -75,7 +78,7 @@ fn alarm_of(settings: Settings, machine: &Machine) -> String {
 fn the_archive_of_another_validator_or_cluster_is_neither_read_nor_written() {
     let (machine, _) = thinned(Retention::Thin);
     for stranger in strangers(machine.settings) {
-        assert!(alarm_of(stranger, &machine).contains("it belongs to validator 2 of cluster"));
+        assert!(alarm_of(stranger, &machine).contains("it belongs to node 2 of cluster"));
     }
 }
 
@@ -117,7 +120,7 @@ fn of_two_validators_that_claim_an_archive_at_once_the_loser_stops_writing() {
     store.log().append(&history.entries(40..80)).unwrap();
     tidy(&store).unwrap();
     assert_eq!(machine.files_in("archive/log"), packs);
-    assert!(store.health().archive_alarm.unwrap().contains("it belongs to validator 3"));
+    assert!(store.health().archive_alarm.unwrap().contains("it belongs to node 3"));
 }
 
 #[test]

@@ -188,7 +188,7 @@ impl Task {
             Event::Ordered { root, slot } => self.tracker.ordered(root, slot),
             Event::Saved(order) => {
                 // Readers ask about any lane, and a liar can copy the root of an own batch.
-                if order.header.lane == self.store.validator() {
+                if self.store.me() == order.header.lane.into() {
                     self.tracker.saved(Arc::new(order));
                 }
             }

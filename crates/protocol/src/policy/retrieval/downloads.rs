@@ -9,7 +9,7 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{Header, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Header, Peer, Slot, Thresholds};
 
 use super::interface::Action;
 use super::plan::Plan;
@@ -90,7 +90,7 @@ impl Downloads {
             }
             _ => true,
         };
-        search.open.iter().for_each(|peer| sources.cancel(now, peer, is_wanted));
+        search.awaited().for_each(|peer| sources.cancel(now, peer, is_wanted));
     }
 
     pub fn looked_up(&mut self, slots: &[Slot]) {
@@ -105,7 +105,7 @@ impl Downloads {
     }
 
     /// A request to `peer` for the batches at `slots` has ended.
-    pub fn report(&mut self, peer: ValidatorId, slots: &[Slot], end: End) {
+    pub fn report(&mut self, peer: Peer, slots: &[Slot], end: End) {
         for slot in slots {
             if let Some(search) = self.searches.get_mut(slot) {
                 search.ended(peer, end);

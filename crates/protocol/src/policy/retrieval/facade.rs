@@ -5,7 +5,7 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Header, Slot, Thresholds, ValidatorId, ValidatorSet};
+use tidelog_core::{BlockNumber, Header, Peer, Slot, Thresholds, ValidatorId, ValidatorSet};
 
 use super::downloads::Downloads;
 use super::fetches::{BlockFetch, LeafFetches};
@@ -28,13 +28,13 @@ pub struct RetrievalPolicy {
 
 /// Peers, the link and time.
 impl RetrievalPolicy {
-    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+    pub fn new(me: Peer, thresholds: Thresholds) -> Self {
         Self {
             sources: Sources::new(me, thresholds),
             downloads: Downloads::new(thresholds),
             blocks: BlockFetch::default(),
             leaves: LeafFetches::default(),
-            helpers: Helpers::new(me, thresholds),
+            helpers: Helpers::new(me.chunk(), thresholds),
             recent: RecentBlocks::default(),
         }
     }
@@ -44,24 +44,30 @@ impl RetrievalPolicy {
         mem::take(&mut self.sources.actions)
     }
 
+    /// The other validators, and the mirrors that it has heard from.
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.sources.peers()
+    }
+
     /// The downlink has so many bytes a second for downloads.
     pub fn handle_budget(&mut self, bytes_per_s: f64) {
         self.sources.budget = bytes_per_s;
     }
 
     /// A new connection to `peer` is up, and all that was under way on the old one is lost.
-    pub fn handle_connected(&mut self, now: Duration, peer: ValidatorId) {
+    pub fn handle_connected(&mut self, now: Duration, peer: Peer) {
         self.sources.handle_connected(now, peer);
     }
 
     /// `peer` says that it has these slots `whole`.
-    pub fn handle_progress(&mut self, peer: ValidatorId, whole: Range<Slot>) {
+    pub fn handle_progress(&mut self, peer: Peer, whole: Range<Slot>) {
         self.sources.handle_progress(peer, whole);
     }
 
     /// A new block begins with `first_slot`.
     pub fn handle_block(&mut self, now: Duration, first_slot: Slot) {
         self.recent.add(now, first_slot);
+        self.sources.fresh_from = self.recent.fresh_from();
     }
 
     /// Whether a peer's `question` is to be answered before those that are not.
@@ -108,13 +114,7 @@ impl RetrievalPolicy {
     }
 
     /// This batch is still wanted, because the bytes from `source`, or the own disk, were false.
-    pub fn want_again(
-        &mut self,
-        now: Duration,
-        slot: Slot,
-        header: Header,
-        source: Option<ValidatorId>,
-    ) {
+    pub fn want_again(&mut self, now: Duration, slot: Slot, header: Header, source: Option<Peer>) {
         self.downloads.restart(slot, header);
         if let Some(peer) = source {
             self.sources.lied(now, peer);
@@ -177,9 +177,11 @@ impl RetrievalPolicy {
         self.helpers.unhelped.pop_first()
     }
 
-    /// Asks every peer for the hash of a block.
+    /// Asks every validator for the hash of a block.
     pub fn fetch_hash(&mut self, now: Duration, number: BlockNumber) {
-        for forecast in self.sources.forecasts(now).iter().filter(|it| it.room > 0) {
+        for forecast in
+            self.sources.forecasts(now).iter().filter(|it| it.room > 0 && !it.peer.is_mirror())
+        {
             self.sources.ask(now, forecast.peer, Question::BlockHash(number), 1);
         }
     }
@@ -201,25 +203,25 @@ impl RetrievalPolicy {
 
 /// How requests fared.
 impl RetrievalPolicy {
-    pub fn handle_reply(&mut self, now: Duration, from: ValidatorId, id: RequestId, reply: Reply) {
+    pub fn handle_reply(&mut self, now: Duration, from: Peer, id: RequestId, reply: Reply) {
         self.sources.average(now);
         self.sources.handle_reply(now, from, id, reply);
     }
 
     /// Works through the requests that have ended, up to the next that has an answer to be checked.
-    pub fn next_answer(&mut self) -> Option<(ValidatorId, RequestId)> {
+    pub fn next_answer(&mut self) -> Option<(Peer, RequestId)> {
         loop {
             let Report { id, peer, question, end } = self.sources.reports.pop_front()?;
             // Its search has gone on, and may be waiting for another answer of the same peer.
             if end == End::Overdue {
                 return Some((peer, id));
             }
-            match &question {
-                Question::Batches { slots, .. } => self.downloads.report(peer, slots, end),
-                Question::Blocks { last, .. } => self.blocks.report(peer, *last, end),
-                Question::Leaf { slot, .. } => self.leaves.report(peer, *slot, end),
-                Question::Shares { slots, .. } => self.helpers.report(peer, slots),
-                Question::BlockHash(_) => {}
+            match (&question, peer.seat()) {
+                (Question::Batches { slots, .. }, _) => self.downloads.report(peer, slots, end),
+                (Question::Shares { slots, .. }, _) => self.helpers.report(peer, slots),
+                (Question::Blocks { last, .. }, Some(seat)) => self.blocks.report(seat, *last, end),
+                (Question::Leaf { slot, .. }, Some(seat)) => self.leaves.report(seat, *slot, end),
+                (Question::BlockHash(_), _) | (_, None) => {}
             }
             if end == End::Answered {
                 return Some((peer, id));
@@ -228,12 +230,12 @@ impl RetrievalPolicy {
     }
 
     /// An answer had a lie in it.
-    pub fn handle_lie(&mut self, now: Duration, from: ValidatorId) {
+    pub fn handle_lie(&mut self, now: Duration, from: Peer) {
         self.sources.lied(now, from);
     }
 
     /// An answer had shares that were wanted.
-    pub fn handle_shares(&mut self, from: ValidatorId) {
+    pub fn handle_shares(&mut self, from: Peer) {
         self.helpers.handle_shares(from);
     }
 

@@ -76,13 +76,15 @@ impl BlockFetch {
         self.tried.insert(peer);
         self.awaited = Some((peer, last));
         self.asked_at.insert(peer, timer.now);
-        sources.ask(timer.now, peer, Question::Blocks { first, last }, self.patience.now);
+        sources.ask(timer.now, peer.into(), Question::Blocks { first, last }, self.patience.now);
         true
     }
 
     /// Cancels the requests that another's answer has made needless.
     pub fn cancel(&mut self, now: Duration, sources: &mut Sources) {
-        sources.validators().for_each(|peer| sources.cancel(now, peer, |it| !is_for_blocks(it)));
+        sources
+            .validators()
+            .for_each(|peer| sources.cancel(now, peer.into(), |it| !is_for_blocks(it)));
         sources.cancel_overdue(|_, question| is_for_blocks(question));
         self.awaited = None;
     }
@@ -153,7 +155,7 @@ impl LeafFetches {
             fetch.awaited = signer.or_else(|| sources.best(now, untried));
             if let Some(peer) = fetch.awaited {
                 fetch.tried.insert(peer);
-                sources.ask(now, peer, Question::Leaf { slot, slots }, fetch.patience.now);
+                sources.ask(now, peer.into(), Question::Leaf { slot, slots }, fetch.patience.now);
             } else {
                 (fetch.tried, fetch.ask_after) = (ValidatorSet::default(), now + RETRY);
                 fetch.patience = fetch.patience.for_next_round();
@@ -188,7 +190,7 @@ mod tests {
         do_answer: bool,
         fetch: impl Fn(&mut RetrievalPolicy, &mut Timer),
     ) -> Duration {
-        let mut policy = RetrievalPolicy::new(ValidatorId(0), Thresholds::of(4));
+        let mut policy = RetrievalPolicy::new(ValidatorId(0).into(), Thresholds::of(4));
         let (mut now, mut asked) = (Duration::ZERO, 0);
         loop {
             let mut timer = Timer { now, next: None };
@@ -229,16 +231,19 @@ mod tests {
     /// For how long, at the worst, the peers that are back after an outage go unasked while one stays down.
     fn longest_wait_after_an_outage(fetch: impl Fn(&mut RetrievalPolicy, &mut Timer)) -> u64 {
         let wait_after = |outage: u64| {
-            let mut policy = RetrievalPolicy::new(ValidatorId(0), Thresholds::of(4));
+            let mut policy = RetrievalPolicy::new(ValidatorId(0).into(), Thresholds::of(4));
             let is_asked = |second: &u64| {
                 let now = Duration::from_secs(*second);
                 if *second == outage {
-                    [2, 3].into_iter().for_each(|it| policy.handle_connected(now, ValidatorId(it)));
+                    [2, 3]
+                        .into_iter()
+                        .for_each(|it| policy.handle_connected(now, ValidatorId(it).into()));
                 }
                 policy.advance(now);
                 while policy.next_answer().is_some() {}
                 fetch(&mut policy, &mut Timer { now, next: None });
-                let is_back = |it: &Action| matches!(it, Action::Request(peer, _) if peer.0 > 1);
+                let is_back =
+                    |it: &Action| matches!(it, Action::Request(peer, _) if peer.chunk().0 > 1);
                 policy.take_actions().iter().any(is_back) && *second >= outage
             };
             (0..).find(is_asked).unwrap() - outage
@@ -256,7 +261,8 @@ mod tests {
 
     #[test]
     fn a_request_is_repeated_when_its_answer_breaks_off() {
-        let (peer, mut sources) = (ValidatorId(1), Sources::new(ValidatorId(0), Thresholds::of(4)));
+        let (peer, mut sources) =
+            (ValidatorId(1).into(), Sources::new(ValidatorId(0).into(), Thresholds::of(4)));
         let question = Question::Blocks { first: BlockNumber(1), last: BlockNumber(200) };
         sources.ask(Duration::ZERO, peer, question, 9);
         let Some(Action::Request(_, request)) = sources.actions.pop() else { unreachable!() };
@@ -270,13 +276,13 @@ mod tests {
     /// Otherwise each silent liar would cost minutes in every round, for as long as honest answers are slow.
     #[test]
     fn a_slow_answer_keeps_no_more_patience_than_it_needed() {
-        let mut sources = Sources::new(ValidatorId(0), Thresholds::of(4));
+        let mut sources = Sources::new(ValidatorId(0).into(), Thresholds::of(4));
         let after_an_outage = Patience { now: 9, next: 9 };
         let mut fetch = BlockFetch { patience: after_an_outage, ..BlockFetch::default() };
         let (wanted, took) = ((BlockNumber(1), BlockNumber(2)), 3 * TIMEOUT);
         fetch.poll(wanted, &mut sources, &mut Timer { now: Duration::ZERO, next: None });
         let (peer, last) = fetch.awaited.unwrap();
-        sources.cancel(took, peer, |_| false);
+        sources.cancel(took, peer.into(), |_| false);
         fetch.report(peer, last, End::Answered);
         fetch.got_blocks(took, peer, true);
 

@@ -1,12 +1,13 @@
 //! Whom to ask for this validator's own chunks, when it has lost them (rule S7).
 //!
-//! A *helper* is a peer that says that it has the batch whole. A slot is asked of one at a time. When no
-//! helper is left, or f + 1 have failed, the batch is to be rebuilt, which takes k times the bytes.
+//! A *helper* is a peer that says that it has the batch whole. A slot is asked of one at a time, and
+//! of mirrors first, whose links and processors carry no votes. When no helper is left, or all mirrors and
+//! f + 1 validators have failed, the batch is to be rebuilt, which takes k times the bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_core::{Header, Slot, Thresholds, ValidatorId, ValidatorSet};
+use tidelog_core::{Header, Peer, Slot, Thresholds, ValidatorId};
 
 use super::sources::{Forecast, Sources};
 use crate::policy::parameters::retrieval::helpers::*;
@@ -14,7 +15,7 @@ use crate::wire::retrieval::{ANSWER_BYTES, OPEN_REQUESTS, Question, REQUEST_SLOT
 
 struct Wanted {
     header: Header,
-    tried: ValidatorSet,
+    tried: BTreeSet<Peer>,
     is_awaited: bool,
 }
 
@@ -28,7 +29,7 @@ pub(super) struct Helpers {
     pub unhelped: BTreeSet<Slot>,
     /// The peers whose last answer brought nothing. A liar can say at once that it has nothing, and would
     /// otherwise be asked first for ever.
-    asked_in_vain: ValidatorSet,
+    asked_in_vain: BTreeSet<Peer>,
 }
 
 impl Helpers {
@@ -40,7 +41,7 @@ impl Helpers {
     /// Adds what is new. Slots that had no helper get another chance, since one may have turned up.
     pub fn want(&mut self, wanted: &BTreeMap<Slot, Header>) {
         for (&slot, &header) in wanted {
-            let new = Wanted { header, tried: ValidatorSet::default(), is_awaited: false };
+            let new = Wanted { header, tried: BTreeSet::new(), is_awaited: false };
             if !self.wanted.entry(slot).or_insert(new).is_awaited {
                 self.unasked.insert(slot);
             }
@@ -59,7 +60,7 @@ impl Helpers {
     }
 
     /// The request to `peer` for `slots` has ended. Those that it has brought are forgotten before the next poll.
-    pub fn report(&mut self, peer: ValidatorId, slots: &[Slot]) {
+    pub fn report(&mut self, peer: Peer, slots: &[Slot]) {
         self.asked_in_vain.insert(peer);
         for slot in slots {
             if let Some(wanted) = self.wanted.get_mut(slot) {
@@ -69,8 +70,8 @@ impl Helpers {
         }
     }
 
-    pub fn handle_shares(&mut self, peer: ValidatorId) {
-        self.asked_in_vain.remove(peer);
+    pub fn handle_shares(&mut self, peer: Peer) {
+        self.asked_in_vain.remove(&peer);
     }
 
     /// Asks for the oldest slots, while the link and their helpers have room.
@@ -88,7 +89,9 @@ impl Helpers {
             }
             let helpers = forecasts.iter().filter(|it| self.may_help(it, slot, sources));
             let is_busy = |it: &Forecast| it.room + REQUESTS <= OPEN_REQUESTS;
-            let rank = |it: &Forecast| (self.asked_in_vain.contains(it.peer), is_busy(it));
+            let rank = |it: &Forecast| {
+                (self.asked_in_vain.contains(&it.peer), !it.peer.is_mirror(), is_busy(it))
+            };
             match helpers
                 .min_by(|a, b| rank(a).cmp(&rank(b)).then(a.time_for(0).total_cmp(&b.time_for(0))))
             {
@@ -110,8 +113,9 @@ impl Helpers {
         let tried = &self.wanted[&slot].tried;
         !peer.is_suspect
             && sources.has_whole(peer.peer, slot)
-            && !tried.contains(peer.peer)
-            && tried.len() <= self.thresholds.f
+            && !tried.contains(&peer.peer)
+            && (peer.peer.is_mirror()
+                || tried.iter().filter(|it| !it.is_mirror()).count() <= self.thresholds.f)
     }
 
     /// Asks `helper` for the oldest slot, and for as many more as it may have and as fit in `room`.

@@ -58,19 +58,20 @@ impl Plan {
             self.draft(Kind { source, form: Form::Chunk, patience: 0 }, slot, &header);
         }
         if let Some(source) = self.whole_source(slot, search, sources) {
-            search.asked(self.forecasts[source].peer, Form::Whole);
+            search.asked_whole(self.forecasts[source].peer);
             return Some(self.draft(Kind { source, form: Form::Whole, patience }, slot, &header));
         }
         let weight = Form::Chunk.weight(thresholds, &header);
-        let places = self.forecasts.iter().enumerate().filter(|(_, it)| search.may_ask(it.peer));
-        let mut ranked: Vec<_> = places.map(|(place, it)| (it.time_for(weight), place)).collect();
+        let rank = |(place, it): (usize, &Forecast)| {
+            Some((it.time_for(weight), place, it.peer.seat().filter(|seat| search.may_ask(*seat))?))
+        };
+        let mut ranked = Vec::from_iter(self.forecasts.iter().enumerate().filter_map(rank));
         ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         ranked.truncate(search.needs(thresholds));
-        if ranked.iter().any(|(_, source)| self.forecasts[*source].room == 0) {
+        if ranked.iter().any(|(_, source, _)| self.forecasts[*source].room == 0) {
             return None;
         }
-        let ask = |(_, source): (f64, usize)| {
-            let peer = self.forecasts[source].peer;
+        let ask = |(_, source, peer)| {
             let form = search.form(thresholds, peer);
             search.asked(peer, form);
             self.draft(Kind { source, form, patience }, slot, &header)
@@ -91,10 +92,10 @@ impl Plan {
         // Only the owner has a new batch whole, and then the reader may be in a hurry. It is the
         // more patient, the more of the chunks' bytes would be paths.
         let patience = AHEAD / 2.0 * chunks as f64 / whole as f64;
-        let has_time = |it: &Forecast| match sources.has_whole(it.peer, slot) {
+        let has_time = |it: &Forecast| match sources.offers_whole(it.peer, slot) {
             // A source that shares a thin downlink with all the others looks slow, but is not.
             true => it.is_idle() || it.time_for(whole) < 3.0 * AHEAD,
-            false => it.peer == header.lane && it.time_for(whole) < patience,
+            false => it.peer == header.lane.into() && it.time_for(whole) < patience,
         };
         let holders =
             self.forecasts.iter().enumerate().filter(|(_, it)| it.room > 0 && has_time(it));

@@ -21,6 +21,12 @@ impl RecentBlocks {
         self.0.push_back((now, first_slot));
     }
 
+    /// Where the slots begin that were ordered only just now. The oldest block is left out, since at a
+    /// start that is the one from the disk.
+    pub fn fresh_from(&self) -> Slot {
+        self.0.get(1).or(self.0.front()).map_or(Slot(0), |(_, first_slot)| *first_slot)
+    }
+
     /// Blocks and leaves are small, and whoever asks for them can do nothing else meanwhile.
     pub fn is_urgent(&self, question: &Question) -> bool {
         let (Question::Batches { slots, .. } | Question::Shares { slots, .. }) = question else {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::{Header, Thresholds, ValidatorId, ValidatorSet};
+use tidelog_core::{Header, Peer, Thresholds, ValidatorId, ValidatorSet};
 
 use super::sources::End;
 use crate::policy::parameters::retrieval::search::*;
@@ -20,7 +20,7 @@ pub(super) enum Pause {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WholeRequest {
     Possible,
-    Awaited,
+    Awaited(Peer),
     Spent,
 }
 
@@ -31,8 +31,8 @@ pub(super) struct Search {
     held: ValidatorSet,
     /// Who has been asked for a chunk in this round.
     tried: ValidatorSet,
-    /// Who has not answered yet.
-    pub open: ValidatorSet,
+    /// Which of those have not answered yet.
+    open: ValidatorSet,
     /// How many of its requests have been late.
     late: usize,
     whole: WholeRequest,
@@ -83,7 +83,7 @@ impl Search {
     /// How many more peers to ask now. Two that were late are replaced by three, or the search for
     /// the last chunk could wait for f dead peers one after the other.
     pub fn needs(&self, thresholds: Thresholds) -> usize {
-        if self.pause.is_some() || self.whole == WholeRequest::Awaited {
+        if self.pause.is_some() || matches!(self.whole, WholeRequest::Awaited(_)) {
             return 0;
         }
         (thresholds.k + self.late / 2).saturating_sub(self.held.len() + self.open.len())
@@ -128,12 +128,19 @@ impl Search {
             Form::FullShare(_) => _ = self.asked_for_full_share.insert(peer),
             _ => self.asked_for_full_share.remove(peer),
         }
-        if form == Form::Whole {
-            self.whole = WholeRequest::Awaited;
-        } else {
-            self.whole = WholeRequest::Spent;
-            self.tried.insert(peer);
-        }
+        self.whole = WholeRequest::Spent;
+        self.tried.insert(peer);
+    }
+
+    pub fn asked_whole(&mut self, peer: Peer) {
+        self.whole = WholeRequest::Awaited(peer);
+    }
+
+    /// Who owes it an answer.
+    pub fn awaited(&self) -> impl Iterator<Item = Peer> {
+        let for_whole =
+            if let WholeRequest::Awaited(peer) = self.whole { Some(peer) } else { None };
+        self.open.iter().map(Peer::from).chain(for_whole)
     }
 
     /// `peer` has given the chunk of `owner`.
@@ -154,9 +161,10 @@ impl Search {
         }
     }
 
-    pub fn ended(&mut self, peer: ValidatorId, end: End) {
-        if self.open.contains(peer) {
-            self.open.remove(peer);
+    pub fn ended(&mut self, peer: Peer, end: End) {
+        let for_chunk = peer.seat().filter(|seat| self.open.contains(*seat));
+        if for_chunk.is_some() || self.whole == WholeRequest::Awaited(peer) {
+            for_chunk.into_iter().for_each(|seat| self.open.remove(seat));
             self.whole = WholeRequest::Spent;
             if let End::Late(patience) = end {
                 self.late += 1;

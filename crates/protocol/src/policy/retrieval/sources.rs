@@ -8,12 +8,12 @@
 //! and it becomes *suspect*: it is asked only for what nobody else can give. After a rest it is sent a
 //! duplicate of another's request, and if it answers that in time it is trusted again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{Slot, Thresholds, ValidatorId};
+use tidelog_core::{NodeId, Peer, Slot, Thresholds, ValidatorId};
 
 use super::interface::{Action, Reply};
 use super::overdue::Overdue;
@@ -23,7 +23,7 @@ use crate::wire::retrieval::{OPEN_REQUESTS, PART_BYTES, Question, Request, Reque
 /// How a request ended.
 pub(super) struct Report {
     pub id: RequestId,
-    pub peer: ValidatorId,
+    pub peer: Peer,
     pub question: Question,
     pub end: End,
 }
@@ -88,7 +88,7 @@ impl Source {
 /// What to expect of one source.
 #[derive(Clone, Copy)]
 pub(super) struct Forecast {
-    pub peer: ValidatorId,
+    pub peer: Peer,
     /// In seconds: when it will have answered all that it has been asked.
     busy_for: f64,
     rate: f64,
@@ -118,9 +118,12 @@ impl Forecast {
 }
 
 pub(super) struct Sources {
-    me: ValidatorId,
+    me: Peer,
     thresholds: Thresholds,
-    sources: Vec<Source>,
+    /// Every validator, and each mirror that it has heard from.
+    sources: BTreeMap<Peer, Source>,
+    /// The slots from here on were ordered only just now.
+    pub fresh_from: Slot,
     overdue: Overdue,
     next_id: RequestId,
     /// In bytes a second: what the downlink has for downloads.
@@ -134,11 +137,12 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+    pub fn new(me: Peer, thresholds: Thresholds) -> Self {
         Self {
             me,
             thresholds,
-            sources: thresholds.validators().map(|_| Source::default()).collect(),
+            sources: thresholds.validators().map(|id| (id.into(), Source::default())).collect(),
+            fresh_from: Slot(0),
             overdue: Overdue::default(),
             next_id: RequestId(0),
             budget: f64::INFINITY,
@@ -161,7 +165,7 @@ impl Sources {
 
     /// How many bytes to ask for now. It waits until a quarter is free, so that requests are large.
     pub fn room(&self) -> Option<usize> {
-        let (most, owed) = (self.ahead(), self.sources.iter().map(Source::owed).sum::<usize>());
+        let (most, owed) = (self.ahead(), self.sources.values().map(Source::owed).sum::<usize>());
         (owed <= most / 4 * 3).then(|| most - owed)
     }
 
@@ -169,10 +173,11 @@ impl Sources {
     /// starts with the same.
     pub fn forecasts(&self, now: Duration) -> Vec<Forecast> {
         let share = self.pace() / self.thresholds.n as f64;
-        let all = self.thresholds.validators();
-        let peers = all.cycle().skip(self.me.index() + 1).take(self.thresholds.n - 1);
-        let forecast = |peer: ValidatorId| {
-            let source = &self.sources[peer.index()];
+        let (Peer::Validator(ValidatorId(own)) | Peer::Mirror(NodeId(own))) = self.me;
+        let first = Peer::Validator(ValidatorId(own % self.thresholds.n as u16));
+        let all = self.sources.range(first..).chain(self.sources.range(..first));
+        let peers = all.filter(|(peer, _)| **peer != self.me);
+        let forecast = |(&peer, source): (&Peer, &Source)| {
             let rate = (source.sent + MEMORY.1 * share) / (source.took + MEMORY.1);
             Forecast {
                 peer,
@@ -188,47 +193,61 @@ impl Sources {
         peers.map(forecast).collect()
     }
 
-    /// Of the peers that are `eligible`, the one that would answer a small question first.
+    /// Of the validators that are `eligible`, the one that would answer a small question first.
     pub fn best(
         &self,
         now: Duration,
         eligible: impl Fn(ValidatorId) -> bool,
     ) -> Option<ValidatorId> {
-        let forecasts =
-            self.forecasts(now).into_iter().filter(|it| it.room > 0 && eligible(it.peer));
-        forecasts.min_by(|a, b| a.time_for(0).total_cmp(&b.time_for(0))).map(|it| it.peer)
+        let forecasts = self
+            .forecasts(now)
+            .into_iter()
+            .filter(|it| it.room > 0 && it.peer.seat().is_some_and(&eligible));
+        forecasts.min_by(|a, b| a.time_for(0).total_cmp(&b.time_for(0)))?.peer.seat()
     }
 
     /// Whether `peer` owes the answer to a question that is `meant`.
     pub fn owes(&self, peer: ValidatorId, meant: impl Fn(&Question) -> bool) -> bool {
-        self.sources[peer.index()].open.iter().any(|it| meant(&it.question))
+        self.sources[&peer.into()].open.iter().any(|it| meant(&it.question))
     }
 
     /// How many bytes all peers were asked for, in the open questions that are `meant`.
     pub fn owed(&self, meant: impl Fn(&Question) -> bool) -> usize {
-        let questions = self.sources.iter().flat_map(|it| &it.open).map(|open| &open.question);
+        let questions = self.sources.values().flat_map(|it| &it.open).map(|open| &open.question);
         questions.filter(|it| meant(it)).map(Question::bytes).sum()
     }
 
     /// Whether it has been silent about one for so long that the request was repeated.
     pub fn has_stalled(&self, peer: ValidatorId, meant: impl Fn(&Question) -> bool) -> bool {
-        self.sources[peer.index()].open.iter().any(|it| it.was_repeated && meant(&it.question))
+        self.sources[&peer.into()].open.iter().any(|it| it.was_repeated && meant(&it.question))
     }
 
     pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         self.thresholds.validators()
     }
 
-    pub fn has_whole(&self, peer: ValidatorId, slot: Slot) -> bool {
-        self.sources[peer.index()].whole.contains(&slot)
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.sources.keys().copied().filter(|peer| *peer != self.me)
     }
 
-    pub fn handle_progress(&mut self, peer: ValidatorId, whole: Range<Slot>) {
-        self.sources[peer.index()].whole = whole;
+    /// Whether to take `peer`'s word that it has the batch at `slot`. A false word can delay the batch
+    /// by a timeout. So for a fresh one, a mirror takes nobody's, since payees wait for it. Nor does
+    /// anybody take a mirror's, since any number of them may lie.
+    pub fn offers_whole(&self, peer: Peer, slot: Slot) -> bool {
+        let is_between_validators = !self.me.is_mirror() && !peer.is_mirror();
+        self.has_whole(peer, slot) && (is_between_validators || slot < self.fresh_from)
     }
 
-    pub fn ask(&mut self, now: Duration, peer: ValidatorId, question: Question, patience: u32) {
-        let (id, source) = (self.next_id, &mut self.sources[peer.index()]);
+    pub fn has_whole(&self, peer: Peer, slot: Slot) -> bool {
+        self.sources[&peer].whole.contains(&slot)
+    }
+
+    pub fn handle_progress(&mut self, peer: Peer, whole: Range<Slot>) {
+        self.sources.entry(peer).or_default().whole = whole;
+    }
+
+    pub fn ask(&mut self, now: Duration, peer: Peer, question: Question, patience: u32) {
+        let (id, source) = (self.next_id, self.sources.entry(peer).or_default());
         self.next_id.0 += 1;
         if source.open.is_empty() {
             (source.first_since, source.asked_idle) = (now, Some(now));
@@ -247,8 +266,8 @@ impl Sources {
     }
 
     /// Cancels the requests to `peer` that are no longer `wanted`.
-    pub fn cancel(&mut self, now: Duration, peer: ValidatorId, wanted: impl Fn(&Question) -> bool) {
-        let open = self.sources[peer.index()].open.iter();
+    pub fn cancel(&mut self, now: Duration, peer: Peer, wanted: impl Fn(&Question) -> bool) {
+        let open = self.sources[&peer].open.iter();
         for id in open.filter(|it| !wanted(&it.question)).map(|it| it.id).collect::<Vec<_>>() {
             self.close(now, peer, id);
             self.actions.push(Action::Cancel(peer, id));
@@ -256,13 +275,13 @@ impl Sources {
     }
 
     /// Cancels the overdue requests that are `meant`.
-    pub fn cancel_overdue(&mut self, meant: impl Fn(ValidatorId, &Question) -> bool) {
+    pub fn cancel_overdue(&mut self, meant: impl Fn(Peer, &Question) -> bool) {
         let cancelled = self.overdue.take(|peer, _, question| meant(peer, question));
         self.actions.extend(cancelled.into_iter().map(|(peer, id, _)| Action::Cancel(peer, id)));
     }
 
     /// Such a reply says nothing of a source's rate or distance, and does not make it trusted again.
-    fn handle_overdue_reply(&mut self, from: ValidatorId, of: RequestId, reply: Reply) {
+    fn handle_overdue_reply(&mut self, from: Peer, of: RequestId, reply: Reply) {
         if matches!(reply, Reply::Part(_)) {
             return;
         }
@@ -275,8 +294,8 @@ impl Sources {
         }
     }
 
-    pub fn handle_reply(&mut self, now: Duration, peer: ValidatorId, id: RequestId, reply: Reply) {
-        let source = &mut self.sources[peer.index()];
+    pub fn handle_reply(&mut self, now: Duration, peer: Peer, id: RequestId, reply: Reply) {
+        let source = self.sources.entry(peer).or_default();
         let Some(open) = source.open.iter_mut().find(|open| open.id == id) else {
             return self.handle_overdue_reply(peer, id, reply);
         };
@@ -308,13 +327,13 @@ impl Sources {
     }
 
     /// All that was under way with `peer` is lost.
-    pub fn handle_connected(&mut self, now: Duration, peer: ValidatorId) {
+    pub fn handle_connected(&mut self, now: Duration, peer: Peer) {
         self.cancel_overdue(|of, _| of == peer);
         self.give_up(now, peer, |_| Some(End::Lost));
     }
 
-    pub fn lied(&mut self, now: Duration, peer: ValidatorId) {
-        let source = &mut self.sources[peer.index()];
+    pub fn lied(&mut self, now: Duration, peer: Peer) {
+        let source = self.sources.entry(peer).or_default();
         (source.is_suspect, source.rest, source.rest_until) = (true, REST.1, now + REST.1);
     }
 
@@ -326,7 +345,7 @@ impl Sources {
         let passed = (now - mem::replace(&mut self.averaged_at, now)).as_secs_f64();
         self.rate *= (-passed).exp();
         let kept = (-passed / MEMORY.0).exp();
-        for source in &mut self.sources {
+        for source in self.sources.values_mut() {
             (source.sent, source.took) = (kept * source.sent, kept * source.took);
             // The time that a request is on its way says nothing about the rate.
             let distance = source.asked_idle.and(source.distance).unwrap_or(0.0);
@@ -341,7 +360,7 @@ impl Sources {
     pub fn advance(&mut self, now: Duration) {
         self.average(now);
         for (_, peer, patience) in self.deadlines().filter(|it| it.0 <= now).collect::<Vec<_>>() {
-            tracing::debug!(%peer, owed = self.sources[peer.index()].owed(), "a source is late");
+            tracing::debug!(%peer, owed = self.sources[&peer].owed(), "a source is late");
             self.give_up(now, peer, |it| {
                 (it.patience <= patience).then_some(End::Late(it.patience))
             });
@@ -353,7 +372,7 @@ impl Sources {
     /// lost, or has lost a part of its answer, must not be waited for as long, so it is repeated.
     /// Either answer will do.
     fn repeat_requests(&mut self, now: Duration) {
-        for (peer, source) in self.thresholds.validators().zip(&mut self.sources) {
+        for (&peer, source) in &mut self.sources {
             let is_due = |it: &&mut Open| now >= it.silent_since + REPEAT;
             for open in source.open.iter_mut().filter(is_due) {
                 (open.silent_since, open.was_repeated) = (now, true);
@@ -366,19 +385,20 @@ impl Sources {
     /// How long a source has to begin an answer. That is more than usual for a validator that is far
     /// from its peers. It goes by the distance that f + 1 have shown, so liars alone cannot lengthen it.
     fn time_to_begin(&self) -> Duration {
-        let mut distances =
-            Vec::from_iter(self.sources.iter().map(|it| it.distance.unwrap_or(0.0)));
+        let mut distances = Vec::from_iter(
+            self.sources.values().take(self.thresholds.n).map(|it| it.distance.unwrap_or(0.0)),
+        );
         let (_, distance, _) =
             distances.select_nth_unstable_by(self.thresholds.f, |a, b| b.total_cmp(a));
         TIMEOUT.max(Duration::from_secs_f64(TIMEOUT_DISTANCES * *distance))
     }
 
     /// When each source will be late if no more comes from it, and for requests of what patience.
-    pub fn deadlines(&self) -> impl Iterator<Item = (Duration, ValidatorId, u32)> {
+    pub fn deadlines(&self) -> impl Iterator<Item = (Duration, Peer, u32)> {
         let time_to_begin = self.time_to_begin();
-        let asked = self.sources.iter().filter(|source| !source.open.is_empty()).count();
+        let asked = self.sources.values().filter(|source| !source.open.is_empty()).count();
         let slowest = self.pace() / (2 * asked) as f64;
-        self.thresholds.validators().zip(&self.sources).filter_map(move |(peer, source)| {
+        self.sources.iter().filter_map(move |(&peer, source)| {
             // Only bytes buy time, so that no source can draw a download out with many small answers.
             let deadline = |it: &Open| {
                 let progress = it.progress + PART_BYTES;
@@ -390,8 +410,8 @@ impl Sources {
     }
 
     /// Ends the requests to `peer` for which there is an `end`.
-    fn give_up(&mut self, now: Duration, peer: ValidatorId, end: impl Fn(&Open) -> Option<End>) {
-        let source = &mut self.sources[peer.index()];
+    fn give_up(&mut self, now: Duration, peer: Peer, end: impl Fn(&Open) -> Option<End>) {
+        let source = self.sources.entry(peer).or_default();
         let mut ended = Vec::new();
         for (open, end) in source.open.iter().filter_map(|it| Some((it, end(it)?))) {
             let may_stay = matches!(end, End::Late(OVERDUE_PATIENCE..));
@@ -408,13 +428,13 @@ impl Sources {
         }
     }
 
-    fn end(&mut self, now: Duration, peer: ValidatorId, id: RequestId, end: End) {
+    fn end(&mut self, now: Duration, peer: Peer, id: RequestId, end: End) {
         let question = self.close(now, peer, id);
         self.reports.extend(question.map(|question| Report { id, peer, question, end }));
     }
 
-    fn close(&mut self, now: Duration, peer: ValidatorId, id: RequestId) -> Option<Question> {
-        let source = &mut self.sources[peer.index()];
+    fn close(&mut self, now: Duration, peer: Peer, id: RequestId) -> Option<Question> {
+        let source = self.sources.entry(peer).or_default();
         let place = source.open.iter().position(|open| open.id == id)?;
         if place == 0 {
             (source.first_since, source.asked_idle) = (now, None);

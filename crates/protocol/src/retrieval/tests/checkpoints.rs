@@ -119,7 +119,7 @@ fn a_proof_is_collected_at_the_end_of_its_block_and_at_most_512_wait() {
 fn an_asker_gets_acks_on_the_shortest_32_prefixes_that_it_still_wants() {
     let mut signer = CheckpointSigner::new(Collector::new().keys.remove(0));
     for (slots, oldest) in (1..=4).zip([1; 4]).chain((5..50).zip([3; 45])) {
-        signer.handle_request(ValidatorId(1), Slot(slots), Slot(oldest));
+        signer.handle_request(ValidatorId(1).into(), Slot(slots), Slot(oldest));
     }
     let acks = signer.poll(Slot(50), &OneBlock::new(), &mut at(1));
     assert!(acks.iter().map(|(_, checkpoint, _)| checkpoint.slots.0).eq(3..35));

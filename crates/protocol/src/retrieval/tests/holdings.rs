@@ -18,8 +18,9 @@ const PEER: ValidatorId = ValidatorId(2);
 fn answer(form: Form, holdings: Vec<Holding>) -> (Check, DownloadBuffer) {
     let mut buffer = buffer(Slot(0));
     buffer.admit(Slot(3), usize::MAX, &OneBlock::new());
-    let (mut checker, answer) = (Holdings::new(ME, thresholds()), Answer::Holdings(holdings));
-    (checker.take_answer(&mut buffer, (PEER, form), &[Slot(0)], answer), buffer)
+    let (mut checker, answer) =
+        (Holdings::new(ME.into(), thresholds()), Answer::Holdings(holdings));
+    (checker.take_answer(&mut buffer, (PEER.into(), form), &[Slot(0)], answer), buffer)
 }
 
 #[test]
@@ -42,7 +43,7 @@ fn whole_bytes_that_fail_the_check_are_held_against_the_peer_that_sent_them() {
     let failed = buffer.judged(&ticket, found, &mut Step::default());
     assert_eq!(
         Vec::from_iter(failed.iter().map(|it| it.failure)),
-        [Failure::FalseBytes(Some(PEER))]
+        [Failure::FalseBytes(Some(PEER.into()))]
     );
 }
 
@@ -52,12 +53,12 @@ fn a_second_path_that_is_not_checked_is_not_kept() {
     let encoding = Encoding::of(thresholds(), batch.bytes());
     let parent = Header::opening(PEER, Generation(1)).tip();
     let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
-    let (mut buffer, mut checker) = (buffer(Slot(0)), Holdings::new(ME, thresholds()));
+    let (mut buffer, mut checker) = (buffer(Slot(0)), Holdings::new(ME.into(), thresholds()));
     buffer.admit(Slot(1), usize::MAX, &OneBlock::with(vec![header]));
     for peer in [1, 2].map(ValidatorId) {
         let padded = Chunk { row_path: vec![Digest::ZERO; 10_000], ..encoding.chunk(peer) };
         let answer = Answer::Holdings(vec![Holding::Chunk(padded)]);
-        checker.take_answer(&mut buffer, (peer, Form::Chunk), &[Slot(0)], answer);
+        checker.take_answer(&mut buffer, (peer.into(), Form::Chunk), &[Slot(0)], answer);
     }
     let Task::Judge(gathered) = only(poll(&mut buffer)).1 else { panic!("nothing to judge") };
     let Material::Chunks(chunks) = &gathered[0].material else { panic!("no chunks") };

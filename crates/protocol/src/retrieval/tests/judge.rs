@@ -32,6 +32,6 @@ fn a_clean_batch_with_false_prints_is_clean_in_the_second_pass_too() {
         kind: Default::default(),
         material: Material::Unclean(chunks.collect()),
     };
-    let entry = gathered.judge(ME, thresholds).entry.unwrap();
+    let entry = gathered.judge(ME.into(), thresholds).entry.unwrap();
     assert_eq!((entry.batch, entry.evidence), (Some(batch), None));
 }

@@ -1,11 +1,13 @@
 //! Rule R10: which parts count towards an answer.
 
-use tidelog_core::{BlockNumber, Digest, FullBlock, Leaf, Slot, Thresholds, ValidatorId, codec};
+use tidelog_core::{
+    BlockNumber, Digest, FullBlock, Leaf, Peer, Slot, Thresholds, ValidatorId, codec,
+};
 
 use crate::retrieval::requests::{Received, Requests};
 use crate::wire::retrieval::{Answer, Form, Holding, Part, Question, Request, RequestId};
 
-const PEER: ValidatorId = ValidatorId(2);
+const PEER: Peer = Peer::Validator(ValidatorId(2));
 const ID: RequestId = RequestId(0);
 
 fn about(slot: u64) -> Question {

@@ -33,7 +33,7 @@ fn share(mut restoring: Restoring) -> Option<Vec<(ValidatorId, Chunk)>> {
 fn rebuilt(header: Header, material: Material) -> Option<Vec<(ValidatorId, Chunk)>> {
     let gathered = Gathered { slot: Slot(0), header, kind: Default::default(), material };
     let mut restoring = wanting(header);
-    restoring.take_entry(&gathered.judge(ME, thresholds()).entry.unwrap());
+    restoring.take_entry(&gathered.judge(ME.into(), thresholds()).entry.unwrap());
     share(restoring)
 }
 

@@ -143,7 +143,7 @@ impl Reader {
 
     pub fn send(&mut self, from: u16, message: Message) {
         let envelope = Envelope { whole: self.peers_have_whole.clone(), ..message.into() };
-        self.input(Input::Message { from: ValidatorId(from), envelope });
+        self.input(Input::Message { from: ValidatorId(from).into(), envelope });
     }
 
     /// Lets `time` pass, while `peers` answers each request at once. Returns its other messages.
@@ -163,12 +163,12 @@ impl Reader {
             }
             for (to, envelope) in step.sends {
                 if let Message::Request(request) = envelope.message {
-                    let bytes = codec::encode(&peers(to, &request.question));
+                    let bytes = codec::encode(&peers(to.chunk(), &request.question));
                     let (id, question) = (request.id, request.question.digest());
                     let part = Part { id, question, serial: 0, offset: 0, last: true, bytes };
-                    self.send(to.0, Message::Part(part));
+                    self.send(to.chunk().0, Message::Part(part));
                 } else if envelope.message != Message::Progress {
-                    sent.push((to.0, envelope.message));
+                    sent.push((to.chunk().0, envelope.message));
                 }
             }
             let soon = self.now + Duration::from_millis(1);
@@ -186,7 +186,10 @@ impl Reader {
         match task {
             Task::LookUp(_) => Outcome::LookedUp(vec![(Slot(0), self.own.clone())]),
             Task::Judge(gathered) => Outcome::Judged(
-                gathered.into_iter().map(|it| it.judge(ValidatorId(0), THRESHOLDS)).collect(),
+                gathered
+                    .into_iter()
+                    .map(|it| it.judge(ValidatorId(0).into(), THRESHOLDS))
+                    .collect(),
             ),
             Task::Append(entries) => {
                 self.log.entries.extend(entries.into_iter().filter(|_| !self.appends_fail));
