@@ -72,6 +72,13 @@ impl Shape {
         self
     }
 
+    /// Lists the accounts below `count`.
+    #[must_use]
+    pub fn with_payers(mut self, count: u16) -> Self {
+        self.rules.payers = crate::payers::list(count);
+        self
+    }
+
     /// Gives each chunk store the least budget that a validator accepts with this quota.
     #[must_use]
     pub fn with_least_chunk_budget(mut self) -> Self {

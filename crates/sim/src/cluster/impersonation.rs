@@ -24,8 +24,19 @@ impl Cluster {
 
     /// Sends a message in a validator's name, whether or not it runs.
     pub fn send(&mut self, from: u16, to: u16, message: impl Into<Message>) -> &mut Self {
+        self.send_in(self.host(from).epoch_number(), from, to, message)
+    }
+
+    /// The same, as a message of any `epoch`.
+    pub fn send_in(
+        &mut self,
+        epoch: u64,
+        from: u16,
+        to: u16,
+        message: impl Into<Message>,
+    ) -> &mut Self {
         let to = [ValidatorId(to)].into_iter().collect();
-        self.world.send_order(from.into(), self.host(from).epoch_number(), &to, message.into());
+        self.world.send_order(from.into(), epoch, &to, message.into());
         self
     }
 

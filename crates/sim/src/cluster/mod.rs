@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod handovers;
 mod impersonation;
+mod paying;
 mod settling;
 mod upgrade;
 mod witnesses;

@@ -13,7 +13,7 @@ use crate::listening::Listen;
 use crate::{MOMENT, SECOND};
 
 const N: u16 = 16;
-const REGIONS: [[u64; 4]; 4] =
+pub const REGIONS: [[u64; 4]; 4] =
     [[6, 93, 220, 115], [93, 4, 160, 204], [220, 160, 4, 328], [115, 204, 328, 3]];
 /// The longest round trip between honest validators, with jitter.
 const ROUND_TRIP: Duration = Duration::from_millis(335);

@@ -1,7 +1,8 @@
 //! Telling packets apart.
 
 use tidelog_protocol::wire::{
-    AgreementMessage, DispersalMessage, LedgerMessage, Message, Offer, RecoveryMessage,
+    AgreementMessage, DispersalMessage, HandoverMessage, LedgerMessage, Message, Offer,
+    RecoveryMessage,
 };
 use tidelog_sim::Packet;
 
@@ -10,6 +11,7 @@ pub trait Listen {
     fn agreement(&self) -> Option<&AgreementMessage>;
     fn ledger(&self) -> Option<&LedgerMessage>;
     fn recovery(&self) -> Option<&RecoveryMessage>;
+    fn handover(&self) -> Option<&HandoverMessage>;
 
     fn is_bulk(&self) -> bool;
 
@@ -19,6 +21,10 @@ pub trait Listen {
 
     fn is_lane_vote(&self) -> bool {
         matches!(self.lane(), Some(DispersalMessage::Vote(..)))
+    }
+
+    fn is_handover_signature(&self) -> bool {
+        matches!(self.handover(), Some(HandoverMessage::Signature(_)))
     }
 
     fn is_certificate(&self) -> bool {
@@ -41,6 +47,10 @@ impl Listen for Packet {
 
     fn ledger(&self) -> Option<&LedgerMessage> {
         if let Message::Ledger(message) = self.message()? { Some(message) } else { None }
+    }
+
+    fn handover(&self) -> Option<&HandoverMessage> {
+        if let Message::Handover(message) = self.message()? { Some(message) } else { None }
     }
 
     fn recovery(&self) -> Option<&RecoveryMessage> {

@@ -2,8 +2,8 @@
 
 use tidelog_core::View;
 use tidelog_sim::{
-    Tally, play, play_ailing, play_all, play_all_ailing, play_all_kept_archives,
-    play_all_old_disks, play_all_payers, play_all_restoring, rehearse,
+    Tally, play, play_ailing, play_all, play_all_ailing, play_all_handovers,
+    play_all_kept_archives, play_all_old_disks, play_all_payers, play_all_restoring, rehearse,
 };
 
 /// How many kinds of each the seeds draw.
@@ -85,6 +85,18 @@ fn histories_of_witnesses_moves_and_old_disks_keep_every_promise() {
     let of_witnesses = ["witness-outage", "witness-put-back", "witness-damage"];
     for trouble in ["move", "move-unannounced", "put-back"].into_iter().chain(of_witnesses) {
         assert!(tally.troubles[trouble] > 100, "{trouble} is rare");
+    }
+}
+
+#[test]
+fn histories_with_handovers_keep_every_promise() {
+    let tally = play_all_handovers(0..100);
+    assert_passed(&tally);
+    let lies = ["race-charters", "false-handovers", "overstay", "former-keys"];
+    for trouble in
+        ["handover", "newcomer", "void-batch", "wipe", "roll-back"].into_iter().chain(lies)
+    {
+        assert!(tally.troubles[trouble] > 20, "{trouble} is rare");
     }
 }
 

@@ -1,0 +1,44 @@
+//! Gateways in a story, in a cluster [with payers](crate::Shape::with_payers).
+
+use tidelog_chain::Request;
+use tidelog_core::{Account, Envelope, Terms, ValidatorId};
+
+use super::Cluster;
+use crate::payers::{self, FIRST_KEY};
+
+fn payment(key: u32) -> Request {
+    let envelope = Envelope::payment(&key.to_be_bytes(), [b"bob"], b"pay bob 10");
+    Request::new(envelope.expect("within limits"))
+}
+
+impl Cluster {
+    /// Starts a gateway of `account` on an empty folder, with the first key that the newest charter lists for it.
+    pub fn start_gateway(&mut self, account: u16, home: u16) -> u64 {
+        self.world.start_gateway((Account(account), FIRST_KEY), ValidatorId(home), None)
+    }
+
+    /// Ends a gateway, and loses its folder.
+    pub fn stop_gateway(&mut self, gateway: u64) -> &mut Self {
+        self.world.stop_gateway(gateway);
+        self
+    }
+
+    /// Sends a gateway the payment with this `key`, and says whether it answers that this is saved.
+    pub fn pay(&mut self, gateway: u64, key: u32) -> bool {
+        self.world.offer_key(gateway, &payment(key));
+        self.world.gateways[&gateway].outcomes.contains_key(&payment(key).key())
+    }
+
+    /// How many payments readers have found, once all that gateways have answered is checked against those.
+    pub fn payments_read(&mut self) -> u64 {
+        self.world.audit.check_payments();
+        self.world.audit.chains.seen.get("paid-key").copied().unwrap_or(0)
+    }
+
+    /// Lists one more account in `terms`, and strikes off the first key of account 0.
+    pub fn change_payers(&mut self, terms: &mut Terms) -> &mut Self {
+        payers::add_account(&mut terms.payers);
+        payers::strike_first_key(&mut terms.payers, Account(0));
+        self
+    }
+}

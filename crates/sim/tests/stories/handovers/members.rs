@@ -1,0 +1,97 @@
+//! New holders of a seat, new releases, and the coin (rules H2, H5, H8 and H10).
+
+use tidelog_core::{Protocol, Slot, Terms, ValidatorId};
+use tidelog_sim::lies::Lie;
+use tidelog_sim::{Cluster, Foresight, Shape, Signatures};
+
+use super::{all_save, founded, order, renew};
+use crate::listening::Listen;
+use crate::restoring::fill;
+use crate::{SECOND, asynchronous};
+
+/// Gives `seat` to a newcomer and destroys the leaver's disk. The newcomer's operator gives it the proofs.
+fn replace(cluster: &mut Cluster, seat: u16, at: u16) -> &mut Cluster {
+    let mut terms = cluster.draft();
+    cluster.enrol(seat, &mut terms).hand_over(at, &terms).run_for(SECOND);
+    cluster.seat_newcomer(seat, &terms).start(seat);
+    cluster.run_until("it to be restored", |it| it.show_handover(seat).is_restored(seat))
+}
+
+#[test]
+fn every_slot_reads_after_all_founders_have_gone_with_their_disks() {
+    let vote_only = (0..7).map(ValidatorId).collect();
+    let mut cluster = founded(Shape { vote_only, ..Shape::of(7).with_liar(6) });
+    cluster.lie(6, [Lie::Miscode { batches_per_s: 10.0, batch_bytes: 3000 }]).run_for(4 * SECOND);
+    cluster.lie(6, [Lie::BadChunks]);
+    for seat in 0..7 {
+        fill(&mut cluster, 4, 8000);
+        replace(&mut cluster, seat, (seat + 1) % 6);
+    }
+
+    cluster.kill(5).kill(6).set_vote_only(0, false).start(0).run_until_quiet().read_everything();
+    assert_eq!(cluster.retrieved(0), cluster.ordered());
+    assert!(!cluster.invalid_slots().is_empty());
+}
+
+#[test]
+fn a_newcomer_that_waits_beforehand_votes_without_a_recovery() {
+    let mut cluster = founded(Shape { signatures: Signatures::Real, ..Shape::of(4) });
+    let mut terms = cluster.draft();
+    cluster.enrol(3, &mut terms).seat_newcomer(3, &terms).start(3);
+    let early = cluster.submit_any(3, 100);
+    assert!(cluster.run_for(SECOND).outcome(early).refused.is_some());
+
+    // A recovery would need the answers of all three others.
+    cluster.lose(|it| it.from.0 == 0 && it.to.0 == 3).hand_over(1, &terms).run_for(SECOND);
+    all_save(cluster.kill(0), 1..4);
+}
+
+#[test]
+fn a_leaver_that_alone_has_the_proof_passes_it_on() {
+    let mut cluster = founded(Shape::of(4));
+    let mut terms = cluster.lose(|it| it.is_handover_signature() && it.to.0 != 3).draft();
+    cluster.enrol(3, &mut terms).hand_over(0, &terms);
+    all_save(cluster.kill(3), 0..3);
+}
+
+#[test]
+fn a_key_that_was_retired_two_charters_ago_is_not_listed_again() {
+    let mut cluster = founded(Shape::of(4));
+    let (founders, mut terms) = (cluster.draft().seats, cluster.draft());
+    renew(cluster.rotate(3, &mut terms).hand_over(0, &terms), 0);
+
+    let relapse = Terms { seats: founders, ..cluster.draft() };
+    assert_eq!(order(&mut cluster, 0, &relapse).epoch().number(), 2);
+}
+
+#[test]
+fn a_new_protocol_waits_until_a_quorum_has_installed_it() {
+    let mut cluster = founded(Shape::of(4));
+    cluster.install(2, Protocol::UNSIGNED).install(3, Protocol::UNSIGNED).run_until_quiet();
+    let terms = Terms { protocol: Protocol::SIGNED, ..cluster.draft() };
+    let request = cluster.hand_over(0, &terms).submit_any(0, 100);
+    assert!(!cluster.run_for(20 * SECOND).is_saved(request));
+
+    cluster.install(2, Protocol::SIGNED).run_until("a receipt", |it| it.is_saved(request));
+    assert!(cluster.epoch().first_block.block.accounts_root.is_some());
+}
+
+#[test]
+fn a_cluster_that_was_founded_with_signed_batches_has_no_legacy_slots_in_any_epoch() {
+    let mut shape = Shape::of(4);
+    shape.rules.protocol = Protocol::SIGNED;
+    let mut cluster = founded(shape);
+    let mut terms = cluster.run_for_blocks(0, 5).draft();
+    cluster.enrol(3, &mut terms).hand_over(0, &terms).lose(|it| it.is_bulk());
+    cluster.seat_newcomer(3, &terms).start(3).run_for(5 * SECOND).restart(3).run_for(5 * SECOND);
+    assert_eq!(cluster.stores(3).store().legacy_end(), Some(Slot(0)));
+}
+
+#[test]
+fn asynchronous_views_go_on_with_f_leaked_shares_of_the_coin() {
+    let mut cluster =
+        founded(Shape { signatures: Signatures::Real, ..asynchronous(4).with_liar(0) });
+    replace(&mut cluster, 3, 1).lie(0, [Lie::Stall]).target_winners(Foresight::Leaked);
+    let request = cluster.submit_any(3, 100);
+    assert!(cluster.run_for_blocks(1, 20).is_saved(request));
+}

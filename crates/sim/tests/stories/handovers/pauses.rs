@@ -1,0 +1,113 @@
+//! How long saving pauses at a handover on four continents, in simulated time.
+
+use std::time::Duration;
+
+use tidelog_sim::lies::Lie;
+use tidelog_sim::{Cluster, Conditions, Request, Shape};
+
+use crate::delays::REGIONS;
+use crate::{MOMENT, SECOND};
+
+const TICK: Duration = Duration::from_millis(20);
+const GATEWAYS: u16 = 4;
+
+enum Asked {
+    Transaction(u16, Request),
+    Payment(u64, u32),
+}
+
+/// How long things have taken at most.
+#[derive(Debug, Default)]
+struct Longest {
+    transaction: Duration,
+    payment: Duration,
+    /// With no receipt for anybody.
+    silence: Duration,
+    refusals: usize,
+}
+
+/// For `time`, gives each of the `owners` ten transactions a second, and each gateway fifty payments. What is refused
+/// is sent again, and its time runs on.
+fn load(
+    cluster: &mut Cluster,
+    owners: &[u16],
+    gateways: &[u64],
+    time: Duration,
+    mut midway: impl FnMut(&mut Cluster),
+) -> Longest {
+    let (start, mut open, mut longest, mut last_receipt) =
+        (cluster.now(), Vec::new(), Longest::default(), None);
+    while cluster.now() < start + time || !open.is_empty() {
+        let now = cluster.run_for(TICK).now();
+        let tick = (now.as_millis() / TICK.as_millis()) as u32;
+        assert!(now < start + 10 * time, "{} requests are never saved", open.len());
+        if now == start + time / 4 {
+            midway(cluster);
+        }
+        if now < start + time {
+            let due = owners.iter().filter(|at| u32::from(**at) % 5 == tick % 5);
+            open.extend(due.map(|at| (Asked::Transaction(*at, cluster.submit_any(*at, 100)), now)));
+            open.extend(gateways.iter().map(|it| (Asked::Payment(*it, tick), now)));
+        }
+        open.retain_mut(|(asked, since)| {
+            let (is_saved, wait) = match asked {
+                Asked::Transaction(at, request) => {
+                    if cluster.outcome(*request).refused.is_some() {
+                        (*request, longest.refusals) =
+                            (cluster.submit_any(*at, 100), longest.refusals + 1);
+                    }
+                    (cluster.is_saved(*request), &mut longest.transaction)
+                }
+                Asked::Payment(gateway, key) => (cluster.pay(*gateway, *key), &mut longest.payment),
+            };
+            *wait = (now - *since).max(*wait);
+            if is_saved {
+                longest.silence =
+                    longest.silence.max(now - last_receipt.replace(now).unwrap_or(now));
+            }
+            !is_saved
+        });
+    }
+    longest
+}
+
+/// The last f seats get new keys, and are `liars` meanwhile if so asked.
+fn measure(n: u16, seed: u64, has_liars: bool) -> Longest {
+    let (changed, shape) = (n - (n - 1) / 3..n, Shape::of(n.into()).with_payers(GATEWAYS));
+    let liars = changed.clone().filter(|_| has_liars);
+    let mut cluster = Cluster::starting(
+        liars.clone().fold(Shape { seed, hands_over: true, ..shape }, Shape::with_liar),
+    );
+    cluster.set_conditions(Conditions { latency: MOMENT / 33, ..Conditions::CALM });
+    let mut terms = cluster.set_regions(REGIONS).run_until_quiet().draft();
+    changed.clone().for_each(|seat| _ = cluster.rotate(seat, &mut terms));
+    liars.for_each(|liar| _ = cluster.lie(liar, [Lie::FalseHandovers, Lie::Overstay]));
+    let owners = Vec::from_iter(0..if has_liars { changed.start } else { n });
+    let gateways = Vec::from_iter((0..GATEWAYS).map(|it| cluster.start_gateway(it, it)));
+
+    load(&mut cluster, &owners, &gateways, 4 * SECOND, |_| {});
+    let usual = load(&mut cluster, &owners, &gateways, 2 * SECOND, |_| {});
+    let approved = cluster.approve(&terms);
+    let longest =
+        load(&mut cluster, &owners, &gateways, 8 * SECOND, |it| _ = it.propose(1, &approved));
+    println!("n = {n}, liars: {has_liars}\n  without: {usual:?}\n  with a handover: {longest:?}");
+    assert_eq!(cluster.epoch().number(), 1);
+    longest
+}
+
+fn assert_short(longest: &Longest) {
+    assert!(longest.transaction.max(longest.payment) <= 25 * MOMENT, "{longest:?}");
+}
+
+#[test]
+fn no_receipt_takes_over_two_and_a_half_seconds_at_a_handover() {
+    let all = [(0, false), (1, false), (2, false), (0, true), (1, true), (2, true)]
+        .map(|(seed, has_liars)| measure(16, seed, has_liars));
+    all.iter().for_each(assert_short);
+}
+
+#[test]
+#[ignore = "about two minutes"]
+fn no_receipt_takes_over_two_and_a_half_seconds_at_a_handover_of_128() {
+    assert_short(&measure(128, 0, false));
+}
