@@ -90,8 +90,8 @@ pub fn bend_value<T: Serialize + DeserializeOwned>(value: &T, edits: &[Edit]) ->
 }
 
 /// Four simulated validators that have only just started, one of them the [`LIAR`].
-pub fn cluster_with_liar(leader_views: bool) -> Cluster {
-    let mut shape = Shape::of(4).with_liar(LIAR);
+pub fn cluster_with_liar(leader_views: bool, hands_over: bool) -> Cluster {
+    let mut shape = Shape { hands_over, ..Shape::of(4).with_liar(LIAR) };
     shape.rules.leader_views *= u8::from(leader_views);
     let mut cluster = Cluster::starting(shape);
     cluster.overhear();
@@ -105,6 +105,7 @@ pub fn expect_recovery(cluster: &mut Cluster) {
     let payment = cluster.submit_any(1, 100);
     cluster
         .run_until("a receipt", |it| it.is_saved(payment) || it.outcome(payment).refused.is_some());
+    cluster.run_until("one epoch", |it| (2..4).all(|id| it.summary(id).epoch == it.summary(1).epoch));
     cluster.run_until_quiet();
     for honest in 1..4 {
         assert!(cluster.summary(honest).ignored.iter().all(|peer| peer.0 == LIAR));

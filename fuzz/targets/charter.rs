@@ -1,5 +1,5 @@
 //! A bent charter is refused, or else has those very bytes. A bent approval or handover proof is refused,
-//! or else proves what the true one does.
+//! or else proves what the true one does, and leads to the same first block.
 #![no_main]
 
 #[allow(dead_code)]
@@ -9,8 +9,8 @@ mod epochs;
 use std::sync::LazyLock;
 
 use epochs::{Epochs, approved, handover};
-use tidelog_core::{ApprovedCharter, Charter, HandoverProof, Rules, codec};
-use tidelog_fuzz::{Edit, bend};
+use tidelog_core::{ApprovedCharter, Charter, Epoch, Handover, HandoverProof, OwnKeys, Rules, codec};
+use tidelog_fuzz::{Edit, bend, bend_value};
 
 static TRUTH: LazyLock<(Charter, Charter, ApprovedCharter, HandoverProof)> = LazyLock::new(|| {
     let epochs = Epochs::new();
@@ -20,7 +20,19 @@ static TRUTH: LazyLock<(Charter, Charter, ApprovedCharter, HandoverProof)> = Laz
     (second, third, signed.0, signed.1)
 });
 
+static ENTERED: LazyLock<(OwnKeys, Epoch)> = LazyLock::new(|| {
+    let epochs = Epochs::new();
+    (epochs.keychain(0), epochs.enter(0, &epochs.second()))
+});
+
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
+    let (keys, entered) = &*ENTERED;
+    let founding = Epoch::founding(keys);
+    if let Some(bent) = bend_value::<Handover>(&entered.handovers[0], &edits)
+        && let Ok(charter) = founding.check_handover(&bent)
+    {
+        assert_eq!(founding.next(keys, bent.into(), charter.into()).first_block, entered.first_block);
+    }
     let (present, next, approved, proof) = &*TRUTH;
     let bytes = bend(next.bytes(), &edits);
     if let Ok(bent) = Charter::parse(&bytes) {

@@ -34,6 +34,9 @@ fn read_as<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8]) {
 
 fn read_as_each(bytes: &[u8]) {
     read_as::<Message>(bytes);
+    if let Ok(message) = Message::from_wire(bytes, 1) {
+        assert!(message.spans_epochs() || codec::decode_start::<u64>(bytes).unwrap() == 1);
+    }
     read_as::<Decision>(bytes);
     read_as::<retrieval::Envelope>(bytes);
     read_as::<retrieval::Answer>(bytes);

@@ -1,5 +1,5 @@
-//! A liar overhears a busy cluster, and sends its orderers bent copies of anything that was said.
-//! The simulator checks the promises throughout.
+//! A liar overhears a busy cluster, and sends its orderers bent copies of anything that was said,
+//! handovers included. The simulator checks the promises throughout.
 #![no_main]
 
 use arbitrary::Arbitrary;
@@ -14,6 +14,8 @@ enum Move {
     /// Leaves a validator so far behind that it has to ask for decisions.
     Strand,
     Restart,
+    /// Has a charter approved and proposed, which gives this seat new keys.
+    HandOver(u8),
     /// Repeats the message that was overheard `age` messages ago.
     Repeat {
         age: u8,
@@ -27,7 +29,8 @@ enum Move {
 }
 
 libfuzzer_sys::fuzz_target!(|story: (bool, Vec<Move>)| {
-    let (mut cluster, mut heard) = (cluster_with_liar(story.0), Vec::new());
+    let hands_over = story.1.iter().any(|it| matches!(it, Move::HandOver(_)));
+    let (mut cluster, mut heard) = (cluster_with_liar(story.0, hands_over), Vec::new());
     for next in story.1.into_iter().take(40) {
         heard.extend(cluster.overhear().iter().filter_map(|packet| packet.message().cloned()));
         let (to, lie) = match next {
@@ -39,6 +42,11 @@ libfuzzer_sys::fuzz_target!(|story: (bool, Vec<Move>)| {
                 match other {
                     Move::Submit(at) => _ = cluster.submit_any(u16::from(at % 4), 100),
                     Move::Wait(hops) => _ = cluster.run_for(HOP * u32::from(hops % 64)),
+                    Move::HandOver(seat) => {
+                        let mut terms = cluster.draft();
+                        let approved = cluster.rotate(u16::from(seat % 4), &mut terms).approve(&terms);
+                        cluster.propose(u16::from(seat / 4 % 4), &approved);
+                    }
                     Move::Strand => _ = cluster.release().cut_off(3),
                     _ => _ = cluster.release().restart(3),
                 }

@@ -43,7 +43,7 @@ fn speak(cluster: &mut Cluster, inside: bool, edits: &[Edit]) {
 }
 
 libfuzzer_sys::fuzz_target!(|story: Vec<Move>| {
-    let mut cluster = cluster_with_liar(true);
+    let mut cluster = cluster_with_liar(true, false);
     cluster.run_for_blocks(1, 6);
     cluster.lose(|packet| packet.from.0 == LIAR && packet.message().is_none());
     for next in story.into_iter().take(24) {

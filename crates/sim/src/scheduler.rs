@@ -33,6 +33,8 @@ pub(crate) struct Scheduler {
 struct Plan {
     winner: ValidatorId,
     shares: ValidatorSet,
+    /// How often the winner has sent one of its two certificates.
+    certificates: u32,
     stops_at: Stage,
     /// Who is shown the winner's lock certificate.
     shown: ValidatorSet,
@@ -67,8 +69,12 @@ impl Scheduler {
             ),
             _ => self.plans.get_mut(&(instance, view)),
         };
-        if let (Some(plan), ViewMessage::CoinShare(_)) = (plan, &message.body) {
-            plan.shares.insert(from);
+        match (plan, &message.body) {
+            (Some(plan), ViewMessage::CoinShare(_)) => _ = plan.shares.insert(from),
+            (Some(plan), ViewMessage::LockCertificate(_) | ViewMessage::CommitCertificate(_)) => {
+                plan.certificates += u32::from(from == plan.winner)
+            }
+            _ => {}
         }
     }
 
@@ -85,7 +91,9 @@ impl Scheduler {
                     }
                     Foresight::Earliest | Foresight::Leaked => {
                         let Thresholds { f, k, .. } = keys.verifier.thresholds();
-                        plan.shares.len() >= if foresight == Foresight::Leaked { k - f } else { k }
+                        // With fewer than k shares out, others may still need the certificate, so it is only delayed.
+                        let is_early = foresight == Foresight::Leaked && plan.certificates <= 2;
+                        plan.shares.len() >= if is_early { k - f } else { k }
                             && packet.from == plan.winner
                             && matches!(
                                 message.body,
@@ -119,7 +127,15 @@ impl Plan {
             1 => (None, Some(winner)),
             _ => (None, None),
         };
-        Self { winner, shares: ValidatorSet::default(), stops_at, shown, deaf, mute }
+        Self {
+            winner,
+            shares: ValidatorSet::default(),
+            certificates: 0,
+            stops_at,
+            shown,
+            deaf,
+            mute,
+        }
     }
 
     fn catches(&self, packet: &Packet, body: &ViewMessage) -> bool {

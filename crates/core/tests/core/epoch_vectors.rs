@@ -17,6 +17,7 @@ fn the_formats_of_epochs_are_those_of_the_published_vectors() {
     ];
     let (verifier, block, topics) = (committee(&second), handovers[1].block, Digest::of(b"leaves"));
     let acks = sign(&second, &secrets[2..], block.statement());
+    let first = epochs.enter(0, &second).first_block;
     let vectors = json!({
         "cluster_id": founding.hash(),
         "founders": founding.terms(),
@@ -25,6 +26,9 @@ fn the_formats_of_epochs_are_those_of_the_published_vectors() {
         },
         "approved": approved(founding, &epochs.secrets[1..], &second),
         "handovers": handovers,
+        "first_block_of_epoch_1": {
+            "block": first.block, "hash": first.block.hash(), "tips": first.tips, "fences": first.fences,
+        },
         "signed_in_epoch_1": {
             "block_hash": block.hash(),
             "order_acks": acks,

@@ -80,6 +80,21 @@ impl Epochs {
         Charter::new(terms).unwrap()
     }
 
+    /// Those of the founder in `seat`.
+    pub fn keychain(&self, seat: usize) -> OwnKeys {
+        OwnKeys {
+            founding: Arc::new(self.founding.clone()),
+            secrets: vec![self.secrets[seat].clone()],
+        }
+    }
+
+    /// The epoch of `next`, as the founder in `seat` enters it.
+    pub fn enter(&self, seat: usize, next: &Charter) -> Epoch {
+        let (proof, accounts) =
+            (handover(&self.founding, &self.secrets[..3], next), Accounts::default());
+        Epoch::after(&self.keychain(seat), vec![Arc::new(Handover { proof, accounts })]).unwrap()
+    }
+
     /// Those of the second epoch, by seat.
     pub fn second_secrets(&self) -> Vec<SecretKeys> {
         [&self.secrets[..3], &[fresh_secrets(7, self.secrets[3].coin)]].concat()

@@ -76,3 +76,36 @@ fn an_attestation_holds_only_for_its_signer_block_root_and_epoch() {
     assert!(!holds(Attestation { topics, ..attest(4, verifier, &block, Digest::ZERO) }));
     assert!(!holds(attest(4, &*committee(&epochs.founding), &block, topics)));
 }
+
+#[test]
+fn a_proof_counts_only_with_the_table_of_its_block() {
+    let epochs = Epochs::new();
+    let (first, second) = (Epoch::founding(&epochs.keychain(0)), epochs.enter(0, &epochs.second()));
+    let true_one = Handover::clone(&second.handovers[0]);
+    assert_eq!(first.check_handover(&true_one).unwrap().hash(), second.charter.hash());
+
+    let mut bytes = codec::encode(&true_one.accounts).to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    let forged = Handover { accounts: codec::decode(&bytes).unwrap(), ..true_one };
+    assert_eq!(first.check_handover(&forged).unwrap_err(), HandoverError::Accounts);
+}
+
+#[test]
+fn neither_a_leaver_nor_a_release_that_is_too_old_has_keys_in_the_next_epoch() {
+    let epochs = Epochs::new();
+    let unknown =
+        Charter::new(Terms { protocol: Protocol(99), ..epochs.founding.draft_next() }).unwrap();
+    let has_keys = |seat, charter| epochs.enter(seat, &charter).signer.is_some();
+    assert!(has_keys(0, epochs.second()) && !has_keys(3, epochs.second()) && !has_keys(0, unknown));
+}
+
+#[test]
+fn a_payers_key_that_was_struck_off_does_not_come_back_under_a_higher_number() {
+    let epochs = Epochs::new();
+    let second = epochs.second();
+    let payers = payers(&[(3, 103), (4, 100)]);
+    let relapse = Charter::new(Terms { payers, ..second.draft_next() }).unwrap();
+    let approved = approved(&second, &epochs.second_secrets(), &relapse);
+    let refusal = epochs.enter(0, &second).check_approved(&epochs.keychain(0), &approved);
+    assert_eq!(refusal.unwrap_err(), SuccessionError::RetiredKey(0).into());
+}

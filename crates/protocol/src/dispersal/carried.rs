@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_core::DropReason;
+use tidelog_core::{DropReason, PayerHeader};
 
 use super::voter::largest_carried;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
@@ -28,7 +28,7 @@ impl CarriedQueue {
         if checked.header.length > bytes || u64::from(checked.header.count) > count {
             return Err(DropReason::TooLarge);
         }
-        if !is_listed(cx, &checked) {
+        if !is_listed(cx, &checked.header) {
             return Err(DropReason::Invalid);
         }
         let queue = self.0.entry(stream).or_default();
@@ -58,7 +58,8 @@ impl CarriedQueue {
 
     /// Drops the streams with a batch whose key a new charter has struck off.
     pub(super) fn drop_unlisted(&mut self, cx: &mut Context) {
-        let unlisted = self.0.iter().filter(|(_, queue)| !queue.iter().all(|it| is_listed(cx, it)));
+        let unlisted =
+            self.0.iter().filter(|(_, queue)| !queue.iter().all(|it| is_listed(cx, &it.header)));
         for stream in Vec::from_iter(unlisted.map(|(stream, _)| *stream)) {
             self.drop_rest(cx, stream);
         }
@@ -76,7 +77,6 @@ impl CarriedQueue {
 }
 
 /// The port may have checked the batch in the epoch before. Without votes, it would block the lane (rule X1).
-fn is_listed(cx: &Context, checked: &CheckedBatch) -> bool {
-    let part = checked.header.part;
+pub(super) fn is_listed(cx: &Context, PayerHeader { part, .. }: &PayerHeader) -> bool {
     cx.rules().payers.key(part.account, part.term.key).is_some()
 }

@@ -6,6 +6,7 @@
 //!
 //! Of a payer's signed batch it keeps only the header (rule X6). The bytes are its gateway's to send again,
 //! so such a batch is dropped if it is void, and a restart ends its generation unless it is ordered by then.
+//! A handover voids a batch of every stream, so after one it seals them again from memory (rule H6).
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ use tidelog_core::{
     Header, HeaderPart, Pages, Quota, Slot, Tip, ValidatorId,
 };
 
-use super::carried::CarriedQueue;
+use super::carried::{CarriedQueue, is_listed};
 use super::disperser::Disperser;
 use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
@@ -73,11 +74,22 @@ struct Sending {
     stream: StreamId,
     digest: Digest,
     is_dispersed: bool,
+    /// The disperser holds the same bytes.
+    bytes: Bytes,
 }
 
 impl Sealed {
     fn is_own(&self) -> bool {
         matches!(self.origin, Origin::Own { .. })
+    }
+
+    /// Whether it is a signed batch that a handover has voided, and that the new epoch would vote for.
+    fn is_carried_over(&self, cx: &Context) -> bool {
+        let header = &self.signed.header;
+        matches!(self.origin, Origin::Carried(Some(_)))
+            && self.is_void()
+            && !header.generation.is_of(cx.epoch())
+            && header.payer().is_some_and(|it| is_listed(cx, &it))
     }
 
     fn is_void(&self) -> bool {
@@ -300,7 +312,13 @@ impl Owner {
     /// Drops the signed batches that are void, with all that waits behind them. Sealing one again could
     /// block the lane, since it cannot be split.
     pub fn drop_void_carried(&mut self, cx: &mut Context) {
-        for (id, sealed) in self.unordered.extract_if(.., |_, it| it.is_void() && !it.is_own()) {
+        self.drop_carried(cx, |cx, it| !it.is_carried_over(cx));
+    }
+
+    fn drop_carried(&mut self, cx: &mut Context, which: fn(&Context, &Sealed) -> bool) {
+        let void =
+            self.unordered.extract_if(.., |_, it| it.is_void() && !it.is_own() && which(cx, it));
+        for (id, sealed) in Vec::from_iter(void) {
             cx.delete(Key::OwnBatch(id));
             if let Origin::Carried(Some(Sending { stream, digest, .. })) = sealed.origin {
                 cx.emit(Event::Carried(stream, CarryNews::Dropped(digest, DropReason::Void)));
@@ -311,6 +329,7 @@ impl Owner {
 
     /// Gives back all that waits to be sealed.
     pub fn refuse_waiting(&mut self, cx: &mut Context) {
+        self.drop_carried(cx, |_, _| true);
         for ticket in std::mem::take(&mut self.pending).tickets() {
             cx.emit(Event::Refused { ticket, why: Refusal::Recovering });
         }
@@ -358,7 +377,7 @@ impl Owner {
         void.map(|sealed| &sealed.signed.header)
     }
 
-    /// Starts on what must come before any new batch: one that was sealed before a restart, or the
+    /// Starts on what must come before any new batch: one that was sealed before a restart or a handover, or the
     /// opening of a generation if there is a use for that.
     pub fn resume(
         &mut self,
@@ -366,7 +385,7 @@ impl Owner {
         head: &FullBlock,
         blocks_wanted: bool,
     ) -> Option<Header> {
-        if let Some(header) = self.relaunch(cx) {
+        if let Some(header) = self.relaunch(cx).or_else(|| self.carry_over(cx, head)) {
             return Some(header);
         }
         // The batches of an abandoned generation become void only once a higher one is ordered.
@@ -374,6 +393,7 @@ impl Owner {
             self.has_unordered()
                 || self.has_own_to_seal(blocks_wanted)
                 || self.carried.streams().next().is_some()
+                || self.unordered.values().any(|it| it.is_carried_over(cx))
         };
         (self.tip.is_none() && is_of_use()).then(|| self.open_generation(cx, head))?
     }
@@ -438,9 +458,30 @@ impl Owner {
         let CheckedBatch { header, digest, batch, encoding } = self.carried.take(stream, room)?;
         let header = Header::carrying(&parent, &header, Digest(cx.env.rng.random()));
         cx.emit(Event::Carried(stream, CarryNews::Sealed(digest)));
-        let origin = Origin::Carried(Some(Sending { stream, digest, is_dispersed: false }));
-        self.seal(cx, head, header, (batch.bytes().clone(), encoding), origin);
+        let sending = Sending { stream, digest, is_dispersed: false, bytes: batch.bytes().clone() };
+        self.seal(
+            cx,
+            head,
+            header,
+            (batch.bytes().clone(), encoding),
+            Origin::Carried(Some(sending)),
+        );
         Some(Launch::Sealed(header))
+    }
+
+    /// Seals again the next signed batch that a handover has voided, if the quota allows it.
+    fn carry_over(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Header> {
+        let (id, void) = self.unordered.iter().find(|(_, it)| it.is_carried_over(cx))?;
+        let (id, payer) = (*id, void.signed.header.payer()?);
+        let (parent, _) = self.room(cx).filter(|(_, room)| payer.length as usize <= *room)?;
+        let Origin::Carried(Some(sending)) = self.unordered.remove(&id)?.origin else {
+            return None;
+        };
+        cx.delete(Key::OwnBatch(id));
+        let header = Header::carrying(&parent, &payer, Digest(cx.env.rng.random()));
+        let coded = (sending.bytes.clone(), Encoding::of(cx.thresholds(), &sending.bytes));
+        self.seal(cx, head, header, coded, Origin::Carried(Some(sending)));
+        Some(header)
     }
 
     /// Disperses again the next batch that was sealed before a restart. A signed one may never get its

@@ -1,11 +1,12 @@
 //! What a peer can make a validator do or keep (rule L7), and what an owner may seal (rules L1, D5).
 
 use tidelog_core::{
-    BlockNumber, Encoding, FullBlock, Generation, Header, Height, Quota, Recoding, Rules,
-    ValidatorId, codec,
+    Account, Ack, BlockNumber, ChainTip, Charter, Digest, Encoding, FullBlock, Generation,
+    Handover, HandoverProof, Header, Height, KeyNumber, Quota, Recoding, Rules, Signature, Slot,
+    Term, Thresholds, ValidatorId, codec,
 };
 use tidelog_protocol::wire::retrieval::{Form, Holding, Recoded};
-use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, Message, Offer};
+use tidelog_protocol::wire::{DispersalMessage, HandoverMessage, LedgerMessage, Message, Offer};
 use tidelog_protocol::{Input, Refusal, Ticket, Write};
 
 use crate::any;
@@ -115,6 +116,32 @@ fn the_largest_honest_messages_fit_their_channels_with_no_more_than_as_much_to_s
         let (size, channel) = (codec::encode(&message).len(), message.channel());
         assert!((size..2 * size).contains(&channel.largest_message(THRESHOLDS, quota)));
     }
+}
+
+#[test]
+fn the_largest_handover_fits_the_chunks_channel_and_is_read_in_any_epoch() {
+    let term = Term { key: KeyNumber(u16::MAX), counter: u64::MAX };
+    let row =
+        |account| (Account(account), ChainTip { term, slot: Slot(u64::MAX), chain: Digest::ZERO });
+    let table = codec::encode(&(Vec::from_iter((0..512).map(row)), Digest::ZERO));
+    for n in [128, 1000] {
+        let (thresholds, signature) = (Thresholds::of(n), Signature([0; 64]));
+        let proof = HandoverProof {
+            block: FullBlock::genesis(thresholds).block,
+            charter: vec![0; Charter::most_bytes(n)].into(),
+            signatures: vec![Ack { signer: ValidatorId(999), signature, epoch: u64::MAX }; n],
+        };
+        let handover = Handover { proof, accounts: codec::decode(&table).unwrap() };
+        let message = Message::from(HandoverMessage::Proof(handover.into()));
+        let (bytes, quota) = (message.to_wire(7), Rules::for_size(n).default_quota);
+        assert!(
+            (bytes.len()..2 * bytes.len())
+                .contains(&message.channel().largest_message(thresholds, quota))
+        );
+        assert_eq!(Message::from_wire(&bytes, 3).unwrap(), message);
+    }
+    let of_one_epoch = Message::from(LedgerMessage::WantAck(FIRST));
+    assert!(Message::from_wire(&of_one_epoch.to_wire(u64::MAX), 3).is_err());
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl FalseHandovers {
                 }
                 _ => proof.signatures[1] = proof.signatures[0],
             }
-            return Some(forged);
+            return Some(forged).filter(|it| *it != **true_one);
         }
         let (approved, last) = (any_charter(cx)?, cx.block.clone()?);
         let statement = Statement::Handover { block: last.block.hash(), charter: approved.hash() };

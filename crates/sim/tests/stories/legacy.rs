@@ -5,6 +5,7 @@ use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::Judged;
 
+use crate::handovers::replace;
 use crate::listening::Listen;
 use crate::mending::slots_judged;
 use crate::restoring::{fill, read_with_a_new_disk};
@@ -18,7 +19,12 @@ const HONEST: [u16; 6] = [0, 1, 2, 3, 4, 5];
 /// slot too.
 fn upgraded(released: &[u16], keeps_acks: bool, is_sparing: bool) -> (Cluster, Slot) {
     let (vote_only, log_budget) = ((0..2).map(ValidatorId).collect(), Some(32_000));
-    let mut cluster = Cluster::of(Shape { vote_only, log_budget, ..Shape::of(7).with_liar(LIAR) });
+    let mut cluster = Cluster::of(Shape {
+        vote_only,
+        log_budget,
+        hands_over: true,
+        ..Shape::of(7).with_liar(LIAR)
+    });
     cluster.lose(move |it| is_sparing && it.from.0 == LIAR && it.offer().is_some() && it.to.0 >= 4);
     cluster.lie(LIAR, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }]);
     cluster.run_until("unclean batches", |cluster| {
@@ -60,6 +66,22 @@ fn released_batches_outlive_every_disk_though_all_only_vote_after_the_upgrade() 
         HONEST.into_iter().for_each(|id| _ = cluster.start(id));
         cluster.run_until("all to be restored", |it| HONEST.iter().all(|id| it.is_restored(*id)));
         read_with_a_new_disk(&mut cluster, 3);
+    }
+}
+
+#[test]
+fn released_batches_outlive_all_founders() {
+    for keeps_acks in [true, false] {
+        let (mut cluster, invalid) =
+            upgraded(if keeps_acks { &[0, 1] } else { &HONEST }, keeps_acks, keeps_acks);
+        for seat in [5, 2, 3, 4, 0, 1] {
+            let at = (seat + 1) % LIAR;
+            cluster.set_vote_only(seat, true).start(seat);
+            assert!(replace(&mut cluster, seat, at).retrieved(seat) > invalid);
+        }
+        cluster.wipe(1).set_vote_only(1, false).start(1);
+        cluster.run_until("it to be restored", |it| it.show_handover(1).is_restored(1));
+        assert_eq!(cluster.run_until_quiet().read_everything().retrieved(1), cluster.ordered());
     }
 }
 

@@ -106,8 +106,29 @@ impl History {
 
     /// Voids what `lane` has not had ordered, as soon as its next batch is.
     pub fn open_generation(&mut self, lane: usize) {
-        let Tip { lane: owner, generation, .. } = self.proposed[lane];
-        self.proposed[lane] = Header::opening(owner, generation.next()).tip();
+        self.open(lane, self.proposed[lane].generation.next());
+    }
+
+    /// Has `lane` go on in `generation`.
+    pub fn open(&mut self, lane: usize, generation: Generation) {
+        self.proposed[lane] = Header::opening(self.proposed[lane].lane, generation).tip();
+    }
+
+    /// A block that leaves every lane at the start of `epoch`.
+    pub fn begin_epoch(&mut self, epoch: u64) -> Arc<FullBlock> {
+        let generation = Generation::start_of(epoch);
+        let tips =
+            thresholds().validators().map(|lane| Tip { generation, ..Tip::none(lane) }).collect();
+        (0..thresholds().n).for_each(|lane| self.open(lane, generation.next()));
+        self.append(Vec::new(), tips)
+    }
+
+    fn append(&mut self, headers: Vec<Header>, tips: Vec<Tip>) -> Arc<FullBlock> {
+        let parent = self.blocks.last().unwrap();
+        let block =
+            Arc::new(parent.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new()));
+        self.blocks.push(block.clone());
+        block
     }
 
     pub fn order(&mut self, batches: &[Dispersed]) -> Arc<FullBlock> {
@@ -115,11 +136,8 @@ impl History {
         let headers: Vec<_> = batches.iter().map(|batch| batch.header).collect();
         let mut tips = parent.tips.clone();
         headers.iter().for_each(|header| tips[header.lane.index()] = header.tip());
-        let block =
-            Arc::new(parent.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new()));
-        self.blocks.push(block.clone());
         self.slots.extend_from_slice(batches);
-        block
+        self.append(headers, tips)
     }
 
     pub fn entry(&self, slot: u64) -> LogEntry {

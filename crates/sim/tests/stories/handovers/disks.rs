@@ -8,7 +8,7 @@ use tidelog_protocol::wire::{
 use tidelog_sim::{Cluster, Packet, Shape};
 use tidelog_store::MemoryDisk;
 
-use super::{all_save, founded, order, renew};
+use super::{all_save, blocks, founded, order, renew};
 use crate::listening::Listen;
 use crate::{MOMENT, SECOND};
 
@@ -121,4 +121,16 @@ fn the_witness_shows_a_disk_from_before_a_change_of_keys_to_be_old() {
     cluster.lose(|it| it.to.0 == 3 && it.recovery().is_some()).roll_back(3, old).start(3);
     assert_eq!(cluster.run_for(2 * SECOND).summary(3).disk_was_old, 1);
     all_save(cluster.release(), [3]);
+}
+
+#[test]
+fn a_damaged_first_block_is_made_again_from_the_proof() {
+    for is_the_head in [true, false] {
+        let mut cluster = founded(Shape::of(4));
+        cluster.lose(move |it| is_the_head && it.epoch == 1 && it.offer().is_some());
+        renew(&mut cluster, 3).submit_any(0, 100);
+        cluster.run_for(SECOND).corrupt(3, "blocks", 300).start(3).run_for(10 * SECOND);
+        assert!(cluster.is_restored(3) && blocks(&cluster, 3).len() == blocks(&cluster, 0).len());
+        assert_eq!(cluster.summary(3).restore_block, Some(BlockNumber(0)), "it has recovered");
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidelog_core::{ApprovedCharter, Generation, Slot, Terms, ValidatorId};
-use tidelog_protocol::wire::{HandoverMessage, LedgerMessage};
+use tidelog_protocol::wire::{Decision, HandoverMessage, LedgerMessage};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Shape, Signatures};
 
@@ -14,12 +14,15 @@ use crate::{MOMENT, SECOND};
 #[test]
 fn an_idle_cluster_hands_over_w_blocks_after_the_charter() {
     let mut cluster = founded(Shape { signatures: Signatures::Real, ..Shape::of(4) });
-    all_save(renew(&mut cluster, 2), 0..4);
+    let terms = Terms { first_leader: ValidatorId(3), ..cluster.draft() };
+    all_save(cluster.hand_over(2, &terms), 0..4);
 
     let (blocks, first) = (blocks(&cluster, 0), cluster.epoch().first_block.clone());
     let ordered = blocks.iter().find(|it| it.headers.iter().any(|it| it.charter().is_some()));
     assert_eq!(first.block.number, ordered.unwrap().block.number.plus(4));
     assert!(first.tips.iter().all(|tip| tip.generation == Generation(1 << 32)));
+    let second = Decision::of(&blocks[first.block.number.0 as usize]).unwrap();
+    assert_eq!(second.proof.ballot().proposer, terms.first_leader);
     let fences = &blocks.last().unwrap().fences;
     assert!(
         fences.iter().all(|it| it == first.block.number),
@@ -113,8 +116,8 @@ fn liars_that_withhold_and_forge_proofs_keep_nobody_in_an_old_epoch() {
             founded(Shape { seed, ..Shape::of(7).with_liar(0).with_liar(1) }.with_payers(1));
         let gateway = cluster.start_gateway(0, 2);
         cluster.run_until("an account in the table", |it| it.pay(gateway, 0));
-        cluster.lie(0, [Lie::FalseHandovers]).lie(1, [Lie::FalseHandovers]).kill(6);
-        renew(renew(&mut cluster, 2), 3).hold(|it| it.to.0 == 6 && it.from.0 > 1);
+        renew(renew(cluster.kill(6), 2), 3).hold(|it| it.to.0 == 6 && it.from.0 > 1);
+        cluster.lie(0, [Lie::FalseHandovers]).lie(1, [Lie::FalseHandovers]).run_for(SECOND);
 
         assert_eq!(cluster.start(6).run_for(120 * SECOND).summary(6).epoch, 0);
         all_save(cluster.release(), 2..7);

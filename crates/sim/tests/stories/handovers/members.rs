@@ -2,20 +2,12 @@
 
 use tidelog_core::{Protocol, Slot, Terms, ValidatorId};
 use tidelog_sim::lies::Lie;
-use tidelog_sim::{Cluster, Foresight, Shape, Signatures};
+use tidelog_sim::{Foresight, Shape, Signatures};
 
-use super::{all_save, founded, order, renew};
+use super::{all_save, founded, order, renew, replace};
 use crate::listening::Listen;
 use crate::restoring::fill;
 use crate::{SECOND, asynchronous};
-
-/// Gives `seat` to a newcomer and destroys the leaver's disk. The newcomer's operator gives it the proofs.
-fn replace(cluster: &mut Cluster, seat: u16, at: u16) -> &mut Cluster {
-    let mut terms = cluster.draft();
-    cluster.enrol(seat, &mut terms).hand_over(at, &terms).run_for(SECOND);
-    cluster.seat_newcomer(seat, &terms).start(seat);
-    cluster.run_until("it to be restored", |it| it.show_handover(seat).is_restored(seat))
-}
 
 #[test]
 fn every_slot_reads_after_all_founders_have_gone_with_their_disks() {

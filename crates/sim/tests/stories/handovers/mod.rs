@@ -25,6 +25,14 @@ fn renew(cluster: &mut Cluster, at: u16) -> &mut Cluster {
     cluster.hand_over(at, &terms)
 }
 
+/// Gives `seat` to a newcomer and destroys the leaver's disk. The newcomer's operator gives it the proofs.
+pub fn replace(cluster: &mut Cluster, seat: u16, at: u16) -> &mut Cluster {
+    let mut terms = cluster.draft();
+    cluster.enrol(seat, &mut terms).hand_over(at, &terms).run_for(SECOND);
+    cluster.seat_newcomer(seat, &terms).start(seat);
+    cluster.run_until("it to be restored", |it| it.show_handover(seat).is_restored(seat))
+}
+
 /// Has `terms` ordered, and gives the last block ample time to follow.
 fn order<'a>(cluster: &'a mut Cluster, at: u16, terms: &Terms) -> &'a mut Cluster {
     let approved = cluster.approve(terms);

@@ -74,9 +74,10 @@ fn load(
 /// The last f seats get new keys, and are `liars` meanwhile if so asked.
 fn measure(n: u16, seed: u64, has_liars: bool) -> Longest {
     let (changed, shape) = (n - (n - 1) / 3..n, Shape::of(n.into()).with_payers(GATEWAYS));
+    let vote_only = shape.thresholds().validators().collect();
     let liars = changed.clone().filter(|_| has_liars);
     let mut cluster = Cluster::starting(
-        liars.clone().fold(Shape { seed, hands_over: true, ..shape }, Shape::with_liar),
+        liars.clone().fold(Shape { seed, vote_only, hands_over: true, ..shape }, Shape::with_liar),
     );
     cluster.set_conditions(Conditions { latency: MOMENT / 33, ..Conditions::CALM });
     let mut terms = cluster.set_regions(REGIONS).run_until_quiet().draft();
