@@ -309,3 +309,72 @@ tests:
             exp_annotations:
               summary: "Nobody takes the log of bad"
               description: "It works on, and its warnings are lost. See to whatever collects its output."
+
+  - name: a mirror that is away for over a minute, but not one that misses a scrape
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidelog-mirror",instance="bad"}', values: 0x5 }
+      - { series: 'up{job="tidelog-mirror",instance="good"}', values: 1 1 1 0 1 }
+    alert_rule_test:
+      - alertname: TidelogMirrorDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page, job: tidelog-mirror }
+            exp_annotations:
+              summary: "The mirror bad does not answer"
+              description: Readers go to the other mirrors. Start it again, on any disk.
+
+  - name: a mirror that has fallen behind, but not a new one or a validator
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_lag_seconds{instance="bad"}', values: 20x5 }
+      - { series: 'tidelog_mirror{instance="bad"}', values: 1x5 }
+      - { series: 'tidelog_catching_up{instance="bad"}', values: 0x5 }
+      - { series: 'tidelog_lag_seconds{instance="new"}', values: 20x5 }
+      - { series: 'tidelog_mirror{instance="new"}', values: 1x5 }
+      - { series: 'tidelog_catching_up{instance="new"}', values: 1x5 }
+      - { series: 'tidelog_lag_seconds{instance="good"}', values: 20x5 }
+      - { series: 'tidelog_mirror{instance="good"}', values: 0x5 }
+      - { series: 'tidelog_catching_up{instance="good"}', values: 0x5 }
+    alert_rule_test:
+      - alertname: TidelogMirrorLags
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "The mirror bad is 20s behind"
+              description: Payees cannot count on it. Compare its downlink, cores and disk with the log's rate.
+
+  - name: a new mirror that is slower than the log, but not one that is faster
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_catching_up{instance="bad"}', values: 1x30 }
+      - { series: 'tidelog_ordered_slots{instance="bad"}', values: 9000+100x30 }
+      - { series: 'tidelog_retrieved_slots{instance="bad"}', values: 0+50x30 }
+      - { series: 'tidelog_catching_up{instance="good"}', values: 1x30 }
+      - { series: 'tidelog_ordered_slots{instance="good"}', values: 9000+100x30 }
+      - { series: 'tidelog_retrieved_slots{instance="good"}', values: 0+200x30 }
+    alert_rule_test:
+      - alertname: TidelogMirrorNotCatchingUp
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "The mirror bad gains nothing on the log"
+              description: It catches up only while it downloads faster than the log grows. See "Sizing" in docs/mirrors.md.
+
+  - name: fewer mirrors than must agree, but not just enough
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_mirrors_ready{instance="bad"}', values: 1x5 }
+      - { series: 'tidelog_mirrors_needed{instance="bad"}', values: 2x5 }
+      - { series: 'tidelog_mirrors_ready{instance="good"}', values: 2x5 }
+      - { series: 'tidelog_mirrors_needed{instance="good"}', values: 2x5 }
+    alert_rule_test:
+      - alertname: TidelogTooFewMirrors
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "bad hears too few mirrors keep up"
+              description: Payees get no new payments, though saving goes on. The status page shows whom to call.

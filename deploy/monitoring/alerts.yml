@@ -1,4 +1,4 @@
-# Prometheus alert rules for validators that are scraped as the job "tidelog".
+# Prometheus alert rules for validators that are scraped as the job "tidelog", and mirrors as "tidelog-mirror".
 # "page" means that the log, or this validator's part in it, has stopped or is in danger. A "ticket" can wait
 # a day. `promtool test rules alerts.test.yml` tests them.
 groups:
@@ -47,7 +47,7 @@ groups:
           description: If other members see the same, more than f validators are away. If not, this one is cut off.
 
       - alert: TidelogQuorumAtRisk
-        expr: tidelog_peers + 1 <= tidelog_quorum
+        expr: tidelog_peers + 1 <= tidelog_quorum unless tidelog_mirror == 1
         for: 2m
         labels: { severity: page }
         annotations:
@@ -63,7 +63,7 @@ groups:
           description: It needs answers from a quorum of its peers before it may vote again.
 
       - alert: TidelogFallingBehind
-        expr: tidelog_lag_seconds > 300 and deriv(tidelog_lag_seconds[15m]) > 0
+        expr: tidelog_lag_seconds > 300 and deriv(tidelog_lag_seconds[15m]) > 0 unless tidelog_mirror == 1
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -161,3 +161,35 @@ groups:
         annotations:
           summary: "Nobody takes the log of {{ $labels.instance }}"
           description: It works on, and its warnings are lost. See to whatever collects its output.
+
+      - alert: TidelogMirrorDown
+        expr: up{job="tidelog-mirror"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The mirror {{ $labels.instance }} does not answer"
+          description: Readers go to the other mirrors. Start it again, on any disk.
+
+      - alert: TidelogMirrorLags
+        expr: (tidelog_lag_seconds >= 8 and tidelog_mirror == 1) unless tidelog_catching_up == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The mirror {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
+          description: Payees cannot count on it. Compare its downlink, cores and disk with the log's rate.
+
+      - alert: TidelogMirrorNotCatchingUp
+        expr: tidelog_catching_up == 1 and deriv(tidelog_retrieved_slots[15m]) <= deriv(tidelog_ordered_slots[15m])
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.instance }} gains nothing on the log"
+          description: It catches up only while it downloads faster than the log grows. See "Sizing" in docs/mirrors.md.
+
+      - alert: TidelogTooFewMirrors
+        expr: tidelog_mirrors_ready < tidelog_mirrors_needed
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} hears too few mirrors keep up"
+          description: Payees get no new payments, though saving goes on. The status page shows whom to call.

@@ -1,11 +1,13 @@
 //! What the figures of a [`Status`] amount to, so that validators and commands judge them alike.
 
-use crate::{Member, Status};
+use crate::{Member, Overview, State, Status};
 
 /// A validator that has needed a block, or heard no quorum, for this long is stalled.
 const STALL_MS: u64 = 7000;
 /// A live peer's figures are never this old.
 const SILENCE_MS: u64 = 7000;
+/// With this much lag, a node refuses current reads.
+const LAGGING_MS: u64 = 8000;
 /// An honest lane that is full uses 90% of its quota. Many lanes have a single client, which the
 /// default rate holds to 75%, and that must show too.
 const FULL_PERCENT: u32 = 65;
@@ -18,12 +20,39 @@ impl Status {
 
     /// Whether it is connected to too few peers to make a quorum.
     pub fn is_cut_off(&self) -> bool {
-        self.peers.saturating_add(1) < self.quorum
+        self.peers.saturating_add((!self.mirror).into()) < self.quorum
+    }
+
+    /// "validator" or "mirror".
+    pub fn role(&self) -> &'static str {
+        if self.mirror { "mirror" } else { "validator" }
+    }
+
+    /// Whether it is a mirror at which a reader would not find the newest slots.
+    pub fn is_lagging_mirror(&self) -> bool {
+        self.mirror && (self.catching_up || self.lag_ms >= LAGGING_MS)
+    }
+
+    /// Whether it is a mirror that keeps up with the log.
+    pub fn is_ready_mirror(&self) -> bool {
+        self.state() == State::Mirroring && !self.is_stalled() && !self.is_lagging_mirror()
     }
 
     /// Whether a lane lives at its quota, going by its entry in `quota_used_percent`.
     pub fn is_at_quota(percent: u32) -> bool {
         percent >= FULL_PERCENT
+    }
+}
+
+impl Overview {
+    /// The validator or mirror with this node `id`.
+    pub fn node(&self, id: u32) -> Option<&Member> {
+        self.members.get(id as usize).or_else(|| self.mirrors.iter().find(|it| it.id == id))
+    }
+
+    /// The status of the node whose view this is.
+    pub fn own_status(&self) -> Option<&Status> {
+        self.node(self.validator)?.status.as_ref()
     }
 }
 

@@ -42,7 +42,13 @@ impl State {
             Self::Voting => "voting",
             Self::Recovering => "recovering",
             Self::Halted => "halted",
+            Self::Mirroring => "mirroring",
         }
+    }
+
+    /// Whether a node in this state does its job.
+    pub fn is_at_work(self) -> bool {
+        matches!(self, Self::Voting | Self::Mirroring)
     }
 }
 

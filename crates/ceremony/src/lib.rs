@@ -12,7 +12,8 @@
 //! | [`Founder::close`] | `NAME.transcript` | the approvals of its dealing |
 //! | [`Founder::finish`] | the validator's own folder | the sum of q sound dealings |
 //!
-//! Beside the first step, each payer writes a `NAME.payer` with [`enrol_payer`].
+//! Beside the first step, each payer writes a `NAME.payer` with [`enrol_payer`]. Mirrors join at any time
+//! after the last, with [`enrol_mirror`] and [`change_mirrors`].
 //!
 //! Nothing in the exchange folder is secret, and every file is signed: all but the first together with
 //! the lists of members and payers. The firms end by comparing one fingerprint, which is equal only if they saw
@@ -25,11 +26,16 @@
 mod encryption;
 mod exchange;
 mod listing;
+mod mirrors;
 mod payers;
 mod remark;
 mod roster;
+mod signatures;
 mod steps;
 
+pub use mirrors::{
+    EnrolledMirror, MirrorChange, change_mirrors, enrol_mirror, mirrors_fingerprint,
+};
 pub use payers::{EnrolledPayer, enrol_payer, gather_payers};
 pub use remark::Remark;
 pub use roster::{Application, enrol};

@@ -8,15 +8,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode};
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey, Signature};
-use commonware_cryptography::{Signer, Verifier};
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{Account, FileError, NumberedKey, Payer, Payers, is_name, read_toml};
 use tidelog_node::found::{AccountKeys, cannot_write, write_file};
 
 use crate::listing::files_in;
+use crate::signatures::{is_signed, sign};
 
 /// Sets the signature of a `.payer` file apart from all else that its key signs.
 const NAMESPACE: &[u8] = b"tidelog/ceremony/1/payer";
@@ -77,9 +75,7 @@ pub fn enrol_payer(
 
     let terms = terms(name, &Vec::from_iter(secrets.iter().map(AccountKeys::public)));
     let entry = |keys: &AccountKeys| {
-        let signer = PrivateKey::decode(keys.first().secret.to_vec());
-        let signature = signer.expect("any 32 bytes are an Ed25519 seed").sign(NAMESPACE, &terms);
-        let signature = signature.encode()[..].try_into().expect("a signature is 64 bytes");
+        let signature = sign(&keys.first().secret, NAMESPACE, &terms);
         AccountEntry { signature, key: keys.public() }
     };
     let text = toml::to_string(&PayerFile { account: secrets.iter().map(entry).collect() });
@@ -116,12 +112,13 @@ fn load(path: &Path, name: &str) -> Result<Vec<Vec<NumberedKey>>, FileError> {
         read_toml(path, ASK_AGAIN).map_err(|it| FileError { remedy: ASK_AGAIN.into(), ..it })?;
     let accounts = Vec::from_iter(entries.iter().map(|entry| entry.key.clone()));
     let terms = terms(name, &accounts);
-    let is_signed = |entry: &AccountEntry| {
-        let key = entry.key.first().and_then(|key| PublicKey::decode(key.public.0.to_vec()).ok());
-        let signature = Signature::decode(entry.signature.to_vec()).ok();
-        key.zip(signature).is_some_and(|(key, it)| key.verify(NAMESPACE, &terms, &it))
+    let is_vouched_for = |entry: &AccountEntry| {
+        entry
+            .key
+            .first()
+            .is_some_and(|key| is_signed(&key.public.0, NAMESPACE, &terms, &entry.signature))
     };
-    if entries.is_empty() || !entries.iter().all(is_signed) {
+    if entries.is_empty() || !entries.iter().all(is_vouched_for) {
         let problem = "it is not signed by its own keys, or was changed or renamed since";
         return Err(FileError::new(path, problem, ASK_AGAIN));
     }

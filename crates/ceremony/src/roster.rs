@@ -1,7 +1,7 @@
 //! Who takes part: a firm's own secrets, and everybody's `.member` files.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -19,7 +19,7 @@ use tidelog_core::{
 use super::encryption;
 use super::listing::files_in;
 use super::payers::gather_payers;
-use tidelog_node::config::write_secret;
+use tidelog_node::config::{Listen, write_secret};
 use tidelog_node::found::{cannot_write, write_file};
 
 pub(super) const SECRETS_FILE: &str = "founding.key";
@@ -83,7 +83,21 @@ pub struct Application {
 }
 
 impl Application {
-    fn check(&self, path: &Path) -> Result<(), FileError> {
+    /// The client port stays on loopback until the operator has given it TLS and tokens.
+    pub(crate) fn listen(&self) -> Listen {
+        let at = |ip: IpAddr, address: &str| {
+            let port = address.rsplit(':').next().and_then(|port| port.parse().ok());
+            SocketAddr::from((ip, port.unwrap_or_default()))
+        };
+        let addresses = &self.addresses;
+        let is_ipv6 = addresses.peer.parse::<SocketAddr>().is_ok_and(|it| it.is_ipv6());
+        let any = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        let is_ipv6 = addresses.client.contains("//[::1]:");
+        let own = if is_ipv6 { Ipv6Addr::LOCALHOST.into() } else { Ipv4Addr::LOCALHOST.into() };
+        Listen { peers: at(any, &addresses.peer), clients: at(own, &addresses.client) }
+    }
+
+    pub(crate) fn check(&self, path: &Path) -> Result<(), FileError> {
         let refuse =
             |what: &str, (key, remedy)| FileError::new(path, format!("`{key}` {what}"), remedy);
         self.operator.check().map_err(|wrong| refuse("is malformed", wrong))?;

@@ -26,10 +26,10 @@ pub struct Access {
     /// The cluster file
     #[arg(long, env = "TIDELOG_CLUSTER", default_value = DEFAULT_CLUSTER_FILE, value_name = "FILE")]
     pub cluster: PathBuf,
-    /// The validator to ask
+    /// The validator or mirror to ask
     #[arg(long, value_name = "I")]
     pub node: Option<u16>,
-    /// Contact only this validator, given by its id, its name or a URL; `status` then shows what it
+    /// Contact only this validator or mirror, given by its id, its name or a URL; `status` then shows what it
     /// has heard of the others
     #[arg(long, env = "TIDELOG_VIA", value_name = "VALIDATOR")]
     via: Option<String>,
@@ -82,20 +82,25 @@ impl Access {
         )
     }
 
-    /// The validator that `--via` names, and a client that keeps to it.
+    /// The validator or mirror that `--via` names, or the mirror that `--node` does, and a client that keeps to it.
     pub async fn via(
         &self,
         cluster: &Cluster,
         options: Options,
         stays: bool,
     ) -> Result<Option<(ValidatorId, Client)>> {
-        let Some(via) = &self.via else { return Ok(None) };
+        let mirror =
+            self.node.filter(|node| cluster.mirrors.iter().any(|it| it.node.id.0 == *node));
+        let Some(via) = &self.via.clone().or(mirror.map(|it| it.to_string())) else {
+            return Ok(None);
+        };
         let only = |address: &String, options| {
             self.connect(cluster, vec![address.clone(); cluster.addresses.len()], options)
         };
-        let (home, address) = if via.contains("://") {
+        let has_ca_folder = self.ca.as_deref().is_some_and(Path::is_dir);
+        let (id, address) = if via.contains("://") {
             ensure!(
-                !self.ca.as_deref().is_some_and(Path::is_dir),
+                !has_ca_folder,
                 "a URL in --via does not say which file of the folder in --ca is for it\n\
                  remedy: give --ca that file, or give --via the validator's id"
             );
@@ -113,6 +118,14 @@ impl Access {
                 Err(error) => return Err(with_remedy(error).context(format!("cannot use {via}"))),
             };
             (id, via)
+        } else if let id = self.named(cluster, via)?
+            && let Some(mirror) = cluster.mirrors.iter().find(|it| it.node.id.0 == id.0)
+        {
+            ensure!(
+                !has_ca_folder,
+                "--via names a mirror, and --ca a folder\nremedy: give --ca the file {id}.pem in it"
+            );
+            (id, &mirror.node.addresses.client)
         } else {
             let id = self.named(cluster, via)?;
             if self.ca.is_some() {
@@ -125,16 +138,21 @@ impl Access {
             }
             (id, &cluster.addresses[id.index()].client)
         };
-        Ok(Some((home, only(address, Options { home, failover: false, ..options })?)))
+        // A client's home must be a seat. All seats have this one address, so any will do for a mirror.
+        let home = if cluster.committee.thresholds().contains(id) { id } else { ValidatorId(0) };
+        Ok(Some((id, only(address, Options { home, failover: false, ..options })?)))
     }
 
-    /// The only validator that has `via` as its id or its name. Other firms choose their own names, so where
+    /// The only node that has `via` as its id or its name. Other firms choose their own names, so where
     /// it fits two, a guess could hand one the token of the other.
     fn named(&self, cluster: &Cluster, via: &str) -> Result<ValidatorId> {
-        let fits =
-            |id: &ValidatorId| id.0.to_string() == via || cluster.operators[id.index()].name == via;
+        let validators = cluster.committee.thresholds().validators().zip(&cluster.operators);
+        let mirrors =
+            cluster.mirrors.iter().map(|it| (ValidatorId(it.node.id.0), &it.node.operator));
+        let fitting =
+            validators.chain(mirrors).filter(|(id, it)| id.to_string() == via || it.name == via);
         let file = self.cluster.display();
-        match Vec::from_iter(cluster.committee.thresholds().validators().filter(fits))[..] {
+        match Vec::from_iter(fitting.map(|(id, _)| id))[..] {
             [only] => Ok(only),
             [] => bail!(
                 "no validator is called {via}\nremedy: give --via an `id` or a `name` from {file}"

@@ -1,18 +1,21 @@
-//! `tidelog found`: one firm's part in founding a cluster with no trusted party.
+//! `tidelog found`: one firm's part in founding a cluster with no trusted party, and in changing its mirrors.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use indicatif::{DecimalBytes, HumanCount};
-use tidelog_ceremony::{Application, Founded, Founder, enrol, enrol_payer, gather_payers};
-use tidelog_core::{Addresses, LaneRates, Operator, Payers, Thresholds};
+use tidelog_ceremony::{
+    Application, Founded, Founder, MirrorChange, change_mirrors, enrol, enrol_mirror, enrol_payer,
+    gather_payers, mirrors_fingerprint,
+};
+use tidelog_core::{Addresses, LaneRates, Mirrors, Node, NodeId, Operator, Payers, Thresholds};
 use tidelog_node::found::add_payers;
 
 const DAY_SECONDS: u64 = 86_400;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// This validator's or payer's own folder, which holds its secrets [default: validator, or payer]
+    /// This validator's, payer's or mirror's own folder, which holds its secrets [default: validator, payer or mirror]
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
     /// The folder of files that members hand each other, which holds no secret
@@ -71,10 +74,48 @@ enum Step {
         /// The cluster file
         cluster: PathBuf,
     },
+    /// At any time after step 5: make a mirror's key and folder
+    Mirror {
+        /// A name for this mirror, by which members and readers will know it
+        name: String,
+        /// The cluster file, which is only read
+        #[arg(long, value_name = "FILE")]
+        cluster: PathBuf,
+        /// A number that no validator or mirror of this cluster has ever had
+        #[arg(long, value_name = "N")]
+        id: u16,
+        /// Whom to call about it
+        #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+        contact: String,
+        /// Where validators and other mirrors will reach it
+        #[arg(long, value_name = "HOST:PORT")]
+        peer: String,
+        /// Where readers will reach it
+        #[arg(long, value_name = "URL")]
+        client: String,
+    },
+    /// Change the mirrors in a cluster file, and print the list with its fingerprint
+    SetMirrors {
+        /// The cluster file
+        cluster: PathBuf,
+        /// Add the mirror of this .mirror file
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        add: Vec<PathBuf>,
+        /// Take the mirror with this name off the list
+        #[arg(long, value_name = "NAME")]
+        remove: Vec<String>,
+        /// How many mirrors must agree for a read by topic. With 0, readers rely on validators that download
+        #[arg(long, value_name = "N")]
+        agree: Option<u8>,
+    },
 }
 
 pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
-    let default = if matches!(step, Step::Payer { .. }) { "payer" } else { "validator" };
+    let default = match step {
+        Step::Payer { .. } => "payer",
+        Step::Mirror { .. } => "mirror",
+        _ => "validator",
+    };
     let dir = dir.unwrap_or_else(|| default.into());
     let founder = || Founder::open(&dir, &exchange, without.clone());
     match step {
@@ -113,6 +154,27 @@ pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
             eprintln!(
                 "Compare it with every member, by another way than the files took. The list is final \
                  once the validators have started with it."
+            );
+        }
+        Step::Mirror { name, cluster, id, contact, peer, client } => {
+            let (operator, addresses) = (Operator { name, contact }, Addresses { peer, client });
+            let node = Node { id: NodeId(id), operator, addresses };
+            let mirror = enrol_mirror(&dir, &exchange, &cluster, node)?;
+            let (file, config) = (mirror.file.display(), mirror.config.display());
+            println!("{file}");
+            eprintln!(
+                "Give that file to every member, mirror and reader, to run: tidelog found set-mirrors \
+                 cluster.toml --add {file}\nStart the mirror with: tidelog mirror --config {config}"
+            );
+        }
+        Step::SetMirrors { cluster, add, remove, agree } => {
+            let mirrors = change_mirrors(&cluster, &MirrorChange { add, remove, agree })?;
+            list_mirrors(&mirrors);
+            eprintln!("The fingerprint of that list is:");
+            println!("{}", mirrors_fingerprint(&mirrors));
+            eprintln!(
+                "Compare it with every member and mirror, by another way than the files took. Then \
+                 reload the node that uses this file."
             );
         }
         Step::Deal => {
@@ -183,6 +245,20 @@ fn list_payers(payers: &Payers) {
     eprintln!("The accounts, with their payers and the keys that they will start with:");
     for payer in payers.iter() {
         eprintln!("{:>4}  {}  {}", payer.account.0, payer.keys[0].public, payer.name);
+    }
+}
+
+fn list_mirrors(mirrors: &Mirrors) {
+    let count = mirrors.iter().count();
+    match mirrors.agree() {
+        Some(agree) => eprintln!("A read by topic needs {agree} of these {count} mirrors:"),
+        None => eprintln!("`agree` is not set, so no read needs any of these {count} mirrors:"),
+    }
+    for Node { id, operator, addresses } in mirrors.iter().map(|it| &it.node) {
+        eprintln!(
+            "{:>4}  {}  peers {}, clients {}",
+            id.0, operator.name, addresses.peer, addresses.client
+        );
     }
 }
 

@@ -1,5 +1,5 @@
-//! `tidelog fsck`: verifies a stopped validator's data and archive, and changes neither unless it is
-//! told to rebuild what is derived.
+//! `tidelog fsck`: verifies a stopped validator's or mirror's data and archive, and changes neither
+//! unless it is told to rebuild what is derived.
 
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -14,7 +14,7 @@ use tidelog_store::{FolderDisk, Inspection, fsck, rebuild};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The validator's node.toml
+    /// The validator's or mirror's node.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// First rebuild the indexes, the tree and the manifests, and list what is lost for the validator to restore
@@ -52,7 +52,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&inspection)?)?;
     } else {
-        describe(&inspection, &mut io::stdout())?;
+        describe(&inspection, config.me().is_mirror(), &mut io::stdout())?;
     }
     let next_step = match args.rebuild {
         true => "start it: it now knows what it has lost, and fetches that from its peers",
@@ -63,22 +63,22 @@ pub fn run(args: Args) -> Result<()> {
     };
     ensure!(
         !inspection.may_be_restored(),
-        "validator {} has damaged segments, and lacks what they held unless it has given its cue \
+        "{} has damaged segments, and lacks what they held unless it has given its cue \
          since they were damaged; they are listed until it deletes them in their turn\n\
          remedy: check the hardware, and {next_step}",
-        config.id()
+        config.me()
     );
     ensure!(
         !inspection.has_losses(),
-        "validator {} lacks data that it should have\nremedy: check the hardware, and {next_step}",
-        config.id()
+        "{} lacks data that it should have\nremedy: check the hardware, and {next_step}",
+        config.me()
     );
     ensure!(
         inspection.is_clean(),
-        "some of validator {}'s data could not be read, so it is unchecked\n\
+        "some of {}'s data could not be read, so it is unchecked\n\
          remedy: see to the cause and run this again; if a file stays unreadable, move it out of \
          the data folder and run this with --rebuild, and what it held is fetched from peers",
-        config.id()
+        config.me()
     );
     Ok(())
 }
@@ -109,11 +109,13 @@ fn require_its_user(data: &Path) -> Result<()> {
     Ok(())
 }
 
-fn describe(inspection: &Inspection, out: &mut impl Write) -> io::Result<()> {
+fn describe(inspection: &Inspection, is_mirror: bool, out: &mut impl Write) -> io::Result<()> {
     let Inspection { newest_block, chunks, slots, thinned_slots, packs, .. } = inspection;
     let records =
         if inspection.records_intact { "intact" } else { "LOST: it will start by recovering" };
-    writeln!(out, "safety records  {records}")?;
+    if !is_mirror {
+        writeln!(out, "safety records  {records}")?;
+    }
     writeln!(out, "blocks          up to {newest_block}")?;
     for gap in &inspection.missing_blocks {
         writeln!(out, "MISSING blocks  {} to {}", gap.start, gap.end.minus(1))?;

@@ -10,6 +10,7 @@ mod export;
 mod found;
 mod fsck;
 mod gateway;
+mod mirror;
 mod mirror_choice;
 mod node;
 mod read;
@@ -42,6 +43,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one validator
     Node(node::Args),
+    /// Run one mirror, which follows the log without a vote and serves reads
+    Mirror(mirror::Args),
     /// Run the daemon through which applications pay exactly once, and read
     Gateway(gateway::Args),
     /// Submit transactions, and wait until they are saved
@@ -54,9 +57,9 @@ enum Command {
     Export(export::Args),
     /// Show what every validator says about itself, and fail if there is no quorum
     Status(status::Args),
-    /// Take part in founding a cluster, with no trusted party
+    /// Take part in founding a cluster, with no trusted party, or change its mirrors
     Found(found::Args),
-    /// Verify a stopped validator's data and archive
+    /// Verify a stopped validator's or mirror's data and archive
     Fsck(fsck::Args),
     /// Print the completion script for a shell
     Completions {
@@ -72,7 +75,11 @@ fn main() -> ExitCode {
     let command = Command::parse();
     if matches!(
         command,
-        Command::Dev(_) | Command::Node(_) | Command::Gateway(_) | Command::Export(_)
+        Command::Dev(_)
+            | Command::Node(_)
+            | Command::Mirror(_)
+            | Command::Gateway(_)
+            | Command::Export(_)
     ) {
         return daemon::run(|| run(command));
     }
@@ -91,6 +98,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Node(args) => node::run(args),
+        Command::Mirror(args) => mirror::run(args),
         Command::Gateway(args) => block_on(gateway::run(args)),
         Command::Submit(args) => block_on(submit::run(args)),
         Command::Verify(args) => verify::run(args),

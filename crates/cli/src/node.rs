@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn note_moved(path: &Path) -> Result<()> {
-    let config = Config::load(path)?;
+    let config = Config::load(path)?.of_validator()?;
     let disk = open_stopped(&config, path, true)?;
     let (archive, data) = (config.archive(disk.clone())?, config.data().display());
     ensure!(
@@ -47,7 +47,7 @@ fn note_moved(path: &Path) -> Result<()> {
     );
     Ok(writeln!(
         io::stdout(),
-        "{data} is now validator {}'s folder: never start the original again",
-        config.id()
+        "{data} is now {}'s folder: never start the original again",
+        config.me()
     )?)
 }

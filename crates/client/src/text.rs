@@ -20,7 +20,7 @@ pub(crate) fn clean_status(status: &mut Status) {
 
 /// Makes all text in `overview` harmless.
 pub(crate) fn clean_overview(overview: &mut Overview) {
-    for member in &mut overview.members {
+    for member in overview.members.iter_mut().chain(&mut overview.mirrors) {
         clean(&mut member.name);
         clean(&mut member.contact);
         member.status.iter_mut().for_each(clean_status);

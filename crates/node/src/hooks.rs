@@ -10,7 +10,7 @@ use tidelog_store::Disk;
 
 use crate::port::Tamper;
 
-/// The default changes nothing.
+/// The default changes nothing. A mirror has no [`Setup`], and so uses only `port` and `disk`.
 #[derive(Default)]
 #[allow(clippy::type_complexity, reason = "each type is used once, and says what the hook does")]
 pub struct Hooks {

@@ -1,4 +1,4 @@
-//! A validator: the protocol's state machines, driven by real disks, sockets and clocks.
+//! A validator or a mirror: the protocol's state machines, driven by real disks, sockets and clocks.
 //!
 //! A transaction comes in at the [`port`], is given its place by [`ordering`], comes back whole
 //! through [`reading`], and leaves at the port again. [`run()`] starts all three from a [`Config`],
@@ -27,4 +27,4 @@ mod witnessing;
 pub use config::Config;
 pub use error::Error;
 pub use hooks::Hooks;
-pub use run::{run, run_until, stop_signal};
+pub use run::{run, run_mirror, run_until, stop_signal};

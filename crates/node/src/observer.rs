@@ -22,6 +22,7 @@ const MOST_NAMED: usize = 10;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Trouble {
     NoQuorum,
+    NoFeed,
     KeyUsedTwice(u32),
     AtQuota(u32),
 }
@@ -34,13 +35,13 @@ pub(crate) async fn run(board: Arc<StatusBoard>) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let (overview, now) = (board.overview(), Instant::now());
-        let Some(own) = &overview.members[overview.validator as usize].status else { continue };
+        let Some(own) = overview.own_status() else { continue };
         let lacks_quorum = own.is_cut_off() || own.is_stalled();
         had_quorum |= !lacks_quorum;
         let expects_quorum = had_quorum || now - started >= STARTING;
         let lanes = (0..).zip(&own.quota_used_percent).filter(|it| Status::is_at_quota(*it.1));
         let troubles = (lacks_quorum && expects_quorum)
-            .then_some(Trouble::NoQuorum)
+            .then_some(if own.mirror { Trouble::NoFeed } else { Trouble::NoQuorum })
             .into_iter()
             .chain(own.keys_used_twice.iter().copied().map(Trouble::KeyUsedTwice))
             .chain(lanes.map(|(lane, _)| Trouble::AtQuota(lane)));
@@ -59,6 +60,10 @@ impl Trouble {
     fn log_beginning(self, overview: &Overview) {
         match self {
             Self::NoQuorum => tracing::warn!("{}", no_quorum(overview)),
+            Self::NoFeed => tracing::warn!(
+                "it cannot follow the log: see that the validators vote, list this mirror, and can reach \
+                 its peer port"
+            ),
             Self::KeyUsedTwice(id) if id == overview.validator => tracing::error!(
                 "its peers see a second process with this validator's key: find it and stop it, and \
                  if it is not yours, the key is stolen"
@@ -78,6 +83,7 @@ impl Trouble {
     fn log_end(self, overview: &Overview) {
         match self {
             Self::NoQuorum => tracing::info!("it has a quorum again"),
+            Self::NoFeed => tracing::info!("it follows the log again"),
             Self::KeyUsedTwice(_) => {}
             Self::AtQuota(id) => {
                 tracing::info!("the lane of {} is below its quota again", called(overview, id))

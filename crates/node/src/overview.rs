@@ -1,4 +1,4 @@
-//! Every validator's status, as one of them has heard it.
+//! Every validator's and mirror's status, as one of them has heard it.
 //!
 //! An operator has credentials for one validator only, and yet needs to see who is slow or away.
 //! So validators post the figures of their status to each other every few seconds. No rule depends on
@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 use tidelog_api::{Member, State, Status};
-use tidelog_core::{Operator, ValidatorId};
+use tidelog_core::{NodeId, Operator, ValidatorId};
 use tidelog_net::{Channel, Mesh};
 
 /// The heartbeat interval of the control channel, so that bulletins replace heartbeats and add no
@@ -20,11 +20,12 @@ pub(crate) const POST_EVERY: Duration = Duration::from_secs(2);
 const MOST_LISTED: usize = 32;
 
 /// What the mesh has heard from `peer`, whom `operator` runs.
-pub(crate) fn member(mesh: &Mesh, peer: ValidatorId, operator: Operator) -> Member {
+pub(crate) fn member(mesh: &Mesh, peer: NodeId, operator: Operator) -> Member {
     // In this order, so that a new connection never vouches for what an earlier process has said.
     let connected = mesh.is_connected(peer, Channel::Control);
     let bulletin = mesh.bulletin(peer).filter(|it| !(connected && it.is_outdated));
     Member {
+        id: peer.0.into(),
         name: operator.name,
         contact: operator.contact,
         connected,

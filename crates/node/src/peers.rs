@@ -1,11 +1,12 @@
-//! This validator's end of the mesh, and what it lets each peer cost.
+//! This node's end of the mesh, and what it lets each peer cost.
 
-use ed25519_dalek::{SigningKey, VerifyingKey};
-use tidelog_core::{Addresses, NodeId, Rules, Thresholds, ValidatorId, Verifier};
+use ed25519_dalek::VerifyingKey;
+use tidelog_core::{Addresses, Cluster, NodeId, Rules, Thresholds, ValidatorId, Verifier};
 use tidelog_net::{
     Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel, Roster, WIRE_VERSIONS,
 };
 use tidelog_protocol::wire::retrieval::largest_envelope;
+use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedRequest};
 use tidelog_protocol::{ANSWER_BURST_BYTES, answer_bytes_per_s};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -28,6 +29,8 @@ const LEAST_AGREEMENT_BYTES_PER_S: u64 = 88_000;
 /// What any f peers together may send on their bulk connections without credit. An honest one sends
 /// only requests and acks in that way.
 const LIARS_BULK_BYTES_PER_S: u64 = 2_000_000;
+/// What pacing, and requests for a feed or the acks in one, may take on a mirror's control connection.
+const SEATLESS_BYTES_PER_S: u64 = 88_000;
 
 /// Opens the peer port and starts dialing, on the current runtime.
 pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
@@ -51,23 +54,30 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
         payers: committee.rules().payers.fingerprint(),
         pin: payers::first_pin(&committee.rules().payers),
     };
-    let (me, roster) = (NodeId::founder(config.id()), roster(config, &config.cluster.addresses));
+    let (me, roster) = (config.me.node, roster(config, &config.cluster));
     Ok(Mesh::start(MeshConfig { me, hello, roster, queued_bytes: QUEUED_BYTES }, listener)?)
 }
 
-/// The founders, at these `addresses`.
-pub(crate) fn roster(config: &Config, addresses: &[Addresses]) -> Roster {
+/// The founders and the mirrors, as `listed` has them. Their limits follow from the quotas of `config`.
+pub(crate) fn roster(config: &Config, listed: &Cluster) -> Roster {
     let committee = &config.cluster.committee;
-    let members = committee.membership().members.iter().zip(addresses);
     let (thresholds, rules) = (committee.thresholds(), committee.rules());
-    let seats = thresholds.validators().zip(members).map(|(id, (member, addresses))| Peer {
-        id: NodeId::founder(id),
-        key: VerifyingKey::from_bytes(&member.signing_key).expect("the committee has checked it"),
+    let peer = |id, key, addresses: &Addresses, seat: Option<ValidatorId>| Peer {
+        id,
+        key: VerifyingKey::from_bytes(key).expect("the cluster file has been checked"),
         address: addresses.peer.clone(),
-        limits: PerChannel::from_fn(|channel| limits(thresholds, rules, id, channel)),
+        limits: PerChannel::from_fn(|channel| match seat {
+            Some(seat) if !config.me.is_mirror() => limits(thresholds, rules, seat, channel),
+            _ => seatless_limits(thresholds, rules, seat.is_some(), channel),
+        }),
+    };
+    let members = committee.membership().members.iter().zip(&listed.addresses);
+    let seats = thresholds.validators().zip(members).map(|(seat, (member, addresses))| {
+        peer(NodeId::founder(seat), &member.signing_key, addresses, Some(seat))
     });
-    let key = SigningKey::from_bytes(&config.secrets.signing);
-    Roster { key, seats: seats.collect(), seatless: Vec::new() }
+    let mirrors =
+        listed.mirrors.iter().map(|it| peer(it.node.id, &it.signing_key, &it.node.addresses, None));
+    Roster { key: config.me.signing.clone(), seats: seats.collect(), seatless: mirrors.collect() }
 }
 
 /// What one `peer` may cost. That is more than an honest one can need, and little enough that f liars
@@ -112,15 +122,50 @@ fn limits(thresholds: Thresholds, rules: &Rules, peer: ValidatorId, channel: Cha
                 messages_per_second: 50 + 2 * batches_per_s,
             }
         }
-        // Downloads are pulled by the receiver, whose credit sets their pace.
-        Channel::Bulk => Limits {
-            message_bytes: largest_envelope(thresholds),
-            queued_bytes: 4 << 20,
-            unprocessed_bytes: 2 << 20,
-            bytes_per_second: LIARS_BULK_BYTES_PER_S / f,
-            burst_bytes: 0,
-            messages_per_second: 50_000,
+        Channel::Bulk => bulk_limits(thresholds),
+    }
+}
+
+/// The same where one end is a mirror. The peer sends a feed if it `has_seat`, and otherwise at most asks for one.
+fn seatless_limits(
+    thresholds: Thresholds,
+    rules: &Rules,
+    has_seat: bool,
+    channel: Channel,
+) -> Limits {
+    let block_bytes =
+        tidelog_protocol::wire::Channel::Control.largest_message(thresholds, rules.largest_quota());
+    let requests = Limits {
+        message_bytes: FeedRequest::LARGEST_BYTES,
+        queued_bytes: 2 * block_bytes + (1 << 20),
+        unprocessed_bytes: 64 << 10,
+        bytes_per_second: SEATLESS_BYTES_PER_S,
+        burst_bytes: 0,
+        messages_per_second: 2000,
+    };
+    match channel {
+        Channel::Control if has_seat => Limits {
+            message_bytes: block_bytes,
+            bytes_per_second: SEATLESS_BYTES_PER_S + FEED_BYTES_PER_S,
+            burst_bytes: block_bytes,
+            ..requests
         },
+        Channel::Control => requests,
+        // Only heartbeats cross it.
+        Channel::Chunks => Limits { message_bytes: 0, bytes_per_second: 1000, ..requests },
+        Channel::Bulk => bulk_limits(thresholds),
+    }
+}
+
+/// Downloads are pulled by the receiver, whose credit sets their pace.
+fn bulk_limits(thresholds: Thresholds) -> Limits {
+    Limits {
+        message_bytes: largest_envelope(thresholds),
+        queued_bytes: 4 << 20,
+        unprocessed_bytes: 2 << 20,
+        bytes_per_second: LIARS_BULK_BYTES_PER_S / thresholds.f.max(1) as u64,
+        burst_bytes: 0,
+        messages_per_second: 50_000,
     }
 }
 

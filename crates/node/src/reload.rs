@@ -1,8 +1,8 @@
 //! What SIGHUP does: read the configuration again, and apply what can change while running.
 //!
-//! That is the `[port]` table with its certificate and key, and the peers' names and addresses. Files that
-//! would be refused at a start, or that describe another validator, change nothing. Any other change
-//! is named, and waits for a restart. The outcome goes to the log, the status and the metrics.
+//! That is the `[port]` table with its certificate and key, the peers' names and addresses, and the list of
+//! mirrors. Files that would be refused at a start, or that describe another node, change nothing.
+//! Any other change is named, and waits for a restart. The outcome goes to the log, the status and the metrics.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use crate::port::Port;
 use crate::status::{ReloadOutcome, StatusBoard};
 use crate::{Config, Error, peers};
 
-/// The parts of a running validator that a reload touches.
+/// The parts of a running node that a reload touches.
 pub(crate) struct Reloader {
     /// What it was started with.
     pub started: Arc<Config>,
@@ -39,8 +39,8 @@ impl Reloader {
         let new = self.started.load_again()?;
         // This step comes first, since no other fails with the keys that the validator started with.
         self.port.reload(&new.file.port)?;
-        self.mesh.set_roster(&peers::roster(&self.started, &new.cluster.addresses))?;
-        self.board.set_operators(new.cluster.operators.clone());
+        self.mesh.set_roster(&peers::roster(&self.started, &new.cluster))?;
+        self.board.set_cluster(&new.cluster);
         Ok(self.started.needs_restart_for(&new))
     }
 

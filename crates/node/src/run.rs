@@ -1,4 +1,5 @@
-//! A validator from start to stop.
+//! A validator or a mirror from start to stop. A mirror has a follower in place of the orderer, and
+//! shares all the rest (rule U1).
 //!
 //! The mesh, the client port and reading last as long as the process. Ordering lasts as long as the
 //! disk works: after a failed commit its memory may be ahead of its disk, so it is dropped,
@@ -16,18 +17,18 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tidelog_core::{Thresholds, Verifier};
-use tidelog_net::{Inbox, Mesh};
-use tidelog_protocol::{Ordering, Setup};
+use tidelog_core::{FileError, Slot, Thresholds, Verifier};
+use tidelog_net::Mesh;
+use tidelog_protocol::{Ordering, Setup, Unreadable};
 use tidelog_store::{Disk, FolderDisk, Found, Store};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
-use crate::ordering::{self, Environment, Incarnation, Outlet};
+use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
-use crate::port::{Backend, Port, connection_limit};
+use crate::port::{Attester, Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
@@ -53,16 +54,28 @@ const PORT_GRACE: Duration = Duration::from_secs(1);
 
 /// Runs the validator of the `node.toml` at `path` until SIGTERM or SIGINT. SIGHUP reloads it.
 pub fn run(path: &Path, hooks: Hooks) -> Result<(), Error> {
+    run_with_signals(|| Config::load(path)?.of_validator(), hooks)
+}
+
+/// The same for a mirror, whose log begins with the block that holds the slot `from`, if one is named.
+pub fn run_mirror(path: &Path, from: Option<Slot>, hooks: Hooks) -> Result<(), Error> {
+    run_with_signals(|| Config::load(path)?.of_mirror(from), hooks)
+}
+
+fn run_with_signals(
+    load: impl FnOnce() -> Result<Config, FileError>,
+    hooks: Hooks,
+) -> Result<(), Error> {
     let main = main_runtime()?;
     // These signals kill the process until they have handlers, so install those before the slow
     // check of the configuration.
     let entered = main.enter();
     let (reloads, stop) = (signal(SignalKind::hangup())?, stop_signal()?);
     drop(entered);
-    run_on(main, Config::load(path)?, hooks, Some(reloads), stop.map(Ok))
+    run_on(main, load()?, hooks, Some(reloads), stop.map(Ok))
 }
 
-/// Runs a validator until `stop` completes, which is polled on the validator's own runtime.
+/// Runs a validator or a mirror until `stop` completes, which is polled on the node's own runtime.
 pub fn run_until(
     config: Config,
     hooks: Hooks,
@@ -150,12 +163,7 @@ async fn serve(
     config.check_no_archive_is_left_behind(disk.clone())?;
     let (mesh, inboxes) = peers::start(config)?;
     let committee = &config.cluster.committee;
-    let board = Arc::new(StatusBoard::new(
-        config.id(),
-        &config.cluster,
-        config.file.vote_only,
-        mesh.clone(),
-    ));
+    let board = Arc::new(StatusBoard::new(config, mesh.clone()));
     let disk = board.disk.wrap(disk);
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().watch_room());
@@ -171,7 +179,10 @@ async fn serve(
         tokio::spawn(Arc::new(reloader).run(requests));
     }
     let (peers_at, clients_at) = (config.file.listen.peers, port.address());
-    tracing::info!(validator = config.id().0, cluster = %committee.id(), %peers_at, %clients_at, "starting");
+    let (validator, mirror) =
+        (config.me.seat().map(|it| it.0), config.me.is_mirror().then_some(config.me.node.0));
+    tracing::info!(validator, mirror, cluster = %committee.id(), %peers_at, %clients_at, "starting");
+    warnings::check_archive(config);
 
     let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
     let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());
@@ -187,64 +198,73 @@ async fn serve(
     if let Some(bucket) = bucket {
         tokio::spawn(warnings::probe_bucket(bucket, Arc::downgrade(&store), board.clone()));
     }
-    let opened = store.clone();
-    let pin = retry_on_disk(&board, move || payers::Stored::read(&opened), is_transient).await?;
-    tokio::spawn(Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?.run());
+    if config.me.is_mirror() {
+        config.check_first_slot(&store)?;
+        tokio::spawn(warnings::watch_payers(mesh.clone(), committee.thresholds(), board.clone()));
+        let (port, board) = (port.clone(), board.clone());
+        clients.spawn(async move { port.catch_up().map(|()| board.note_caught_up()).await });
+    } else {
+        let opened = store.clone();
+        let pin =
+            retry_on_disk(&board, move || payers::Stored::read(&opened), is_transient).await?;
+        tokio::spawn(Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?.run());
+    }
 
-    let Setup { verifier, signer, .. } = setup(config);
     let parts = reading::Setup {
-        verifier,
-        signer: Some(signer),
+        verifier: committee.clone(),
+        signer: setup(config).map(|it| it.signer),
         store: store.clone(),
         mesh: mesh.clone(),
         inbox: inboxes.bulk,
-        vote_only: config.file.vote_only,
+        vote_only: config.is_vote_only(),
     };
-    let reading =
-        running.reading.insert(reading::start(parts, |retriever| match hooks.retrieval {
-            Some(wrap) => wrap(retriever, &setup(config)),
+    let reading = running.reading.insert(reading::start(parts, |retriever| {
+        match hooks.retrieval.zip(setup(config)) {
+            Some((wrap, setup)) => wrap(retriever, &setup),
             None => Box::new(retriever),
-        })?);
+        }
+    })?);
     board.watch_stores(store.clone(), reading.reader());
-    if let Some(hand_over) = hooks.mesh {
-        hand_over(mesh.clone(), &setup(config));
+    if let Some((hand_over, setup)) = hooks.mesh.zip(setup(config)) {
+        hand_over(mesh.clone(), &setup);
     }
 
-    let long_lived = LongLived { store, board, mesh, reading, witnessing, port, clients };
-    let (mut inbox, epoch) = (inboxes.ordering, committee.epoch());
+    let long_lived = LongLived { config, store, board, mesh, reading, witnessing, port, clients };
+    let mut inbox = Inbound {
+        me: config.me.node,
+        mesh: long_lived.mesh.clone(),
+        ordering: inboxes.ordering,
+        seatless: inboxes.seatless,
+    };
     loop {
-        let setup = setup(config);
-        let (orderer, newest) =
-            match ordering::open(&long_lived.store, found, &setup, Duration::ZERO) {
-                Ok(opened) => opened,
-                Err(unreadable) => {
-                    found = long_lived.reopen(unreadable, &mut inbox).await?;
-                    continue;
-                }
-            };
+        let mut orderer = match long_lived.open(found) {
+            Ok(opened) => opened,
+            Err(unreadable) => {
+                found = long_lived.reopen(unreadable, &mut inbox).await?;
+                continue;
+            }
+        };
         long_lived.board.resume();
-        newest.into_iter().for_each(|newest| long_lived.reading.inlet().block(newest));
-        let mut orderer: Box<dyn Ordering> = Box::new(orderer);
-        if let Some(wrap) = &hooks.ordering {
+        if let Some((wrap, setup)) = hooks.ordering.as_ref().zip(setup(config)) {
             orderer = wrap(orderer, &setup);
         }
-        let incarnation =
-            running.ordering.insert(long_lived.begin(orderer, setup.verifier, epoch, inbox)?);
+        let incarnation = running.ordering.insert(long_lived.begin(orderer, inbox)?);
         let failure;
         (failure, inbox) = incarnation.ended().await.ok_or(Error::Crashed)?;
         found = long_lived.reopen(failure, &mut inbox).await?;
     }
 }
 
-fn setup(config: &Config) -> Setup {
-    Setup {
+/// What a validator's state machines are made from. A mirror has no such keys.
+fn setup(config: &Config) -> Option<Setup> {
+    Some(Setup {
         verifier: config.cluster.committee.clone(),
-        signer: config.keyring.clone(),
+        signer: config.me.keyring.clone()?,
         // The mesh and the port cannot follow into another epoch yet, so it votes for no charter.
         keychain: None,
         tuning: config.file.ordering,
         seed: rand::random(),
-    }
+    })
 }
 
 async fn open_port(
@@ -255,8 +275,10 @@ async fn open_port(
 ) -> Result<Port, Error> {
     let (address, settings, board) =
         (config.file.listen.clients, config.file.port.clone(), board.clone());
-    let connections = connection_limit(config.cluster.addresses.len())?;
-    let quota = config.cluster.committee.rules().quota(config.id());
+    let connections =
+        connection_limit(config.cluster.addresses.len() + config.cluster.mirrors.iter().count())?;
+    let rules = config.cluster.committee.rules();
+    let quota = config.me.seat().map_or(rules.default_quota, |seat| rules.quota(seat));
     let watched = board.clone();
     let overview = Arc::new(move || watched.overview());
     let status = Arc::new(move || board.status());
@@ -268,6 +290,7 @@ async fn open_port(
 
 /// What outlasts each incarnation of ordering.
 struct LongLived<'a> {
+    config: &'a Config,
     store: Arc<Store>,
     board: Arc<StatusBoard>,
     mesh: Mesh,
@@ -278,13 +301,25 @@ struct LongLived<'a> {
 }
 
 impl LongLived<'_> {
-    fn begin(
-        &self,
-        orderer: Box<dyn Ordering>,
-        verifier: Arc<dyn Verifier>,
-        epoch: u64,
-        peers: Inbox,
-    ) -> io::Result<Incarnation> {
+    /// The state machine that goes on from what was `found` on the disk. Reading is told of the newest block there.
+    fn open(&self, found: Found) -> Result<Box<dyn Ordering>, Unreadable> {
+        let (Config { cluster, me, .. }, store) = (self.config, &self.store);
+        let (machine, newest): (Box<dyn Ordering>, _) = if let Some(setup) = setup(self.config) {
+            let (orderer, newest) = ordering::open(store, found, &setup, Duration::ZERO)?;
+            (ordering::feed(Box::new(orderer), store, &setup), newest)
+        } else {
+            let (follower, newest) = ordering::follow(store, cluster.committee.clone(), me.node)?;
+            (Box::new(follower), newest)
+        };
+        newest.into_iter().for_each(|newest| self.reading.inlet().block(newest));
+        Ok(machine)
+    }
+
+    fn begin(&self, orderer: Box<dyn Ordering>, peers: Inbound) -> io::Result<Incarnation> {
+        let (me, verifier) = (&self.config.me, self.config.cluster.committee.clone());
+        let attester =
+            me.is_mirror().then(|| Arc::new(Attester::new(me.signing.clone(), &*verifier)));
+        let epoch = verifier.epoch();
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
         let (on_ordered, ordered) = watch::channel(orderer.summary().ordered);
@@ -299,7 +334,8 @@ impl LongLived<'_> {
             verifier,
             log: self.reading.reader(),
             store: store.clone(),
-            attester: None,
+            is_mirror: me.is_mirror(),
+            attester,
         });
         drop(on_its_own_threads);
         let outlet = Outlet {
@@ -318,7 +354,7 @@ impl LongLived<'_> {
 
     /// Waits until the disk works again. What peers send meanwhile is dropped: the next incarnation asks
     /// for what it needs, as after any restart.
-    async fn reopen(&self, failure: impl Display, inbox: &mut Inbox) -> Result<Found, Error> {
+    async fn reopen(&self, failure: impl Display, inbox: &mut Inbound) -> Result<Found, Error> {
         self.board.halt(&failure);
         let store = self.store.clone();
         let reopen = async {

@@ -1,4 +1,4 @@
-//! The board on which a validator's threads note how they are doing, and the [`Status`] that is
+//! The board on which a node's threads note how they are doing, and the [`Status`] that is
 //! read off it. Reading it waits for no other thread's work, so a stuck validator can still say so.
 
 use std::collections::BTreeMap;
@@ -8,16 +8,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidelog_api::{ChannelTraffic, Member, Overview, State, Status};
-use tidelog_core::{Cluster, Operator, Slot, Thresholds, ValidatorId, Verifier};
+use tidelog_core::{Cluster, Mirrors, NodeId, Operator, Slot, Thresholds, ValidatorId, Verifier};
 use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::Store;
 
 use crate::halts::Halts;
-use crate::overview;
 use crate::quota_use::QuotaUse;
 use crate::reading::Reader;
+use crate::{Config, overview};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A live peer's heartbeats are never this far apart.
@@ -45,14 +45,17 @@ pub(crate) enum ReloadOutcome {
 const RELOAD_LABELS: [&str; 3] = ["applied", "needs_restart", "refused"];
 
 pub(crate) struct StatusBoard {
-    me: ValidatorId,
+    me: NodeId,
+    /// A mirror has none.
+    seat: Option<ValidatorId>,
     thresholds: Thresholds,
     vote_only: bool,
     mesh: Mesh,
     pub quota_use: Arc<QuotaUse>,
     pub disk: DiskWatch,
     stores: OnceLock<(Arc<Store>, Reader)>,
-    operators: Mutex<Vec<Operator>>,
+    /// Who runs the validators, and the mirrors, as of the last reload.
+    listed: Mutex<(Vec<Operator>, Mirrors)>,
     notes: Mutex<Notes>,
 }
 
@@ -75,12 +78,15 @@ struct Notes {
     key_used_twice: bool,
     /// When it last began to recover although its disk had seemed whole.
     disk_was_old: Option<Instant>,
+    /// Whether it is a mirror that has yet to retrieve all that was saved before its start.
+    is_catching_up: bool,
     up_bits_per_s: u64,
     down_bits_per_s: u64,
 }
 
 impl StatusBoard {
-    pub fn new(me: ValidatorId, cluster: &Cluster, vote_only: bool, mesh: Mesh) -> Self {
+    pub fn new(config: &Config, mesh: Mesh) -> Self {
+        let Config { cluster, me, .. } = config;
         let notes = Notes {
             summary: None,
             halts: Halts::default(),
@@ -92,18 +98,20 @@ impl StatusBoard {
             voters_heard: Instant::now(),
             key_used_twice: false,
             disk_was_old: None,
+            is_catching_up: me.is_mirror(),
             up_bits_per_s: 0,
             down_bits_per_s: 0,
         };
         Self {
-            me,
+            me: me.node,
+            seat: me.seat(),
             thresholds: cluster.committee.thresholds(),
-            vote_only,
+            vote_only: config.is_vote_only(),
             mesh,
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
             disk: DiskWatch::start(),
             stores: OnceLock::new(),
-            operators: Mutex::new(cluster.operators.clone()),
+            listed: Mutex::new((cluster.operators.clone(), cluster.mirrors.clone())),
             notes: Mutex::new(notes),
         }
     }
@@ -124,8 +132,13 @@ impl StatusBoard {
         self.notes.lock().disk_was_old = Some(Instant::now());
     }
 
-    pub fn set_operators(&self, operators: Vec<Operator>) {
-        *self.operators.lock() = operators;
+    pub fn note_caught_up(&self) {
+        self.notes.lock().is_catching_up = false;
+        tracing::info!("caught up");
+    }
+
+    pub fn set_cluster(&self, cluster: &Cluster) {
+        *self.listed.lock() = (cluster.operators.clone(), cluster.mirrors.clone());
     }
 
     /// Says that the validator has stopped voting, and logs it the first time.
@@ -184,7 +197,7 @@ impl StatusBoard {
             // A validator that has halted or is recovering keeps its connections and its heartbeats.
             let voters =
                 heard.iter().rev().filter(|it| !overview::says_it_abstains(&self.mesh, it.2));
-            let voters_heard = voters.map(|it| it.0).nth(self.thresholds.q - 2);
+            let voters_heard = voters.map(|it| it.0).nth(self.peers_needed() - 1);
             let rate = |bytes: u64| (8.0 * bytes as f64 / (now - before.1).as_secs_f64()) as u64;
             let reports = self.peers().filter(|peer| self.says_key_is_used_twice(*peer)).count();
             let mut notes = self.notes.lock();
@@ -192,7 +205,7 @@ impl StatusBoard {
                 tracing::warn!("its disk works again");
             }
             notes.key_used_twice = reports > self.thresholds.f;
-            notes.quorum_heard = heard[self.thresholds.f].0;
+            notes.quorum_heard = heard[heard.len() - self.peers_needed()].0;
             notes.voters_heard =
                 voters_heard.map_or(notes.voters_heard, |at| at.max(notes.voters_heard));
             notes.up_bits_per_s = rate(traffic.bytes_sent - before.0.bytes_sent);
@@ -234,13 +247,22 @@ impl StatusBoard {
     }
 
     pub fn overview(&self) -> Overview {
-        let operators = self.operators.lock().clone();
-        let all = self.thresholds.validators().zip(operators);
-        let mut members: Vec<_> =
-            all.map(|(id, it)| overview::member(&self.mesh, id, it)).collect();
-        let Member { connected, status, .. } = &mut members[self.me.index()];
-        (*connected, *status) = (true, Some(self.status()));
-        Overview { validator: self.me.0.into(), quorum: self.thresholds.q as u32, members }
+        let (operators, mirrors) = self.listed.lock().clone();
+        let member = |id, operator| match overview::member(&self.mesh, id, operator) {
+            own if id == self.me => Member { connected: true, status: Some(self.status()), ..own },
+            peer => peer,
+        };
+        let validators = self.thresholds.validators().zip(operators);
+        Overview {
+            validator: self.me.0.into(),
+            quorum: self.thresholds.q as u32,
+            members: validators.map(|(seat, it)| member(NodeId::founder(seat), it)).collect(),
+            mirrors: mirrors
+                .iter()
+                .map(|it| member(it.node.id, it.node.operator.clone()))
+                .collect(),
+            agree: mirrors.agree().unwrap_or(0) as u32,
+        }
     }
 
     pub fn status(&self) -> Status {
@@ -249,11 +271,11 @@ impl StatusBoard {
         let peers = self.peers().filter(|peer| self.mesh.is_connected(*peer, Channel::Control));
         let peers = peers.count();
         let silence = notes.quorum_heard.elapsed();
-        let lacks_quorum = peers + 1 < self.thresholds.q || silence >= SILENCE;
+        let lacks_quorum = peers < self.peers_needed() || silence >= SILENCE;
         let bandwidth = self.mesh.bandwidth();
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < REMEMBERED);
         let is_used_twice = |id: &ValidatorId| {
-            if *id == self.me {
+            if Some(*id) == self.seat {
                 notes.key_used_twice
             } else {
                 is_recent(self.mesh.key_used_twice(*id))
@@ -266,6 +288,8 @@ impl StatusBoard {
             halts: notes.halt_count,
             validator: self.me.0.into(),
             vote_only: self.vote_only,
+            mirror: self.seat.is_none(),
+            catching_up: notes.is_catching_up,
             sent_bytes: traffic.bytes_sent,
             received_bytes: traffic.bytes_received,
             up_bits_per_s: notes.up_bits_per_s,
@@ -275,7 +299,7 @@ impl StatusBoard {
             downlink_bits_per_s: (8.0 * link.downlink) as u64,
             link_queue_ms: link.queue.as_millis() as u64,
             peers: peers as u32,
-            quorum: self.thresholds.q as u32,
+            quorum: self.peers_needed() as u32 + u32::from(self.seat.is_some()),
             channels: Channel::ALL.map(|channel| self.describe(channel)).into(),
             reloads: notes.reloads.iter().map(|(key, count)| (key.to_string(), *count)).collect(),
             quota_used_percent: self.quota_use.percent(Instant::now()),
@@ -284,13 +308,17 @@ impl StatusBoard {
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
         let halted = notes.halts.why(Instant::now());
         let mut details = Vec::from_iter(halted.map(String::from));
-        let (needed, without_voters) = (self.thresholds.q - 1, notes.voters_heard.elapsed());
+        let (needed, without_voters) = (self.peers_needed(), notes.voters_heard.elapsed());
+        let needed = match self.seat {
+            Some(_) => format!("{needed} peers that a quorum needs"),
+            None => format!("{needed} validators that a mirror needs"),
+        };
         if lacks_quorum {
             stalls.push(silence);
-            details.push(format!("it hears fewer than the {needed} peers that a quorum needs"));
+            details.push(format!("it hears fewer than the {needed}"));
         } else if without_voters >= SILENCE {
             stalls.push(without_voters);
-            details.push(format!("fewer than the {needed} peers that a quorum needs are voting"));
+            details.push(format!("fewer than the {needed} are voting"));
         }
         details.extend(self.disk.check().err().map(|hang| hang.to_string()));
         details.extend(notes.warnings.values().cloned());
@@ -308,6 +336,7 @@ impl StatusBoard {
             repairs = describe_repairs(store, &mut details);
         }
         if let Some(((summary, _), (store, reader))) = notes.summary.as_ref().zip(self.stores.get())
+            && self.seat.is_some()
         {
             // This comes first, since the pass lists what it has found before it ends.
             let is_in_first_pass = store.health().is_in_first_pass;
@@ -345,8 +374,13 @@ impl StatusBoard {
         }
     }
 
+    /// How many other validators it must hear: the rest of a quorum, or enough to prove a block to a mirror.
+    fn peers_needed(&self) -> usize {
+        if self.seat.is_some() { self.thresholds.q - 1 } else { self.thresholds.f + 1 }
+    }
+
     fn peers(&self) -> impl Iterator<Item = ValidatorId> {
-        self.thresholds.validators().filter(|id| *id != self.me)
+        self.thresholds.validators().filter(|id| Some(*id) != self.seat)
     }
 
     fn traffic(&self) -> Traffic {
@@ -362,7 +396,8 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
     status.queue_limit_bytes = summary.queue_limit_bytes as u64;
     status.accused.extend(summary.accused.iter().map(|id| u32::from(id.0)));
     status.set_state(match summary.state {
-        VotingState::Checking | VotingState::Mirroring => State::Starting,
+        VotingState::Checking => State::Starting,
+        VotingState::Mirroring => State::Mirroring,
         VotingState::Recovering { .. } => State::Recovering,
         VotingState::Voting => State::Voting,
     });
@@ -387,6 +422,7 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.retrieved = reading.retrieved.0;
     // The summary can be a moment older than what has been retrieved since.
     status.ordered = status.ordered.max(status.retrieved);
+    status.first_slot = reader.first_slot().0;
     status.lag_ms = reading.lag.as_millis() as u64;
     status.bytes_read = reading.bytes_read;
     status.useful_download_bytes = reading.useful_download_bytes;
@@ -399,6 +435,10 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.whole_log_bytes = health.log_bytes;
     status.disk_free_bytes = Some(health.free_bytes);
     status.archive_bytes = health.archived_bytes;
+    if status.first_slot > status.ordered && status.block > 0 {
+        details
+            .push(format!("it waits for the log to reach slot {}, its --from", status.first_slot));
+    }
     details.extend(health.archive_alarm);
     // A validator that has halted for it has said so already.
     details.extend(health.read_alarm.filter(|alarm| !details.contains(alarm)));

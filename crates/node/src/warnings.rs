@@ -4,15 +4,43 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use tidelog_core::Thresholds;
+use tidelog_net::Mesh;
 use tidelog_store::{Archive, Store};
 use tokio::task::spawn_blocking;
 
+use crate::Config;
 use crate::port::{Port, PortError};
 use crate::status::StatusBoard;
 
 const OBJECT: &str = "probe";
 const RETRY: Duration = Duration::from_secs(10);
-const CHECK_PORT_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Warns once if the archive will fill the disk. It is no alarm, since a slow log may take years for that.
+pub(crate) fn check_archive(config: &Config) {
+    if config.is_vote_only() && config.file.archive.bucket.is_none() {
+        tracing::warn!(
+            "it only votes, so its archive grows by its chunk of every batch, and that archive is on its \
+             own disk: set `archive.bucket`"
+        );
+    }
+}
+
+/// Has a mirror say when its payers are not those of the validators. Up to f of them may lie about theirs.
+pub(crate) async fn watch_payers(mesh: Mesh, thresholds: Thresholds, board: Arc<StatusBoard>) {
+    const WARNING: &str = "it cannot follow the log, since the validators have other payers than its \
+                           cluster file: copy their `[[payer]]` tables, and restart it";
+    let own = mesh.hello().payers;
+    loop {
+        let others = thresholds.validators().filter_map(|seat| mesh.hello_of(seat));
+        let is_odd = others.filter(|hello| hello.payers != own).count() > thresholds.f;
+        if !board.set_warning("own payers", is_odd.then(|| WARNING.into())) && is_odd {
+            tracing::error!("{WARNING}");
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
 
 /// Warns until `bucket` is this validator's and has taken an object. Its first real use may be days
 /// away, and a wrong name, prefix or credential should show while the operator is still looking.
@@ -51,6 +79,6 @@ pub(crate) async fn watch_certificate(port: Arc<Port>, board: Arc<StatusBoard>) 
 pub(crate) async fn watch_submissions(port: Arc<Port>, board: Arc<StatusBoard>) {
     loop {
         board.set_warning("submissions", port.why_submissions_wait().map(String::from));
-        tokio::time::sleep(CHECK_PORT_EVERY).await;
+        tokio::time::sleep(LOOK_EVERY).await;
     }
 }

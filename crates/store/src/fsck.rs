@@ -36,6 +36,7 @@ const FAILED_PACKS_IN_A_ROW: u32 = 5;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Inspection {
     /// Whether the safety records are there. If not, the validator will start by recovering.
+    /// A mirror needs none.
     pub records_intact: bool,
     /// The number of the newest block.
     pub newest_block: BlockNumber,
@@ -108,7 +109,7 @@ pub(crate) fn inspect(
     let (store, found) = Store::open(scratch, archive, settings)?;
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
-        records_intact: matches!(found, Found::Intact(_)),
+        records_intact: settings.me.is_mirror() || matches!(found, Found::Intact(_)),
         packs: inspector.packs()?,
         chunks: inspector.chunks()?,
         slots: store.log().len(),

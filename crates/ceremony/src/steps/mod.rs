@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -276,18 +275,8 @@ impl Founder {
         Some(log)
     }
 
-    /// The client port stays on loopback until the operator has given it TLS and tokens.
     fn listen(&self) -> Listen {
-        let at = |ip: IpAddr, address: &str| {
-            let port = address.rsplit(':').next().and_then(|port| port.parse().ok());
-            SocketAddr::from((ip, port.unwrap_or_default()))
-        };
-        let addresses = &self.members()[self.me].application.addresses;
-        let is_ipv6 = addresses.peer.parse::<SocketAddr>().is_ok_and(|it| it.is_ipv6());
-        let any = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-        let is_ipv6 = addresses.client.contains("//[::1]:");
-        let own = if is_ipv6 { Ipv6Addr::LOCALHOST.into() } else { Ipv4Addr::LOCALHOST.into() };
-        Listen { peers: at(any, &addresses.peer), clients: at(own, &addresses.client) }
+        self.members()[self.me].application.listen()
     }
 
     fn player(&self) -> Result<Player, FileError> {

@@ -1,8 +1,8 @@
-//! `tidelog dev`: a whole cluster on this machine, a process for each validator, and a gateway.
+//! `tidelog dev`: a whole cluster on this machine, a process for each validator and mirror, and a gateway.
 //!
 //! Validator I serves clients on port base + I and peers on port base + n + I, and the gateway is on
-//! base + 2n. A process that dies is left dead, so that the user can watch the others carry on. SIGHUP
-//! is passed on to them all.
+//! base + 2n. Each mirror takes the next two ports, for clients and for peers. A process that dies is left
+//! dead, so that the user can watch the others carry on. SIGHUP is passed on to them all.
 
 mod children;
 
@@ -10,12 +10,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tidelog_client::{Client, Options, State};
-use tidelog_core::{Addresses, Cluster, Payers, Rules, ValidatorId, Verifier};
+use tidelog_core::{Addresses, Cluster, Mirrors, NodeId, Payers, Rules, ValidatorId, Verifier};
 use tidelog_daemon::log::{STDERR, STDOUT};
 use tidelog_node::config::{Listen, NodeFile};
-use tidelog_node::found::{Dealt, DealtPayers, add_payers};
+use tidelog_node::found::{Dealt, DealtPayers, NODE_FILE, add_payers};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::task::spawn_blocking;
@@ -35,10 +35,13 @@ pub struct Args {
     /// How many payers, each with one account. The gateway pays as the first [default: 2]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=Payers::MAX_ACCOUNTS.into()))]
     payers: Option<u16>,
+    /// How many mirrors. With any, they serve all reads and validators only vote [default: 0]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(0..=Mirrors::MAX as i64))]
+    mirrors: Option<u16>,
     /// The folder for the cluster's files and data
     #[arg(long, default_value = ".tidelog")]
     dir: PathBuf,
-    /// The first of the ports, of which each validator takes two and the gateway one [default: 7400]
+    /// The first of the ports, of which each validator or mirror takes two and the gateway one [default: 7400]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     /// Only write the files
@@ -71,6 +74,29 @@ impl Args {
         }
     }
 
+    fn mirror_folder(&self, id: impl std::fmt::Display) -> PathBuf {
+        self.dir.join(format!("mirror-{id}"))
+    }
+
+    fn mirror(&self, id: impl std::fmt::Display) -> Child {
+        let config = self.mirror_folder(&id).join(NODE_FILE);
+        Child {
+            name: format!("mirror {id}"),
+            arguments: vec!["mirror".into(), "--config".into(), config.into()],
+            pid_file: self.dir.join(format!("mirror-{id}.pid")),
+        }
+    }
+
+    /// The mirrors that this command made. Any that were added since are run by whoever added them.
+    fn own_mirrors(&self, cluster: &Cluster) -> Vec<NodeId> {
+        cluster
+            .mirrors
+            .iter()
+            .map(|it| it.node.id)
+            .filter(|id| self.mirror_folder(id).exists())
+            .collect()
+    }
+
     fn gateway(&self, cluster: &Cluster) -> Option<Child> {
         let payer = cluster.committee.rules().payers.iter().next()?;
         let flags = [
@@ -101,6 +127,9 @@ pub async fn run(args: Args) -> Result<()> {
     if args.no_run {
         println!("{}", args.cluster_file().display());
         eprintln!("Run validator I with: {}", args.validator("I").command(&program()));
+        if !args.own_mirrors(&cluster).is_empty() {
+            eprintln!("Run mirror I with: {}", args.mirror("I").command(&program()));
+        }
         return Ok(());
     }
     let stop = tidelog_node::stop_signal()?;
@@ -117,21 +146,31 @@ pub async fn run(args: Args) -> Result<()> {
 fn create(args: &Args) -> Result<Cluster> {
     let n = args.nodes.unwrap_or(DEFAULT_NODES);
     let base = args.base_port.unwrap_or(DEFAULT_BASE_PORT);
+    let mirrors = args.mirrors.unwrap_or(0);
+    let nodes = n + mirrors;
     ensure!(
-        base.checked_add(2 * n).is_some(),
-        "{n} validators need {} ports from {base} on\nremedy: choose a lower --base-port",
-        2 * n + 1
+        base.checked_add(2 * nodes).is_some(),
+        "{nodes} nodes need {} ports from {base} on\nremedy: choose a lower --base-port",
+        2 * nodes + 1
     );
     let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
-    let listen = |id| Listen { clients: at(base + id), peers: at(base + n + id) };
-    let addresses = (0..n).map(listen).map(|listen| Addresses {
-        peer: listen.peers.to_string(),
-        client: format!("http://{}", listen.clients),
-    });
+    let listen = |id| match id < n {
+        true => Listen { clients: at(base + id), peers: at(base + n + id) },
+        false => Listen { clients: at(base + 2 * id + 1), peers: at(base + 2 * id + 2) },
+    };
+    let addresses = |id| Addresses {
+        peer: listen(id).peers.to_string(),
+        client: format!("http://{}", listen(id).clients),
+    };
     let rules = Rules { payers: create_payers(args)?, ..Rules::for_size(n.into()) };
-    let dealt = Dealt::new(addresses.collect(), rules, rand::random())?;
+    let dealt = Dealt::new((0..n).map(addresses).collect(), rules, rand::random())?
+        .with_mirrors((n..nodes).map(addresses).collect())
+        .map_err(|(problem, _)| anyhow!(problem))?;
     for id in (0..n).map(ValidatorId) {
         dealt.create_node(id, &args.folder(id), &NodeFile::new(listen(id.0)))?;
+    }
+    for id in (n..nodes).map(NodeId) {
+        dealt.create_mirror(id, &args.mirror_folder(id), &NodeFile::new(listen(id.0)))?;
     }
     dealt.write_cluster_file(&args.cluster_file())?;
     Ok(dealt.cluster)
@@ -159,13 +198,15 @@ fn reopen(args: &Args) -> Result<Cluster> {
         cluster = Cluster::load(&args.cluster_file())?;
     }
     let payers = cluster.committee.rules().payers.iter().count();
+    let mirrors = args.own_mirrors(&cluster).len();
     let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
     ensure!(
         args.nodes.is_none_or(|nodes| usize::from(nodes) == n)
             && args.payers.is_none_or(|wanted| usize::from(wanted) == payers)
+            && args.mirrors.is_none_or(|wanted| usize::from(wanted) == mirrors)
             && args.base_port.is_none_or(|port| first.ends_with(&format!(":{port}"))),
-        "{} already holds a cluster of {n} validators, the first at {first}, and {payers} payers\n\
-         remedy: leave out --nodes, --payers and --base-port to reopen it, or choose another --dir",
+        "{} already holds a cluster of {n} validators, the first at {first}, {mirrors} mirrors and {payers} payers\n\
+         remedy: leave out --nodes, --mirrors, --payers and --base-port to reopen it, or choose another --dir",
         args.dir.display()
     );
     Ok(cluster)
@@ -182,8 +223,12 @@ async fn supervise(
     for id in cluster.committee.thresholds().validators() {
         children.start(args.validator(id))?;
     }
+    let mirrors = args.own_mirrors(cluster);
+    for id in &mirrors {
+        children.start(args.mirror(id))?;
+    }
     tokio::select! {
-        voting = until_voting(cluster) => voting?,
+        ready = until_ready(cluster, &mirrors) => ready?,
         Some((Child { name, .. }, status)) = children.next_exit() => {
             bail!("{name} could not start ({status}), for the reason above")
         }
@@ -214,16 +259,22 @@ async fn supervise(
     }
 }
 
-async fn until_voting(cluster: &Cluster) -> Result<()> {
+async fn until_ready(cluster: &Cluster, mirrors: &[NodeId]) -> Result<()> {
     let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone()).collect();
-    let client = Client::new(cluster.committee.clone(), addresses, Options::default())?;
-    for id in cluster.committee.thresholds().validators() {
+    let options = Options { mirrors: cluster.mirrors.clone(), ..Options::default() };
+    let client = Client::new(cluster.committee.clone(), addresses, options)?;
+    for id in cluster
+        .committee
+        .thresholds()
+        .validators()
+        .chain(mirrors.iter().map(|id| ValidatorId(id.0)))
+    {
         // Asking only after a pause lets a validator whose port is taken fail first.
         let mut pause = Duration::from_millis(if id.0 == 0 { 300 } else { 0 });
         loop {
             tokio::time::sleep(pause).await;
             if let Ok(status) = client.status(id).await
-                && status.state() == State::Voting
+                && (status.state() == State::Voting || status.is_ready_mirror())
             {
                 break;
             }
@@ -237,6 +288,10 @@ fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {
     let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
     let (tidelog, file) = (program(), args.cluster_file());
     STDOUT.line(format_args!("{n} validators are running. The first serves clients at {first}"));
+    if let Some(first) = cluster.mirrors.iter().next() {
+        let (count, first) = (cluster.mirrors.iter().count(), &first.node.addresses.client);
+        STDOUT.line(format_args!("Reads go to the mirrors. The first of {count} is at {first}"));
+    }
     if let Some(said) = gateway_said {
         STDOUT.line(format_args!("{said}, for applications; docs/tutorial.md starts there"));
     }

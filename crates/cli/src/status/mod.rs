@@ -1,4 +1,4 @@
-//! `tidelog status`: a row for each validator, with what it reports, which cannot be verified.
+//! `tidelog status`: a row for each validator and mirror, with what it reports, which cannot be verified.
 //!
 //! A validator that does not answer this client may only be closed to it. Its row then has the figures
 //! that it next sends to one that does answer. The command fails if there is no quorum.
@@ -35,30 +35,38 @@ pub type Answer = (ValidatorId, Result<Status, Error>);
 pub async fn run(Args { access }: Args) -> Result<()> {
     let cluster = access.load()?;
     let thresholds = cluster.committee.thresholds();
-    let shown: Vec<_> =
-        thresholds.validators().filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
-    let (client, asked, others) = match access.via(&cluster, Options::default(), false).await? {
-        Some((via, client)) => (client, vec![via], Vec::new()),
-        None => {
-            let options =
-                Options { home: ValidatorId(access.node.unwrap_or(0)), ..Options::default() };
-            let others = thresholds.validators().filter(|id| !shown.contains(id)).collect();
-            (access.client_of_all(&cluster, options)?, shown.clone(), others)
-        }
-    };
-    let answers = ask(&client, asked.into_iter()).await;
+    let mirrors = cluster.mirrors.iter().map(|it| ValidatorId(it.node.id.0));
+    let nodes = thresholds.validators().chain(mirrors);
+    let shown: Vec<_> = nodes.filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
+    let (client, answers, others, is_pinned) =
+        match access.via(&cluster, Options::default(), false).await? {
+            Some((via, client)) => {
+                let answer = client.status(client.home()).await;
+                (client, vec![(via, answer)], Vec::new(), true)
+            }
+            None => {
+                let home = access.node.map(ValidatorId).unwrap_or_default();
+                let options = Options { home, ..Options::default() };
+                let others = thresholds.validators().filter(|id| !shown.contains(id)).collect();
+                let client = access.client_of_all(&cluster, options)?;
+                let answers = ask(&client, shown.iter().copied()).await;
+                (client, answers, others, false)
+            }
+        };
     let mut rows: Vec<_> = shown.into_iter().map(|id| row(&cluster, id, &answers)).collect();
     let witness = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
-    let witness =
-        witness.min_by_key(|(_, status)| std::cmp::Reverse(status.peers)).map(|(id, _)| id);
+    let witness = witness
+        .min_by_key(|(id, status)| (!thresholds.contains(*id), std::cmp::Reverse(status.peers)))
+        .map(|(id, _)| id);
     if let Some(witness) = witness.filter(|_| rows.iter().any(|row| row.status.is_err())) {
-        fill_in(&mut rows, &client, witness).await;
+        let asked_as = if is_pinned { client.home() } else { witness };
+        fill_in(&mut rows, &client, witness, asked_as).await;
     }
 
     let text = if access.json {
         json!(rows.iter().map(as_json).collect::<Vec<_>>()).to_string()
     } else {
-        table(&rows, &cluster.operators)
+        table(&rows, &cluster.operators, cluster.mirrors.agree().filter(|_| access.node.is_none()))
     };
     writeln!(io::stdout(), "{text}")?;
     match total_failure(answers) {
@@ -83,6 +91,7 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
     let status =
         own.map_or(Err("it was not asked".into()), |it| it.map_err(|error| error.to_string()));
     let statuses = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
+    let statuses = statuses.filter(|(from, _)| cluster.committee.thresholds().contains(*from));
     // A liar can understate its own lane and overstate another's, but cannot move the median far.
     let is_alone = statuses.clone().all(|(from, _)| from == id);
     let views = statuses.filter(|(from, _)| *from != id || is_alone);
@@ -90,9 +99,13 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
         views.filter_map(|(_, it)| it.quota_used_percent.get(id.index()).copied()).collect();
     views.sort_unstable();
     let quota_percent = views.get(views.len() / 2).copied();
+    let mirror = cluster.mirrors.iter().find(|it| it.node.id.0 == id.0);
     Row {
         id,
-        operator: cluster.operators[id.index()].clone(),
+        is_mirror: mirror.is_some(),
+        operator: mirror
+            .map_or_else(|| &cluster.operators[id.index()], |it| &it.node.operator)
+            .clone(),
         status,
         heard_by: None,
         quota_percent,
@@ -101,21 +114,22 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
 
 /// Puts in the rows that have no status what `witness` has heard since this began. Anything older
 /// may be from before a validator was stopped, and an operator would take it for the cue to stop the next.
-async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
+async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId, asked_as: ValidatorId) {
     let began = Instant::now();
     let mut awaited: Vec<_> = rows.iter_mut().filter(|row| row.status.is_err()).collect();
     loop {
         let waited = began.elapsed();
-        let Ok(overview) = client.overview(witness).await else { return };
+        let Ok(overview) = client.overview(asked_as).await else { return };
+        let role = overview.own_status().map_or("validator", Status::role);
         awaited.retain_mut(|row| {
-            let Some(member) = overview.members.get(row.id.index()) else { return false };
+            let Some(member) = overview.node(row.id.0.into()) else { return false };
             let news =
                 member.fresh_status().filter(|_| Duration::from_millis(member.age_ms) <= waited);
             row.heard_by = news.map(|_| witness);
             row.status = news.cloned().ok_or_else(|| {
                 let what =
                     if member.connected { "hears nothing from" } else { "has no connection to" };
-                format!("validator {witness} {what} it")
+                format!("{role} {witness} {what} it")
             });
             news.is_none() && member.fresh_status().is_some()
         });
@@ -133,6 +147,7 @@ fn as_json(row: &Row) -> serde_json::Value {
     };
     let Operator { name, contact } = &row.operator;
     object["validator"] = json!(row.id);
+    object["mirror"] = json!(row.is_mirror);
     object["name"] = json!(name);
     object["contact"] = json!(contact);
     object["heard_by"] = json!(row.heard_by);

@@ -30,7 +30,7 @@ pub async fn require(
     client: &Client,
     thresholds: Thresholds,
 ) -> Result<()> {
-    let first_hand = rows.iter().filter(|row| row.heard_by.is_none());
+    let first_hand = rows.iter().filter(|row| row.heard_by.is_none() && !row.is_mirror);
     let witnesses = first_hand.filter(|row| row.status.as_ref().is_ok_and(is_working)).count();
     let missing = (thresholds.f + 1).saturating_sub(witnesses);
     let is_proven = async || matches!(timeout(BARRIER_TIME, client.head()).await, Ok(Ok(_)));
@@ -60,7 +60,15 @@ fn is_working(status: &Status) -> bool {
 }
 
 fn require_in_rows(rows: &[Row], Thresholds { n, f, q, .. }: Thresholds) -> Result<()> {
-    let statuses = rows.iter().filter_map(|row| row.status.as_ref().ok());
+    let statuses =
+        rows.iter().filter(|row| !row.is_mirror).filter_map(|row| row.status.as_ref().ok());
+    if let [Row { id, status, is_mirror: true, .. }] = rows {
+        ensure!(
+            status.as_ref().is_ok_and(Status::is_ready_mirror),
+            "mirror {id} does not keep up with the log\nremedy: see what its row says"
+        );
+        return Ok(());
+    }
     if let [Row { id, status, .. }] = rows {
         ensure!(
             status.as_ref().is_ok_and(has_quorum),

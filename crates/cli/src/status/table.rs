@@ -1,7 +1,7 @@
 //! The table that `tidelog status` prints for people.
 
 use indicatif::DecimalBytes;
-use tidelog_client::{State, Status};
+use tidelog_client::Status;
 use tidelog_core::{Operator, ValidatorId};
 
 const HEADINGS: [&str; 12] = [
@@ -21,9 +21,10 @@ const HEADINGS: [&str; 12] = [
 
 type Cells = [String; HEADINGS.len()];
 
-/// What is known of one validator.
+/// What is known of one validator or mirror.
 pub struct Row {
     pub id: ValidatorId,
+    pub is_mirror: bool,
     pub operator: Operator,
     /// Its own account, or why there is none.
     pub status: Result<Status, String>,
@@ -33,7 +34,8 @@ pub struct Row {
     pub quota_percent: Option<u32>,
 }
 
-pub fn table(rows: &[Row], operators: &[Operator]) -> String {
+/// It ends with a warning if fewer than `agree` of the rows are those of mirrors that keep up.
+pub fn table(rows: &[Row], operators: &[Operator], agree: Option<usize>) -> String {
     let mut all = vec![HEADINGS.map(String::from)];
     all.extend(rows.iter().map(|row| cells(row, operators)));
     let width = |column: usize| all.iter().map(|row| row[column].len()).max().unwrap_or(0);
@@ -43,8 +45,16 @@ pub fn table(rows: &[Row], operators: &[Operator]) -> String {
         cells.collect::<String>().trim_end().to_owned()
     };
     let witness = rows.iter().find_map(|row| row.heard_by);
-    let footnote = witness.map(|witness| format!("* as validator {witness} last heard from it"));
-    all.iter().map(line).chain(footnote).collect::<Vec<_>>().join("\n")
+    let is_mirror = rows.iter().any(|row| Some(row.id) == witness && row.is_mirror);
+    let role = if is_mirror { "mirror" } else { "validator" };
+    let footnote = witness.map(|witness| format!("* as {role} {witness} last heard from it"));
+    let is_ready =
+        |row: &&Row| row.is_mirror && row.status.as_ref().is_ok_and(Status::is_ready_mirror);
+    let ready = rows.iter().filter(is_ready).count();
+    let warning = agree.filter(|agree| ready < *agree).map(|agree| {
+        format!("Reads by topic need {agree} mirrors, and only {ready} can be seen to keep up.")
+    });
+    all.iter().map(line).chain(footnote).chain(warning).collect::<Vec<_>>().join("\n")
 }
 
 fn cells(row: &Row, operators: &[Operator]) -> Cells {
@@ -94,8 +104,11 @@ fn notes(row: &Row, operators: &[Operator]) -> Vec<String> {
     };
     let is_at_quota = row.quota_percent.is_some_and(Status::is_at_quota);
     notes.extend(is_at_quota.then(|| "its lane is at its quota".into()));
-    let is_troubled =
-        |it: &Status| it.state() != State::Voting || it.keys_used_twice.contains(&row.id.0.into());
+    let is_troubled = |it: &Status| {
+        !it.state().is_at_work()
+            || it.is_lagging_mirror()
+            || it.keys_used_twice.contains(&row.id.0.into())
+    };
     if !row.operator.contact.is_empty()
         && (is_at_quota || row.status.as_ref().map_or(true, is_troubled))
     {
@@ -112,6 +125,8 @@ fn own_notes(status: &Status, operators: &[Operator]) -> Vec<String> {
     };
     let notes = [
         status.vote_only.then(|| "vote-only".into()),
+        status.catching_up.then(|| "catching up".into()),
+        (status.first_slot > 0).then(|| format!("its log begins at slot {}", status.first_slot)),
         (!keys_used_twice.is_empty())
             .then(|| format!("two processes use the key of {}", names(keys_used_twice))),
         status.disk_was_old.then(|| "its key has made promises that its disk did not know".into()),

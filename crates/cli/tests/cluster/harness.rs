@@ -1,4 +1,4 @@
-//! A cluster in a temporary folder, with a process for each validator.
+//! A cluster in a temporary folder, with a process for each validator and mirror.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -18,7 +18,9 @@ const PORTS: std::ops::Range<u16> = 10_000..30_000;
 const PORT_BLOCK: u16 = 50;
 
 pub struct Cluster {
+    /// By node id: the validators, and then the mirrors.
     processes: Vec<Option<Process>>,
+    validators: usize,
     folder: TempDir,
     base_port: u16,
     _claim: TcpListener,
@@ -50,14 +52,35 @@ impl Cluster {
     pub fn empty(n: usize) -> Self {
         let (claim, base_port) = std::iter::repeat_with(claim_ports).flatten().next().unwrap();
         let processes = (0..n).map(|_| None).collect();
-        Self { processes, folder: TempDir::new().unwrap(), base_port, _claim: claim }
+        Self { processes, validators: n, folder: TempDir::new().unwrap(), base_port, _claim: claim }
     }
 
     /// The files of `n` validators, none of which runs.
     pub fn created(n: usize) -> Self {
-        let cluster = Self::empty(n);
-        let (n, base_port) = (n.to_string(), cluster.base_port.to_string());
-        cluster.ok(&["dev", "--no-run", "--nodes", &n, "--base-port", &base_port]);
+        Self::created_with_mirrors(n, 0)
+    }
+
+    pub fn created_with_mirrors(n: usize, mirrors: usize) -> Self {
+        let mut cluster = Self::empty(n);
+        cluster.processes.resize_with(n + mirrors, || None);
+        let [n, mirrors, port] = [n, mirrors, cluster.base_port.into()].map(|it| it.to_string());
+        cluster.ok(&[
+            "dev",
+            "--no-run",
+            "--nodes",
+            &n,
+            "--mirrors",
+            &mirrors,
+            "--base-port",
+            &port,
+        ]);
+        cluster
+    }
+
+    /// Four validators that only vote, and so many `mirrors` that are ready. Those are the nodes from 4 on.
+    pub fn mirrored(mirrors: usize) -> Self {
+        let mut cluster = Self::created_with_mirrors(4, mirrors);
+        cluster.start_all();
         cluster
     }
 
@@ -69,18 +92,22 @@ impl Cluster {
     }
 
     pub fn start_all(&mut self) {
-        let all = 0..self.processes.len();
-        all.clone().for_each(|node| self.start(node));
-        all.for_each(|node| self.until_voting(node));
+        (0..self.processes.len()).for_each(|node| self.start(node));
+        (0..self.validators).for_each(|node| self.until_voting(node));
+        (self.validators..self.processes.len()).for_each(|node| self.until_ready(node));
     }
 
     pub fn start(&mut self, node: usize) {
-        self.start_from(node, &format!(".tidelog/node-{node}/node.toml"));
+        self.start_from(node, &self.config(node));
     }
 
     pub fn start_from(&mut self, node: usize, config: &str) {
+        self.start_with(node, &[self.role(node), "--config", config]);
+    }
+
+    pub fn start_with(&mut self, node: usize, args: &[&str]) {
         let log = File::options().create(true).append(true).open(self.log_path(node)).unwrap();
-        let mut command = self.command(&["node", "--config", config, "--stop-with-input"]);
+        let mut command = self.command(&[args, &["--stop-with-input"]].concat());
         let child = command.stdin(Stdio::piped()).stderr(log).spawn().unwrap();
         self.processes[node] = Some(Process(child));
     }
@@ -109,16 +136,16 @@ impl Cluster {
     }
 
     pub fn client_port(&self, node: usize) -> u16 {
-        self.base_port + node as u16
+        self.base_port + if node < self.validators { node } else { 2 * node + 1 } as u16
     }
 
     pub fn peer_port(&self, node: usize) -> u16 {
-        self.client_port(self.processes.len() + node)
+        self.client_port(node) + if node < self.validators { self.validators as u16 } else { 1 }
     }
 
-    /// A port that is none of the validators'.
+    /// A port that is no node's, and neither are those after it.
     pub fn spare_port(&self) -> u16 {
-        self.peer_port(self.processes.len())
+        self.peer_port(self.processes.len() - 1) + 1
     }
 
     /// Replaces `old`, which must be there, in the file `name`.
@@ -134,7 +161,16 @@ impl Cluster {
     }
 
     pub fn data(&self, node: usize) -> PathBuf {
-        self.path(&format!(".tidelog/node-{node}/data"))
+        self.path(&format!(".tidelog/{}-{node}/data", self.role(node)))
+    }
+
+    pub fn config(&self, node: usize) -> String {
+        format!(".tidelog/{}-{node}/node.toml", self.role(node))
+    }
+
+    /// The command that runs `node`, after which its folder is named too.
+    fn role(&self, node: usize) -> &'static str {
+        if node < self.validators { "node" } else { "mirror" }
     }
 
     /// All that `node` has logged, over all its starts.
@@ -214,12 +250,18 @@ impl Cluster {
         status["unrestored_slots"].as_u64().filter(|_| status["first_pass"] == false)
     }
 
+    pub fn get(&self, node: usize, path: &str) -> (u16, String) {
+        get(self.client_port(node), path)
+    }
+
     pub fn has_metric(&self, node: usize, sample: &str) -> bool {
-        let mut port = TcpStream::connect(("127.0.0.1", self.client_port(node))).unwrap();
-        port.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        let mut page = String::new();
-        port.read_to_string(&mut page).unwrap();
+        let (status, page) = self.get(node, "/metrics");
+        assert_ne!(status, 0, "node {node} does not answer");
         page.lines().any(|line| line.trim_end_matches(".0") == sample)
+    }
+
+    pub fn until_ready(&self, node: usize) {
+        until("a node is ready", || self.get(node, "/readyz").0 == 200);
     }
 
     pub fn until_voting(&self, node: usize) {
@@ -231,10 +273,21 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
             for node in 0..self.processes.len() {
-                eprintln!("validator {node} logged:\n{}", self.logged(node));
+                eprintln!("node {node} logged:\n{}", self.logged(node));
             }
         }
     }
+}
+
+/// The status and the body of the answer to a GET of `path` at `port`. The status is 0 if none came.
+pub fn get(port: u16, path: &str) -> (u16, String) {
+    let answer = || {
+        let (mut stream, mut text) = (TcpStream::connect(("127.0.0.1", port)).ok()?, String::new());
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
+        stream.read_to_string(&mut text).ok()?;
+        Some((text.split(' ').nth(1)?.parse().ok()?, text.split_once("\r\n\r\n")?.1.to_owned()))
+    };
+    answer().unwrap_or_default()
 }
 
 pub fn until(what: &str, mut holds: impl FnMut() -> bool) {

@@ -68,7 +68,7 @@ fn node_file(scenario: &Scenario, node: Node, links: &Links) -> NodeFile {
     file.limits.chunk_store_mb = limits.chunk_store_mb.unwrap_or(file.limits.chunk_store_mb);
     file.limits.whole_log_mb = limits.whole_log_mb.or(file.limits.whole_log_mb);
     if scenario.vote_only.contains(&node) {
-        file.vote_only = true;
+        file.vote_only = Some(true);
         file.limits.whole_log_mb.get_or_insert(VOTE_ONLY_LOG_MB);
     }
     file

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{self, Component, Path, PathBuf};
 
-use tidelog_core::{Cluster, ValidatorId, Verifier};
+use tidelog_core::{Cluster, NodeId, Verifier};
 use tidelog_protocol::Tuning;
 
-use super::{Archive, Limits, Listen, NodeFile};
+use super::{Archive, Limits, Listen, NodeFile, Witness};
 
 /// Smaller stores could not hold one batch of the largest size beside what is being deleted.
 const LEAST_BUDGET_MB: u64 = 16;
@@ -26,17 +26,38 @@ fn wrong(problem: impl Into<String>, remedy: impl Into<String>) -> Checked {
 pub(super) fn settings(file: &NodeFile) -> Checked {
     listen(file.listen)?;
     limits(file.limits)?;
-    if file.vote_only && file.limits.whole_log_mb.is_none() {
+    archive(&file.archive)?;
+    witness(file)?;
+    timers(file.ordering)?;
+    file.port.check(file.listen.clients)
+}
+
+/// What only a validator's file can get wrong.
+pub(super) fn validator_settings(file: &NodeFile) -> Checked {
+    if file.vote_only == Some(true) && file.limits.whole_log_mb.is_none() {
         return wrong(
             "`vote_only` is set, and `limits.whole_log_mb` is not",
             "set that too, say to 1024: after a lost disk it may have to download the log, and \
              the budget thins what it downloads",
         );
     }
-    archive(&file.archive)?;
-    witness(file)?;
-    timers(file.ordering)?;
-    file.port.check(file.listen.clients)
+    Ok(())
+}
+
+/// A mirror has no vote, so the settings about votes would mislead.
+pub(super) fn mirror_settings(file: &NodeFile) -> Checked {
+    let set = [
+        ("vote_only", file.vote_only == Some(true)),
+        ("witness", file.witness != Witness::default()),
+        ("ordering", file.ordering != Tuning::default()),
+    ];
+    match set.into_iter().find(|(_, is_set)| *is_set) {
+        Some((key, _)) => wrong(
+            format!("`{key}` is set, but `key` names a mirror's key"),
+            "take it out: a mirror does not vote",
+        ),
+        None => Ok(()),
+    }
 }
 
 fn listen(Listen { peers, clients }: Listen) -> Checked {
@@ -137,10 +158,10 @@ fn timers(Tuning { batch_interval_ms, block_interval_ms, view_timeout_ms }: Tuni
 }
 
 /// One port cannot answer for two of the validators that `me` dials.
-pub(super) fn addresses(cluster: &Cluster, me: ValidatorId) -> Checked {
+pub(super) fn addresses(cluster: &Cluster, me: NodeId) -> Checked {
     let all = cluster.committee.thresholds().validators().zip(&cluster.addresses);
     let mut seen = BTreeMap::new();
-    for (id, addresses) in all.filter(|(id, _)| *id > me) {
+    for (id, addresses) in all.filter(|(id, _)| NodeId::founder(*id) > me) {
         let remedy = "correct it here, or under `[dial]` in node.toml if it is set there";
         if let Some(earlier) = seen.insert(&addresses.peer, id) {
             return wrong(format!("validators {earlier} and {id} have the same `peer`"), remedy);

@@ -1,4 +1,4 @@
-//! `node.toml` as it is written: one validator's own settings. Relative paths in it start at the
+//! `node.toml` as it is written: one validator's or mirror's own settings. Relative paths in it start at the
 //! folder that holds it.
 
 use std::collections::BTreeMap;
@@ -17,17 +17,18 @@ use crate::port::PortConfig;
 pub struct NodeFile {
     /// The cluster file.
     pub cluster: PathBuf,
-    /// This validator's secret keys, which also tell it who it is.
+    /// This node's secret keys, which also tell it who it is.
     pub key: PathBuf,
     /// The folder for all that it stores.
     pub data: PathBuf,
     /// Whether it votes and keeps its chunks without downloading the log, and so serves no reads.
+    /// By default a validator does so once the cluster file has `agree` (rule U6).
     // Gains a member on a link thinner than the log: in one run, eight of 16 voted on 40 Mbps under a log of
-    // 60, each with 171 MB of disk for a log of 675. Off because it serves no reads, and its archive
-    // grows by its chunk of every batch. Turn it on if your link
+    // 60, each with 171 MB of disk for a log of 675. Off without mirrors, because it serves no reads, and its
+    // archive grows by its chunk of every batch. Turn it on if your link
     // cannot carry the log and your firm does not read it here. See journal/vote-only.md.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub vote_only: bool,
+    pub vote_only: Option<bool>,
     /// Its two ports.
     pub listen: Listen,
     /// By validator id, the `host:port` to dial instead of the one in the cluster file.
@@ -57,7 +58,7 @@ impl NodeFile {
             cluster: "../cluster.toml".into(),
             key: "node.key".into(),
             data: "data".into(),
-            vote_only: false,
+            vote_only: None,
             listen,
             dial: BTreeMap::new(),
             limits: Limits::default(),

@@ -1,10 +1,11 @@
-//! A validator's configuration: `node.toml`, and the cluster file and key file that it names.
+//! A node's configuration: `node.toml`, and the cluster file and key file that it names.
 //!
 //! All three are checked against each other before anything starts, and a refusal names the file,
 //! the key and the remedy.
 
 mod check;
 mod file;
+mod identity;
 mod secret;
 
 use std::collections::BTreeSet;
@@ -13,22 +14,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use file::{Archive, Limits, Listen, NodeFile, Witness};
+pub use identity::Identity;
 pub use secret::{MirrorKey, read_secret, write_secret};
-use tidelog_core::{
-    Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, Verifier, is_host_and_port,
-    read_toml,
-};
-use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings};
+use tidelog_core::{Cluster, FileError, Slot, Verifier, is_host_and_port, read_toml};
+use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings, Store};
 
-/// All that a validator needs to start, checked.
+/// All that a validator or a mirror needs to start, checked.
 pub struct Config {
     path: PathBuf,
     /// With every path anchored at the folder of `path`.
     pub(crate) file: NodeFile,
     /// With the addresses of `[dial]` in place.
     pub(crate) cluster: Cluster,
-    pub(crate) secrets: SecretKeys,
-    pub(crate) keyring: Arc<Keyring>,
+    pub(crate) me: Identity,
+    /// What a mirror's operator has given as `--from`.
+    pub(crate) from: Option<Slot>,
 }
 
 impl Config {
@@ -49,17 +49,39 @@ impl Config {
 
         let mut cluster = Cluster::load(&file.cluster)?;
         redirect(&mut cluster, &file, path)?;
-        let secrets = read_secret(&file.key)?;
-        let keyring = Keyring::new(cluster.committee.clone(), &secrets).map_err(|error| {
-            let remedy = format!("make `key` and `cluster` in {} belong together", path.display());
-            FileError::new(&file.key, error, remedy)
-        })?;
-        check::addresses(&cluster, keyring.id())
+        let me = Identity::load(&file.key, &cluster, path)?;
+        check::addresses(&cluster, me.node)
             .map_err(|(problem, remedy)| FileError::new(&file.cluster, problem, remedy))?;
-        let config =
-            Self { path: path.to_owned(), file, cluster, secrets, keyring: Arc::new(keyring) };
-        config.check_chunk_budget()?;
+        let config = Self { path: path.to_owned(), file, cluster, me, from: None };
+        let check =
+            if config.me.is_mirror() { check::mirror_settings } else { check::validator_settings };
+        check(&config.file).map_err(|(problem, remedy)| config.refuse(problem, &remedy))?;
+        if !config.me.is_mirror() {
+            config.check_chunk_budget()?;
+        }
         Ok(config)
+    }
+
+    /// Refuses a mirror's configuration.
+    pub fn of_validator(self) -> Result<Self, FileError> {
+        match self.me.is_mirror() {
+            false => Ok(self),
+            true => Err(self.refuse_role("mirror")),
+        }
+    }
+
+    /// Refuses a validator's configuration. The mirror's log is to begin with the block that holds the
+    /// slot `from`, if one is named (rule U3).
+    pub fn of_mirror(self, from: Option<Slot>) -> Result<Self, FileError> {
+        match self.me.is_mirror() {
+            true => Ok(Self { from, ..self }),
+            false => Err(self.refuse_role("node")),
+        }
+    }
+
+    fn refuse_role(&self, command: &str) -> FileError {
+        let remedy = format!("run it with `tidelog {command} --config {}`", self.path.display());
+        self.refuse(format!("its `key` is that of {}", self.me), &remedy)
     }
 
     /// Liars could fill a chunk store that is too small for the quota, and so halt the log.
@@ -80,10 +102,13 @@ impl Config {
         Err(FileError::new(&self.path, problem, remedy))
     }
 
-    /// Reads the same files again. They must still describe this validator of this cluster.
+    /// Reads the same files again. They must still describe this node of this cluster.
     pub(crate) fn load_again(&self) -> Result<Self, FileError> {
         let new = Self::load(&self.path)?;
-        if (new.cluster.committee.id(), new.id()) != (self.cluster.committee.id(), self.id()) {
+        if (new.cluster.committee.id(), &new.me.signing)
+            != (self.cluster.committee.id(), &self.me.signing)
+            || new.me.node != self.me.node
+        {
             let problem = "`cluster` and `key` now describe another validator or cluster";
             return Err(self.refuse(problem, "put back the files that it was started with"));
         }
@@ -91,35 +116,39 @@ impl Config {
     }
 
     /// The keys that differ in `new` and that a reload does not apply, each in backquotes.
-    pub(crate) fn needs_restart_for(&self, new: &Self) -> Vec<String> {
+    pub(crate) fn needs_restart_for(&self, new_config: &Self) -> Vec<String> {
         const RELOADED: [&str; 4] = ["cluster", "key", "dial", "port"];
-        let [old_file, new_file] =
-            [self, new].map(|config| toml::Table::try_from(&config.file).unwrap_or_default());
+        let [old_file, new_file] = [self, new_config]
+            .map(|config| toml::Table::try_from(&config.file).unwrap_or_default());
         let keys: BTreeSet<&str> = old_file.keys().chain(new_file.keys()).map(|it| &**it).collect();
         let changed = keys.into_iter().filter(|key| old_file.get(*key) != new_file.get(*key));
-        let (old, new) = (self.cluster.committee.rules(), new.cluster.committee.rules());
+        let (old, new) = (self.cluster.committee.rules(), new_config.cluster.committee.rules());
         let quota_changed =
             (old.default_quota, &old.lane_rates) != (new.default_quota, &new.lane_rates);
         let keys = changed.filter(|key| !RELOADED.contains(key));
         let keys = keys.chain(quota_changed.then_some("quota"));
+        let is_by_agree = self.file.vote_only == new_config.file.vote_only
+            && self.is_vote_only() != new_config.is_vote_only();
+        let keys = keys.chain(is_by_agree.then_some("agree"));
         keys.chain((old.payers != new.payers).then_some("payer"))
             .map(|key| format!("`{key}`"))
             .collect()
     }
 
-    /// The validator that the keys belong to.
-    pub fn id(&self) -> ValidatorId {
-        self.keyring.id()
+    /// The node that the keys belong to.
+    pub fn me(&self) -> &Identity {
+        &self.me
+    }
+
+    /// Whether it is a validator that does not download the log (rule U6).
+    pub fn is_vote_only(&self) -> bool {
+        !self.me.is_mirror()
+            && self.file.vote_only.unwrap_or(self.cluster.mirrors.agree().is_some())
     }
 
     /// The cluster, with each peer at the address that this validator dials.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
-    }
-
-    /// What this validator signs with.
-    pub fn keyring(&self) -> &Keyring {
-        &self.keyring
     }
 
     /// The data folder.
@@ -136,12 +165,13 @@ impl Config {
             chunk_budget: bytes(limits.chunk_store_mb),
             log_budget: limits.whole_log_mb.map(bytes),
             retention: archive.keep,
-            ..Settings::new(committee.id(), self.id(), committee.thresholds())
+            first_slot: self.from.unwrap_or_default(),
+            ..Settings::new(committee.id(), self.me.peer(), committee.thresholds())
         }
     }
 
     pub(crate) fn archive_key(&self) -> ArchiveKey {
-        ArchiveKey::derive(&self.secrets.signing, self.cluster.committee.id())
+        ArchiveKey::derive(self.me.signing.as_bytes(), self.cluster.committee.id())
     }
 
     /// The bucket if one is named, and otherwise a folder on `disk`. Nothing is asked of it yet.
@@ -177,6 +207,21 @@ impl Config {
                  and delete the folder; or take `archive.bucket` out"
             ),
         ))
+    }
+
+    /// Refuses a `--from` that is not in the block with which the log in `store` has already begun.
+    pub(crate) fn check_first_slot(&self, store: &Store) -> Result<(), FileError> {
+        let Some(from) = self.from.filter(|_| store.log().len() > Slot(0)) else { return Ok(()) };
+        let start = store.log().start();
+        // A block that is damaged must not stop the start, which repairs it.
+        let block = store.blocks().containing(start).ok().flatten();
+        if from >= start && block.is_none_or(|it| from < it.block.end_slot()) {
+            return Ok(());
+        }
+        let problem = format!("its log begins at slot {start}, which --from {from} cannot change");
+        let remedy =
+            "leave out --from to go on with that log, or give the mirror an empty data folder";
+        Err(FileError::new(self.data(), problem, remedy))
     }
 
     /// A problem with `node.toml` that shows only when it is acted on.

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use tidelog_core::FileError;
+use tidelog_store::Retention;
 
 use super::folder::{cannot_write, complete_folder, other_keys};
 use crate::config::{MirrorKey, NodeFile, read_secret, write_secret};
@@ -20,5 +21,7 @@ pub fn create_mirror(
     } else if read_secret::<MirrorKey>(&path)?.public() != key.public() {
         return Err(other_keys(&path));
     }
-    complete_folder(folder, file)
+    let mut file = file.clone();
+    file.archive.keep = Retention::Whole;
+    complete_folder(folder, &file)
 }

@@ -49,8 +49,9 @@ impl Committer {
 
     /// Carries out `step`. This waits only while too much is waiting for the disk.
     pub async fn carry_out(&self, mut step: Step) -> Result<(), Failed> {
-        self.outlet.send(mem::take(&mut step.now));
-        if step.writes.is_empty() && step.after_sync.is_empty() && step.events.is_empty() {
+        self.outlet.send(&mut step);
+        let has_messages = !step.after_sync.is_empty() || !step.to_mirrors.is_empty();
+        if step.writes.is_empty() && !has_messages && step.events.is_empty() {
             return Ok(());
         }
         // A failure closes the channel before it gives back any room, so the order of these two

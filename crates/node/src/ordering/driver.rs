@@ -9,15 +9,14 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidelog_net::pacing::Bandwidth;
-use tidelog_net::{Event, Inbox, Mesh};
-use tidelog_protocol::wire::Message;
+use tidelog_net::{Event, Mesh};
 use tidelog_protocol::{Input, Ordering, Testimony, VotingState};
 use tidelog_store::{Error, Store};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Outlet;
 use super::commit::{Committer, Failed};
-use super::outlet::channel_of;
+use super::inbound::Inbound;
 use crate::reading::Inlet;
 use crate::status::StatusBoard;
 
@@ -30,7 +29,7 @@ const SUMMARY_AGE: Duration = Duration::from_millis(50);
 pub(crate) struct Environment {
     pub store: Arc<Store>,
     pub board: Arc<StatusBoard>,
-    pub peers: Inbox,
+    pub peers: Inbound,
     pub clients: mpsc::Receiver<Input>,
     pub testimony: watch::Receiver<Option<Testimony>>,
     pub outlet: Outlet,
@@ -39,7 +38,7 @@ pub(crate) struct Environment {
 /// One incarnation of the orderer, from its start until a commit fails. Dropping this stops it, and
 /// waits for its last commit.
 pub(crate) struct Incarnation {
-    ended: oneshot::Receiver<(Error, Inbox)>,
+    ended: oneshot::Receiver<(Error, Inbound)>,
     thread: Option<thread::JoinHandle<()>>,
 }
 
@@ -82,7 +81,7 @@ pub(crate) fn begin(
 
 impl Incarnation {
     /// Waits until a commit has failed, and hands back the inbox. `None` follows a panic.
-    pub async fn ended(&mut self) -> Option<(Error, Inbox)> {
+    pub async fn ended(&mut self) -> Option<(Error, Inbound)> {
         (&mut self.ended).await.ok()
     }
 }
@@ -99,7 +98,7 @@ struct Driver {
     orderer: Box<dyn Ordering>,
     start: Instant,
     board: Arc<StatusBoard>,
-    peers: Inbox,
+    peers: Inbound,
     clients: mpsc::Receiver<Input>,
     testimony: watch::Receiver<Option<Testimony>>,
     reading: Inlet,
@@ -138,26 +137,17 @@ impl Driver {
     fn take_what_is_ready(&mut self) {
         let until = Instant::now() + LONGEST_WITHOUT_POLL;
         loop {
-            let heard = self.peers.try_recv().map(|event| self.hear(event));
+            let heard = self.peers.try_recv().map(|event| self.hear(event)).count();
             let asked = self.clients.try_recv().ok().map(|input| self.handle(input));
-            if heard.or(asked).is_none() || Instant::now() >= until {
+            if (heard == 0 && asked.is_none()) || Instant::now() >= until {
                 return;
             }
         }
     }
 
     fn hear(&mut self, event: Event) {
-        let Some(peer) = self.mesh.seat_of(event.peer()) else { return };
-        match event {
-            Event::Connected { .. } => self.handle(Input::Connected(peer)),
-            Event::Uploaded { .. } => unreachable!("only retrieval uploads"),
-            Event::Message { channel, bytes, .. } => match Message::from_wire(&bytes, self.epoch) {
-                Ok(message) if channel_of(&message) == channel => {
-                    self.handle(Input::Message { from: peer, message });
-                }
-                Ok(_) => tracing::debug!(%peer, "dropped a message that came on the wrong channel"),
-                Err(error) => tracing::debug!(%peer, "dropped a message: {error}"),
-            },
+        if let Some(input) = self.peers.input(event, self.epoch) {
+            self.handle(input);
         }
     }
 
@@ -174,7 +164,9 @@ impl Driver {
     /// fresh, returns when the next is due instead.
     fn summarise(&mut self) -> Duration {
         let now = self.start.elapsed();
-        if now < self.next_summary && self.state == VotingState::Voting {
+        if now < self.next_summary
+            && matches!(self.state, VotingState::Voting | VotingState::Mirroring)
+        {
             return self.next_summary;
         }
         let Bandwidth { uplink, downlinks, .. } = self.mesh.bandwidth();

@@ -16,12 +16,14 @@
 mod chains;
 mod commit;
 mod driver;
+mod inbound;
 mod mirroring;
 mod outlet;
 mod stored;
 
 pub use chains::{MissingBlock, find_counted, list_chain};
 pub(crate) use driver::{Environment, Incarnation, begin};
+pub(crate) use inbound::Inbound;
 pub use mirroring::{feed, follow};
 pub(crate) use outlet::Outlet;
 pub use stored::{create, note_moved, open, stage};

@@ -32,21 +32,27 @@ pub(crate) struct Outlet {
 }
 
 impl Outlet {
-    /// Sends messages that commit this validator to nothing.
-    pub(super) fn send(&self, messages: Vec<Outgoing>) {
+    /// Takes the messages out of `step` that commit this node to nothing, and sends them.
+    pub(super) fn send(&self, step: &mut Step) {
         let mut outbox = self.mesh.outbox();
-        messages.into_iter().for_each(|outgoing| post(&mut outbox, self.epoch, outgoing));
+        step.now.drain(..).for_each(|outgoing| post(&mut outbox, self.epoch, outgoing));
+        for (validator, request) in step.to_feeds.drain(..) {
+            outbox.send(validator, Channel::Control, request.to_wire(self.epoch), Urgency::Prompt);
+        }
     }
 
     /// Sends the messages and events of `steps` that had to wait for the sync. Their writes, and
     /// all earlier ones, must be durable.
     pub(super) fn release(&self, steps: impl IntoIterator<Item = Step>) {
         let mut outbox = self.mesh.outbox();
-        for Step { after_sync, events, stamp, .. } in steps {
+        for Step { after_sync, to_mirrors, events, stamp, .. } in steps {
             if stamp.is_some() {
                 self.stamps.send_replace(stamp);
             }
             after_sync.into_iter().for_each(|outgoing| post(&mut outbox, self.epoch, outgoing));
+            for (mirror, answer) in to_mirrors {
+                outbox.send(mirror, Channel::Control, answer.to_wire(self.epoch), Urgency::Prompt);
+            }
             for event in events {
                 match event {
                     Event::Block(block) => {

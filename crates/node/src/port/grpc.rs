@@ -29,7 +29,7 @@ use super::position_receipt;
 use super::read_stream::ReadStream;
 use super::rejection::Rejection;
 use super::session::Session;
-use super::shared::Shared;
+use super::shared::{Shared, require_no_lagging_mirror};
 
 /// Answers that may wait for a slow client. One of them may hold a batch.
 const ANSWERS: usize = 2;
@@ -85,7 +85,7 @@ pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
 
 async fn submit(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {
     let permit = Permit::of(request.extensions())?.require(Right::Submit)?;
-    let services = shared.services()?;
+    let services = shared.services_with_lane()?;
     if services.submissions.is_closed() {
         return Err(Rejection::away().into());
     }
@@ -115,7 +115,7 @@ async fn carry(State(shared): State<Arc<Shared>>, request: Request) -> Result<Re
     let requests = permit.messages(request.into_body());
     let (answers, mut receiver) = mpsc::channel(ANSWERS);
     tokio::spawn(carrying::serve(
-        shared.services()?,
+        shared.services_with_lane()?,
         shared.metrics.clone(),
         permit,
         requests,
@@ -131,8 +131,9 @@ async fn get_chain(
     let permit = Permit::of(request.extensions())?.for_paying();
     let asked: ChainRequest = only_message(request, &permit).await?;
     let query = asked.try_into().map_err(Rejection::from)?;
-    // Until it votes, its disk may be old or empty, and it would pass off an early end as the chain's.
-    shared.require_voting()?;
+    // Until it votes or has caught up, its disk may be old or empty, and it would pass off an early end
+    // as the chain's.
+    require_no_lagging_mirror(&shared.require_at_work()?)?;
     let page = carrying::chain(&shared.services()?, &permit, query).await?;
     Ok(respond_with(ChainPage::from(page)))
 }

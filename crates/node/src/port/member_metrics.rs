@@ -1,4 +1,4 @@
-//! The metrics about each validator, as this one sees it, itself included. They carry its name, so that an
+//! The metrics about each validator and mirror, as this one sees it, itself included. They carry its name, so that an
 //! alert can say whom to call.
 
 use std::fmt;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
-use tidelog_api::Overview;
+use tidelog_api::{Overview, Status};
 
 /// Says what the validator has heard of the others.
 pub type OverviewSource = Arc<dyn Fn() -> Overview + Send + Sync>;
@@ -22,13 +22,14 @@ impl fmt::Debug for Members {
 
 impl Collector for Members {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Overview { validator, members, .. } = (self.0)();
-        let Some(own) = members.get(validator as usize).and_then(|it| it.status.as_ref()) else {
+        let overview = (self.0)();
+        encode_mirrors(&mut encoder, &overview)?;
+        let (Some(own), members) = (overview.own_status(), &overview.members) else {
             return Ok(());
         };
         let mut family = |name, help, value: &dyn Fn(u32) -> f64| {
             let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            (0..).zip(&members).try_for_each(|(id, member)| {
+            (0..).zip(members).try_for_each(|(id, member)| {
                 let labels = [("validator", &*id.to_string()), ("name", &member.name)];
                 family.encode_family(&labels)?.encode_gauge(&value(id))
             })
@@ -49,4 +50,23 @@ impl Collector for Members {
                 .map_or(0.0, |percent| f64::from(*percent) / 100.0)
         })
     }
+}
+
+fn encode_mirrors(encoder: &mut DescriptorEncoder, overview: &Overview) -> fmt::Result {
+    let (help, mut ready) =
+        ("1 if that mirror is heard, and says that it keeps up with the log.", 0);
+    let mut family = encoder.encode_descriptor("mirror_ready", help, None, MetricType::Gauge)?;
+    for mirror in &overview.mirrors {
+        let is_ready = i64::from(mirror.fresh_status().is_some_and(Status::is_ready_mirror));
+        let labels = [("mirror", &*mirror.id.to_string()), ("name", &mirror.name)];
+        family.encode_family(&labels)?.encode_gauge(&is_ready)?;
+        ready += is_ready;
+    }
+    let totals = [
+        ("mirrors_ready", "Mirrors that it hears to keep up with the log.", ready),
+        ("mirrors_needed", "Mirrors that must agree for a read by topic.", overview.agree.into()),
+    ];
+    totals.into_iter().try_for_each(|(name, help, value)| {
+        encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    })
 }

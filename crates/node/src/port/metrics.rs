@@ -126,7 +126,9 @@ impl Collector for Snapshot {
         let status = (self.0)();
         let help = "1 for what the validator is doing, and 0 for the other states.";
         let mut states = encoder.encode_descriptor("state", help, None, MetricType::Gauge)?;
-        for state in [State::Starting, State::Voting, State::Recovering, State::Halted] {
+        for state in
+            [State::Starting, State::Voting, State::Recovering, State::Halted, State::Mirroring]
+        {
             let value = i64::from(state == status.state());
             states.encode_family(&[("state", state.name())])?.encode_gauge(&value)?;
         }
@@ -143,6 +145,13 @@ impl Collector for Snapshot {
             ),
             ("lag_seconds", "Age of the oldest batch not retrieved.", seconds(status.lag_ms)),
             ("vote_only", "1 if it does not download the log.", status.vote_only.into()),
+            ("mirror", "1 if it is a mirror.", status.mirror.into()),
+            ("first_slot", "The slot at which its log begins.", status.first_slot as f64),
+            (
+                "catching_up",
+                "1 until a mirror has all that was saved before its start.",
+                status.catching_up.into(),
+            ),
             ("stalled_seconds", "Time for which a block is overdue.", seconds(status.stalled_ms)),
             (
                 "uplink_bytes_per_second",

@@ -1,4 +1,5 @@
-//! The receipt of any position, made from this validator's own copy of the batch.
+//! The receipt of any position, made from this node's own copy of the batch. A node that will never have
+//! that copy rebuilds the one batch from its peers' chunks (rule U7).
 //!
 //! That is a page receipt, which needs order acks and no other validator's download. Only a liar's
 //! batch can have none, and then it is a compact receipt (rule P9).
@@ -17,7 +18,7 @@ use super::permit::Permit;
 use super::read_stream::PAGE_BYTES;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
-use super::storage::{entry, off_runtime, wait_until_retrieved};
+use super::storage::{off_runtime, wait_until_retrieved};
 
 /// How long the download may take, and then the proof.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,7 +37,7 @@ pub async fn receipt(
     let find = async {
         tokio::select! {
             biased;
-            retrieved = wait_until_retrieved(&services.log, slot) => retrieved,
+            reached = reach(&services, slot) => reached,
             Err(why) = require_ordered(shared, &services, slot) => Err(why),
         }
     };
@@ -44,6 +45,20 @@ pub async fn receipt(
     timeout(TIMEOUT, find).await.map_err(behind)??;
     let late = |_| Rejection::Unavailable(format!("slot {slot} could not be proven in time"));
     timeout(TIMEOUT, prove(&services, permit, position)).await.map_err(late)?
+}
+
+/// Waits until `slot` is retrieved, or only until it is ordered if this node does not download it.
+async fn reach(services: &Services, slot: Slot) -> Result<(), Rejection> {
+    if services.downloads(slot) {
+        return wait_until_retrieved(&services.log, slot).await.map(drop);
+    }
+    services
+        .ordered
+        .clone()
+        .wait_for(|end| *end > slot)
+        .await
+        .map(drop)
+        .map_err(|_| Rejection::away())
 }
 
 /// Succeeds once `slot` is known to be in the log.
@@ -68,7 +83,7 @@ async fn prove(
     let mut charge = bill.room(permit.answers(), WORKING_COPIES * MAX_BATCH_BYTES).await;
     bill.begin(PAGE_BYTES);
     let Entry { header, batch, leaf, .. } =
-        entry(&services.log, slot, permit.payer(Right::Read)).await?;
+        services.log.fetch(slot, permit.payer(Right::Read)).await?;
     charge.shrink_to(WORKING_COPIES * header.length as usize);
     // It is the disk and the coding that such a request costs, however little of the batch it gets.
     bill.add(header.length as usize);

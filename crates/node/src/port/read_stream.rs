@@ -28,7 +28,7 @@ use super::permit::Permit;
 use super::read_rate::Bill;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
-use super::storage::{require_log, retrieved, wait_until_retrieved};
+use super::storage::{retrieved, wait_until_retrieved};
 use super::topic_read::Found;
 use super::{Right, head};
 
@@ -88,7 +88,7 @@ impl ReadStream {
         request: &ReadRequest,
     ) -> Result<Self, Rejection> {
         let services = shared.services()?;
-        require_log(&services.log)?;
+        shared.require_log(&services, Slot(request.from))?;
         // Asked before the prefix is measured, since it could catch up in between.
         let behind = shared.why_not_caught_up(&services.log);
         let (prefix, barrier) = match request.current {

@@ -24,8 +24,10 @@ pub enum Rejection {
     NotFound(String),
     #[error("this path does not take that method")]
     Method,
-    #[error("this validator only votes, and does not download the log; read at another validator")]
-    VoteOnly,
+    #[error("this validator only votes, and does not download the log; read at {0}")]
+    VoteOnly(String),
+    #[error("this mirror's log begins at slot {0}; read earlier slots at another mirror")]
+    BeforeFirstSlot(Slot),
     #[error("this is a mirror, which only serves reads; submit at a validator")]
     Mirror,
     /// Nothing was done, and the same request may well succeed in a moment.
@@ -90,7 +92,7 @@ impl Rejection {
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, Code::NotFound),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
-            Self::VoteOnly | Self::Mirror => {
+            Self::VoteOnly(_) | Self::BeforeFirstSlot(_) | Self::Mirror => {
                 (StatusCode::MISDIRECTED_REQUEST, Code::FailedPrecondition)
             }
             Self::Busy(_) => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),

@@ -11,6 +11,7 @@ use super::order_proofs::OrderProofs;
 use super::permit::Client;
 use super::receipts::Receipts;
 use super::shared::{Services, Shared};
+use super::storage::wait_until_retrieved;
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
@@ -21,6 +22,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use tidelog_core::{Quota, Slot, Verifier};
 use tidelog_daemon::DiskWatch;
 use tidelog_listener::{AccessList, Listener};
@@ -28,6 +30,8 @@ use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+
+const CATCH_UP_RETRY: Duration = Duration::from_millis(200);
 
 /// One incarnation of the validator behind the port.
 pub struct Backend {
@@ -45,6 +49,8 @@ pub struct Backend {
     pub log: Reader,
     /// For the blocks, and the validator's own recent batches.
     pub store: Arc<Store>,
+    /// Whether a follower stands in for the orderer.
+    pub is_mirror: bool,
     /// Only a mirror has one.
     pub attester: Option<Arc<Attester>>,
 }
@@ -114,6 +120,19 @@ impl Port {
         self.shared.why_submissions_wait()
     }
 
+    /// Waits until the prefix holds all that was saved before this call, and so all that this node can have
+    /// served from an earlier disk. Only a barrier shows that (rule O8).
+    pub async fn catch_up(&self) {
+        let attempt = async || {
+            let services = self.shared.services()?;
+            let barrier = services.submissions.barrier(&[]).await?;
+            wait_until_retrieved(&services.log, barrier.slot).await
+        };
+        while attempt().await.is_err() {
+            tokio::time::sleep(CATCH_UP_RETRY).await;
+        }
+    }
+
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
@@ -121,8 +140,17 @@ impl Port {
 
     /// Serves from `backend` from now on. This needs a tokio runtime.
     pub fn attach(&self, backend: Backend) {
-        let Backend { inputs, events, ordered, is_cut_over, verifier, log, store, attester } =
-            backend;
+        let Backend {
+            inputs,
+            events,
+            ordered,
+            is_cut_over,
+            verifier,
+            log,
+            store,
+            is_mirror,
+            attester,
+        } = backend;
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone()));
         let order = OrderProofs { store: store.clone(), acks: acks.clone() };
@@ -148,6 +176,7 @@ impl Port {
             log,
             order,
             topics,
+            is_mirror,
             attester,
         }));
     }

@@ -33,19 +33,19 @@ pub struct Services {
     pub log: Reader,
     pub order: OrderProofs,
     pub topics: TopicIndexes,
+    pub is_mirror: bool,
     /// Only a mirror has one.
     pub attester: Option<Arc<Attester>>,
 }
 
 impl Services {
-    /// Fails at a mirror, which has no lane for what is submitted.
-    pub fn require_seat(&self) -> Result<(), Rejection> {
-        if self.attester.is_some() { Err(Rejection::Mirror) } else { Ok(()) }
+    /// Whether `slot` is, or will be, in this node's own log.
+    pub fn downloads(&self, slot: Slot) -> bool {
+        !self.log.stores().is_vote_only() && slot >= self.log.first_slot()
     }
 
     /// Whether `transaction` may be submitted as plain bytes: nobody should take its receipt for a payment's.
     pub fn check_plain(&self, transaction: &Bytes) -> Result<(), Rejection> {
-        self.require_seat()?;
         Rejection::check_unsigned(transaction, self.is_cut_over.load(Relaxed))
     }
 }
@@ -67,13 +67,37 @@ impl Shared {
         self.services.read().clone().ok_or_else(Rejection::away)
     }
 
-    /// Why this validator's prefix may be shorter than one that it has served before, if it may.
+    /// The same for a submission, which a mirror has no lane for.
+    pub fn services_with_lane(&self) -> Result<Arc<Services>, Rejection> {
+        Some(self.services()?).filter(|it| !it.is_mirror).ok_or(Rejection::Mirror)
+    }
+
+    /// Fails, and says where to read, unless this node downloads the log `from` that slot on. What a validator
+    /// that only votes has of the log is old, and would never grow.
+    pub fn require_log(&self, services: &Services, from: Slot) -> Result<(), Rejection> {
+        if services.downloads(from) {
+            return Ok(());
+        }
+        if !services.log.stores().is_vote_only() {
+            return Err(Rejection::BeforeFirstSlot(services.log.first_slot()));
+        }
+        let mirrors = Vec::from_iter((self.overview)().mirrors.into_iter().map(|it| it.name));
+        Err(Rejection::VoteOnly(match mirrors.is_empty() {
+            true => "another validator".into(),
+            false => format!("a mirror: {}", mirrors.join(", ")),
+        }))
+    }
+
+    /// Why this node's prefix may be shorter than one that it has served before, if it may.
     pub fn why_not_caught_up(&self, log: &Reader) -> Option<&'static str> {
         let status = (self.status)();
         let is_restoring =
             status.retrieved < status.ordered.min(log.stores().prefix_before_loss().0);
         match status.state() {
-            State::Voting => is_restoring.then_some("restoring what it has lost"),
+            State::Mirroring if status.catching_up => Some("catching up"),
+            State::Voting | State::Mirroring => {
+                is_restoring.then_some("restoring what it has lost")
+            }
             state => Some(state.name()),
         }
     }
@@ -86,26 +110,34 @@ impl Shared {
     pub fn readiness(&self) -> Result<(), Rejection> {
         let disk = self.disk.get().map_or(Ok(()), DiskWatch::check);
         disk.map_err(|hang| Rejection::Unavailable(hang.to_string()))?;
-        self.progress()?;
+        require_no_lagging_mirror(&self.progress()?)?;
         self.why_submissions_wait().map_or(Ok(()), |why| Err(Rejection::Unavailable(why.into())))
     }
 
-    /// Whether the validator is voting and making progress, or why not.
-    pub fn progress(&self) -> Result<(), Rejection> {
-        let status = self.require_voting()?;
+    /// The node's status if it is at work and making progress, or why it is not.
+    pub fn progress(&self) -> Result<Status, Rejection> {
+        let status = self.require_at_work()?;
         let seconds = status.stalled_ms / 1000;
         let why = || Rejection::Unavailable(format!("the log has not moved here for {seconds} s"));
-        (!status.is_stalled()).then_some(()).ok_or_else(why)
+        (!status.is_stalled()).then_some(status).ok_or_else(why)
     }
 
-    /// The validator's status if it is voting, or why it is not.
-    pub fn require_voting(&self) -> Result<Status, Rejection> {
+    /// The node's status if it is voting or mirroring, or why it is not.
+    pub fn require_at_work(&self) -> Result<Status, Rejection> {
         let status = (self.status)();
+        let role = status.role();
         let why = match status.state() {
-            State::Voting => return Ok(status),
-            state if status.detail.is_empty() => format!("this validator is {}", state.name()),
-            state => format!("this validator is {}: {}", state.name(), status.detail),
+            state if state.is_at_work() => return Ok(status),
+            state if status.detail.is_empty() => format!("this {role} is {}", state.name()),
+            state => format!("this {role} is {}: {}", state.name(), status.detail),
         };
         Err(Rejection::Unavailable(why))
     }
+}
+
+pub fn require_no_lagging_mirror(status: &Status) -> Result<(), Rejection> {
+    let Status { retrieved, ordered, .. } = status;
+    let why =
+        || format!("this mirror is catching up, and is at slot {retrieved} of {ordered} or more");
+    if status.is_lagging_mirror() { Err(Rejection::Unavailable(why())) } else { Ok(()) }
 }

@@ -52,7 +52,7 @@ impl Folder {
 
 #[test]
 fn a_validator_learns_who_it_is_from_its_keys() {
-    assert_eq!(Folder::new().load().unwrap().id(), ValidatorId(2));
+    assert_eq!(Folder::new().load().unwrap().me().seat(), Some(ValidatorId(2)));
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn a_key_file_that_its_group_can_read_is_accepted() {
     let folder = Folder::new();
     for mode in [0o440, 0o640] {
         fs::set_permissions(folder.path("node/node.key"), Permissions::from_mode(mode)).unwrap();
-        assert_eq!(folder.load().unwrap().id(), ValidatorId(2));
+        assert_eq!(folder.load().unwrap().me().seat(), Some(ValidatorId(2)));
     }
 }
 
@@ -189,7 +189,7 @@ fn files_as_windows_saves_them_give_the_same_configuration() {
             fs::write(folder.path(name), saved).unwrap();
             let config = folder.load().unwrap();
             assert_eq!(
-                (config.id(), config.data()),
+                (config.me().seat().unwrap(), config.data()),
                 (ValidatorId(2), &*folder.path("node/données"))
             );
         }

@@ -20,7 +20,7 @@ const STAND_INS: &str = r#"
 "#;
 
 /// A machine on which the program has been built, and the cluster's other files are in `.tidelog`.
-fn machine() -> Cluster {
+pub fn machine() -> Cluster {
     let cluster = Cluster::created(4);
     for folder in [
         "etc/systemd/system",
@@ -39,12 +39,12 @@ fn machine() -> Cluster {
 }
 
 /// The first block of commands after `heading`.
-fn commands<'a>(page: &'a str, heading: &str) -> &'a str {
+pub fn commands<'a>(page: &'a str, heading: &str) -> &'a str {
     let (_, rest) = page.split_once(heading).unwrap().1.split_once("```sh\n").unwrap();
     rest.split_once("```").unwrap().0
 }
 
-fn shell(cluster: &Cluster, script: &str) -> Command {
+pub fn shell(cluster: &Cluster, script: &str) -> Command {
     let root = cluster.path("").display().to_string();
     let moved = |script: String, folder: &str| {
         script.replace(&format!(" {folder}"), &format!(" {root}{}", &folder[1..]))
@@ -57,12 +57,14 @@ fn shell(cluster: &Cluster, script: &str) -> Command {
     shell
 }
 
-fn run(cluster: &Cluster, script: &str) {
-    assert!(shell(cluster, script).status().unwrap().success(), "this fails:\n{script}");
+pub fn run(cluster: &Cluster, script: &str) {
+    let output = shell(cluster, script).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "this fails:\n{script}\n{said}");
 }
 
 /// Runs what the installed `unit` starts, after the commands of `first`.
-fn start(cluster: &Cluster, unit: &str, first: &str) -> Process {
+pub fn start(cluster: &Cluster, unit: &str, first: &str) -> Process {
     let unit = fs::read_to_string(cluster.path("etc/systemd/system").join(unit)).unwrap();
     let unit = unit.replace("\\\n", "");
     let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();

@@ -3,6 +3,7 @@
 mod disks;
 mod full_disk;
 mod installing;
+mod mirrors;
 mod settings;
 
 use crate::harness::{Cluster, until};
@@ -17,7 +18,7 @@ pub fn says(page: &str, words: &str) {
 }
 
 /// Waits until `node` votes and notes nothing to restore.
-fn until_the_cue(cluster: &Cluster, node: usize) {
+pub fn until_the_cue(cluster: &Cluster, node: usize) {
     until("it gives the cue", || {
         let status = cluster.status(node);
         status["state"] == "voting" && status["unrestored_slots"] == 0

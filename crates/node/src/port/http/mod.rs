@@ -100,7 +100,8 @@ async fn livez() -> &'static str {
     "alive\n"
 }
 
-/// Whether this validator is voting, making progress and taking submissions. Needs no credentials.
+/// Whether this validator is voting, making progress and taking submissions, or this mirror keeps up
+/// with the log. Needs no credentials.
 #[utoipa::path(get, path = "/readyz", responses((status = 200, description = "It is.", body = String), Failure))]
 async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Rejection> {
     shared.readiness().map(|()| "ready\n")

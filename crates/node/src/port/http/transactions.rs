@@ -101,7 +101,7 @@ async fn save(
     transaction: Bytes,
     kind: ReceiptKind,
 ) -> Result<(Receipt, ReceiptRoom), Rejection> {
-    let services = shared.services()?;
+    let services = shared.services_with_lane()?;
     let settled = settle(shared, &services, permit, transaction.clone()).await?;
     let (slot, index) = (settled.order.slot, settled.places[0].index);
     let prove = async {

@@ -4,11 +4,15 @@
 //! a time waits for its batch, and all reads that arrive meanwhile share the next. Its nonce is the
 //! Merkle root of their challenges, which lets each reader verify that the batch is younger than
 //! its request. However many read, the lane makes no more batches than it would under load.
+//!
+//! A mirror has no lane, so its root becomes a leaf of a validator's nonce. Both trees are filled up to a
+//! power of two of leaves. They then make one tree, and a reader checks one path as always.
 
 use std::collections::HashMap;
 
 use tidelog_core::merkle::Tree;
 use tidelog_core::{Digest, Slot};
+use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{Input, Ticket};
 use tokio::sync::oneshot;
 
@@ -56,7 +60,7 @@ impl Barriers {
     pub fn issue(&mut self, ticket: Ticket) -> Input {
         let (mut challenges, replies): (Vec<_>, _) = self.waiting.drain(..).unzip();
         // A leaf of our own makes the nonce fresh even if no reader sent a challenge.
-        challenges.push(Digest(rand::random()));
+        challenges.resize(leaves(challenges.len()), Digest(rand::random()));
         let tree = Tree::new(challenges);
         let nonce = tree.root();
         self.unsealed = Some((ticket, nonce));
@@ -68,11 +72,14 @@ impl Barriers {
         self.unsealed.take_if(|(_, unsealed)| *unsealed == nonce);
     }
 
-    pub fn passed(&mut self, ticket: Ticket, slot: Slot) {
+    /// `outer` leads from the root of the barrier's tree to its batch's nonce. At a validator it is empty.
+    pub fn passed(&mut self, ticket: Ticket, outer: SharedBarrier) {
         let Some((tree, replies)) = self.finish(ticket) else { return };
-        let count = replies.len() as u32 + 1;
-        for (index, reply) in (0..).zip(replies) {
-            let _ = reply.send(Ok(Barrier { slot, index, count, path: tree.path(index as usize) }));
+        let inner = leaves(replies.len()) as u32;
+        for (place, reply) in (0..).zip(replies) {
+            let (index, count) = (outer.index * inner + place, inner << outer.path.len());
+            let path = [&tree.path(place as usize)[..], &outer.path].concat();
+            let _ = reply.send(Ok(Barrier { slot: outer.slot, index, count, path }));
         }
     }
 
@@ -86,4 +93,9 @@ impl Barriers {
         self.unsealed.take_if(|(unsealed, _)| *unsealed == ticket);
         self.issued.remove(&ticket)
     }
+}
+
+/// How many leaves the tree for so many `reads` has.
+fn leaves(reads: usize) -> usize {
+    (reads + 1).next_power_of_two()
 }

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use tidelog_api::Window;
 use tidelog_core::Digest;
+use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{Event, Input, Refusal, Ticket};
 use tidelog_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
@@ -192,8 +193,10 @@ impl Task {
                     self.tracker.saved(Arc::new(order));
                 }
             }
-            Event::BarrierShared { .. } => {}
-            Event::BarrierPassed { ticket, slot } => self.barriers.passed(ticket, slot),
+            Event::BarrierShared { ticket, barrier } => self.barriers.passed(ticket, barrier),
+            Event::BarrierPassed { ticket, slot } => {
+                self.barriers.passed(ticket, SharedBarrier { slot, index: 0, path: Vec::new() })
+            }
             Event::Block(_) | Event::Carried(..) => {}
         }
     }

@@ -24,8 +24,7 @@ async fn it_saves_and_says_what_it_is_and_readers_go_elsewhere() {
         let refused = timeout(LONG, read(&cluster.pinned(0), wish)).await.unwrap();
         assert!(matches!(refused, Err(Error::VoteOnly { .. })), "{refused:?}");
     }
-    let refused = cluster.pinned(0).receipt(saved[0]).await;
-    assert!(matches!(refused, Err(Error::VoteOnly { .. })), "{refused:?}");
+    assert_eq!(cluster.pinned(2).receipt(saved[0]).await.unwrap().transaction, log[0].1);
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let answer = http.get(format!("http://{}/v1/log", cluster.addresses[0])).send().await.unwrap();
     assert_eq!(answer.status(), 421);

@@ -1,4 +1,4 @@
-// Asks this validator for /v1/cluster once a second. What peers say is only ever shown as text.
+// Asks this validator or mirror for /v1/cluster once a second. What peers say is only ever shown as text.
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 5000;
@@ -25,18 +25,20 @@ function bytes(value) {
   return power ? `${figure(value / 1e3 ** power)} ${" kMGT"[power]}B` : `${value} B`;
 }
 
-/** A word or two for how validator `id` is doing, and its colour. `here` is this validator's status. */
+/** A word or two for how node `id` is doing, and its colour. `here` is this node's status. */
 function condition({ connected, age_ms, status }, id, here) {
   if (here.keys_used_twice.includes(id)) return ["key used twice", "bad"];
   if (here.accused.includes(id)) return ["proven liar", "bad"];
   if (!connected) return ["unreachable", "bad"];
   if (!status) return ["connecting", "wary"];
   if (age_ms >= SILENT_MS) return ["silent", "bad"];
-  if (status.state !== "voting") return [status.state, status.state === "halted" ? "bad" : "wary"];
+  if (status.state === "halted") return ["halted", "bad"];
+  if (!["voting", "mirroring"].includes(status.state)) return [status.state, "wary"];
   if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
   if (here.quota_used_percent[id] >= AT_QUOTA_PERCENT) return ["at its quota", "wary"];
   if (status.vote_only) return ["vote-only", "good"];
-  return status.lag_ms >= LAGGING_MS ? ["lagging", "wary"] : ["voting", "good"];
+  if (status.catching_up) return ["catching up", "wary"];
+  return status.lag_ms >= LAGGING_MS ? ["lagging", "wary"] : [status.state, "good"];
 }
 
 const isHeard = (member) => member.connected && member.status && member.age_ms < SILENT_MS;
@@ -47,11 +49,12 @@ function label(element, [text, tone]) {
 }
 
 class Row {
-  constructor(id) {
+  constructor(id, role) {
     this.id = id;
+    this.hasLane = role === "validator";
     this.history = [];
     this.element = $("#row").content.firstElementChild.cloneNode(true);
-    this.element.id = `validator-${id}`;
+    this.element.id = `${role}-${id}`;
     this.square = Object.assign(document.createElement("a"), { href: `#${this.element.id}` });
     $("th", this.element).textContent = this.square.textContent = id;
     $("tbody").append(this.element);
@@ -74,16 +77,16 @@ class Row {
     label($(".pill", this.element), [word, tone]);
     Object.assign(this.square, { title: `${name}: ${word}` }).dataset.tone = tone;
     Object.assign($(".name", this.element), { textContent: name, title: contact });
-    $(".quota", this.element).textContent = `${here.quota_used_percent[this.id]}%`;
+    $(".quota", this.element).textContent = this.hasLane ? `${here.quota_used_percent[this.id]}%` : "–";
     this.call = tone !== "good" && contact && [`${name}: ${word}. Call ${contact}.`, tone];
     this.element.classList.toggle("stale", !sample);
     if (!status) return;
     // A live validator is compared with the end that it knew itself, since its word is a moment old.
     const end = sample ? status.ordered : Math.max(here.ordered, status.ordered);
     const cells = {
-      height: whole(status.lane_height),
-      batches: this.rate("lane_height").toFixed(1),
-      waiting: bytes(status.queued_bytes),
+      height: this.hasLane ? whole(status.lane_height) : "–",
+      batches: this.hasLane ? this.rate("lane_height").toFixed(1) : "–",
+      waiting: this.hasLane ? bytes(status.queued_bytes) : "–",
       sent: mbps(status.up_bits_per_s),
       received: mbps(status.down_bits_per_s),
       behind: status.vote_only ? "–" : whole(Math.max(0, end - status.retrieved)),
@@ -92,6 +95,11 @@ class Row {
     };
     for (const [name, text] of Object.entries(cells)) $(`.${name}`, this.element).textContent = text;
     this.drawLink();
+  }
+
+  remove() {
+    this.element.remove();
+    this.square.remove();
   }
 
   drawLink() {
@@ -104,29 +112,43 @@ class Row {
   }
 }
 
-const rows = [];
+const rows = new Map();
 
-function show({ validator, quorum, members }) {
-  const here = members[validator].status;
-  members.forEach((member, id) => (rows[id] ??= new Row(id)).show(member, here));
-  showCalls(rows.map((row) => row.call).filter(Boolean));
+function showRow(member, role, here) {
+  if (!rows.has(member.id)) rows.set(member.id, new Row(member.id, role));
+  rows.get(member.id).show(member, here);
+}
+
+function show({ validator, quorum, members, mirrors, agree }) {
+  const nodes = new Map([...members, ...mirrors].map((node) => [node.id, node]));
+  const { name, status: here } = nodes.get(validator);
+  // A reload may have taken a mirror off the list.
+  for (const [id, row] of rows) if (!nodes.has(id) && rows.delete(id)) row.remove();
+  members.forEach((member) => showRow(member, "validator", here));
+  mirrors.forEach((mirror) => showRow(mirror, "mirror", here));
+  showCalls([...rows.values()].map((row) => row.call).filter(Boolean));
   const voting = members.filter((member) => isHeard(member) && member.status.state === "voting");
-  const own = rows[validator];
+  const own = rows.get(validator);
+  const ready = mirrors.filter((mirror) => condition(mirror, mirror.id, here)[1] === "good").length;
   const texts = {
-    viewpoint: `as ${members[validator].name}, validator ${validator}, sees it`,
+    viewpoint: `as ${name}, ${here.mirror ? "mirror" : "validator"} ${validator}, sees it`,
     voting: `${voting.length} of ${members.length}`,
     quorum: `validators vote, and ${quorum} must`,
+    mirrors: `${ready} of ${mirrors.length}`,
+    agree: agree ? `mirrors keep up, and ${agree} must` : "mirrors keep up",
     ordered: whole(here.ordered),
     pace: `slots ordered, ${own.rate("block").toFixed(1)} blocks/s`,
     reading: here.vote_only ? "vote-only" : `${mbps(8 * own.rate("bytes_read"))} Mbps`,
     lag: here.vote_only ? "–" : seconds(here.lag_ms),
   };
   for (const [id, text] of Object.entries(texts)) $(`#${id}`).textContent = text;
+  $("#mirrors").parentElement.hidden = !mirrors.length;
   const troubled = $("tbody .pill:not([data-tone=good])");
   if (voting.length < quorum) label($("#health"), ["no quorum", "bad"]);
   else if (here.stalled_ms >= STALLED_MS) label($("#health"), ["stalled", "bad"]);
+  else if (ready < agree) label($("#health"), ["too few mirrors", "bad"]);
   else label($("#health"), troubled ? ["degraded", "wary"] : ["healthy", "good"]);
-  notice(here.detail && `Validator ${validator}: ${here.detail}.`);
+  notice(here.detail && `${here.mirror ? "Mirror" : "Validator"} ${validator}: ${here.detail}.`);
   $("main").hidden = false;
 }
 
@@ -159,7 +181,7 @@ async function poll() {
     shown = answer.ok;
   } catch {
     label($("#health"), ["no answer", "bad"]);
-    notice("This validator does not answer. What is shown is the last that it said.");
+    notice("This node does not answer. What is shown is the last that it said.");
   }
   $("main").classList.toggle("stale", !shown);
   setTimeout(poll, POLL_MS);

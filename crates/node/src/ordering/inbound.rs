@@ -1,0 +1,59 @@
+//! What peers send to ordering, as inputs of its state machine.
+//!
+//! The seats of the two ends say how a message is read. So no byte from a mirror becomes a message for
+//! the orderer (rule U1).
+
+use tidelog_core::NodeId;
+use tidelog_net::{Channel, Event, Inbox, Mesh};
+use tidelog_protocol::Input;
+use tidelog_protocol::wire::{FeedAnswer, FeedRequest, Message};
+
+use super::outlet::channel_of;
+
+/// Two of the mesh's inboxes, which outlast each incarnation of ordering.
+pub(crate) struct Inbound {
+    pub me: NodeId,
+    pub mesh: Mesh,
+    pub ordering: Inbox,
+    pub seatless: Inbox,
+}
+
+impl Inbound {
+    /// Waits for the next event. Cancelling the wait loses nothing.
+    pub async fn recv(&mut self) -> Event {
+        tokio::select! {
+            event = self.ordering.recv() => event,
+            event = self.seatless.recv() => event,
+        }
+    }
+
+    /// One event of each inbox that has any, so that neither can starve the other.
+    pub(super) fn try_recv(&mut self) -> impl Iterator<Item = Event> + use<> {
+        self.ordering.try_recv().into_iter().chain(self.seatless.try_recv())
+    }
+
+    /// What `event` tells a state machine in `epoch`, if anything.
+    pub(super) fn input(&self, event: Event, epoch: u64) -> Option<Input> {
+        let (peer, seat) = (event.peer(), self.mesh.seat_of(event.peer()));
+        let (channel, bytes) = match event {
+            Event::Connected { .. } => return seat.map(Input::Connected),
+            Event::Uploaded { .. } => unreachable!("only retrieval uploads"),
+            Event::Message { channel, bytes, .. } => (channel, bytes),
+        };
+        let decoded = match (seat, self.mesh.seat_of(self.me)) {
+            (Some(from), Some(_)) => Message::from_wire(&bytes, epoch)
+                .map(|message| (channel_of(&message), Input::Message { from, message })),
+            (Some(from), None) => FeedAnswer::from_wire(&bytes, epoch)
+                .map(|answer| (Channel::Control, Input::FromFeed { from, answer })),
+            (None, Some(_)) => FeedRequest::from_wire(&bytes, epoch)
+                .map(|request| (Channel::Control, Input::FromMirror { from: peer, request })),
+            (None, None) => return None,
+        };
+        match decoded {
+            Ok((its_channel, input)) if its_channel == channel => return Some(input),
+            Ok(_) => tracing::debug!(%peer, "dropped a message that came on the wrong channel"),
+            Err(error) => tracing::debug!(%peer, "dropped a message: {error}"),
+        }
+        None
+    }
+}
