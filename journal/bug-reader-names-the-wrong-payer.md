@@ -21,6 +21,8 @@ A charter that adds payers starts an epoch, and acks already name their epoch. S
 Acks from before a cluster had payers must stay true, so a verifier tries that form second. This is safe because one of any f + 1 signers is honest, and an honest validator
 without payers has no block with a signed batch. It doubles the cost of checking such an old ack, or a false one.
 
+A library's unverified read has no acks, so its first page carries the fingerprint itself.
+
 The price is that a verifier cannot tell another list from a forged signature, so its message names both. And a client that only submits plain bytes needs the list too.
 
 ## The pin

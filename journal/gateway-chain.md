@@ -80,7 +80,16 @@ The journal is synced when a batch is signed or a key is shown, and not for each
 
 A gateway first said 404 from its index alone. An independent review deleted the newest file of `links/`, and got 404 for keys that the same gateway had called saved. A backup and a standby
 did the same. `submit --lines` asks where its known lines end, and so paid a moved line twice. Refusing only after a second of known lag left out the start, where the lag is not known yet.
-So an unknown key now costs a poll, and the reading of whatever that shows. It is one validator's word, and a 404 is still no "never". The price is that a gateway with no validator says 503.
+So an unknown key first cost a poll. But that is one validator's word, and one that lagged or lied made a standby give 404 for a saved key.
+
+| option | verdict |
+| --- | --- |
+| Poll f + 1 validators, or q | A receipt needs only one honest signer, and any n − f answers can lack that one. |
+| Take the chain over | It is exact, but a question to a standby would interrupt the writer. |
+| A barrier, and the marks of all blocks since the tip | An idle account would read days of blocks. |
+| **A barrier, and its block's table of accounts** | Chosen. The row says exactly how far to read. |
+
+Questions that wait together share one barrier. A 404 is still no "never", since another copy may have the key pending. The price is that it takes a save, and that a cluster which orders nothing gives 503.
 
 ## What is left
 

@@ -1,14 +1,14 @@
-//! The messages of `Carry` and `GetChain`, to and from the types of `tidelog-core`.
+//! The messages of `Carry` and `GetChain`, and the table of accounts, to and from the types of `tidelog-core`.
 
 use std::time::Duration;
 
 use tidelog_core::{self as core, CarryEvent, Slot};
 
 use crate::carry_response::Event;
-use crate::convert::{Malformed, account, bytes, digest, present};
+use crate::convert::{Malformed, account, bytes, digest, key_number, present};
 use crate::{
-    Advice, CarryRequest, CarryResponse, ChainPage, ChainRequest, CountedBatch, DropReason,
-    Dropped, PayerHeader,
+    Accounts, Advice, CarryRequest, CarryResponse, ChainPage, ChainRequest, ChainTip, CountedBatch,
+    DropReason, Dropped, PayerHeader,
 };
 
 /// A batch is sent in pieces of this size, so that its progress shows.
@@ -174,5 +174,31 @@ impl TryFrom<ChainPage> for Option<core::ChainPage> {
         let Some(newest) = page.newest else { return Ok(None) };
         let earlier = page.earlier.into_iter().map(read).collect::<Result<_, _>>()?;
         Ok(Some(core::ChainPage { newest: newest.try_into()?, earlier }))
+    }
+}
+
+impl From<&core::Accounts> for Accounts {
+    fn from(table: &core::Accounts) -> Self {
+        let row = |(account, tip): (core::Account, &core::ChainTip)| ChainTip {
+            account: account.0.into(),
+            key: tip.term.key.0.into(),
+            counter: tip.term.counter,
+            slot: tip.slot.0,
+            chain: bytes(&tip.chain),
+        };
+        Self { rows: table.iter().map(row).collect(), names: bytes(&table.names()) }
+    }
+}
+
+impl TryFrom<Accounts> for core::Accounts {
+    type Error = Malformed;
+
+    fn try_from(Accounts { rows, names }: Accounts) -> Result<Self, Malformed> {
+        let row = |it: ChainTip| {
+            let term = core::Term { key: key_number(it.key)?, counter: it.counter };
+            let tip = core::ChainTip { term, slot: Slot(it.slot), chain: digest(&it.chain)? };
+            Ok((account(it.account)?, tip))
+        };
+        Ok(Self::new(rows.into_iter().map(row).collect::<Result<_, Malformed>>()?, digest(&names)?))
     }
 }

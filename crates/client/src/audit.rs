@@ -11,9 +11,9 @@ use bytes::Bytes;
 use tidelog_api::{self as api, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Ack, AttestedStream, Body, ChainProof, CheckpointProof, Committee, Digest, Meaning, OrderProof,
-    PageProof, Position, ProofError, Receipt, Slot, SlotKind, SlotProof, Statement, TopicPage,
-    Verifier, verify_acks,
+    Accounts, Ack, AttestedStream, Body, ChainProof, CheckpointProof, Committee, Digest, Meaning,
+    OrderProof, PageProof, Position, ProofError, Receipt, Slot, SlotKind, SlotProof, Statement,
+    TopicPage, Verifier, verify_acks,
 };
 
 use crate::error::Lie;
@@ -141,10 +141,36 @@ impl Auditor {
 
     /// A slot that was ordered after `challenge` was drawn.
     pub fn barrier(&mut self, proof: api::BarrierProof, challenge: &[u8]) -> Result<Slot, Lie> {
+        Ok(self.barrier_order(proof, challenge)?.slot)
+    }
+
+    /// Compares the `fingerprint` of a server's payers, if it has given one, with that of the cluster file's.
+    pub fn payers(&self, fingerprint: &[u8]) -> Result<(), Lie> {
+        let own = || self.committee.membership().rules.payers.fingerprint();
+        (fingerprint.is_empty() || fingerprint == own().0).then_some(()).ok_or(Lie::OtherPayers)
+    }
+
+    /// The table of accounts after the block of such a barrier.
+    pub fn barrier_table(
+        &mut self,
+        mut proof: api::BarrierProof,
+        challenge: &[u8],
+    ) -> Result<Accounts, Lie> {
+        let table = Accounts::try_from(present(proof.accounts.take(), "table of accounts")?)?;
+        let root = self.barrier_order(proof, challenge)?.block.accounts_root;
+        let holds = root.map_or(table.is_empty(), |root| root == table.root());
+        holds.then_some(table).ok_or(ProofError::Path("table of accounts").into())
+    }
+
+    fn barrier_order(
+        &mut self,
+        proof: api::BarrierProof,
+        challenge: &[u8],
+    ) -> Result<OrderProof, Lie> {
         let order = self.order(proof.order)?;
         let (index, count, path) = (proof.index.into(), proof.count.into(), digests(&proof.path)?);
         let nonce = merkle::root_from_path(merkle::leaf(challenge), index, count, &path);
-        (nonce == Some(order.header.nonce)).then_some(order.slot).ok_or(Lie::Stale)
+        (nonce == Some(order.header.nonce)).then_some(order).ok_or(Lie::Stale)
     }
 
     fn order(&mut self, proof: Option<api::OrderProof>) -> Result<OrderProof, Lie> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelog_api::{self as api, BatchRequest, ChainRequest, present};
 use tidelog_core::{
-    Batch, BlockNumber, Body, ChainPage, ChainQuery, Committee, Counting, Digest, NodeId,
+    Account, Batch, BlockNumber, Body, ChainPage, ChainQuery, Committee, Counting, Digest, NodeId,
     OrderProof, ProofError, Slot, SlotProof, ValidatorId, Verifier, verify_acks,
 };
 
@@ -16,6 +16,7 @@ use crate::carrier::Carrier;
 use crate::connection::{Connection, Stub};
 use crate::error::Lie;
 use crate::race::first_answer;
+use crate::recent_head::fresh_table;
 use crate::sources::Plan;
 use crate::sources::Role;
 use crate::validators::{Validators, numbered};
@@ -62,6 +63,13 @@ impl Chains {
         self.validators.require_member(validator)?;
         let stub = self.validators.connections[validator.index()].transient();
         Ok(Carrier::new(validator, self.validators.committee.clone(), stub))
+    }
+
+    /// A slot below which `account` has all its batches that counted before this call. No validator can make
+    /// it too low. It takes as long as saving, and asks as many validators as it must.
+    pub async fn end(&self, account: Account) -> Result<Slot, Error> {
+        let table = fresh_table(&self.validators).await?;
+        Ok(table.get(account).map_or(Slot(0), |tip| tip.slot.next()))
     }
 
     /// Some of an account's chain. `None` is the validator's word that it knows no such batch.

@@ -142,6 +142,8 @@ pub(crate) enum Lie {
     Gap,
     #[error("it passes off an old log as current")]
     Stale,
+    #[error("the cluster file has other `[[payer]]` tables than that server's")]
+    OtherPayers,
     #[error("it has misreported a batch, and is proven faulty")]
     Misreported,
 }

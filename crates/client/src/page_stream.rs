@@ -106,6 +106,7 @@ impl PageStream {
 
     async fn accept(&mut self, mut page: api::Page) -> Result<Page, Error> {
         let source = self.source;
+        self.auditor.payers(&page.payers).map_err(|lie| lie.by(source))?;
         if self.must_be_current() {
             self.verify_barrier(&mut page).map_err(|lie| lie.by(source))?;
         }

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_api::{HeadRequest, MAX_SMALL_RESPONSE_BYTES};
-use tidelog_core::Slot;
+use tidelog_api::{BarrierProof, HeadRequest, MAX_SMALL_RESPONSE_BYTES};
+use tidelog_core::{Accounts, Slot};
 use tokio::time::Instant;
 
 use crate::Error;
 use crate::audit::Auditor;
 use crate::connection::Stub;
+use crate::error::Lie;
 use crate::race::first_answer;
 use crate::sources::Plan;
 use crate::validators::{Validators, answered, numbered};
@@ -65,13 +66,26 @@ impl Head {
 
 /// A slot after all that was saved before this call, and when its challenge was drawn.
 pub(crate) async fn fresh_head(validators: &Validators) -> Result<(Instant, Slot), Error> {
+    barrier(validators, false, Auditor::barrier).await
+}
+
+/// A table of accounts that covers all that was saved before this call.
+pub(crate) async fn fresh_table(validators: &Validators) -> Result<Accounts, Error> {
+    Ok(barrier(validators, true, Auditor::barrier_table).await?.1)
+}
+
+async fn barrier<T: Send>(
+    validators: &Validators,
+    accounts: bool,
+    verify: fn(&mut Auditor, BarrierProof, &[u8]) -> Result<T, Lie>,
+) -> Result<(Instant, T), Error> {
     let ask = |source, stub: Stub| async move {
         let (asked, challenge) = (Instant::now(), rand::random::<[u8; 32]>());
-        let request = HeadRequest { challenge: Bytes::copy_from_slice(&challenge) };
+        let request = HeadRequest { challenge: Bytes::copy_from_slice(&challenge), accounts };
         let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         let proof = answered(numbered(source), OLDEST, stub.get_head(request)).await?.into_inner();
-        let slot = Auditor::new(validators.committee.clone()).barrier(proof, &challenge);
-        Ok((asked, slot.map_err(|lie| lie.by(numbered(source)))?))
+        let answer = verify(&mut Auditor::new(validators.committee.clone()), proof, &challenge);
+        Ok((asked, answer.map_err(|lie| lie.by(numbered(source)))?))
     };
     let deadline = Some(validators.options.timeout);
     first_answer(validators, Plan { retries: true, deadline, ..validators.voters() }, ask).await

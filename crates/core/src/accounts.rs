@@ -72,6 +72,16 @@ impl Default for Accounts {
 }
 
 impl Accounts {
+    /// A table as somebody has sent it. Only its [root](Self::root) shows whether it is a block's.
+    pub fn new(rows: BTreeMap<Account, ChainTip>, names: Digest) -> Self {
+        Self { rows, names }
+    }
+
+    /// The hash of the names under which its accounts have paid.
+    pub fn names(&self) -> Digest {
+        self.names
+    }
+
     /// The row of `account`, if any of its batches has counted.
     pub fn get(&self, account: Account) -> Option<&ChainTip> {
         self.rows.get(&account)

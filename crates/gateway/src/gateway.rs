@@ -14,6 +14,7 @@ use tidelog_store::FolderDisk;
 use tokio::time::Instant;
 
 use crate::Error;
+use crate::chain_end::ChainEnd;
 use crate::driver::{Handle, Setup};
 use crate::earlier::{Earlier, Import};
 use crate::folder::{Evidence, Limits};
@@ -119,6 +120,7 @@ fn start_paying(
     let receipts =
         Receipts::new(Evidence::new(disk.clone()), committee.thresholds(), client.clone());
     let (retention, chains) = (Retention { keep: limits.keep, stolen_since }, client.chains());
+    let chain_end = ChainEnd::new(chains.clone(), signer.account());
     let (validators, seed) = (Vec::new(), Digest::ZERO);
     let driver = Handle::start(Setup {
         disk,
@@ -137,7 +139,7 @@ fn start_paying(
         runtime: tokio::runtime::Handle::current(),
         metrics: metrics.clone(),
     })?;
-    Ok(Payments { driver, receipts, import, disk: watch, metrics: metrics.clone() })
+    Ok(Payments { driver, chain_end, receipts, import, disk: watch, metrics: metrics.clone() })
 }
 
 async fn lock(folder: &Path) -> Result<FolderDisk, tidelog_store::Error> {

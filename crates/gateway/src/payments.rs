@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::Refusal;
+use crate::chain_end::ChainEnd;
 use crate::driver::{Handle, Known, Offered, Sequence, Settled, State};
 use crate::earlier::{self, Fate, Import};
 use crate::folder::Record;
@@ -32,6 +33,7 @@ const IMPORT_GROUP: usize = 16;
 #[derive(Clone)]
 pub struct Payments {
     pub driver: Handle,
+    pub chain_end: ChainEnd,
     pub receipts: Receipts,
     /// The keys of an earlier release's outbox, which the chain does not know.
     pub import: Option<Import>,
@@ -231,9 +233,10 @@ impl Payments {
         if let Some(known) = ask().await? {
             return Ok(known);
         }
-        let refusal = match timeout(READ_WAIT, self.driver.catch_up()).await {
-            Ok(read) => read.map(|()| Refusal::UnknownKey)?,
-            Err(_) => Refusal::Behind(self.driver.condition().map_err(Refusal::Halted)?.next_slot),
+        let read = async { self.driver.catch_up(self.chain_end.fresh().await?).await };
+        let refusal = match timeout(READ_WAIT, read).await {
+            Ok(Ok(())) => Refusal::UnknownKey,
+            _ => Refusal::Behind(self.driver.condition().map_err(Refusal::Halted)?.next_slot),
         };
         ask().await?.ok_or(refusal)
     }

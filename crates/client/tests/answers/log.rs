@@ -164,6 +164,7 @@ impl Log {
             ..Default::default()
         };
         let barrier = api::BarrierProof {
+            accounts: None,
             order: Some(self.order_proof(BARRIER)),
             index: 0,
             count: 1,

@@ -17,8 +17,8 @@ pub enum Message {
     Offer(Arc<Vec<Request>>, Option<Sequence>, Reply<Offered>),
     Status(KeyHash, Reply<Option<Known>>),
     Claim(Reply<()>),
-    /// Asks for the chain to be read. The reply is the folder's clock.
-    Doubt(Reply<Duration>),
+    /// Asks for the chain to be read.
+    Doubt(Reply<()>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,8 +63,6 @@ pub struct State {
     pub next_slot: Slot,
     /// For how long it has known of batches that it has not read, or as an empty folder has known nothing.
     pub behind: Duration,
-    /// By the folder's clock, when it last asked a validator for the end of the chain and has read up to there.
-    pub read_at: Option<Duration>,
 }
 
 impl State {

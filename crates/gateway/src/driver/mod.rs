@@ -29,6 +29,8 @@ use crate::{Error, Refusal};
 /// Requests that can wait for the thread.
 const MESSAGES: usize = 1024;
 const REOPEN_AFTER: Duration = Duration::from_secs(1);
+/// How soon another poll is asked for, since the last one's validator may lag or lie.
+const DOUBT_AGAIN: Duration = Duration::from_millis(100);
 
 /// The way to the thread, which ends when all clones are gone.
 #[derive(Clone)]
@@ -76,10 +78,14 @@ impl Handle {
         }
     }
 
-    /// Waits until it has read all that a validator, asked from now on, says the chain has.
-    pub async fn catch_up(&self) -> Result<(), Refusal> {
-        let asked_at = self.call(Message::Doubt).await?;
-        self.wait_for(|state| state.read_at >= Some(asked_at)).await.map(drop)
+    /// Waits until it has read the chain up to `end`, which that is known to reach.
+    pub async fn catch_up(&self, end: Slot) -> Result<(), Refusal> {
+        let has_read = |state: &State| state.next_slot >= end;
+        while !has_read(&self.condition().map_err(Refusal::Halted)?) {
+            self.call(Message::Doubt).await?;
+            _ = tokio::time::timeout(DOUBT_AGAIN, self.wait_for(has_read)).await;
+        }
+        Ok(())
     }
 
     /// Waits for a state that `is_wanted`. It fails if the folder is halted.

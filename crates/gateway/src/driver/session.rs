@@ -52,7 +52,6 @@ pub struct Session {
     opened: (Duration, Instant),
     ticked_at: Duration,
     caught_up_at: Duration,
-    read_at: Option<Duration>,
     counted_moves: u64,
     /// What this round tells callers, once it is committed.
     releases: Vec<Release>,
@@ -81,7 +80,6 @@ impl Session {
             opened: (now, Instant::now()),
             ticked_at: now,
             caught_up_at: now,
-            read_at: None,
             counted_moves: 0,
             releases: Vec::new(),
             has_shown_pending: false,
@@ -156,9 +154,8 @@ impl Session {
                 Box::new(|| drop(reply.send(Ok(()))))
             }
             Message::Doubt(reply) => {
-                let now = self.now();
-                self.payer.handle_doubt(now);
-                Box::new(move || drop(reply.send(Ok(now))))
+                self.payer.handle_doubt(self.now());
+                Box::new(|| drop(reply.send(Ok(()))))
             }
         };
         self.releases.push(release);
@@ -266,7 +263,7 @@ impl Session {
             self.folder.make_room(now)?;
         }
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
-            (self.caught_up_at, self.read_at) = (now, self.payer.polled_at());
+            self.caught_up_at = now;
         }
         let moves = self.payer.moves();
         self.metrics.moves.inc_by(moves - std::mem::replace(&mut self.counted_moves, moves));
@@ -316,7 +313,6 @@ impl Session {
             carrier: self.payer.carrier(),
             next_slot: self.payer.tip().map_or(Slot(0), |tip| tip.next_slot),
             behind: self.now() - self.caught_up_at,
-            read_at: self.read_at,
         }
     }
 }

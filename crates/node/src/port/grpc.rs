@@ -23,7 +23,7 @@ use tonic_health::ServingStatus;
 
 use super::Right;
 use super::carrying;
-use super::head::head;
+use super::head::{self, head};
 use super::permit::Permit;
 use super::position_receipt;
 use super::read_stream::ReadStream;
@@ -158,8 +158,12 @@ async fn get_batch(
 
 async fn get_head(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {
     let permit = Permit::of(request.extensions())?;
-    let HeadRequest { challenge } = only_message(request, &permit).await?;
-    let barrier = head(&*shared.services()?, &permit, &challenge).await?;
+    let HeadRequest { challenge, accounts } = only_message(request, &permit).await?;
+    let services = shared.services()?;
+    let mut barrier = head(&services, &permit, &challenge).await?;
+    if let Some(order) = barrier.order.as_ref().filter(|_| accounts) {
+        barrier.accounts = Some(head::accounts(&services, Slot(order.slot)).await?);
+    }
     Ok(respond_with(barrier))
 }
 

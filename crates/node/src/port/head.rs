@@ -1,16 +1,18 @@
-//! A fresh place in the log, from which a payer counts a payment's lifetime (rule E4).
+//! A fresh place in the log, which comes after all that was saved before it was asked for (rule O6).
 //!
 //! It is the slot of a barrier, as in a current read, but waits for no download. So a validator that
 //! lags or only votes can answer too.
 
 use std::time::Duration;
 
-use tidelog_api::BarrierProof;
+use tidelog_api::{Accounts, BarrierProof};
+use tidelog_core::Slot;
 use tokio::time::timeout;
 
 use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
+use super::storage::off_runtime;
 use super::submissions::Barrier;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,5 +39,15 @@ pub async fn prove(
         index: barrier.index,
         count: barrier.count,
         path: tidelog_api::path(&barrier.path),
+        accounts: None,
     })
+}
+
+/// The table of accounts after the block that holds `slot`.
+pub async fn accounts(services: &Services, slot: Slot) -> Result<Accounts, Rejection> {
+    let store = services.order.store.clone();
+    let block = off_runtime(move || store.blocks().containing(slot)).await?;
+    let missing =
+        || Rejection::Unavailable("this validator cannot read that block just now".into());
+    Ok((&block.ok().flatten().ok_or_else(missing)?.accounts).into())
 }

@@ -175,7 +175,10 @@ impl ReadStream {
         let prefix = self.end.filter(|_| !self.named_end);
         let retrieved = prefix.unwrap_or_else(|| retrieved(&self.services.log)).0;
         let (next, current, barrier) = (self.next.0, self.current, self.barrier.take());
-        Ok(Some((Page { next, retrieved, current, barrier, ..page }, charge)))
+        let payers =
+            (first && !self.proofs).then(|| self.services.verifier.rules().payers.fingerprint());
+        let payers = payers.iter().flat_map(|it| it.0).collect();
+        Ok(Some((Page { next, retrieved, current, barrier, payers, ..page }, charge)))
     }
 
     async fn whole_page(&mut self, wait: bool) -> Result<Option<(Page, Charge)>, Rejection> {

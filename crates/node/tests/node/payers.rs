@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use tidelog_client::{State, Status};
+use tidelog_client::{Read, State, Status};
 use tidelog_core::{Payers, Slot, ValidatorId};
 use tidelog_node::found::{DealtPayers, add_payers};
 use tidelog_node::{Config, Hooks};
@@ -118,4 +118,16 @@ async fn a_lost_pin_is_written_again_from_memory_or_learned_from_peers() {
     cluster.run(3);
     save(&cluster, 3, "learned").await;
     assert_eq!(fs::read(&pin).unwrap(), written);
+}
+
+#[tokio::test]
+async fn an_unverified_read_with_another_list_is_refused_too() {
+    let mut cluster = restarted_with([2; 4]).await;
+    save(&cluster, 1, "after").await;
+    cluster.log().await;
+    let unverified = Read { verify: false, ..Read::default() };
+    assert_eq!(read(&cluster.pinned(1), unverified).await.unwrap().len(), 2);
+    give_payers(&mut cluster, 0, 3);
+    let refusal = read(&cluster.pinned(1), unverified).await.unwrap_err().to_string();
+    assert!(refusal.contains("other `[[payer]]` tables"), "{refusal}");
 }
