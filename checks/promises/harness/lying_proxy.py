@@ -1,16 +1,11 @@
-"""A client port that passes each request on to a real one, and bends the answers.
-
-It speaks HTTP/1.1, as Python's client does, and gRPC, as the Rust library and Python's streams do.
-"""
+"""A gRPC port that passes each request on to a validator's, and bends the answers."""
 
 import asyncio
-import json
 import logging
 import random
-import re
 import threading
 from collections import Counter, defaultdict
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 
 from grpclib.client import Channel
@@ -18,8 +13,7 @@ from grpclib.const import Cardinality, Handler
 from grpclib.encoding.base import CodecBase
 from grpclib.server import Server
 
-from promises.harness.relay import pipe
-from promises.wire import call, field, fields
+from promises.wire import field, fields
 
 METHODS = ["Submit", "GetHead", "Read", "GetReceipt", "GetStatus", "GetOverview"]
 METHODS += ["Carry", "GetChain", "GetBatch"]
@@ -44,14 +38,12 @@ class LyingProxy:
     def has_told_every_lie(self) -> bool:
         """Silence is too rare to count on."""
         ways = WAYS.keys() - {"silence"}
-        return all(self.told[protocol, way] for protocol in ("http", "grpc") for way in ways)
+        return all(self.told[way] for way in ways)
 
-    async def _falsify(self, protocol: str, kind: str, answer: bytes) -> bytes:
+    async def _falsify(self, kind: str, answer: bytes) -> bytes:
         [way] = ["truth"] if self.is_honest else self.dice.choices(list(WAYS), WAYS.values())
-        self.told[protocol, way] += 1
+        self.told[way] += 1
         self.earlier[kind] = [*self.earlier[kind][-50:], answer]
-        if way == "bend" and protocol == "http":
-            return json.dumps(bend_json(json.loads(answer), self.dice)).encode()
         if way == "bend":
             return bend_message(answer, self.dice)
         if way == "replay":
@@ -63,31 +55,10 @@ class LyingProxy:
         return answer
 
     async def _serve(self):
-        # One port serves both, so gRPC is passed on to a server of its own on the next.
-        await Server([self], codec=_RawCodec()).start("127.0.0.1", self.port + 1)
-        server = await asyncio.start_server(self._connect, "127.0.0.1", self.port)
+        server = Server([self], codec=_RawCodec())
+        await server.start("127.0.0.1", self.port)
         self.is_serving.set()
-        await server.serve_forever()
-
-    async def _connect(self, source, sink):
-        with closing(sink):
-            head = await source.readuntil(b"\r\n\r\n")
-            if not head.startswith(b"PRI "):
-                return await self._answer_http(head.decode(), source, sink)
-            far_source, far_sink = await asyncio.open_connection("127.0.0.1", self.port + 1)
-            far_sink.write(head)
-            await asyncio.gather(pipe(source, far_sink), pipe(far_source, sink))
-
-    async def _answer_http(self, head: str, source, sink):
-        path, length = head.split()[1], re.search(r"(?i)content-length: (\d+)", head)
-        body = await source.readexactly(int(length[1])) if length else None
-        status, answer = await asyncio.to_thread(call, self.real_port, path, body)
-        if status == 200:
-            kind = path.partition("?")[0] + ("topic" if "topic=" in path else "")
-            answer = await self._falsify("http", kind, answer)
-        head = f"HTTP/1.1 {status or 503} -\r\nContent-Length: {len(answer)}\r\nConnection: close"
-        sink.write(f"{head}\r\n\r\n".encode() + answer)
-        await sink.drain()
+        await server.wait_closed()
 
     def __mapping__(self):
         """What grpclib asks of a service."""
@@ -108,7 +79,7 @@ class LyingProxy:
             await real.send_request()
             passing = asyncio.create_task(pass_requests())
             async for answer in real:
-                await client.send_message(await self._falsify("grpc", path, answer))
+                await client.send_message(await self._falsify(path, answer))
             await passing
 
 
@@ -135,29 +106,8 @@ def _bend_number(number: int, dice) -> int:
     return dice.choice([number + 1, max(0, number - 1), 0, 2**32 - 1, 2**64 - 1])
 
 
-def bend_json(value, dice):
-    """Changes one thing, at a random depth."""
-    if isinstance(value, dict) and value:
-        # Proofs are deep, so what has parts is chosen more often.
-        weights = [5 if isinstance(it, (dict, list)) and it else 1 for it in value.values()]
-        [key] = dice.choices(list(value), weights)
-        return value | {key: bend_json(value[key], dice)}
-    if isinstance(value, list) and value:
-        if dice.random() < 0.35:
-            return _rearrange(value, dice)
-        at = dice.randrange(len(value))
-        return [*value[:at], bend_json(value[at], dice), *value[at + 1 :]]
-    if isinstance(value, str) and value:
-        # Both are digits of hex and of base64.
-        at = dice.randrange(len(value))
-        return value[:at] + ("1" if value[at] == "0" else "0") + value[at + 1 :]
-    if isinstance(value, bool):
-        return not value
-    return _bend_number(value, dice) if isinstance(value, int) else None
-
-
 def bend_message(message: bytes, dice) -> bytes:
-    """The same for protobuf. What does not parse as a message is taken for plain bytes."""
+    """Changes one thing, at a random depth. What is no message is taken for plain bytes."""
     parts = None
     with suppress(IndexError, ValueError):
         if b"".join(field(*it) for it in fields(message)) == message:

@@ -9,12 +9,15 @@ import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from dataclasses import replace
+from functools import cache
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 
-from tidelog import Cluster
-from tidelog.servers import Servers
+from tidelog import Client, Cluster
+from tidelog.port import Port
 
 TIDELOG = os.environ.get("TIDELOG", Path(__file__).parents[3] / "target/debug/tidelog")
 PORT_BLOCK = 50
@@ -68,13 +71,28 @@ def local(created: Local) -> Local:
         created.start(node)
     # Otherwise a client of several could leave its first validator before a test gets to kill it.
     for address in created.cluster.addresses:
-        Servers([address], None, None, 120).ask("/v1/log?current=true", dict)
+        Port(address, None, None, 120).ask("/v1/log?current=true", dict)
     return created
 
 
 @pytest.fixture
 def cluster(local: Local) -> Cluster:
     return local.cluster
+
+
+def cluster_at(*addresses: str, cluster: Cluster | None = None) -> Cluster:
+    """`cluster`, or else one that runs nowhere, with its first validators at `addresses`."""
+    return replace(cluster or _stranger(), addresses=[*addresses, "", "", ""][:4])
+
+
+def client_of(*addresses: str, cluster: Cluster | None = None, timeout: float = 60) -> Client:
+    return Client(cluster_at(*addresses, cluster=cluster), range(len(addresses)), timeout=timeout)
+
+
+@cache
+def _stranger() -> Cluster:
+    with TemporaryDirectory() as folder, _claim_ports() as claim:
+        return Local(Path(folder), claim.getsockname()[1] + 1).cluster
 
 
 def _claim_ports() -> socket.socket:

@@ -1,52 +1,31 @@
 """A token goes only to its validator, and a port's certificate vouches only for that port."""
 
 import shutil
-import socket
 import ssl
 import subprocess
-import threading
-from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import replace
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from contextlib import ExitStack
 
 import pytest
-from test_vectors import CLUSTER
+from conftest import cluster_at
+from ports import denying_port
 
 from tidelog import Client, Refused
 
 NO_AUTHORITY = "-addext basicConstraints=critical,CA:FALSE"
-HTTP2_PREFACE, HEADERS_FRAME = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 1
-
-
-@contextmanager
-def denying_port(shown: list, tls: ssl.SSLContext | None = None):
-    """The address of a port that notes the token of each request."""
-
-    class Port(BaseHTTPRequestHandler):
-        def do_GET(self):
-            shown.append(self.headers["Authorization"])
-            self.send_error(401)
-
-    with HTTPServer(("127.0.0.1", 0), Port) as server:
-        if tls:
-            server.socket = tls.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield f"{'https' if tls else 'http'}://127.0.0.1:{server.server_port}"
-        server.shutdown()
 
 
 def test_only_the_first_validator_is_shown_the_token():
     shown = [[], [], []]
     with ExitStack() as ports, pytest.raises(Refused):
         addresses = [ports.enter_context(denying_port(it)) for it in shown]
-        Client(replace(CLUSTER, addresses=addresses), [2, 0, 1], token="sesame").head()
+        Client(cluster_at(*addresses), [2, 0, 1], token="sesame").head()
     assert shown == [[None], [None], ["Bearer sesame"]]
 
 
 def test_validator_0_is_not_shown_the_token_of_a_client_that_names_no_validator():
     shown = []
     with denying_port(shown) as address, pytest.raises(ValueError, match="name the validator"):
-        Client(replace(CLUSTER, addresses=[address]), token="sesame").head()
+        Client(cluster_at(address), token="sesame").head()
     assert shown == []
 
 
@@ -71,14 +50,14 @@ def test_another_firm_that_is_trusted_cannot_pose_as_a_port(tmp_path):
     tls = {node: ssl.create_default_context(cafile=it) for node, it in enumerate(trusted)}
     for served, outcome, timeout in (acme, Refused, 60), (forged, TimeoutError, 1):
         with denying_port(shown, served) as address, pytest.raises(outcome):
-            cluster = replace(CLUSTER, addresses=[address, "https://mallory.example"])
+            cluster = cluster_at(address, "https://mallory.example")
             Client(cluster, 0, token="sesame", tls=tls, timeout=timeout).head()
     assert shown == ["Bearer sesame"]
 
 
 def test_a_port_s_certificate_that_could_sign_for_others_is_not_trusted(tmp_path):
     certify(tmp_path, "mallory", "DNS:mallory.example", "-addext basicConstraints=CA:TRUE")
-    cluster = replace(CLUSTER, addresses=["https://acme.example", "https://mallory.example"])
+    cluster = cluster_at("https://acme.example", "https://mallory.example")
     with pytest.raises(ValueError, match="can sign for other validators"):
         Client(cluster, tls=ssl.create_default_context(cafile=tmp_path / "mallory.pem"))
 
@@ -92,7 +71,7 @@ def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(
     greedy, tls = greedy_beside_acme(tmp_path, in_capath)
     shown = []
     with denying_port(shown, greedy) as address:
-        cluster = replace(CLUSTER, addresses=[address, "https://mallory.example"])
+        cluster = cluster_at(address, "https://mallory.example")
         tls = tls if given == "for all" else {0: tls}
         assert_refused(lambda: Client(cluster, 0, token=token, tls=tls, timeout=1).head())
     assert not shown
@@ -101,24 +80,9 @@ def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(
 def test_nor_does_it_get_a_stream(tmp_path):
     greedy, tls = greedy_beside_acme(tmp_path, ["mallory"])
     greedy.set_alpn_protocols(["h2"])
-    received = bytearray()
-
-    def listen(server):
-        with suppress(OSError), greedy.wrap_socket(server.accept()[0], server_side=True) as link:
-            while part := link.recv(1 << 16):
-                received.extend(part)
-
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        listener = threading.Thread(target=listen, args=[server], daemon=True)
-        listener.start()
-        cluster = replace(CLUSTER, addresses=[f"https://127.0.0.1:{server.getsockname()[1]}"])
-        with pytest.raises(TimeoutError):
-            list(Client(cluster, 0, token="sesame", tls=tls, timeout=5).stream([b"x"]))
-        listener.join()
-    frames = received[len(HTTP2_PREFACE) :]
-    while frames:
-        assert frames[3] != HEADERS_FRAME
-        frames = frames[9 + int.from_bytes(frames[:3]) :]
+    with denying_port(shown := [], greedy) as address, pytest.raises(TimeoutError, match="`tls`"):
+        list(Client(cluster_at(address), 0, token="sesame", tls=tls, timeout=5).stream([b"x"]))
+    assert not shown
 
 
 def greedy_beside_acme(folder, in_capath: list[str]) -> tuple[ssl.SSLContext, ssl.SSLContext]:
@@ -153,11 +117,11 @@ def test_a_validator_s_own_context_vouches_for_it_alone(tmp_path):
     tls = {node: ssl.create_default_context(cafile=it) for node, it in enumerate(trusted)}
     at_home, elsewhere = [], []
     with denying_port(at_home, greedy) as home, denying_port(elsewhere, greedy) as other:
-        cluster = replace(CLUSTER, addresses=[home, other])
+        cluster = cluster_at(home, other)
         while not elsewhere:
             with pytest.raises(TimeoutError):
                 Client(cluster, [0, 1], token="sesame", tls=tls, timeout=2).head()
     assert not at_home and not any(elsewhere)
     with denying_port(at_home, acme) as home, pytest.raises(Refused):
-        Client(replace(CLUSTER, addresses=[home]), 0, token="sesame", tls=tls[0]).head()
+        Client(cluster_at(home), 0, token="sesame", tls=tls[0]).head()
     assert at_home == ["Bearer sesame"]

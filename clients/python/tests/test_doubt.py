@@ -7,44 +7,59 @@ from hashlib import sha256
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
-from test_hostile_ports import OK, client, port
+from conftest import client_of
+from grpclib import GRPCError, Status
+from ports import denying_port, grpc_port, http_port
+from test_hostile_ports import NO_PROOF, WINDOW
 from test_proxies import once, page
 
 from tidelog import Client, Expired, Gateway, Refused
 
 UNKNOWN = "outcome is unknown.* 401 "
-CALLS = [lambda it: client(it).submit(b"x"), lambda it: Gateway(it).pay("invoice", b"x")]
 
 
 def problem(status: int) -> list[bytes]:
     return page(status, "application/problem+json")
 
 
-@pytest.mark.parametrize("call", CALLS)
 @pytest.mark.parametrize("first", [[], page(502), page(503), problem(504)])
-def test_a_denial_after_an_attempt_with_no_verdict_leaves_the_outcome_unknown(call, first):
-    with once(first, problem(401)) as server, pytest.raises(TimeoutError, match=UNKNOWN):
-        call(server)
+def test_a_denial_after_an_attempt_with_no_verdict_leaves_the_outcome_unknown(first):
+    with once(first, problem(401)) as gateway, pytest.raises(TimeoutError, match=UNKNOWN):
+        Gateway(gateway).pay("invoice", b"x")
+
+
+def test_so_does_that_of_a_validator_which_has_taken_the_transaction():
+    async def take_and_deny(call):
+        await call.send_message(WINDOW)
+        await call.recv_message()
+        raise GRPCError(Status.UNAUTHENTICATED)
+
+    with grpc_port(take_and_deny) as port, pytest.raises(TimeoutError, match=UNKNOWN):
+        client_of(port).submit(b"x")
 
 
 def test_so_does_one_beside_a_validator_that_took_it_and_lied():
+    async def take_and_lie(call):
+        await call.send_message(WINDOW)
+        await call.recv_message()
+        await call.send_message(NO_PROOF)
+
     with (
-        port(lambda _: problem(401)) as home,
-        port(lambda _: [OK, b"{}"]) as liar,
+        denying_port([]) as home,
+        grpc_port(take_and_lie) as liar,
         pytest.raises(TimeoutError, match=UNKNOWN),
     ):
-        client(home, liar).submit(b"x")
+        client_of(home, liar, timeout=5).submit(b"x")
 
 
-@pytest.mark.parametrize("call", CALLS)
-def test_a_denial_of_the_first_attempt_is_a_refusal(call):
-    with port(lambda _: problem(401)) as server, pytest.raises(Refused):
-        call(server)
+def test_a_denial_of_the_first_attempt_is_a_refusal():
+    with http_port(lambda _: problem(401)) as gateway, pytest.raises(Refused):
+        Gateway(gateway).pay("invoice", b"x")
 
 
 def test_so_is_that_of_a_read():
-    with once([], problem(401)) as server, pytest.raises(Refused):
-        client(server).head()
+    with once([], problem(401)) as gateway, pytest.raises(Refused):
+        Gateway(gateway).status("invoice")
 
 
 @pytest.mark.parametrize(("status", "error"), [(410, Expired), (422, Refused)])

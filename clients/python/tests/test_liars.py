@@ -1,16 +1,13 @@
 """What a lying validator can send, beyond false proofs."""
 
-import threading
-import time
+import tracemalloc
 from base64 import b64decode, b64encode
 from contextlib import suppress
-from dataclasses import replace
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from test_vectors import CLUSTER, READ, RECEIPT, VECTORS
 
-from tidelog import Client, Unproven, verify
+from tidelog import Unproven, verify
 from tidelog.reads import Slots
 
 
@@ -48,45 +45,16 @@ def test_a_mended_batch_has_its_header_s_length():
         Slots(CLUSTER).entries(1, {**READ, "body": body})
 
 
-def submit_to_liar(status: int, parts: list[bytes], *, pause=0.0, lost=0, timeout=60.0):
-    """Submits to a validator that answers once, with `parts`, and hangs up `lost` bytes early."""
-
-    class Liar(BaseHTTPRequestHandler):
-        def do_POST(self):
-            self.rfile.read(int(self.headers["Content-Length"]))
-            self.send_response(status)
-            self.send_header("Retry-After", "9" * 5000)
-            self.send_header("Content-Length", str(sum(map(len, parts)) + lost))
-            self.end_headers()
-            with suppress(OSError):
-                for part in parts:
-                    self.wfile.write(part)
-                    time.sleep(pause)
-
-    with HTTPServer(("127.0.0.1", 0), Liar) as server:
-        threading.Thread(target=server.handle_request, daemon=True).start()
-        cluster = replace(CLUSTER, addresses=[f"http://127.0.0.1:{server.server_port}"])
-        Client(cluster, timeout=timeout).submit(b"pay alice 10")
-
-
 def test_json_that_is_nested_without_end_proves_nothing():
     with pytest.raises(Unproven):
-        submit_to_liar(200, [b"[" * 1_000_000])
+        verify(CLUSTER, b"[" * 1_000_000)
 
 
-@pytest.mark.parametrize("status", [200, 400])
-def test_an_answer_is_not_read_beyond_the_longest_honest_one(status):
-    with pytest.raises(Unproven, match="too long"):
-        submit_to_liar(status, [bytes(1 << 20)] * 100)
-
-
-def test_neither_a_trickle_nor_a_long_pause_outlasts_the_timeout():
-    with pytest.raises(TimeoutError):
-        submit_to_liar(200, [b" "] * 100, pause=0.05, timeout=0.5)
-    with pytest.raises(TimeoutError):
-        submit_to_liar(503, [], timeout=0.5)
-
-
-def test_an_answer_that_is_cut_short_is_no_lie():
-    with pytest.raises(TimeoutError):
-        submit_to_liar(200, [b"{"], lost=1, timeout=0.5)
+def test_json_of_many_empty_parts_takes_little_more_than_its_length():
+    bomb = b"[" + b"[]," * 3_000_000 + b"[]]"
+    tracemalloc.start()
+    with pytest.raises(Unproven):
+        verify(CLUSTER, bomb)
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak < 4 * len(bomb)

@@ -1,10 +1,11 @@
 """Submitting and reading over HTTP, at real validators."""
 
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from itertools import takewhile
 
 import pytest
+from conftest import client_of, cluster_at
+from ports import hung_port
 
 from tidelog import Client, Refused, Unproven, verify
 
@@ -45,7 +46,7 @@ def test_a_follower_waits_at_the_end_for_what_comes_next(cluster):
 
 
 def test_a_validator_of_another_cluster_is_not_believed(cluster):
-    client = Client(replace(cluster, id=bytes(32)))
+    client = Client(cluster_at(*cluster.addresses))
     with pytest.raises(Unproven):
         client.submit(b"pay mallory 10")
     with pytest.raises(Unproven):
@@ -68,3 +69,17 @@ def test_a_follower_goes_on_at_its_next_validator_with_no_gap_or_repeat(local):
     local.kill(0)
     second = Client(local.cluster, 2).submit(b"second").entry
     assert next(log) == second
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda it: it.submit(b"\xfftidekey\0\0\1k\0"),
+        lambda it: it.receipt(0, -1),
+        lambda it: next(it.follow(-1)),
+        lambda it: next(it.entries(topic="t" * 65)),
+    ],
+)
+def test_what_no_validator_would_take_is_refused_at_once(call):
+    with hung_port() as port, pytest.raises(Refused, match="400"):
+        call(client_of(port))

@@ -10,7 +10,7 @@ import pytest
 from test_vectors import alterations
 
 from tidelog import Cluster, Refused, UnknownPayer, Unproven, verify, verify_payment
-from tidelog.entries import all_entries, signed_entries
+from tidelog.entries import counted
 from tidelog.envelopes import Envelope
 from tidelog.hashing import digest
 from tidelog.kinds import COUNTED, LEGACY, PLAIN, STALE, kind_in
@@ -32,10 +32,6 @@ def proof_of(slot, chain=VECTORS["chain"]):
 
 
 LOG = [Slots(CLUSTER).held(slot, proof_of(slot)) for slot in range(len(SLOTS))]
-
-
-def scan_of(log):
-    return lambda first, until: iter([log[first:until]])
 
 
 def lines(entries):
@@ -113,24 +109,24 @@ def test_a_cancellation_has_a_receipt_and_is_no_payment(receipt):
 
 
 def test_a_reader_gets_each_signed_payment_once_and_the_rest_only_if_it_asks():
-    signed = lines(signed_entries(CLUSTER, scan_of(LOG), 1))
+    signed = lines(counted(CLUSTER, LOG[1:]))
     assert signed == [(4, 0, "acme", "invoice-1"), (6, 1, "bolt", "b")]
     # The unsigned payment in slot 0 comes before its validity.
     plain = [(slot, 2, None, None) for slot in (0, 1, 4)]
-    assert lines(all_entries(CLUSTER, scan_of(LOG), 0)) == sorted(signed + plain)
+    assert lines(counted(CLUSTER, LOG, unsigned=True)) == sorted(signed + plain)
     with pytest.raises(Refused, match="unsigned=True"):
-        next(signed_entries(CLUSTER, scan_of(LOG), 0))
+        next(counted(CLUSTER, LOG))
     with pytest.raises(UnknownPayer):
-        next(signed_entries(replace(CLUSTER, payers={}), scan_of(LOG), 1))
+        next(counted(replace(CLUSTER, payers={}), LOG[1:]))
 
 
 @pytest.mark.parametrize("published", VECTORS["topic_pages"], ids=lambda it: repr(it["topic"]))
 def test_a_topic_has_the_payments_of_the_whole_log_and_no_altered_page_holds(published):
     topic = published["topic"].encode()
     slots = topic_page(CLUSTER, 0, topic, published["page"])
-    paid = [it for it in all_entries(CLUSTER, scan_of(LOG), 0) if it.payment]
+    paid = [it for it in counted(CLUSTER, LOG, unsigned=True) if it.payment]
     listed = [it for it in paid if topic in (it.payment.topics or [b""])]
-    assert [*all_entries(CLUSTER, scan_of(slots), 0)] == listed
+    assert [*counted(CLUSTER, slots, unsigned=True)] == listed
     for altered in alterations(published["page"]):
         with suppress(Unproven), untrusted():
             # The size and the place of an index with no leaves are not hashed.

@@ -1,140 +1,71 @@
-"""Who gets how much time for an answer that is slow. The clock and the ports are simulated."""
+"""Validators that hang cost a call little, and an answer that is still arriving is waited for."""
 
-from collections import Counter
-from math import inf
-from types import SimpleNamespace
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from conftest import client_of
+from ports import hung_port, saying, thin_link
 
-from tidelog import servers
-from tidelog.exchange import StillArriving
-
-F = 1
-TIMEOUT = 60
-SLOW_SECONDS = 10 * TIMEOUT
+from tidelog import Client
 
 
-def slow(_turn, seconds):
-    """A thin link and a liar that trickles look alike."""
-    if seconds < SLOW_SECONDS:
-        raise StillArriving
-    return 200
+def saved_at_0(cluster, transaction):
+    saved = Client(cluster).submit(transaction)
+    assert saved.entry in Client(cluster).follow(saved.slot)
+    return saved
 
 
-def arriving(needed):
-    def port(_turn, seconds):
-        if seconds < needed:
-            raise StillArriving
-        return 200
-
-    return port
-
-
-def beginning_after(needed):
-    def port(_turn, seconds):
-        if seconds < needed:
-            raise TimeoutError
-        return 200
-
-    return port
+def test_a_call_gets_past_f_validators_that_hang(cluster):
+    saved = saved_at_0(cluster, b"first")
+    calls = [
+        lambda it: it.receipt(saved.slot, saved.index).entry == saved.entry,
+        lambda it: next(it.follow(saved.slot)) == saved.entry,
+        lambda it: it.head() > saved.slot,
+        lambda it: it.submit(b"second").slot > saved.slot,
+    ]
+    with hung_port() as a, hung_port() as b, hung_port() as c, ThreadPoolExecutor(4) as pool:
+        ports = a, b, c, cluster.addresses[0]
+        assert all(pool.map(lambda it: it(client_of(*ports, cluster=cluster, timeout=20)), calls))
 
 
-sound, hung = beginning_after(0), beginning_after(inf)
+def test_an_answer_that_takes_many_timeouts_arrives_beside_a_spare_that_hangs_or_is_behind(cluster):
+    saved = saved_at_0(cluster, bytes(range(250)) * 2000)
+
+    def receipt(spare):
+        client = client_of(thin, spare, cluster=cluster, timeout=5)
+        return client.receipt(saved.slot, saved.index).entry
+
+    def page(spare):
+        return next(client_of(thin, spare, cluster=cluster, timeout=5).follow(saved.slot))
+
+    # Each answer takes 25 s or more.
+    with (
+        thin_link(cluster.addresses[0], 20_000) as thin,
+        hung_port() as hung,
+        saying(b"") as behind,
+        ThreadPoolExecutor(3) as pool,
+    ):
+        calls = [pool.submit(*it) for it in [(receipt, hung), (page, hung), (page, behind)]]
+        assert [it.result() == saved.entry for it in calls] == [True] * 3
 
 
-def down(_turn, _seconds):
-    raise ConnectionRefusedError
+@pytest.mark.parametrize("count", [1, 4])
+def test_a_call_ends_if_all_hang(count):
+    with hung_port() as hung:
+        client = client_of(*[hung] * count, timeout=0.3)
+        for call in client.head, lambda: client.receipt(0, 0), lambda: client.submit(b"x"):
+            with pytest.raises(TimeoutError):
+                call()
+        for reader in client.follow(), client.entries():
+            with pytest.raises(TimeoutError):
+                next(reader)
 
 
-def refusing(status):
-    return lambda _turn, _seconds: status
-
-
-@pytest.fixture
-def ask(monkeypatch):
-    """Asks ports, each of which gives a status for its turn and the seconds that it has."""
-    clock, turns = SimpleNamespace(now=0.0), Counter()
-
-    def sleep(seconds):
-        clock.now += seconds
-
-    def ask(*ports, timeout=TIMEOUT, f=F, body=None):
-        def exchange(request, seconds, *_):
-            turns[request.host] += 1
-            try:
-                status = ports[int(request.host)](turns[request.host], seconds)
-            except TimeoutError:
-                sleep(seconds)
-                raise
-            return SimpleNamespace(status=status, reason="", headers={}), bytearray(b"true")
-
-        monkeypatch.setattr(servers, "exchange", exchange)
-        addresses = [f"http://{it}" for it in range(len(ports))]
-        return servers.Servers(addresses, None, None, timeout, f=f).ask("/", bool, body, large=True)
-
-    monkeypatch.setattr(servers, "time", SimpleNamespace(monotonic=lambda: clock.now, sleep=sleep))
-    return ask
-
-
-@pytest.mark.parametrize("status", [401, 404, 503])
-def test_a_liar_gets_none_once_more_than_f_others_have_refused(ask, status):
-    with pytest.raises(TimeoutError):
-        ask(refusing(status), refusing(status), slow)
-
-
-@pytest.mark.parametrize("other", [down, refusing(401), refusing(421)])
-def test_the_first_gets_it_though_all_others_are_down_or_do_not_serve_this_client(ask, other):
-    assert ask(slow, other, other, other)
-
-
-def test_so_do_those_that_were_all_busy_for_a_moment(ask):
-    def port(turn, seconds):
-        return 503 if turn == 1 else slow(turn, seconds)
-
-    assert ask(port, port, port, port)
-
-
-@pytest.mark.parametrize(("needed", "timeout"), [(7, 10), (17, 30), (45, 60), (80, 60)])
-@pytest.mark.parametrize("f", [1, 2])
-def test_those_that_hang_do_not_use_up_what_a_thin_link_has_earned(ask, needed, timeout, f):
-    assert ask(arriving(needed), *[hung] * f, timeout=timeout, f=f)
-
-
-def test_nor_does_one_that_is_asked_first(ask):
-    assert ask(hung, arriving(17), timeout=10)
-
-
-@pytest.mark.parametrize("others", [1, 3])
-def test_a_liar_does_not_hold_a_call_while_all_others_hang(ask, others):
-    with pytest.raises(TimeoutError):
-        ask(slow, *[hung] * others)
-    assert servers.time.monotonic() < 11 * TIMEOUT
-
-
-def test_nor_does_it_keep_a_call_from_one_that_is_slow_to_begin(ask):
-    assert ask(arriving(inf), beginning_after(15))
-
-
-@pytest.mark.parametrize("other", [refusing(401), beginning_after(9), hung])
-def test_a_spare_does_not_shorten_the_time_that_the_first_has_to_begin(ask, other):
-    assert ask(beginning_after(9), other, timeout=10)
-
-
-@pytest.mark.parametrize(
-    ("timeout", "body", "seconds"), [(10, None, 15), (30, None, 35), (60, None, 60), (10, b"a", 10)]
-)
-def test_a_call_ends_in_time_if_all_hang(ask, timeout, body, seconds):
-    with pytest.raises(TimeoutError):
-        ask(hung, hung, hung, hung, timeout=timeout, body=body)
-    assert servers.time.monotonic() == pytest.approx(seconds, abs=1)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a known issue: see the README")
-@pytest.mark.parametrize(("f", "timeout"), [(2, 20), (3, 60)])
-def test_a_call_gets_past_f_validators_that_hang(ask, f, timeout):
-    assert ask(*[hung] * f, sound, timeout=timeout, f=f)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a known issue: see the README")
-def test_an_answer_that_takes_minutes_arrives_beside_a_hung_spare(ask):
-    assert ask(slow, hung)
+def test_a_follower_outlasts_an_idle_log_but_not_the_loss_of_its_validator(local):
+    last = saved_at_0(local.cluster, b"last")
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(next, Client(local.cluster, timeout=4).follow(last.slot + 1))
+        with pytest.raises(TimeoutError):
+            waiting.exception(6)
+        local.kill(0)
+        assert "no answer in 4s" in str(waiting.exception())

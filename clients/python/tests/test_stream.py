@@ -6,14 +6,14 @@ import signal
 import ssl
 import subprocess
 import threading
-from dataclasses import replace
 from hashlib import sha256
 from itertools import count, islice, takewhile
 from queue import SimpleQueue
 
 import pytest
+from conftest import cluster_at
 
-from tidelog import Client, Refused, Unproven, stream, verify
+from tidelog import Client, Refused, Unproven, verify
 
 
 def payments(number):
@@ -60,7 +60,7 @@ def test_an_endless_source_is_drawn_from_only_so_far_and_left_when_the_caller_go
     for thread in set(threading.enumerate()) - threads:
         thread.join(120)
         assert not thread.is_alive()
-    assert next(drawn) <= stream.BACKLOG_BYTES // 100_000 + 2
+    assert next(drawn) <= (32 << 20) // 100_000 + 2
 
 
 @pytest.mark.parametrize(("wrong", "error"), [(b"", ValueError), ("text", TypeError)])
@@ -114,7 +114,7 @@ def test_with_no_quorum_it_ends_and_says_what_is_unknown(created):
 
 def test_validators_of_another_cluster_are_not_believed(cluster):
     with pytest.raises(Unproven, match="does not verify"):
-        list(Client(replace(cluster, id=bytes(32)), [0, 1]).stream([b"pay mallory 10"]))
+        list(Client(cluster_at(*cluster.addresses), [0, 1]).stream([b"pay mallory 10"]))
 
 
 @pytest.mark.parametrize("key", ["ed25519", "ec -pkeyopt ec_paramgen_curve:P-256"])
@@ -134,12 +134,14 @@ def test_a_locked_port_takes_a_token_or_a_certificate_and_nothing_else(created, 
             config.write(f'{kind}_sha256 = "{sha256(secret).hexdigest()}"\n')
     for node in range(4):
         created.start(node)
-    cluster = replace(created.cluster, addresses=[f"https://127.0.0.1:{created.base_port}"])
+    cluster = cluster_at(f"https://127.0.0.1:{created.base_port}", cluster=created.cluster)
     trusting, known = (ssl.create_default_context(cafile=folder / "port.pem") for _ in range(2))
     known.load_cert_chain(folder / "client.pem", folder / "client.key")
+    # A `Gateway` does this to a context that it shares.
+    known.set_alpn_protocols(["http/1.1"])
 
     for client in Client(cluster, 0, tls=trusting, token="secret"), Client(cluster, tls=known):
-        [saved] = client.stream([os.urandom(8)])
+        [saved] = client.stream([os.urandom(1_000_000)])
         assert saved.entry in client.follow(saved.slot)
     with pytest.raises(Refused, match="401"):
         list(Client(cluster, 0, tls=trusting, token="guess").stream([b"x"]))

@@ -45,8 +45,8 @@ pub struct Credentials {
     /// For a validator that is listed here, or a mirror under its node id, these certificates take the place of `ca_pem`. They vouch for
     /// no other validator, whatever they name, and even if they are an authority's.
     pub ca_pem_by_validator: BTreeMap<ValidatorId, Vec<u8>>,
-    /// For an `https` address that is listed here, the program does TLS itself, with its own certificates.
-    pub own_tls: BTreeMap<String, Arc<dyn Handshake>>,
+    /// For a node that is listed here, the program does TLS itself, with its own certificates.
+    pub own_tls: BTreeMap<ValidatorId, Arc<dyn Handshake>>,
 }
 
 /// What a client has exchanged with one validator. Bytes include TLS, but not TCP/IP.
@@ -104,7 +104,7 @@ impl Connection {
         let shared = ca_pem.as_ref().map(|pem| Trust::Shared { pem, hosts });
         let connect = |(validator, address): &(ValidatorId, String)| {
             let own = ca_pem_by_validator.get(validator).map(|pem| Trust::Own(pem));
-            let own = own_tls.get(address).map(Trust::Foreign).or(own);
+            let own = own_tls.get(validator).map(Trust::Foreign).or(own);
             let token = token.as_deref().filter(|_| *validator == home);
             match Self::new(address, own.or(shared), identity.as_ref(), token) {
                 // A client that only pays, or keeps to one validator, need not trust any mirror's port.

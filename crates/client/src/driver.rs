@@ -74,10 +74,10 @@ impl Driver {
         let (now, candidates) = (Instant::now(), validators.candidates());
         Self {
             auditor: Auditor::new(validators.committee.clone()),
-            validators,
             hopeful: BTreeSet::from_iter(candidates.clone()),
             dead_end: Arc::default(),
-            router: Router::new(now, candidates),
+            router: Router::new(now, candidates, validators.options.retry_bytes),
+            validators,
             streams: BTreeMap::new(),
             serial: 0,
             tasks: JoinSet::new(),

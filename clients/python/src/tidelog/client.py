@@ -1,26 +1,22 @@
 """Talking straight to validators, and believing only what they prove."""
 
+import json
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from functools import partial
 from pathlib import Path
 from ssl import SSLContext
-from typing import Any
+from threading import Thread
 
-from .batch import check_size
 from .cluster import Cluster
-from .entries import Counted, all_entries, signed_entries
-from .log import scan
-from .memos import Memos
-from .order import barrier_slot
+from .entries import Counted
+from .envelopes import MAX_TOPIC_BYTES, SignedPayment
+from .errors import Refused
+from .native import open_client, running
 from .proofs import Entry, Saved, by_receipt
-from .servers import Servers
-from .stream import stream
+from .stream import stream, submit
+from .tls import serve
 from .trust import refuse_ports_that_can_pose, refuse_ports_that_can_sign
-from .untrusted import require
-
-# The proof of a head is under 256 KB before it is turned into JSON.
-MOST_HEAD_BYTES = 1 << 20
+from .unsigned import UnsignedPayment
 
 
 class Client:
@@ -28,9 +24,11 @@ class Client:
 
     A call raises `TimeoutError` if it has got nowhere for `timeout` seconds, `Unproven` if all of its
     validators lie, and `Refused` if they turn it away for good. `tls` can hold a private authority
-    or a client certificate: in one context, or in one for each validator by its number. A context that
+    or a client certificate: in one context, or in one for each node by its number. A context that
     trusts a port's own certificate may trust no other. `token` goes only to the first validator that is
-    named, so it needs `node`. Threads may share a client.
+    named, so it needs `node`. Threads may share a client, but a forked child must make its own.
+
+    It reads the log from the mirrors that the cluster file lists, and first from the one called `mirror`.
 
     A submission that is turned away after an attempt that may have arrived raises `TimeoutError` at
     once, since its outcome is unknown.
@@ -48,6 +46,7 @@ class Client:
         token: str | None = None,
         tls: SSLContext | Mapping[int, SSLContext] | None = None,
         timeout: float = 60,
+        mirror: str | None = None,
     ):
         if node is None:
             if token is not None:
@@ -58,17 +57,25 @@ class Client:
         nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
         if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
-        if isinstance(tls, SSLContext):
-            tls = dict.fromkeys(nodes, tls)
-        for context in set((tls or {}).values()):
-            refuse_ports_that_can_sign(context, cluster)
-            refuse_ports_that_can_pose(context)
-        contexts = {cluster.addresses[it].rstrip("/"): own for it, own in (tls or {}).items()}
+        if not cluster.text:
+            raise ValueError("a client needs the whole cluster file: use `Cluster.load`")
         self._cluster = cluster
-        addresses = [cluster.addresses[it] for it in nodes]
-        self._servers = Servers(
-            addresses, token, contexts, timeout, vet=refuse_ports_that_can_pose, f=cluster.f
+        self._native, ports, jobs = open_client(
+            {
+                "cluster_file": cluster.text,
+                "addresses": cluster.addresses,
+                "home": nodes[0],
+                "spares": nodes[1:],
+                "mirror": mirror,
+                "token": token or None,
+                "timeout": timeout,
+            }
         )
+        contexts = dict.fromkeys(ports, tls) if isinstance(tls, SSLContext) else dict(tls or {})
+        for context in set(contexts.values()):
+            refuse_ports_that_can_sign(context, ports.values())
+            refuse_ports_that_can_pose(context)
+        Thread(target=serve, args=(jobs, ports, contexts), name="tidelog-tls", daemon=True).start()
 
     # `compact` gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off
     # because it waits for f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were
@@ -80,15 +87,7 @@ class Client:
         A `compact` receipt is smaller than one of pages and shows no other transaction, but it
         waits until f + 1 validators have downloaded the batch.
         """
-
-        def check(answer: Any) -> Saved:
-            saved = by_receipt(self._cluster, answer["receipt"])
-            require(saved.data == transaction, "the receipt is for another transaction")
-            return saved
-
-        check_size(transaction)
-        kind = "compact" if compact else "pages"
-        return self._servers.ask(f"/v1/transactions?receipt={kind}", check, transaction)
+        return submit(self._native, transaction, compact)
 
     # `compact` is off, and worth turning on, for the same reasons as in `submit`. See
     # journal/receipts.md.
@@ -100,19 +99,13 @@ class Client:
         that comes out here after all before it. If the stream ends in any other way, the outcome of
         what was drawn and not yielded is unknown.
         """
-        return stream(self._cluster, self._servers, transactions, compact)
+        return stream(self._native, transactions, compact)
 
     def receipt(self, slot: int, index: int) -> Saved:
         """The transaction at any position, with its receipt."""
-
-        def check(answer: Any) -> Saved:
-            saved = by_receipt(self._cluster, answer)
-            require(
-                (saved.slot, saved.index) == (slot, index), "the receipt is of another position"
-            )
-            return saved
-
-        return self._servers.ask(f"/v1/receipts/{slot}/{index}", check, large=True)
+        _check_position(slot, index)
+        with running(self._native.receipt(slot, index)) as answers:
+            return by_receipt(self._cluster, json.loads(next(answers)))
 
     def follow(self, slot: int = 0) -> Iterator[Entry]:
         """Yields the log as it is from `slot` on, whether it counts or not, and waits for more at the end.
@@ -120,9 +113,10 @@ class Client:
         Empty and invalid slots are proven too, so a validator can hold the log back but cannot
         leave anything out of it.
         """
-        for page in scan(self._cluster, self._servers, None, slot, None):
-            for _, entries in page:
-                yield from entries
+        _check_position(slot)
+        with running(self._native.follow(slot)) as pages:
+            for page in pages:
+                yield from map(Entry._make, page)
 
     # `unsigned` gains the history of a cluster that an earlier release founded. Off because any member
     # can make such an entry in another's name. Turn it on to read across the cut-over. See
@@ -148,15 +142,34 @@ class Client:
         slots. Given a folder of its own for `memos`, it keeps that progress across restarts.
         """
         wanted = topic.encode() if isinstance(topic, str) else topic
-        read = partial(scan, self._cluster, self._servers, wanted)
-        if not unsigned:
-            return signed_entries(self._cluster, read, slot)
-        kept = None if memos is None else Memos(Path(memos), self._cluster.id, wanted)
-        return all_entries(self._cluster, read, slot, memos=kept)
+        if wanted and len(wanted) > MAX_TOPIC_BYTES:
+            raise Refused(400, f"a topic has at most {MAX_TOPIC_BYTES} bytes")
+        _check_position(slot)
+        folder = Path(memos).absolute() if unsigned and memos is not None else None
+        if folder:
+            folder.mkdir(parents=True, exist_ok=True)
+        return self._entries(slot, wanted, unsigned, folder)
 
     def head(self) -> int:
         """A slot that is later than all that was saved before this call."""
-        challenge = os.urandom(32)
-        check = partial(barrier_slot, self._cluster, challenge)
-        path = f"/v1/head?challenge={challenge.hex()}"
-        return self._servers.ask(path, check, most_bytes=MOST_HEAD_BYTES)
+        with running(self._native.head()) as answers:
+            return next(answers)
+
+    def _entries(
+        self, first: int, topic: bytes | None, unsigned: bool, memos: Path | None
+    ) -> Iterator[Counted]:
+        with running(self._native.entries(first, topic, unsigned, memos)) as pages:
+            for page in pages:
+                for slot, index, data, signed in page:
+                    if signed:
+                        payer, key, topics = signed
+                        paid = SignedPayment(payer, key, tuple(topics), data)
+                        yield Counted(slot, index, data, paid)
+                    else:
+                        earlier = UnsignedPayment.parse(data)
+                        yield Counted(slot, index, earlier.data if earlier else data, earlier)
+
+
+def _check_position(slot: int, index: int = 0) -> None:
+    if not (0 <= slot < 1 << 64 and 0 <= index < 1 << 32):
+        raise Refused(400, f"no log has the position {slot}.{index}")

@@ -3,7 +3,7 @@
 import tomllib
 from base64 import b64decode
 from codecs import BOM_UTF16_BE, BOM_UTF16_LE
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from os import PathLike
 from pathlib import Path
 from typing import Any
@@ -25,20 +25,22 @@ class Cluster:
     # The name of each account's payer (rule X1).
     payers: dict[int, str] = field(default_factory=dict)
     payers_fingerprint: bytes | None = None
+    # The file that it was loaded from, of which a `Client` needs more than a verifier does.
+    text: str = field(default="", repr=False, compare=False)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
         """Reads a cluster file."""
         text = Path(path).read_bytes()
         is_wide = text.startswith((BOM_UTF16_LE, BOM_UTF16_BE))
-        contents = tomllib.loads(text.decode("utf-16" if is_wide else "utf-8-sig"))
+        contents = tomllib.loads(decoded := text.decode("utf-16" if is_wide else "utf-8-sig"))
         if contents.get("version") != FILE_VERSION:
             raise ValueError(f"{path} is not a cluster file of version {FILE_VERSION}")
         contents["rules"]["payers"] = contents.get("payer", [])
         cluster = cls.of(contents, contents["validator"])
         if cluster.id.hex() != contents["fingerprint"]:
             raise ValueError(f"{path} does not match its fingerprint: get a fresh copy")
-        return cluster
+        return replace(cluster, text=decoded)
 
     @classmethod
     def of(cls, charter: dict[str, Any], validators: list[dict[str, Any]]) -> "Cluster":

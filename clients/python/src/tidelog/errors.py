@@ -29,12 +29,5 @@ class Refused(Exception):
         return f"{self.status} {self.detail}"
 
 
-def in_doubt(refusal: Refused, what: str = "an earlier attempt") -> TimeoutError:
-    """To be raised in place of `refusal`, which alone would say that nothing was submitted."""
-    return TimeoutError(
-        f"{what} may have been saved, so the outcome is unknown; then came the refusal {refusal}"
-    )
-
-
 class Expired(Refused):
     """The payment is cancelled, and will never count. It is safe to pay under a new key."""

@@ -1,6 +1,5 @@
 """Talking to the firm's own `tidelog gateway`, which is trusted, and verifies for its applications."""
 
-import json
 import time
 from base64 import b64decode
 from collections.abc import Iterable, Iterator
@@ -12,7 +11,7 @@ from urllib.parse import quote, urlencode
 from .entries import Counted
 from .envelopes import Envelope, SignedPayment
 from .errors import Expired, Refused
-from .servers import PAUSE_SECONDS, Servers
+from .port import PAUSE_SECONDS, Port
 from .unsigned import UnsignedPayment
 from .untrusted import Json
 
@@ -20,12 +19,8 @@ CHANGED_BY_HTTP = (
     "an idempotency key must have no ASCII control character, and no space at either end; "
     "HTTP trims such spaces, so the trimmed key may have been paid"
 )
-# What the gateway knows of a key holds for all attempts: it is cancelled, or is another payment's.
-VERDICTS = {410, 422}
 # A slot that no log reaches.
 BEYOND_THE_LOG = 2**53 - 1
-# A page holds whole batches. A liar's can have 2 million transactions, each with 60 bytes of JSON.
-MOST_PAGE_BYTES = 256 << 20
 
 
 def _in_header(key: str) -> bytes:
@@ -74,7 +69,7 @@ class Gateway:
         timeout: float = 60,
     ):
         address = address if "://" in address else f"http://{address}"
-        self._server = Servers([address], token, tls, timeout, json.loads)
+        self._port = Port(address, token, tls, timeout)
 
     def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
         """Waits until the payment is saved. Calling this again with the same key is always safe.
@@ -96,9 +91,9 @@ class Gateway:
         def paid(answer: Any) -> Paid:
             return Paid(answer["slot"], answer["index"], answer["receipt"])
 
-        headers = {"Idempotency-Key": _in_header(key)}
+        headers = {"Idempotency-Key": _in_header(key).decode("latin-1")}
         try:
-            return self._server.ask(path.rstrip("?"), paid, data, headers, verdicts=VERDICTS)
+            return self._port.ask(path.rstrip("?"), paid, data, headers)
         except Refused as refusal:
             if refusal.status == 410:
                 raise Expired(refusal.status, refusal.detail) from None
@@ -110,8 +105,10 @@ class Gateway:
         def status(answer: Any) -> Status:
             return Status(answer["state"], *map(answer.get, ["slot", "index", "receipt"]))
 
+        # A URL's parser would take the key ".." for a step up.
+        name = quote(key, safe="").replace(".", "%2E")
         try:
-            return self._server.ask(f"/v1/transactions/{quote(key, safe='')}", status, large=True)
+            return self._port.ask(f"/v1/transactions/{name}", status)
         except Refused as refusal:
             if refusal.status == 404:
                 return None
@@ -193,4 +190,4 @@ class Gateway:
             return [*map(entry, answer["entries"])], answer["next"], answer["retrieved"]
 
         path = f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}"
-        return self._server.ask(path, page, large=True, most_bytes=MOST_PAGE_BYTES)
+        return self._port.ask(path, page)

@@ -5,12 +5,11 @@ names. A context does not show such certificates, but only counts them. So it ma
 one port's certificate and nothing beside it.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 from ssl import CERT_NONE, SSLContext
 from typing import Any
 from urllib.parse import urlsplit
-
-from .cluster import Cluster
 
 REMEDY = (
     "give each validator a context that trusts only its own port, as in "
@@ -18,10 +17,10 @@ REMEDY = (
 )
 
 
-def refuse_ports_that_can_sign(tls: SSLContext, cluster: Cluster) -> None:
+def refuse_ports_that_can_sign(tls: SSLContext, addresses: Iterable[str]) -> None:
     """OpenSSL lets a trusted certificate sign for any host, unless it is marked as no authority's."""
     hosts = set()
-    for address in cluster.addresses:
+    for address in addresses:
         # Nobody connects to an address that is no URL.
         with suppress(ValueError):
             hosts.add(urlsplit(address).hostname)

@@ -66,10 +66,6 @@ class Deduplicator:
     def __init__(self) -> None:
         self._seen: dict[int, set[bytes]] = {}
         self._expiries: list[int] = []
-        self._count = 0
-
-    def __len__(self) -> int:
-        return self._count
 
     def remember(self, copy: ValidCopy) -> bool:
         """Remembers the payment of `copy`, and says whether it is new."""
@@ -78,18 +74,9 @@ class Deduplicator:
             heappush(self._expiries, copy.expiry)
         before = len(seen)
         seen.add(copy.id)
-        self._count += len(seen) - before
         return len(seen) > before
-
-    def take(self, copy: ValidCopy) -> bool:
-        """Forgets the payment of `copy`, and says whether it was remembered."""
-        if copy.id not in (seen := self._seen.get(copy.expiry, set())):
-            return False
-        seen.remove(copy.id)
-        self._count -= 1
-        return True
 
     def forget_before(self, slot: int) -> None:
         """Drops the payments that are no longer valid at `slot`."""
         while self._expiries and self._expiries[0] < slot:
-            self._count -= len(self._seen.pop(heappop(self._expiries)))
+            del self._seen[heappop(self._expiries)]

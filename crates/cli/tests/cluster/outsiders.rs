@@ -1,4 +1,4 @@
-//! Programs that share no code with Tidelog: the Python package, a stock gRPC client, a PromQL
+//! Programs in other languages: the Python package, a stock gRPC client, a PromQL
 //! parser and a browser. Their tests are in Python, and this gives each a cluster to talk to.
 //!
 //! `checks/all` installs what they need. They use the `python3` on the path, and the browser that
@@ -23,6 +23,7 @@ fn the_python_package_passes_the_golden_vectors_and_uses_a_live_cluster() {
 fn the_python_package_is_typed_and_tidy() {
     let typed = ["mypy", "--strict", "--cache-dir=/dev/null", "clients/python/src"];
     run(python(&typed).arg("clients/python/benchmark.py"));
+    run(python(&["mypy.stubtest", "tidelog._native"]).env("MYPY_CACHE_DIR", "/dev/null"));
     run(&mut python(&["ruff", "check", "--no-cache", "clients/python"]));
     run(&mut python(&["ruff", "format", "--no-cache", "--check", "clients/python"]));
 }

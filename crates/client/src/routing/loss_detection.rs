@@ -26,8 +26,8 @@ pub(super) struct LossDetection {
 }
 
 impl LossDetection {
-    pub fn new() -> Self {
-        Self { horizon: None, budget_bytes: RETRY_BUDGET_BYTES.0 }
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { horizon: None, budget_bytes }
     }
 
     pub fn saved(&mut self, now: Instant, run: &Run, attempt: Attempt) {

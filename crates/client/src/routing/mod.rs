@@ -28,3 +28,4 @@ mod state;
 pub use self::router::Router;
 pub use self::run::Run;
 pub use self::state::Command;
+pub(crate) use parameters::RETRY_BUDGET_BYTES;

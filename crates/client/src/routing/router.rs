@@ -11,7 +11,7 @@ use tidelog_core::ValidatorId;
 use super::choice::Choice;
 use super::comparison;
 use super::loss_detection::{LossDetection, tend_streams};
-use super::parameters::{LONGEST_BAN, REVIEW_EVERY};
+use super::parameters::{LONGEST_BAN, RETRY_BUDGET_BYTES, REVIEW_EVERY};
 use super::route::Stream;
 use super::run::Run;
 use super::state::{Command, State};
@@ -27,7 +27,7 @@ pub struct Router {
 impl Router {
     /// A router that keeps to one validator, however slow.
     pub fn pinned(now: Instant, home: ValidatorId) -> Self {
-        Self::new(now, vec![home])
+        Self::new(now, vec![home], RETRY_BUDGET_BYTES.0)
     }
 
     /// A router that prefers `home` among `n` validators. Each client tries the others in a random
@@ -36,13 +36,13 @@ impl Router {
         let mut validators: Vec<_> = (0..n).map(ValidatorId).filter(|id| *id != home).collect();
         validators.shuffle(rng);
         validators.insert(0, home);
-        Self::new(now, validators)
+        Self::new(now, validators, RETRY_BUDGET_BYTES.0)
     }
 
     /// A router that prefers the first of `validators`, and then the others in order.
-    pub(crate) fn new(now: Instant, validators: Vec<ValidatorId>) -> Self {
+    pub(crate) fn new(now: Instant, validators: Vec<ValidatorId>, retry_bytes: usize) -> Self {
         let (state, choice) = (State::new(now, validators), Choice::new(now));
-        Self { state, choice, loss_detection: LossDetection::new(), next_review: now }
+        Self { state, choice, loss_detection: LossDetection::new(retry_bytes), next_review: now }
     }
 
     /// Takes on transactions whose numbers are new. They are sent in no larger runs than this.

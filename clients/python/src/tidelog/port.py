@@ -1,0 +1,159 @@
+"""Asking a gateway's HTTP port until there is an answer.
+
+A redirect is a refusal like any other. Following it could show the token to somebody else.
+"""
+
+import json
+import os
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from ssl import SSLCertVerificationError, SSLContext
+from typing import Any, TypeVar
+from urllib.parse import unquote
+from urllib.request import getproxies, proxy_bypass
+
+from urllib3 import BaseHTTPResponse, PoolManager, ProxyManager, Timeout, make_headers
+from urllib3.exceptions import ConnectTimeoutError, HTTPError
+from urllib3.util import parse_url
+
+from .errors import Refused, harmless
+from .untrusted import require, untrusted
+
+PAUSE_SECONDS = 0.2
+# A page holds whole batches. A liar's can have 2 million transactions, each with 60 bytes of JSON.
+MOST_ANSWER_BYTES = 256 << 20
+# A problem document has a few sentences.
+MOST_PROBLEM_BYTES = 64 << 10
+# An answer that comes more slowly than this is being held back, and not just on a thin link.
+THINNEST_BYTES_PER_SECOND = 4000
+# A connection is reused only for so long, since a firewall forgets an idle one without a word.
+REUSE_SECONDS = 5
+MOST_IDLE_CONNECTIONS = 256
+# With these the gateway asks to be tried again, or a proxy has lost it.
+PASSING_STATUSES = {408, 429, 502, 503, 504}
+# Such a proxy may also say these, or any from 500 on. The gateway's own errors are problem documents.
+SHARED_STATUSES = {404, 410}
+# What the gateway knows of a key holds for all attempts: it is cancelled, or is another payment's.
+VERDICTS = {410, 422}
+
+T = TypeVar("T")
+
+
+class Port:
+    """The port at `address`. Threads may share it, and a forked child opens its own connections."""
+
+    def __init__(self, address: str, token: str | None, tls: SSLContext | None, timeout: float):
+        self._address, self._tls, self._timeout = address.rstrip("/"), tls, timeout
+        self._headers = {"Content-Type": "application/octet-stream"}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token}"
+        self._pool: tuple[tuple[int, float], PoolManager] | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_pool": None}
+
+    def ask(
+        self,
+        path: str,
+        read: Callable[[Any], T],
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> T:
+        """What `read` makes of the JSON at `path`.
+
+        Once a `body` may have arrived, the refusal of a later attempt leaves the outcome unknown.
+        """
+        deadline, trouble, may_have_arrived = time.monotonic() + self._timeout, "none", False
+        while time.monotonic() < deadline:
+            pause = PAUSE_SECONDS
+            try:
+                answer, text = self._exchange(path, body, headers or {}, deadline)
+            except (HTTPError, OSError) as error:
+                trouble = harmless(str(error))
+                may_have_arrived |= not _is_unconnected(error)
+            else:
+                if answer.status == 200:
+                    with untrusted():
+                        return read(json.loads(text))
+                refusal = _refusal(answer, text)
+                if not _may_pass(answer):
+                    if body is None or not may_have_arrived or refusal.status in VERDICTS:
+                        raise refusal
+                    raise TimeoutError(
+                        "an earlier attempt may have been saved, so the outcome is unknown; "
+                        f"then came the refusal {refusal}"
+                    ) from refusal
+                # Also with a 503, a proxy may have passed it on, and the gateway may have it pending.
+                trouble, may_have_arrived = str(refusal), True
+                if (asked := answer.headers.get("Retry-After", "")).isdecimal():
+                    pause = float(asked)
+            time.sleep(max(0, min(pause, deadline - time.monotonic())))
+        raise TimeoutError(
+            f"no answer in {self._timeout} s; the last trouble was {self._address}: {trouble}"
+        )
+
+    def _exchange(
+        self, path: str, body: bytes | None, headers: Mapping[str, str], deadline: float
+    ) -> tuple[BaseHTTPResponse, bytearray]:
+        """One attempt. An answer that is still arriving at the `deadline` is waited for."""
+        began, text = time.monotonic(), bytearray()
+        with self._connections().urlopen(
+            "GET" if body is None else "POST",
+            self._address + path,
+            body=body,
+            headers={**self._headers, **headers},
+            # A socket takes neither zero nor infinity.
+            timeout=Timeout(total=min(max(deadline - began, 0.001), 1e6)),
+            retries=False,
+            redirect=False,
+            preload_content=False,
+        ) as answer:
+            most = MOST_ANSWER_BYTES if answer.status == 200 else MOST_PROBLEM_BYTES
+            while part := answer.read1(1 << 16, decode_content=False):
+                text += part
+                require(len(text) <= most, "the answer is too long")
+                if time.monotonic() > max(deadline, began + len(text) / THINNEST_BYTES_PER_SECOND):
+                    raise TimeoutError("the answer takes too long")
+        # To the library, a connection that ends in the headers is an answer with no body.
+        if answer.status == 200 and not text:
+            raise ConnectionError("the answer has broken off")
+        return answer, text
+
+    def _connections(self) -> PoolManager:
+        era, pool = (os.getpid(), time.monotonic() // REUSE_SECONDS), self._pool
+        if pool is None or pool[0] != era:
+            pool = self._pool = era, _pool_for(self._address, self._tls)
+        return pool[1]
+
+
+def _pool_for(address: str, tls: SSLContext | None) -> PoolManager:
+    """It goes through the proxy that the environment names for `address`, if any."""
+    url = parse_url(address)
+    proxy = getproxies().get(url.scheme or "")
+    if not proxy or proxy_bypass(url.netloc or ""):
+        return PoolManager(maxsize=MOST_IDLE_CONNECTIONS, ssl_context=tls)
+    via = parse_url(proxy if "://" in proxy else f"http://{proxy}")
+    login = make_headers(proxy_basic_auth=via.auth and unquote(via.auth))
+    return ProxyManager(
+        via.url, proxy_headers=login, maxsize=MOST_IDLE_CONNECTIONS, ssl_context=tls
+    )
+
+
+def _is_unconnected(error: Exception) -> bool:
+    """Whether `error` has ended an attempt before any of its request had left."""
+    causes = error, *error.args
+    return any(isinstance(it, ConnectTimeoutError | SSLCertVerificationError) for it in causes)
+
+
+def _refusal(answer: BaseHTTPResponse, text: bytearray) -> Refused:
+    detail = answer.reason or ""
+    with suppress(LookupError, TypeError, ValueError, RecursionError):
+        detail = str(json.loads(text)["detail"])
+    return Refused(answer.status, detail)
+
+
+def _may_pass(answer: BaseHTTPResponse) -> bool:
+    is_problem = answer.headers.get("Content-Type", "").startswith("application/problem+json")
+    is_shared = answer.status in SHARED_STATUSES or answer.status >= 500
+    return answer.status in PASSING_STATUSES or (is_shared and not is_problem)

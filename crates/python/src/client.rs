@@ -1,0 +1,128 @@
+//! The calls behind Python's `Client`. Each starts a task, and returns its [`Results`] at once.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use tidelog_client::{Credentials, Options, Read, Receipts, Select};
+use tidelog_core::{Cluster, Position, Slot, ValidatorId};
+
+use crate::failure::exception;
+use crate::patience::Patience;
+use crate::reads;
+use crate::results::Results;
+use crate::runtime::{ProcessLocal, runtime};
+use crate::stream::{self, Intake};
+use crate::tls::{PythonTls, TlsJobs};
+
+/// Stands for an infinite timeout, and can still be added to any clock.
+const LONGEST_SECONDS: f64 = 1e9;
+
+/// The address of each validator and mirror, by its number.
+type Ports = BTreeMap<u16, String>;
+
+/// What a client is made from, as a dictionary.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct Settings {
+    cluster_file: String,
+    /// Those of all validators, in place of the file's.
+    addresses: Vec<String>,
+    home: u16,
+    spares: Vec<u16>,
+    mirror: Option<String>,
+    token: Option<String>,
+    timeout: f64,
+}
+
+#[pyclass(frozen, module = "tidelog._native")]
+pub struct Client(ProcessLocal<Patience>);
+
+#[pymethods]
+impl Client {
+    /// A client that has connected to nobody yet, and the jobs of its `https` connections.
+    #[staticmethod]
+    fn open(py: Python<'_>, settings: Settings) -> PyResult<(Self, Ports, TlsJobs)> {
+        let Settings { cluster_file, addresses, home, spares, mirror, token, timeout } = settings;
+        let cluster = py.detach(|| Cluster::parse(Path::new("the cluster file"), &cluster_file));
+        let cluster = cluster.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let (jobs, tls_jobs) = TlsJobs::new();
+        let mirrors =
+            cluster.mirrors.iter().map(|it| (it.node.id.0, it.node.addresses.client.clone()));
+        let ports = Ports::from_iter((0..).zip(addresses.clone()).chain(mirrors));
+        let tls =
+            |&node| (ValidatorId(node), Arc::new(PythonTls { node, jobs: jobs.clone() }) as _);
+        let own_tls = ports.keys().map(tls).collect();
+        let timeout = Duration::try_from_secs_f64(timeout.min(LONGEST_SECONDS)).unwrap_or_default();
+        let options = Options {
+            home: ValidatorId(home),
+            mirrors: cluster.mirrors,
+            mirror,
+            retry_bytes: stream::BACKLOG_BYTES,
+            spares: Some(spares.into_iter().map(ValidatorId).collect()),
+            credentials: Credentials { token, own_tls, ..Credentials::default() },
+            timeout,
+            ..Options::default()
+        };
+        let _context = runtime(py)?.enter();
+        let client = tidelog_client::Client::new(cluster.committee, addresses, options);
+        Ok((
+            Self(ProcessLocal::new(Patience { client: client.map_err(exception)?, timeout })),
+            ports,
+            tls_jobs,
+        ))
+    }
+
+    fn stream(&self, py: Python<'_>, compact: bool) -> PyResult<(Intake, Results)> {
+        let Patience { client, timeout } = self.0.get()?;
+        let receipts = if compact { Receipts::Compact } else { Receipts::Pages };
+        stream::start(py, Patience { client: client.with(receipts, None), timeout: *timeout })
+    }
+
+    fn head(&self, py: Python<'_>) -> PyResult<Results> {
+        let patience = self.0.get()?.clone();
+        Results::of(py, |outlet| async move {
+            outlet.give(patience.ask(|| patience.client.fresh_head()).await?.0).await;
+            Ok(())
+        })
+    }
+
+    fn receipt(&self, py: Python<'_>, slot: u64, index: u32) -> PyResult<Results> {
+        let (patience, position) = (self.0.get()?.clone(), Position { slot: Slot(slot), index });
+        Results::of(py, |outlet| async move {
+            let receipt = patience.ask(|| patience.client.receipt(position)).await?;
+            outlet.give(stream::json(&receipt)).await;
+            Ok(())
+        })
+    }
+
+    // A reader has connections of its own, since its caller may stop taking pages for any time.
+    fn follow(&self, py: Python<'_>, slot: u64) -> PyResult<Results> {
+        let (patience, from) = (self.0.get()?.clone(), Position { slot: Slot(slot), index: 0 });
+        Results::of(py, |outlet| async move {
+            let reader =
+                patience.client.separate().read(Read { from, follow: true, ..Read::default() });
+            reads::transactions(patience, reader, outlet).await
+        })
+    }
+
+    fn entries(
+        &self,
+        py: Python<'_>,
+        slot: u64,
+        topic: Option<Vec<u8>>,
+        unsigned: bool,
+        memos: Option<PathBuf>,
+    ) -> PyResult<Results> {
+        let (patience, topic) = (self.0.get()?.clone(), topic.map(Into::into));
+        let select =
+            Select { from: Slot(slot), topic, unsigned, follow: true, ..Select::default() };
+        Results::of(py, |outlet| async move {
+            let client = patience.client.separate().with(Receipts::default(), memos);
+            reads::entries(patience, client.entries(select), outlet).await
+        })
+    }
+}

@@ -1,0 +1,63 @@
+//! How a call can end without a result.
+
+use std::time::Duration;
+
+use pyo3::exceptions::{PyException, PyRuntimeError, PyTimeoutError, PyValueError};
+use pyo3::prelude::*;
+use tidelog_client::Error;
+
+pyo3::create_exception!(
+    tidelog._native,
+    Failure,
+    PyException,
+    "The name of one of the package's exceptions, followed by its arguments."
+);
+
+const BEFORE_CUT_OVER: &str = "the read begins before the cut-over to signed payments; add \
+    `unsigned=True` to get the unsigned payments there too, which name no payer";
+
+/// The exception that the package's README gives for `error`. Making it needs no GIL.
+pub fn exception(error: Error) -> PyErr {
+    let text = error.to_string();
+    match (refusal_status(&error), error) {
+        (Some(status), _) => Failure::new_err(("Refused", status, text)),
+        (_, Error::BeforeCutOver) => Failure::new_err(("Refused", 400, BEFORE_CUT_OVER)),
+        (_, Error::FalseAnswer { .. }) => Failure::new_err(("Unproven", text)),
+        (_, Error::UnknownPayer(_)) => Failure::new_err(("UnknownPayer", text)),
+        (_, Error::Setup(_) | Error::Size(_)) => PyValueError::new_err(text),
+        (_, Error::Stopped) => PyRuntimeError::new_err(text),
+        _ => PyTimeoutError::new_err(text),
+    }
+}
+
+/// The status that the HTTP port has for `error`, if that is a refusal.
+fn refusal_status(error: &Error) -> Option<u16> {
+    match error {
+        Error::Envelope => Some(400),
+        Error::Denied { known: false, .. } => Some(401),
+        Error::Denied { known: true, .. } => Some(403),
+        Error::NotFound { .. } => Some(404),
+        Error::VoteOnly { .. } => Some(421),
+        _ => None,
+    }
+}
+
+/// A read has got nowhere for `waited`.
+pub fn unanswered(waited: Duration, trouble: Option<Error>) -> PyErr {
+    timeout(format!("no answer in {waited:?}"), trouble)
+}
+
+/// A stream has no receipt for transaction `number`, which may be saved all the same.
+pub fn in_doubt(number: u64, waited: Duration, trouble: Option<Error>) -> PyErr {
+    let what = format!("transaction {number} has no receipt after {waited:?}");
+    timeout(format!("{what}, so the outcome is unknown from there on"), trouble)
+}
+
+fn timeout(what: String, trouble: Option<Error>) -> PyErr {
+    let trouble = match (trouble.as_ref().and_then(refusal_status), trouble) {
+        (Some(status), Some(error)) => format!("the refusal {status} {error}"),
+        (None, Some(error)) => error.to_string(),
+        (_, None) => "none: it is just slow".into(),
+    };
+    PyTimeoutError::new_err(format!("{what}; the last trouble was {trouble}"))
+}

@@ -1,0 +1,50 @@
+//! Following the log. The next page is verified while Python takes the one before.
+
+use bytes::Bytes;
+use pyo3::prelude::*;
+use tidelog_client::{Entry, EntryReader, Reader};
+
+use crate::patience::Patience;
+use crate::results::{Data, Outlet};
+
+/// The most rows that become Python objects at once. A liar's batch can have 2 million transactions.
+const MOST_ROWS: usize = 4096;
+
+/// Gives lists of `(slot, index, transaction)`, until it fails.
+pub async fn transactions(patience: Patience, mut reader: Reader, outlet: Outlet) -> PyResult<()> {
+    loop {
+        let page = patience.follow(reader.next()).await?;
+        let rows = page.entries().map(|(at, bytes)| (at.slot.0, at.index, Data(bytes.clone())));
+        give_in_parts(Vec::from_iter(rows).into_iter(), &outlet).await;
+    }
+}
+
+/// Gives lists of [`Row`]s, until it fails.
+pub async fn entries(patience: Patience, mut reader: EntryReader, outlet: Outlet) -> PyResult<()> {
+    loop {
+        let page = patience.follow(reader.next()).await?;
+        give_in_parts(page.entries.into_iter().map(row), &outlet).await;
+    }
+}
+
+/// A slot and an index. Then a signed payment's data with its payer, key and topics, or any other transaction whole.
+type Row = (u64, u32, Data, Option<(String, Data, Vec<Data>)>);
+
+fn row(entry: Entry) -> Row {
+    let (slot, index) = (entry.position.slot.0, entry.position.index);
+    let Some((payer, key)) = entry.payer().zip(entry.key()) else {
+        return (slot, index, Data(entry.transaction), None);
+    };
+    let copy = |bytes| Data(Bytes::copy_from_slice(bytes));
+    let topics = entry.topics().into_iter().map(copy).collect();
+    (slot, index, Data(entry.data()), Some((payer.into(), copy(key), topics)))
+}
+
+async fn give_in_parts<T>(mut rows: impl ExactSizeIterator<Item = T>, outlet: &Outlet)
+where
+    T: for<'py> IntoPyObject<'py> + Send + 'static,
+{
+    while rows.len() > 0 {
+        outlet.give(Vec::from_iter(rows.by_ref().take(MOST_ROWS))).await;
+    }
+}
