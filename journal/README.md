@@ -82,7 +82,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [quoted-keys-and-encodings](quoted-keys-and-encodings.md) | A quoted key and its bare form are one payment, and an encoded body is refused and not decoded. |
 | [untying-node-and-client](untying-node-and-client.md) | No circles of imports, and a test that says so. Which caches and limiters are libraries, and why the others are not. |
 | [a-light-client](a-light-client.md) | Votes, the coin and the fastest erasure code sit behind a feature, so that a gateway builds no C. |
-| [python-streams](python-streams.md) | One proof for each batch on a stream, and forged vectors that showed what the specification had left unsaid. |
+| [python-streams](python-streams.md) | One proof for each batch on a stream, and forged vectors that showed what the specification had left unsaid. Its transport is superseded by the next page. |
+| [python-on-the-rust-library](python-on-the-rust-library.md) | Python keeps its names and its verifier, and takes failover from the Rust library. TLS stays in Python, and Rust never calls back. |
 | [bursts-and-cancels](bursts-and-cancels.md) | A connection that has made no request is cheap, so it may have any free place. |
 | [hung-logs-and-disks](hung-logs-and-disks.md) | A log goes through a queue that drops lines, and a watch on each call shows a disk that hangs. |
 | [exporter-and-postgresql-settings](exporter-and-postgresql-settings.md) | The exporter turns off the server's timeouts for its session, and says where it differs from libpq. |
