@@ -94,7 +94,7 @@ pub async fn run(options: &Options, programs: &Programs) -> Result<bool> {
     let scenario = Arc::new(Scenario::load(&options.file)?);
     let machine = Machine { index: options.index.unwrap_or(0), count: options.hosts.len().max(1) };
     ensure!(machine.index < machine.count, "--index must be below {}", machine.count);
-    ensure!(machine.count <= scenario.nodes.into(), "there are more --hosts than validators");
+    ensure!(machine.count <= scenario.nodes.into(), "there are more --hosts than nodes");
     options.links.check(&scenario, machine)?;
     programs.tidelog()?;
     // If this run fails, a script must not find the verdict of an earlier one.
@@ -135,7 +135,7 @@ impl Run<'_> {
         self.outside.lock().remarks.extend(links.remark());
 
         let (local, logs) = (machine.share_of(scenario.nodes), options.out.join("logs"));
-        eprintln!("starting {} validators; links: {}", local.len(), links.description());
+        eprintln!("starting {} nodes; links: {}", local.len(), links.description());
         // Only on loopback may a port be open, and a client with a place would never find it so.
         let is_open = options.links == links::Kind::User
             && scenario.loads.iter().all(|load| load.place == Place::Anywhere);
@@ -234,7 +234,7 @@ impl Run<'_> {
     /// A validator refuses a chunk store that is too small for the quota. So the founders choose
     /// the largest quota that fits, as its error message advises.
     fn fit_quota(&self, quota: &mut Quota, chunk_store_mb: u64) {
-        let thresholds = Thresholds::of(self.scenario.nodes.into());
+        let thresholds = Thresholds::of(self.scenario.validators.into());
         let store = Settings {
             chunk_budget: chunk_store_mb.saturating_mul(1_000_000),
             ..Settings::new(Digest::ZERO, ValidatorId(0), thresholds)
@@ -253,7 +253,7 @@ impl Run<'_> {
 
     /// The cluster's settings. The report names those that the scenario's file does not explain.
     fn rules(&self) -> Rules {
-        let mut rules = Rules::for_size(self.scenario.nodes.into());
+        let mut rules = Rules::for_size(self.scenario.validators.into());
         if let Some(batches_per_s) = self.scenario.limits.lane_batches_per_s {
             rules.default_quota.batches_per_s = batches_per_s;
         }

@@ -56,6 +56,8 @@ pub struct Setting {
     pub about: String,
     /// How many nodes ran.
     pub nodes: u16,
+    /// How many of those, the last ones, are mirrors.
+    pub mirrors: u16,
     /// On how many machines.
     pub machines: usize,
     /// The scenario's seed.
@@ -126,6 +128,7 @@ impl Setting {
             name: name.into(),
             about: scenario.about.clone(),
             nodes: scenario.nodes,
+            mirrors: scenario.nodes - scenario.validators,
             machines,
             seed: scenario.seed,
             seconds: scenario.length.as_secs_f64(),

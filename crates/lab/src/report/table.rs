@@ -146,8 +146,13 @@ pub fn spelled(name: &str) -> String {
 
 impl fmt::Display for Conditions {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { nodes, seconds, machines, cores, file_system, links, .. } = self;
+        let Self { nodes, mirrors, seconds, machines, cores, file_system, links, .. } = self;
         write!(out, "{nodes} validators")?;
+        match mirrors {
+            0 => {}
+            1 => write!(out, " and a mirror")?,
+            _ => write!(out, " and {mirrors} mirrors")?,
+        }
         write!(out, " for {seconds} s on {cores} cores")?;
         if *machines > 1 {
             write!(out, " in {machines} machines")?;

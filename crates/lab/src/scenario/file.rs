@@ -16,6 +16,7 @@ pub struct File {
     #[serde(default)]
     pub about: String,
     pub nodes: Spanned<i64>,
+    pub mirrors: Option<Spanned<u16>>,
     pub seed: Option<u64>,
     pub seconds: Spanned<Amount>,
     pub settle_seconds: Option<Amount>,
@@ -123,6 +124,8 @@ pub struct Reader {
     pub topic: Option<Spanned<u32>>,
     pub mbps: Option<Spanned<Amount>>,
     pub from: Option<Spanned<Amount>>,
+    pub signers: Option<Spanned<String>>,
+    pub agree: Option<Spanned<usize>>,
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -26,6 +26,6 @@ pub use expect::{Expect, Metric};
 pub use link::{Link, Network};
 pub use mistake::Mistake;
 pub use node::Node;
-pub use payments::{PayeeTerms, PayerTerms};
+pub use payments::{PayeeTerms, PayerTerms, Signers};
 pub use plan::{Limits, Load, Place, ReadMode, Reader, Scenario};
 pub use weather::Weather;

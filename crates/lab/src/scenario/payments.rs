@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tidelog_client::Receipts;
 
-use super::Mistake;
 use super::file::{self, Mode, Via};
 use super::mistake::Source;
+use super::{Mistake, Node};
 
 /// A payment's key is the start of its data, and its envelope must still fit a transaction.
 const DATA_BYTES: std::ops::RangeInclusive<usize> = 16..=999_900;
@@ -29,6 +29,15 @@ pub struct PayeeTerms {
     pub mbps: Option<f64>,
     /// When it starts, near where the log then ends.
     pub from: Duration,
+}
+
+/// The nodes that vouch for a payee's topic.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Signers {
+    /// Validators or mirrors.
+    pub nodes: Vec<Node>,
+    /// How many of them must agree.
+    pub agree: usize,
 }
 
 pub(super) fn payer(
@@ -87,4 +96,21 @@ pub(super) fn payee(source: &Source, reader: &file::Reader) -> Result<PayeeTerms
         mbps: mbps.as_ref().map(|it| it.get_ref().0),
         from: from.as_ref().map_or(Duration::ZERO, |it| it.get_ref().seconds()),
     })
+}
+
+/// The signers of `reader`, whose key `signers` names these `nodes`.
+pub(super) fn signers(
+    source: &Source,
+    reader: &file::Reader,
+    nodes: Option<Vec<Node>>,
+) -> Result<Option<Signers>, Mistake> {
+    if let Some(key) = reader.signers.as_ref().filter(|_| reader.topic.is_none()) {
+        return Err(source.at(key, "expected this key only with `topic`"));
+    }
+    let count = nodes.as_ref().map_or(0, Vec::len);
+    if let Some(key) = reader.agree.as_ref().filter(|it| !(1..=count).contains(it.get_ref())) {
+        return Err(source.at(key, "expected from 1 to the number of `signers`"));
+    }
+    let agree = reader.agree.as_ref().map_or(count, |it| *it.get_ref());
+    Ok(nodes.map(|nodes| Signers { nodes, agree }))
 }

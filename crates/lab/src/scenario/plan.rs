@@ -8,15 +8,17 @@ use sha2::{Digest, Sha256};
 use tidelog_client::Receipts;
 
 use super::trace::Trace;
-use super::{Episode, Expect, Network, Node, PayeeTerms, PayerTerms};
+use super::{Episode, Expect, Network, Node, PayeeTerms, PayerTerms, Signers};
 
 /// A checked scenario file. Every list of nodes in it is sorted, and names no node twice.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// One line on what it shows.
     pub about: String,
-    /// How many validators there are.
+    /// How many nodes there are: the validators, and then the mirrors.
     pub nodes: u16,
+    /// How many of them are validators.
+    pub validators: u16,
     /// Fixes the keys, the load and every random choice.
     pub seed: u64,
     /// The length of the load. When it ends, faults end and caps lift.
@@ -33,7 +35,7 @@ pub struct Scenario {
     pub readers: Vec<Reader>,
     /// Every repeat of every event, by start.
     pub episodes: Vec<Episode>,
-    /// The nodes that lie at any time. They count against f for the whole run.
+    /// The nodes that lie at any time. The validators among them count against f for the whole run.
     pub liars: Vec<Node>,
     /// The nodes that vote without downloading the log.
     pub vote_only: Vec<Node>,
@@ -132,6 +134,8 @@ pub struct Reader {
     pub mode: ReadMode,
     /// Whether it reads through the client library, and counts only what that has verified.
     pub verify: bool,
+    /// Whose word a payee takes that its topic is complete, unless that is the product's default.
+    pub signers: Option<Signers>,
 }
 
 /// How a reader reads.
@@ -149,6 +153,11 @@ pub enum ReadMode {
 }
 
 impl Scenario {
+    /// Whether `node` is a mirror.
+    pub fn is_mirror(&self, node: Node) -> bool {
+        node >= self.validators
+    }
+
     /// The nodes that never lie.
     pub fn honest(&self) -> Vec<Node> {
         (0..self.nodes).filter(|node| !self.liars.contains(node)).collect()

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use tidelog_core::Payers;
+use tidelog_core::{Mirrors, Payers};
 use toml::Spanned;
 
 use super::file::{self, Amount, File, Mode, Sizes};
@@ -29,7 +29,9 @@ pub struct Context<'a> {
     pub source: &'a Source<'a>,
     pub length: Duration,
     settle: Duration,
+    /// The validators and the mirrors.
     nodes: u16,
+    validators: u16,
     seed: u64,
     network: Option<Network>,
     /// Known once the events are expanded.
@@ -56,11 +58,16 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         source.at_byte(error.span().map_or(0, |span| span.start), error.message())
     })?;
     let nodes = u16::try_from(*file.nodes.get_ref()).ok().filter(|n| (4..=1000).contains(n));
+    let validators = nodes.ok_or_else(|| source.at(&file.nodes, "expected 4 to 1000 nodes"))?;
+    if let Some(key) = file.mirrors.as_ref().filter(|it| usize::from(*it.get_ref()) > Mirrors::MAX) {
+        return Err(source.at(key, format!("expected at most {} mirrors", Mirrors::MAX)));
+    }
     let mut context = Context {
         source,
         length: file.seconds.get_ref().seconds(),
         settle: file.settle_seconds.map_or(DEFAULT_SETTLE, Amount::seconds),
-        nodes: nodes.ok_or_else(|| source.at(&file.nodes, "expected 4 to 1000 nodes"))?,
+        nodes: validators + file.mirrors.as_ref().map_or(0, |it| *it.get_ref()),
+        validators,
         seed: file.seed.unwrap_or(DEFAULT_SEED),
         network: file.network.as_ref().map(|table| network(source, table)).transpose()?,
         liars: Vec::new(),
@@ -72,10 +79,10 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
 
     let events = each(&file.event, |_, event| context.event(event.get_ref()))?;
     let mut rng = seeded(context.seed, "events");
-    let timeline = Timeline::expand(&events, context.nodes, context.length, &mut rng);
+    let timeline = Timeline::expand(&events, context.validators, context.length, &mut rng);
     context.liars = timeline.liars;
     if let Some(text) = &file.vote_only {
-        context.vote_only = context.nodes(&file.vote_only, "vote_only")?;
+        context.vote_only = context.validators(&file.vote_only, "vote_only")?;
         if (0..context.nodes)
             .all(|it| context.liars.contains(&it) || context.vote_only.contains(&it))
         {
@@ -116,6 +123,7 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         loads,
         about: file.about,
         nodes: context.nodes,
+        validators: context.validators,
         seed: context.seed,
         length: context.length,
         settle: context.settle,
@@ -212,9 +220,25 @@ impl Context<'_> {
     /// The nodes of a table that is not an event: all, unless it says otherwise.
     fn nodes(&self, text: &Option<Spanned<String>>, table: &str) -> Result<Vec<Node>, Mistake> {
         let Some(text) = text else { return Ok((0..self.nodes).collect()) };
-        let honest = (0..self.nodes).filter(|node| !self.liars.contains(node)).collect();
+        let honest = (0..self.validators).filter(|node| !self.liars.contains(node)).collect();
         let drawn = self.node_set(text)?.draw(honest, &mut seeded(self.seed, table));
         drawn.ok_or_else(|| self.source.at(text, "expected no more nodes than are honest"))
+    }
+
+    /// The same, without the mirrors.
+    fn validators(
+        &self,
+        text: &Option<Spanned<String>>,
+        table: &str,
+    ) -> Result<Vec<Node>, Mistake> {
+        let mut nodes = self.nodes(text, table)?;
+        nodes.retain(|node| *node < self.validators);
+        match text {
+            Some(text) if nodes.is_empty() => {
+                Err(self.source.at(text, "expected validators, and not only mirrors"))
+            }
+            _ => Ok(nodes),
+        }
     }
 
     /// `from` and `until`, which default to the whole load and end by `latest`.
@@ -294,7 +318,7 @@ impl Context<'_> {
         };
         Ok(Load {
             name: load.name.get_ref().clone(),
-            nodes: self.nodes(&load.nodes, &format!("load {index}"))?,
+            nodes: self.validators(&load.nodes, &format!("load {index}"))?,
             tx_per_s: load.tx_per_s.0,
             tx_bytes,
             zipf: load.zipf.map_or(0.0, |zipf| zipf.0),
@@ -329,7 +353,10 @@ impl Context<'_> {
         }
         nodes.retain(|node| !is_vote_only(node));
         let verify = reader.verify.as_ref().is_some_and(|it| *it.get_ref());
-        Ok(Reader { nodes, mode, verify })
+        let named = reader.signers.as_ref();
+        let named = named.map(|_| self.nodes(&reader.signers, &format!("signers {index}")));
+        let signers = payments::signers(self.source, reader, named.transpose()?)?;
+        Ok(Reader { nodes, mode, verify, signers })
     }
 
     fn expect(

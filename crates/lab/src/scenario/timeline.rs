@@ -45,6 +45,7 @@ impl Event {
 }
 
 impl Timeline {
+    /// Only the first `nodes`, the validators, are drawn at random and count against f.
     pub fn expand(events: &[Event], nodes: u16, end: Duration, rng: &mut impl Rng) -> Self {
         let mut repeats: Vec<_> = events
             .iter()
@@ -73,14 +74,18 @@ impl Timeline {
                 lies.victims = victims.draw(honest.clone(), rng).unwrap_or_else(|| honest.clone());
             }
         }
-        if timeline.liars.len() > tolerated(nodes) {
-            let liars = timeline.liars.len();
+        let liars = timeline.lying_validators(nodes);
+        if liars > tolerated(nodes) {
             timeline
                 .remarks
                 .push(format!("{liars} of {nodes} nodes lie, which voids the promises"));
         }
         timeline.episodes.sort_by_key(|episode| episode.from);
         timeline
+    }
+
+    fn lying_validators(&self, nodes: u16) -> usize {
+        self.liars.iter().filter(|liar| **liar < nodes).count()
     }
 
     fn draw(
@@ -95,7 +100,7 @@ impl Timeline {
                 && !self.episodes.iter().any(|episode| episode.holds(*node, from))
         };
         let mut free: Vec<_> = (0..nodes).filter(is_free).collect();
-        let room = tolerated(nodes).saturating_sub(self.liars.len());
+        let room = tolerated(nodes).saturating_sub(self.lying_validators(nodes));
         if event.is_lie() && matches!(event.nodes, NodeSet::Random(count) if count > room) {
             free.clear();
         }

@@ -126,6 +126,8 @@ pub struct Told {
 pub struct Conditions {
     /// How many validators ran.
     pub nodes: u16,
+    /// How many mirrors ran beside them.
+    pub mirrors: u16,
     /// The length of the load.
     pub seconds: f64,
     /// The scenario's seed.
@@ -279,7 +281,8 @@ fn conditions(run: &Run, setting: &Setting) -> Conditions {
     let machines = || run.records().iter().map(|record| &record.outside.machine);
     let distinct = |names: BTreeSet<&str>| Vec::from_iter(names).join(", ");
     Conditions {
-        nodes: setting.nodes,
+        nodes: setting.nodes - setting.mirrors,
+        mirrors: setting.mirrors,
         seconds: setting.seconds,
         seed: setting.seed,
         machines: setting.machines,

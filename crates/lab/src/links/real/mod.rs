@@ -68,7 +68,7 @@ pub fn check(scenario: &Scenario, machine: Machine) -> anyhow::Result<()> {
     let (nodes, machines) = (scenario.nodes, machine.count);
     ensure!(
         usize::from(nodes) == machines,
-        "--links real runs one validator a machine: give {nodes} --hosts, not {machines}"
+        "--links real runs one node a machine: give {nodes} --hosts, not {machines}"
     );
     for episode in &scenario.episodes {
         if matches!(episode.fault, Fault::Delay(_) | Fault::Cut { .. }) {
