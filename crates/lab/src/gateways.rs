@@ -15,7 +15,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rand::RngExt;
-use tidelog_core::Cluster;
 use tidelog_node::found::DealtPayers;
 use tokio::process::Child;
 use tokio::runtime::Handle;
@@ -49,7 +48,6 @@ pub fn payers(scenario: &Scenario) -> Result<DealtPayers> {
 /// Writes the files of this machine's gateways inside `folder`, with their logs in `logs`.
 pub fn install(
     scenario: &Scenario,
-    cluster: &Cluster,
     payers: &DealtPayers,
     accesses: &Accesses,
     folder: &Path,
@@ -66,7 +64,7 @@ pub fn install(
         let (outbox, namespace) = (own.join("outbox"), access.namespace.clone());
         let resident = Resident::new(name, node, outbox, logs, namespace)?;
 
-        let mut arguments = write_files(cluster, access, &own)?;
+        let mut arguments = write_files(access, &own)?;
         let home = if scenario.loads[load].failover { "--node" } else { "--via" };
         arguments.extend([format!("{home}={node}").into(), format!("--listen={address}").into()]);
         arguments.extend(["--dir".into(), resident.data.clone().into()]);
@@ -78,14 +76,10 @@ pub fn install(
 
 /// Puts the cluster file as `access` needs it, and its credentials, in `folder`. Returns the flags
 /// that name them.
-fn write_files(cluster: &Cluster, access: &Access, folder: &Path) -> Result<Vec<OsString>> {
-    let mut cluster = cluster.clone();
-    for (addresses, client) in cluster.addresses.iter_mut().zip(&access.addresses) {
-        addresses.client.clone_from(client);
-    }
+fn write_files(access: &Access, folder: &Path) -> Result<Vec<OsString>> {
     let (trusted, identity) = access.pems.clone().unzip();
     let files = [
-        ("--cluster", "cluster.toml", Some(cluster.to_toml())),
+        ("--cluster", "cluster.toml", Some(access.cluster.to_toml())),
         ("--ca", "ports.pem", trusted),
         ("--identity", "identity.pem", identity),
     ];

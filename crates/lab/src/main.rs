@@ -39,6 +39,8 @@ enum Command {
         config: PathBuf,
         #[arg(long)]
         seed: u64,
+        #[arg(long)]
+        mirror: bool,
     },
     /// Becomes a program that dies with the lab.
     #[command(hide = true)]
@@ -82,7 +84,9 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Report { dirs, out } => {
             return report::publish(&dirs, out.as_ref().unwrap_or(&dirs[0]));
         }
-        Command::Misbehave { config, seed } => validators::misbehave(&config, seed)?,
+        Command::Misbehave { config, seed, mirror } => {
+            validators::misbehave(&config, seed, mirror)?
+        }
         Command::Tether { parent, namespace, command } => {
             children::tether(parent, namespace.as_deref(), &command)?;
         }

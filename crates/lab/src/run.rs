@@ -145,12 +145,9 @@ impl Run<'_> {
         let authority = authority.as_ref();
         let (cluster, validators) =
             validators::found(rules, &local, &links, authority, scratch.path(), &logs)?;
-        let accesses = Accesses::new(&links, authority)?;
-        let gateways =
-            gateways::install(scenario, &cluster, &payers, &accesses, scratch.path(), &logs)?;
-        let (scenario, start, committee) =
-            (scenario.clone(), Instant::now(), cluster.committee.clone());
-        let stage = Stage { scenario, start, committee, accesses, local };
+        let accesses = Accesses::new(&cluster, &links, authority)?;
+        let gateways = gateways::install(scenario, &payers, &accesses, scratch.path(), &logs)?;
+        let stage = Stage { scenario: scenario.clone(), start: Instant::now(), accesses, local };
 
         let seen = self.play(stage, &validators, &gateways, &mut links, &rendezvous).await;
         let share = LOG_BYTES / u64::from(self.scenario.nodes);
@@ -306,14 +303,18 @@ impl Run<'_> {
     }
 }
 
-/// Waits until every validator here votes, and is connected to all others.
+/// Waits until every node here votes or follows, and is connected to all validators.
 async fn await_validators(stage: &Stage, deadline: Instant) -> Result<()> {
-    let client = stage.accesses.direct.client(&stage.committee, Default::default())?;
-    let peers = u32::from(stage.scenario.nodes - 1);
+    let validators = u32::from(stage.scenario.validators);
     for &node in &stage.local {
+        let client = stage.accesses.direct.pinned(node)?;
+        let ready = match stage.scenario.is_mirror(node) {
+            true => (State::Mirroring, validators),
+            false => (State::Voting, validators - 1),
+        };
         loop {
-            let trouble = match client.status(ValidatorId(node)).await {
-                Ok(status) if status.state() == State::Voting && status.peers == peers => break,
+            let trouble = match client.status(client.home()).await {
+                Ok(status) if (status.state(), status.peers) == ready => break,
                 Ok(status) => format!("it is {:?} with {} peers", status.state(), status.peers),
                 Err(error) => error.to_string(),
             };

@@ -8,12 +8,11 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::Context;
 use nix::sched::{CloneFlags, setns};
 use tidelog_client::{Client, Credentials, Error, Identity, Options};
-use tidelog_core::Committee;
+use tidelog_core::{Cluster, ValidatorId};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::traffic::{Source, Traffic};
@@ -21,10 +20,12 @@ use crate::links::{Dialer, Links, Ports, Route};
 use crate::scenario::Node;
 use crate::validators::Authority;
 
-/// One client's way to all validators.
+/// One client's way to all nodes.
 pub struct Access {
-    /// The URL of each validator's client port.
-    pub addresses: Vec<String>,
+    /// The URL of each node's client port.
+    addresses: Vec<String>,
+    /// The cluster file with those URLs.
+    pub cluster: Cluster,
     /// If the ports are locked: the certificate to trust, and this client's own with its key, in PEM.
     pub pems: Option<(String, String)>,
     /// The network namespace in which its sockets must be opened, if not the lab's.
@@ -48,14 +49,28 @@ pub struct Accesses {
 
 impl Access {
     /// A client that goes this way.
-    pub fn client(&self, committee: &Arc<Committee>, options: Options) -> Result<Client, Error> {
+    pub fn client(&self, options: Options) -> Result<Client, Error> {
+        self.client_of(self.addresses[..self.cluster.addresses.len()].to_vec(), options)
+    }
+
+    /// A client that asks only `node`, which is its home.
+    pub fn pinned(&self, node: Node) -> Result<Client, Error> {
+        // The library's home is always a validator, so a mirror stands in for the last.
+        let validators = self.cluster.addresses.len();
+        let home = ValidatorId(node.min(validators as Node - 1));
+        let mut addresses = self.addresses[..validators].to_vec();
+        addresses[usize::from(home.0)].clone_from(&self.addresses[usize::from(node)]);
+        self.client_of(addresses, Options { home, failover: false, ..Options::default() })
+    }
+
+    fn client_of(&self, addresses: Vec<String>, options: Options) -> Result<Client, Error> {
         let credentials = Credentials {
             ca_pem: self.pems.as_ref().map(|(trusted, _)| trusted.clone().into()),
             identity: self.pems.as_ref().map(|(_, own)| Identity::from_pem(own, own)),
             ..Credentials::default()
         };
         let options = Options { credentials, ..options };
-        Client::new(committee.clone(), self.addresses.clone(), options)
+        Client::new(self.cluster.committee.clone(), addresses, options)
     }
 
     /// A request for `path` at the port of `node`. Its clones share a connection.
@@ -71,15 +86,21 @@ impl Access {
 
 impl Accesses {
     /// The ways over `links`, to ports that are open or that `authority` has locked.
-    pub fn new(links: &Links, authority: Option<&Authority>) -> anyhow::Result<Self> {
+    pub fn new(
+        cluster: &Cluster,
+        links: &Links,
+        authority: Option<&Authority>,
+    ) -> anyhow::Result<Self> {
         let scenario = links.sites().scenario();
         let scheme = if authority.is_some() { "https" } else { "http" };
         let access = |from, client: Option<&Source>, runtime| {
             let address = |to| format!("{scheme}://{}", links.address(Route { from, to }));
             let pems =
                 authority.map(|it| anyhow::Ok((it.pem(), it.identity(client)?))).transpose()?;
+            let addresses: Vec<_> = (0..scenario.nodes).map(address).collect();
             anyhow::Ok(Access {
-                addresses: (0..scenario.nodes).map(address).collect(),
+                cluster: readdressed(cluster, &addresses)?,
+                addresses,
                 pems,
                 namespace: links.namespace(from),
                 gateway: None,
@@ -129,6 +150,18 @@ impl Accesses {
         self.runtimes.extend(own);
         Ok(runtime)
     }
+}
+
+/// `cluster` with these `urls` for its validators' and then its mirrors' client ports.
+fn readdressed(cluster: &Cluster, urls: &[String]) -> anyhow::Result<Cluster> {
+    let (mut cluster, mut mirrors) =
+        (cluster.clone(), Vec::from_iter(cluster.mirrors.iter().cloned()));
+    let of_mirrors = mirrors.iter_mut().map(|it| &mut it.node.addresses);
+    for (addresses, url) in cluster.addresses.iter_mut().chain(of_mirrors).zip(urls) {
+        addresses.client.clone_from(url);
+    }
+    let agree = cluster.mirrors.agree().unwrap_or(0).try_into()?;
+    cluster.with_mirrors(mirrors, agree).map_err(|(problem, _)| anyhow::anyhow!(problem))
 }
 
 /// It has a thread for each of its `clients` and one for their connections, as far as cores go.

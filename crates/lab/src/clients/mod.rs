@@ -31,7 +31,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tidelog_client::{Error, Options};
 use tidelog_core::Slot;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -56,10 +55,7 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     let scene = Arc::new(Scene { stage, traffic, tally: Mutex::default() });
     let Stage { scenario, local, accesses, .. } = &scene.stage;
     // Each reader has a connection of its own, so that none waits behind another's bytes.
-    let pinned = Options { failover: false, ..Options::default() };
-    let reader = |node| {
-        scene.client(&accesses.direct, node, pinned.clone()).map(|client| (scene.clone(), client))
-    };
+    let reader = |node| accesses.direct.pinned(node).map(|client| (scene.clone(), client));
 
     let (mut background, mut busy, mut readings) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
     let (announce_end, log_end) = watch::channel(None);
@@ -93,10 +89,10 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     for (index, terms, nodes) in scenario.payees() {
         for &node in nodes {
             let Some(access) = accesses.payees.get(&(index, node)) else { continue };
-            let (scene, options, end) = (scene.clone(), pinned.clone(), log_end.clone());
+            let (scene, end) = (scene.clone(), log_end.clone());
             let read = async move {
                 let access = &scene.stage.accesses.payees[&(index, node)];
-                let client = scene.client(access, node, options)?;
+                let client = payee::client(&scene.stage.scenario, access, (index, node))?;
                 Ok(payee::read(&scene, (index, node), terms, client, end).await)
             };
             payees.spawn_on(read, &access.runtime);
@@ -132,6 +128,9 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     announce_end.send_replace(Some(end));
     scene.say("auditing the honest nodes' logs");
     for (node, retrieved) in reached {
+        // If all were behind a moment ago, only this shows that a current read is answered at all.
+        let (asking, asked) = reader(node)?;
+        last_reads.spawn(async move { probe::current_read(&asking, node, &asked, false).await });
         let (scene, client) = reader(node)?;
         let whole_stretches = Slot(retrieved.0 - retrieved.0 % STRETCH_SLOTS);
         let end = if retrieved >= end { end } else { whole_stretches };
@@ -142,7 +141,7 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     last_reads.join_all().await;
     let mut readings = readings.join_all().await;
     readings.sort_by_key(|reading| reading.node);
-    let payees = payees.join_all().await.into_iter().collect::<Result<_, Error>>()?;
+    let payees = payees.join_all().await.into_iter().collect::<Result<_>>()?;
     let seen = std::mem::take(&mut scene.tally.lock().seen);
     Ok(Seen { readings, payees, ..seen })
 }

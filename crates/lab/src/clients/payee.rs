@@ -6,16 +6,42 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidelog_client::{Client, Entry, Origin, Select};
-use tidelog_core::{Account, Envelope, Position, Slot, SlotKind};
+use tidelog_client::{Client, Entry, Options, Origin, Select};
+use tidelog_core::{Account, Envelope, Position, Signers, Slot, SlotKind, ValidatorId};
 use tokio::sync::watch;
 
-use super::Scene;
 use super::keys::KeyChecker;
 use super::tally::second;
 use super::traffic::{Label, topic_name};
+use super::{Access, Scene};
 use crate::record::{Payee, STRETCH_SLOTS, Sum, grown};
-use crate::scenario::{Node, PayeeTerms};
+use crate::scenario::{Node, PayeeTerms, Scenario};
+
+/// The client of the scenario's `reader` at `node`. One that relies on checkpoints keeps to that node.
+pub fn client(
+    scenario: &Scenario,
+    access: &Access,
+    (reader, node): (usize, Node),
+) -> anyhow::Result<Client> {
+    let (named, is_mirror) = (&scenario.readers[reader].signers, scenario.is_mirror(node));
+    if named.is_none() && !is_mirror {
+        return Ok(access.pinned(node)?);
+    }
+    let signers = named.as_ref().map(|it| {
+        let names = Vec::from_iter(it.nodes.iter().map(Node::to_string));
+        Signers::named(&access.cluster, &names, Some(it.agree))
+    });
+    let mirrors = access.cluster.mirrors.clone();
+    let mirror = mirrors.iter().find(|it| it.node.id.0 == node);
+    Ok(access.client(Options {
+        home: ValidatorId(node % scenario.validators),
+        failover: is_mirror,
+        mirror: mirror.map(|it| it.node.operator.name.clone()),
+        signers: signers.transpose()?,
+        mirrors: mirrors.clone(),
+        ..Options::default()
+    })?)
+}
 
 /// Follows the payments that the scenario's `reader` selects, until it has got to the log's `end`.
 pub async fn read(

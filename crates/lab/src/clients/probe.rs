@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tidelog_client::{Client, Error, Read, State};
-use tidelog_core::{Position, Slot, ValidatorId};
+use tidelog_core::{Position, Slot};
 use tokio::time::timeout;
 
 use super::Scene;
@@ -56,7 +56,7 @@ pub async fn statuses(scene: &Scene, node: Node, client: Client) {
     let mut next_ms = 0;
     loop {
         scene.sleep_until(next_ms).await;
-        let answer = client.status(ValidatorId(node)).await.ok();
+        let answer = client.status(client.home()).await.ok();
         // Until it has opened its disk, a node knows nothing of its own progress.
         let status =
             answer.filter(|status| status.state() != State::Starting).map(|status| Status {

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidelog_client::{Client, Error, Options};
-use tidelog_core::{Committee, Slot, ValidatorId};
+use tidelog_client::Error;
+use tidelog_core::Slot;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use super::Accesses;
 use super::tally::Tally;
 use super::traffic::Traffic;
-use super::{Access, Accesses};
 use crate::scenario::{Node, Scenario};
 
 /// Once the nodes have caught up, a follower of an honest node may go on for this long.
@@ -29,11 +29,9 @@ pub struct Stage {
     pub scenario: Arc<Scenario>,
     /// When the load starts.
     pub start: Instant,
-    /// The validators' keys.
-    pub committee: Arc<Committee>,
-    /// How this machine's clients get to them.
+    /// How this machine's clients get to the nodes.
     pub accesses: Accesses,
-    /// The validators on this machine.
+    /// The nodes on this machine.
     pub local: Vec<Node>,
 }
 
@@ -60,10 +58,6 @@ impl Scene {
 
     pub fn honest_here(&self) -> impl Iterator<Item = Node> {
         self.stage.local.iter().copied().filter(|node| !self.stage.scenario.liars.contains(node))
-    }
-
-    pub fn client(&self, access: &Access, home: Node, options: Options) -> Result<Client, Error> {
-        access.client(&self.stage.committee, Options { home: ValidatorId(home), ..options })
     }
 
     pub fn fail(&self, failure: String) {

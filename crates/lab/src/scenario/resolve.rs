@@ -59,7 +59,8 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
     })?;
     let nodes = u16::try_from(*file.nodes.get_ref()).ok().filter(|n| (4..=1000).contains(n));
     let validators = nodes.ok_or_else(|| source.at(&file.nodes, "expected 4 to 1000 nodes"))?;
-    if let Some(key) = file.mirrors.as_ref().filter(|it| usize::from(*it.get_ref()) > Mirrors::MAX) {
+    if let Some(key) = file.mirrors.as_ref().filter(|it| usize::from(*it.get_ref()) > Mirrors::MAX)
+    {
         return Err(source.at(key, format!("expected at most {} mirrors", Mirrors::MAX)));
     }
     let mut context = Context {

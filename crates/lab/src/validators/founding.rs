@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use rand::RngExt;
-use tidelog_core::{Addresses, Cluster, Rules, ValidatorId};
+use tidelog_core::{Addresses, Cluster, NodeId, Rules, ValidatorId};
 use tidelog_node::config::NodeFile;
 use tidelog_node::found::Dealt;
 
@@ -15,8 +15,10 @@ use crate::scenario::{Node, Scenario};
 /// A validator that only votes must have a budget for its whole log.
 const VOTE_ONLY_LOG_MB: u64 = 1024;
 
-/// One validator, whether or not it runs just now.
+/// One validator or mirror, whether or not it runs just now.
 pub struct Validator {
+    /// Which of the two it is.
+    pub is_mirror: bool,
     /// Its index, its data and its log.
     pub resident: Resident,
     /// Its `node.toml`.
@@ -36,11 +38,14 @@ pub fn found(
 ) -> anyhow::Result<(Cluster, Vec<Validator>)> {
     let scenario = links.sites().scenario();
     let scheme = if authority.is_some() { "https" } else { "http" };
-    let addresses = (0..scenario.nodes).map(|to| Addresses {
+    let addresses = |to| Addresses {
         peer: links.address(Route { from: Dialer::Peer(local[0]), to }).to_string(),
         client: format!("{scheme}://{}", links.address(Route { from: Dialer::DirectClient, to })),
-    });
-    let dealt = Dealt::new(addresses.collect(), rules, scenario.rng("keys").random())?;
+    };
+    let [validators, mirrors] = [0..scenario.validators, scenario.validators..scenario.nodes]
+        .map(|nodes| nodes.map(addresses).collect());
+    let dealt = Dealt::new(validators, rules, scenario.rng("keys").random())?;
+    let dealt = dealt.with_mirrors(mirrors).map_err(|(problem, _)| anyhow::anyhow!(problem))?;
     dealt.write_cluster_file(&folder.join("cluster.toml"))?;
 
     let validators = local.iter().map(|&node| {
@@ -50,8 +55,14 @@ pub fn found(
             file.port = authority.port(&links.client_ips(node), &own)?;
         }
         let (data, namespace) = (own.join(&file.data), links.namespace(Dialer::Peer(node)));
+        let is_mirror = scenario.is_mirror(node);
+        let config = match is_mirror {
+            true => dealt.create_mirror(NodeId(node), &own, &file)?,
+            false => dealt.create_node(ValidatorId(node), &own, &file)?,
+        };
         Ok(Validator {
-            config: dealt.create_node(ValidatorId(node), &own, &file)?,
+            is_mirror,
+            config,
             resident: Resident::new(format!("node-{node}"), node, data, logs, namespace)?,
         })
     });
@@ -64,11 +75,14 @@ fn node_file(scenario: &Scenario, node: Node, links: &Links) -> NodeFile {
         let address = links.address(Route { from: Dialer::Peer(node), to });
         file.dial.insert(to.to_string(), address.to_string());
     }
+    if scenario.is_mirror(node) {
+        return file;
+    }
     let limits = scenario.limits;
     file.limits.chunk_store_mb = limits.chunk_store_mb.unwrap_or(file.limits.chunk_store_mb);
     file.limits.whole_log_mb = limits.whole_log_mb.or(file.limits.whole_log_mb);
-    if scenario.vote_only.contains(&node) {
-        file.vote_only = Some(true);
+    file.vote_only = Some(scenario.vote_only.contains(&node));
+    if file.vote_only == Some(true) {
         file.limits.whole_log_mb.get_or_insert(VOTE_ONLY_LOG_MB);
     }
     file

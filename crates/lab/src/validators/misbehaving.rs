@@ -67,13 +67,16 @@ fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -
 }
 
 /// The main function of such a validator's process. `seed` fixes the random choices of its lies.
-pub fn misbehave(config: &Path, seed: u64) -> anyhow::Result<()> {
+pub fn misbehave(config: &Path, seed: u64, is_mirror: bool) -> anyhow::Result<()> {
     tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(false).with_target(false).init();
     let misbehaviour = Misbehaviour::new(seed);
     let (obeying, counting) = (misbehaviour.clone(), misbehaviour.clone());
     thread::spawn(move || obey(&obeying));
     thread::spawn(move || count(&counting));
-    Ok(tidelog_node::run(config, misbehaviour.hooks())?)
+    Ok(match is_mirror {
+        true => tidelog_node::run_mirror(config, None, misbehaviour.hooks()),
+        false => tidelog_node::run(config, misbehaviour.hooks()),
+    }?)
 }
 
 fn obey(misbehaviour: &Misbehaviour) {

@@ -44,10 +44,12 @@ impl Process {
         if let Some(seed) = misbehaviour_seed {
             command = programs.tethered(&programs.lab, namespace);
             command.arg("misbehave").arg(format!("--seed={seed}"));
+            command.args(validator.is_mirror.then_some("--mirror"));
             command.stdin(Stdio::piped()).stdout(Stdio::piped());
         } else {
             command = programs.tethered(&programs.tidelog()?, namespace);
-            command.arg("node").stdin(Stdio::null()).stdout(log.try_clone()?);
+            command.arg(if validator.is_mirror { "mirror" } else { "node" });
+            command.stdin(Stdio::null()).stdout(log.try_clone()?);
         }
         command.arg("--config").arg(&validator.config).stderr(log);
         let mut child = command.spawn().context("cannot start a validator")?;

@@ -5,6 +5,7 @@ mod gateways;
 mod links;
 mod made_up;
 mod metrics;
+mod mirrors;
 mod packets;
 mod payments;
 mod placed;
