@@ -324,6 +324,11 @@ impl Cluster {
         Ok(Self { mirrors, ..self })
     }
 
+    /// Where the validator or mirror `id` is reached, for whoever takes another way to it.
+    pub fn addresses_mut(&mut self, id: NodeId) -> Option<&mut Addresses> {
+        self.addresses.get_mut(usize::from(id.0)).or_else(|| self.mirrors.addresses_mut(id))
+    }
+
     /// The text of its cluster file.
     pub fn to_toml(&self) -> String {
         let Membership { epoch, rules, members, coin_key } = self.committee.membership().clone();

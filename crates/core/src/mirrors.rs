@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::fixed;
 use crate::signing::parse_key;
-use crate::{Node, NodeId};
+use crate::{Addresses, Node, NodeId};
 
 /// One mirror.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,10 @@ impl Mirrors {
     /// Every mirror, by rising id.
     pub fn iter(&self) -> impl Iterator<Item = &Mirror> + Clone {
         self.0.iter()
+    }
+
+    pub(crate) fn addresses_mut(&mut self, id: NodeId) -> Option<&mut Addresses> {
+        self.0.iter_mut().find(|it| it.node.id == id).map(|it| &mut it.node.addresses)
     }
 
     /// How many must attest to a block, if readers rely on mirrors at all.

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use nix::sched::{CloneFlags, setns};
 use tidelog_client::{Client, Credentials, Error, Identity, Options};
-use tidelog_core::{Cluster, ValidatorId};
+use tidelog_core::{Cluster, NodeId, ValidatorId};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::traffic::{Source, Traffic};
@@ -99,7 +99,7 @@ impl Accesses {
                 authority.map(|it| anyhow::Ok((it.pem(), it.identity(client)?))).transpose()?;
             let addresses: Vec<_> = (0..scenario.nodes).map(address).collect();
             anyhow::Ok(Access {
-                cluster: readdressed(cluster, &addresses)?,
+                cluster: readdressed(cluster, &addresses),
                 addresses,
                 pems,
                 namespace: links.namespace(from),
@@ -153,15 +153,12 @@ impl Accesses {
 }
 
 /// `cluster` with these `urls` for its validators' and then its mirrors' client ports.
-fn readdressed(cluster: &Cluster, urls: &[String]) -> anyhow::Result<Cluster> {
-    let (mut cluster, mut mirrors) =
-        (cluster.clone(), Vec::from_iter(cluster.mirrors.iter().cloned()));
-    let of_mirrors = mirrors.iter_mut().map(|it| &mut it.node.addresses);
-    for (addresses, url) in cluster.addresses.iter_mut().chain(of_mirrors).zip(urls) {
-        addresses.client.clone_from(url);
+fn readdressed(cluster: &Cluster, urls: &[String]) -> Cluster {
+    let mut cluster = cluster.clone();
+    for (id, url) in (0..).map(NodeId).zip(urls) {
+        cluster.addresses_mut(id).expect("the lab lists every node").client.clone_from(url);
     }
-    let agree = cluster.mirrors.agree().unwrap_or(0).try_into()?;
-    cluster.with_mirrors(mirrors, agree).map_err(|(problem, _)| anyhow::anyhow!(problem))
+    cluster
 }
 
 /// It has a thread for each of its `clients` and one for their connections, as far as cores go.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub use file::{Archive, Limits, Listen, NodeFile, Witness};
 pub use identity::Identity;
 pub use secret::{MirrorKey, read_secret, write_secret};
-use tidelog_core::{Cluster, FileError, Slot, Verifier, is_host_and_port, read_toml};
+use tidelog_core::{Cluster, FileError, NodeId, Slot, Verifier, is_host_and_port, read_toml};
 use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings, Store};
 
 /// All that a validator or a mirror needs to start, checked.
@@ -241,12 +241,11 @@ fn anchor(file: &mut NodeFile, folder: &Path) {
 }
 
 fn redirect(cluster: &mut Cluster, file: &NodeFile, path: &Path) -> Result<(), FileError> {
-    let last = cluster.addresses.len() - 1;
     for (id, address) in &file.dial {
-        let peer = id.parse().ok().and_then(|id: usize| cluster.addresses.get_mut(id));
+        let peer = id.parse().ok().and_then(|id| cluster.addresses_mut(NodeId(id)));
         let peer = peer.ok_or_else(|| {
-            let problem = format!("`dial.{id}` names no validator");
-            FileError::new(path, problem, format!("use an id from 0 to {last}"))
+            let problem = format!("`dial.{id}` names no validator or mirror");
+            FileError::new(path, problem, "use an `id` from the cluster file")
         })?;
         if !is_host_and_port(address) {
             let problem = format!("`dial.{id}` is no address");
