@@ -62,3 +62,22 @@ impl Member {
         self.status.as_ref().filter(|_| self.connected && self.age_ms < SILENCE_MS)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mirror_is_ready_only_while_it_keeps_up() {
+        let ready = || Status {
+            mirror: true,
+            state: State::Mirroring.into(),
+            lag_ms: 7999,
+            ..Status::default()
+        };
+        assert!(ready().is_ready_mirror());
+        assert!(!Status { lag_ms: 8000, ..ready() }.is_ready_mirror());
+        assert!(!Status { stalled_ms: 7000, ..ready() }.is_ready_mirror());
+        assert!(!Status { catching_up: true, ..ready() }.is_ready_mirror());
+    }
+}

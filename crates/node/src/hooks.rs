@@ -10,14 +10,14 @@ use tidelog_store::Disk;
 
 use crate::port::Tamper;
 
-/// The default changes nothing. A mirror has no [`Setup`], and so uses only `port` and `disk`.
+/// The default changes nothing. A mirror has no [`Setup`], and so uses neither `ordering` nor `mesh`.
 #[derive(Default)]
 #[allow(clippy::type_complexity, reason = "each type is used once, and says what the hook does")]
 pub struct Hooks {
     /// Wraps the orderer, anew each time that the disk is reopened.
     pub ordering: Option<Box<dyn Fn(Box<dyn Ordering>, &Setup) -> Box<dyn Ordering> + Send>>,
     /// Wraps retrieval.
-    pub retrieval: Option<Box<dyn FnOnce(Retriever, &Setup) -> Box<dyn Retrieving> + Send>>,
+    pub retrieval: Option<Box<dyn FnOnce(Retriever, Option<&Setup>) -> Box<dyn Retrieving> + Send>>,
     /// Comes between the client port and its clients.
     pub port: Option<Arc<dyn Tamper>>,
     /// Wraps the data folder.

@@ -1,8 +1,8 @@
 //! Every validator's and mirror's status, as one of them has heard it.
 //!
 //! An operator has credentials for one validator only, and yet needs to see who is slow or away.
-//! So validators post the figures of their status to each other every few seconds. No rule depends on
-//! them: a liar can misreport itself, and that misleads only operators.
+//! So validators post the figures of their status to each other every few seconds. No answer depends on
+//! them: a liar can misreport only itself.
 
 use std::time::Duration;
 

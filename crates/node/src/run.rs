@@ -218,12 +218,11 @@ async fn serve(
         inbox: inboxes.bulk,
         vote_only: config.is_vote_only(),
     };
-    let reading = running.reading.insert(reading::start(parts, |retriever| {
-        match hooks.retrieval.zip(setup(config)) {
-            Some((wrap, setup)) => wrap(retriever, &setup),
+    let reading =
+        running.reading.insert(reading::start(parts, |retriever| match hooks.retrieval {
+            Some(wrap) => wrap(retriever, setup(config).as_ref()),
             None => Box::new(retriever),
-        }
-    })?);
+        })?);
     board.watch_stores(store.clone(), reading.reader());
     if let Some((hand_over, setup)) = hooks.mesh.zip(setup(config)) {
         hand_over(mesh.clone(), &setup);

@@ -72,6 +72,26 @@ def test_the_page_names_the_firms_and_says_whom_to_call(cluster, page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_the_page_has_a_row_for_each_mirror_and_says_when_too_few_keep_up(cluster, page):
+    listed = {7: dict(catching_up=False), 9: dict(catching_up=True)}
+
+    def add_mirrors(route):
+        overview = route.fetch().json() | dict(agree=2)
+        own = overview["members"][0]
+        status = own["status"] | dict(state="mirroring", mirror=True)
+        overview["mirrors"] = [own | dict(id=id, status=status | it) for id, it in listed.items()]
+        route.fulfill(json=overview)
+
+    page.route("**/v1/cluster", add_mirrors)
+    page.goto(cluster.addresses[0])
+    expect(page.locator("tbody .pill")).to_have_text(["voting"] * 4 + ["mirroring", "catching up"])
+    expect(page.locator("#health")).to_have_text("too few mirrors")
+    listed = {7: {}, 10: {}}
+    expect(page.locator("tbody th")).to_have_text(["0", "1", "2", "3", "7", "10"])
+    expect(page.locator("#mirrors")).to_have_text("2 of 2")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_page_shows_lanes_grow_and_validators_go(cluster, page):
     page.goto(cluster.addresses[0])
     health, states = page.locator("#health"), page.locator("tbody .pill")

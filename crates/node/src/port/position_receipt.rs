@@ -41,7 +41,8 @@ pub async fn receipt(
             Err(why) = require_ordered(shared, &services, slot) => Err(why),
         }
     };
-    let behind = |_| Rejection::Unavailable(format!("this validator has not reached slot {slot}"));
+    let behind =
+        |_| Rejection::Unavailable(format!("this {} has not reached slot {slot}", services.role()));
     timeout(TIMEOUT, find).await.map_err(behind)??;
     let late = |_| Rejection::Unavailable(format!("slot {slot} could not be proven in time"));
     timeout(TIMEOUT, prove(&services, permit, position)).await.map_err(late)?

@@ -106,7 +106,9 @@ impl ReadStream {
                 until => Some(Slot(until)),
             },
             named_end: request.until > 0,
-            false_end: behind.filter(|_| is_plain).map(|why| not_caught_up(why, prefix, ordered)),
+            false_end: behind
+                .filter(|_| is_plain)
+                .map(|why| not_caught_up(services.role(), why, prefix, ordered)),
             topic: request.topic.clone(),
             attested: (request.attested && request.proofs).then(ProvenBlocks::default),
             attestations: request.attestations,
@@ -373,13 +375,13 @@ fn content(entry: &Entry) -> SlotContent {
 
 /// The runbook for more than f lost disks takes "cannot tell how far the log goes" for the sign that an
 /// export is complete. So a validator that knows of more slots than it has must not say that.
-fn not_caught_up(why: &str, prefix: Slot, ordered: Slot) -> Rejection {
+fn not_caught_up(role: &str, why: &str, prefix: Slot, ordered: Slot) -> Rejection {
     let shortfall = match prefix < ordered {
         true => format!("has yet to download slots {prefix} to {}", ordered.minus(1)),
         false => "cannot tell how far the log goes".into(),
     };
     Rejection::Unavailable(format!(
-        "this validator is {why}, and {shortfall}: it has the first {prefix} slots, and completes \
+        "this {role} is {why}, and {shortfall}: it has the first {prefix} slots, and completes \
          only a read whose limit is reached within them"
     ))
 }
@@ -392,7 +394,7 @@ async fn catch_up(
 ) -> Result<(Slot, Option<BarrierProof>), Rejection> {
     let lag = services.log.status().lag;
     if lag > FAR_BEHIND {
-        let why = format!("this validator is {} s behind the log", lag.as_secs());
+        let why = format!("this {} is {} s behind the log", services.role(), lag.as_secs());
         return Err(Rejection::Unavailable(why));
     }
     let await_barrier = async {
@@ -403,6 +405,8 @@ async fn catch_up(
         }
         Ok((prefix, Some(head::prove(services, permit, &barrier).await?)))
     };
-    let late = |_| Rejection::Unavailable("this validator cannot show that it is current".into());
+    let late = |_| {
+        Rejection::Unavailable(format!("this {} cannot show that it is current", services.role()))
+    };
     timeout(TIMEOUT, await_barrier).await.map_err(late)?
 }

@@ -53,7 +53,7 @@ impl Session {
         let mut mailbox = Some(mailbox);
         let mut pending = FuturesUnordered::new();
         let mut unproven = Unproven::new(self.services.clone(), self.permit.clone());
-        let mut wish = ReceiptWish::default();
+        let mut wish: Option<ReceiptWish> = None;
         let mut windows = self.services.submissions.windows();
         loop {
             tokio::select! {
@@ -71,7 +71,7 @@ impl Session {
                         self.send(Outcome::Accepted(Numbers { first, count })).await;
                     }
                     Notice::Settled(settled) => {
-                        let wait = self.services.receipts.prepare(settled, wish.kind(), &self.permit).await?;
+                        let wait = self.services.receipts.prepare(settled, wish.unwrap_or_default().kind(), &self.permit).await?;
                         pending.push(wait);
                     }
                     Notice::Ordered(slot, places) => unproven.add(slot, places),
@@ -79,7 +79,7 @@ impl Session {
                 Some(proven) = unproven.next() => {
                     let (order, places) = proven?;
                     let settled = Settled::new(order.into(), places, &self.shared.metrics.save_seconds);
-                    let wait = self.services.receipts.prepare(settled, wish.kind(), &self.permit).await?;
+                    let wait = self.services.receipts.prepare(settled, wish.unwrap_or_default().kind(), &self.permit).await?;
                     pending.push(wait);
                 }
                 Some(due) = pending.next() => self.deliver(due?).await?,
@@ -92,7 +92,7 @@ impl Session {
         &self,
         mailbox: &Mailbox,
         message: Bytes,
-        wish: &mut ReceiptWish,
+        wish: &mut Option<ReceiptWish>,
     ) -> Result<(), Rejection> {
         // The list of many tiny transactions is larger than their message.
         let count = grpc::count(&message, TRANSACTIONS_FIELD)?;
@@ -100,7 +100,10 @@ impl Session {
         let transactions = Vec::with_capacity(count);
         let mut request = SubmitRequest { transactions, ..SubmitRequest::default() };
         request.merge(message).map_err(|error| Rejection::Invalid(error.to_string()))?;
-        *wish = request.wish.unwrap_or(*wish);
+        let wished = request.wish.or(*wish).unwrap_or_default();
+        if wish.replace(wished) != Some(wished) {
+            self.shared.require_receipts(wished.kind())?;
+        }
         if let Some(tamper) = &self.shared.tamper {
             tamper.submission(&mut request);
         }

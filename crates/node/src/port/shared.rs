@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use tidelog_api::{State, Status};
+use tidelog_api::{Overview, ReceiptKind, State, Status};
 use tidelog_core::{Quota, Slot, Verifier};
 use tidelog_daemon::DiskWatch;
 use tokio::sync::watch;
@@ -39,6 +39,11 @@ pub struct Services {
 }
 
 impl Services {
+    /// What messages call this node.
+    pub fn role(&self) -> &'static str {
+        if self.is_mirror { "mirror" } else { "validator" }
+    }
+
     /// Whether `slot` is, or will be, in this node's own log.
     pub fn downloads(&self, slot: Slot) -> bool {
         !self.log.stores().is_vote_only() && slot >= self.log.first_slot()
@@ -86,6 +91,23 @@ impl Shared {
             true => "another validator".into(),
             false => format!("a mirror: {}", mirrors.join(", ")),
         }))
+    }
+
+    /// Fails if a receipt of this `kind` would never come. When a quorum says that it only votes, at most f
+    /// honest validators download, and they cannot certify a checkpoint (rule U6).
+    pub fn require_receipts(&self, kind: ReceiptKind) -> Result<(), Rejection> {
+        if kind == ReceiptKind::Pages {
+            return Ok(());
+        }
+        let Overview { members, quorum, .. } = (self.overview)();
+        let voters = members.iter().filter_map(|it| it.status.as_ref()).filter(|it| it.vote_only);
+        if voters.count() < quorum as usize {
+            return Ok(());
+        }
+        Err(Rejection::Invalid(
+            "too few validators download the log for compact receipts, so nothing was submitted; ask for \
+             page receipts, in gRPC with a `wish` for RECEIPT_KIND_PAGES".into(),
+        ))
     }
 
     /// Why this node's prefix may be shorter than one that it has served before, if it may.

@@ -48,6 +48,21 @@ async fn paying_receipts_standbys_and_restoring_need_no_mirror() {
 }
 
 #[test]
+fn no_submission_waits_for_a_checkpoint_that_cannot_come() {
+    let mut cluster = Cluster::created_with_mirrors(4, 1);
+    (0..4).for_each(|node| cluster.start(node));
+    (0..4).for_each(|node| cluster.until_voting(node));
+    cluster.piped(&["submit", "--lines", "-", "--receipt", "receipts"], b"pay alice\npay bob\n");
+    cluster.ok(&["verify", "receipts"]);
+    let refusal = cluster.refusal(&["submit", "pay carol", "--compact", "--timeout", "5"]);
+    assert!(refusal.contains("ask for page receipts"), "{refusal}");
+
+    cluster.start(4);
+    cluster.until_ready(4);
+    assert_eq!(log_at(&cluster, 4, 0).len(), 2);
+}
+
+#[test]
 fn a_mirror_that_is_cut_off_or_wiped_is_not_ready_and_passes_off_no_short_log() {
     let mut cluster = Cluster::mirrored(1);
     let log = [cluster.submit(0, "pay alice"), cluster.submit(1, "pay bob")];

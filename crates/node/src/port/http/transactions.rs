@@ -102,6 +102,7 @@ async fn save(
     kind: ReceiptKind,
 ) -> Result<(Receipt, ReceiptRoom), Rejection> {
     let services = shared.services_with_lane()?;
+    shared.require_receipts(kind)?;
     let settled = settle(shared, &services, permit, transaction.clone()).await?;
     let (slot, index) = (settled.order.slot, settled.places[0].index);
     let prove = async {

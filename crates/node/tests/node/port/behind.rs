@@ -132,7 +132,7 @@ async fn lag_after(harm: fn(&Path)) -> (Cluster, Position) {
     let last = retrieve("pay bob").await;
     cluster.stop(0);
     harm(&cluster.data_folder(0));
-    let starved = |honest, _: &Setup| -> Box<dyn Retrieving> { Box::new(Starved(honest)) };
+    let starved = |honest, _: Option<&Setup>| -> Box<dyn Retrieving> { Box::new(Starved(honest)) };
     cluster.run_with(0, Hooks { retrieval: Some(Box::new(starved)), ..Hooks::default() });
     other.submit("pay carol".into()).await.unwrap();
     let lags = |it: &Status| {

@@ -312,7 +312,7 @@ async fn validators_that_lag_or_only_vote_prove_a_batch_and_rebuild_it_on_demand
     let mut it = Paying::start().await;
     it.cluster.restart_as(2, true);
     it.cluster.stop(3);
-    let lagging = |honest, _: &Setup| -> Box<dyn Retrieving> { Box::new(Lagging(honest)) };
+    let lagging = |honest, _: Option<&Setup>| -> Box<dyn Retrieving> { Box::new(Lagging(honest)) };
     it.cluster.run_with(3, Hooks { retrieval: Some(Box::new(lagging)), ..Hooks::default() });
     it.cluster.wait_until_ready().await;
     let (chains, batches) = (it.chains(), it.chain(2));

@@ -153,6 +153,16 @@ async fn a_valid_batch_that_has_no_page_proof_has_a_compact_receipt() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_batch_without_page_proofs_has_a_receipt_though_validators_only_vote() {
+    let mut cluster = Cluster::start();
+    (1..4).for_each(|id| cluster.restart_as(id, true));
+    let (cluster, slot, _) = add_miscoded(cluster, false, true).await;
+    let receipt = cluster.pinned(0).receipt(Position { slot, index: 2 }).await;
+    assert!(receipt.is_ok(), "known issue: {receipt:?}");
+}
+
+#[tokio::test]
 async fn an_invalid_batch_is_read_as_that_and_has_no_receipt() {
     let (cluster, slot, is_valid) = with_miscoded(true, true).await;
     let receipt = cluster.pinned(0).receipt(Position { slot, index: 2 }).await;
