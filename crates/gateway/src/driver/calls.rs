@@ -54,6 +54,7 @@ impl Calls {
         let (chains, news) = (self.chains.clone(), self.sender.clone());
         match action {
             Action::Open(id, validator) => {
+                tracing::trace!(call = id.0, %validator, "opens a stream");
                 let (sender, batches) = mpsc::unbounded_channel();
                 let task = self.runtime.spawn(async move {
                     let Err(error) = carry(&chains, validator, batches, id, &news).await;
@@ -72,6 +73,7 @@ impl Calls {
                 self.open.insert(id, Call { task: task.abort_handle(), validator, batches: None });
             }
             Action::Send(id, batch) => {
+                tracing::trace!(call = id.0, "sends a batch of {} bytes", batch.bytes.len());
                 if let Some(Call { batches: Some(batches), .. }) = self.open.get(&id) {
                     // If the stream has broken, news of that is under way.
                     let _ = batches.send(batch);
@@ -109,7 +111,12 @@ impl Calls {
                 self.warn(error);
             }
             News::Failure(error) => tracing::debug!("{error}"),
-            News::Event(_) | News::Answer(_) => {}
+            News::Event(CarryEvent::Ordered(batch, proof)) => {
+                let counts = proof.before.is_some();
+                tracing::trace!(call = id.0, %validator, counts, "Ordered({batch:?}, {})", proof.slot);
+            }
+            News::Event(event) => tracing::trace!(call = id.0, %validator, "{event:?}"),
+            News::Answer(_) => {}
         }
         if !matches!(news, News::Event(_)) {
             self.open.remove(&id);
