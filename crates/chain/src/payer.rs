@@ -379,8 +379,11 @@ fn outstanding<'a>(
     unsigned_since: Option<Duration>,
 ) -> Outstanding<'a> {
     let batches = writer.unanswered().iter().map(|it| (it.digest, &it.signed));
-    // Once a batch's place is taken, by itself or by another, sending it again is of no use.
-    let batches = batches.filter(|(_, it)| !reader.has_successor_of(&it.header.part.previous));
+    // Once a batch's place is taken, or its term has ended, sending it again is of no use.
+    let batches = batches.filter(|(_, SignedBatch { header, .. })| {
+        !reader.has_successor_of(&header.part.previous)
+            && reader.newest().is_none_or(|it| it.header.part.term <= header.part.term)
+    });
     let is_open = |(_, own): &&(_, SignedBatch)| {
         reader.newest().is_none_or(|it| it.header.part.term < own.header.part.term)
     };

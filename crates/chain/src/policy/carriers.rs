@@ -51,8 +51,6 @@ pub struct Carriers {
     patience: Patience,
     /// How long to wait for any word.
     silence: Patience,
-    /// Whether a rival or a probe has just become the carrier.
-    has_moved: bool,
     moved_at: Duration,
     /// When the last move or takeover ended.
     settled_at: Duration,
@@ -89,7 +87,6 @@ impl Carriers {
             failure_at: None,
             patience: Patience::new(SAVE_PATIENCE),
             silence: Patience::new(SAVE_PATIENCE),
-            has_moved: false,
             moved_at: now,
             settled_at: now,
             other_way_after: OTHER_WAY_AFTER,
@@ -157,6 +154,7 @@ impl Carriers {
                     && let Some(rival) = self.rival.take_if(|it| it.id == call)
                 {
                     self.survey.strike_off(loser.validator);
+                    self.wants_takeover = loser.unanswered() - 1 > MOST_TO_RESEND;
                     self.move_to(now, network, rival);
                 }
             }
@@ -234,13 +232,6 @@ impl Carriers {
         }
         self.race(now, network, batches.first());
         self.probe(now, network, *unsigned_since);
-        let has_moved = std::mem::take(&mut self.has_moved);
-        // After a start the batches have mostly counted already, and sending them brings their proofs.
-        if (has_moved || (self.carrier.is_none() && self.moves > 0))
-            && batches.len() > MOST_TO_RESEND
-        {
-            self.wants_takeover = true;
-        }
         if self.wants_takeover {
             return;
         }
@@ -291,7 +282,7 @@ impl Carriers {
 
     /// Makes `stream` the carrier.
     fn move_to(&mut self, now: Duration, network: &mut Network, stream: Stream) {
-        (self.preferred, self.has_moved) = (Some(stream.validator), true);
+        self.preferred = Some(stream.validator);
         let left = self.carrier.replace(stream).inspect(|it| network.close(it.id));
         self.note_move(now, network, left.map(|it| it.validator));
     }
@@ -349,7 +340,7 @@ impl Carriers {
     /// Sends a takeover to three validators, and to one more whenever that has taken too long.
     fn spread(&mut self, now: Duration, network: &mut Network, takeover: &(Digest, SignedBatch)) {
         let (digest, batch) = takeover;
-        (self.wants_takeover, self.has_moved) = (false, false);
+        self.wants_takeover = false;
         self.rival.take().into_iter().chain(self.probe.take()).for_each(|it| network.close(it.id));
         let spread = self.takeover.get_or_insert_with(|| {
             // Closing a stream drops its uploads, which the takeover would wait behind.

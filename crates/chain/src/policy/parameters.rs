@@ -11,7 +11,8 @@ pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 /// How many recent waits a patience allows for.
 pub const SAMPLES: usize = 8;
 
-/// A new carrier cannot merge signed batches. With more than this many to move, a takeover is quicker.
+/// A new carrier cannot merge signed batches. If the loser of a race has held back more than this many, a takeover is
+/// quicker. After any other move they are sent again, since most have counted already, and a takeover waits for the order.
 pub const MOST_TO_RESEND: usize = 4;
 /// How many validators get a takeover at once, and how many may have it after it has been slow.
 pub const TAKEOVER_CARRIERS: usize = 3;

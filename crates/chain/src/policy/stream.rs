@@ -155,6 +155,10 @@ impl Stream {
         self.sendings.iter().any(|it| it.digest == *digest && it.state != State::Unsent)
     }
 
+    pub fn unanswered(&self) -> usize {
+        self.sendings.len()
+    }
+
     pub fn sent_at(&self, digest: &Digest) -> Option<Duration> {
         self.sendings.iter().find(|it| it.digest == *digest).map(|it| it.first_sent_at)
     }
