@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tidelog_core::{CarryEvent, Digest, DropReason, SignedBatch, ValidatorId};
 
+use super::failover::{Failover, Verdict};
 use super::network::Network;
 use super::parameters::*;
 use super::patience::Patience;
@@ -49,8 +50,7 @@ pub struct Carriers {
     failure_at: Option<Duration>,
     /// How long to wait for a proof.
     patience: Patience,
-    /// How long to wait for any word.
-    silence: Patience,
+    failover: Failover,
     moved_at: Duration,
     /// When the last move or takeover ended.
     settled_at: Duration,
@@ -86,7 +86,7 @@ impl Carriers {
             wants_takeover: false,
             failure_at: None,
             patience: Patience::new(SAVE_PATIENCE),
-            silence: Patience::new(SAVE_PATIENCE),
+            failover: Failover::new(now),
             moved_at: now,
             settled_at: now,
             other_way_after: OTHER_WAY_AFTER,
@@ -126,7 +126,9 @@ impl Carriers {
 
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
         let spread = self.takeover.iter_mut().flat_map(|it| &mut it.streams);
-        self.carrier.iter_mut().chain(&mut self.rival).chain(&mut self.probe).chain(spread)
+        let others =
+            self.rival.iter_mut().chain(&mut self.probe).chain(&mut self.failover.candidates);
+        self.carrier.iter_mut().chain(others).chain(spread)
     }
 
     /// Takes news of a stream, and says whether that is open.
@@ -146,7 +148,6 @@ impl Carriers {
                 if let Some(sent_at) = stream.sent_at(digest) {
                     network.has_served(validator);
                     self.patience.answered(now - sent_at);
-                    self.silence.answered(now - sent_at);
                     self.races = 0;
                     self.preferred.get_or_insert(validator);
                 }
@@ -170,7 +171,12 @@ impl Carriers {
                     self.wants_takeover = self.takeover.is_none();
                 }
             }
-            _ => {}
+            CarryEvent::Advice(_) => {
+                if self.carrier.as_ref().is_some_and(|it| it.id == call) {
+                    self.failover.note_advice(now);
+                }
+            }
+            CarryEvent::Received(_) | CarryEvent::Dispersed(_) => {}
         }
         true
     }
@@ -185,7 +191,8 @@ impl Carriers {
             self.note_move(now, network, carrier.as_ref().map(|it| it.validator));
         }
         let other = self.rival.take_if(is_it).or(self.probe.take_if(is_it));
-        let Some(stream) = carrier.or(spread).or(other) else { return };
+        let candidate = self.failover.candidates.extract_if(.., is_it).next();
+        let Some(stream) = carrier.or(spread).or(other).or(candidate) else { return };
         network.close(call);
         network.has_failed(now, stream.validator);
         self.survey.strike_off(stream.validator);
@@ -223,12 +230,16 @@ impl Carriers {
         let Outstanding { batches, unsigned_since, .. } = outstanding;
         self.carrier.iter_mut().for_each(|it| it.keep(|it| batches.iter().any(|(d, _)| d == it)));
         self.wants_takeover &= !batches.is_empty();
-        let silent_since = self.carrier.as_ref().and_then(Stream::silent_since);
-        if let Some(carrier) = &self.carrier
-            && silent_since.is_some_and(|since| since + self.silence.get() <= now)
-        {
-            self.silence.grow(SAVE_PATIENCE_STEP);
-            self.fail(now, network, carrier.id);
+        match &self.carrier {
+            None => self.failover.close(network),
+            Some(carrier) => match self.failover.advance(now, network, &mut self.survey, carrier) {
+                Verdict::Stay => {}
+                Verdict::MoveTo(candidate) => {
+                    network.has_failed(now, carrier.validator);
+                    self.move_to(now, network, *candidate);
+                }
+                Verdict::Reconnect => self.fail(now, network, carrier.id),
+            },
         }
         self.race(now, network, batches.first());
         self.probe(now, network, *unsigned_since);
@@ -342,6 +353,7 @@ impl Carriers {
         let (digest, batch) = takeover;
         self.wants_takeover = false;
         self.rival.take().into_iter().chain(self.probe.take()).for_each(|it| network.close(it.id));
+        self.failover.close(network);
         let spread = self.takeover.get_or_insert_with(|| {
             // Closing a stream drops its uploads, which the takeover would wait behind.
             self.carrier.take_if(|it| it.is_uploading()).inspect(|it| network.close(it.id));
@@ -388,6 +400,7 @@ impl Carriers {
 
     /// Closes all streams of a copy that has nothing to send and is not the writer.
     pub fn stand_by(&mut self, network: &mut Network) {
+        self.failover.close(network);
         self.carrier
             .take()
             .into_iter()
@@ -423,7 +436,6 @@ impl Carriers {
         let others = [
             self.next_batch_at(unsigned_since),
             self.race_at(),
-            carrier.and_then(Stream::silent_since).map(|since| since + self.silence.get()),
             self.survey.timeout(),
             Some(self.settled_at + self.other_way_after),
             Some(self.tried_home_at + self.home_after),
@@ -431,6 +443,7 @@ impl Carriers {
                 .map(|it| it.max(self.probed_at + OVERLOAD_PROBE_EVERY)),
         ];
         let waits = waits.into_iter().flatten().map(|since| since + self.patience.get());
-        waits.chain(others.into_iter().flatten())
+        let silence = carrier.and_then(|it| self.failover.timeouts(it));
+        waits.chain(others.into_iter().flatten()).chain(silence.into_iter().flatten())
     }
 }

@@ -3,6 +3,7 @@
 
 mod back_off;
 mod carriers;
+mod failover;
 mod network;
 mod parameters;
 mod patience;

@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-/// How long a carrier may be silent, and how long the oldest batch may wait before it goes to a rival too.
+/// How long a carrier may be silent while another validator answers. Its advice comes four times a second.
+pub const SILENCE: Duration = Duration::from_millis(600);
+/// How many are asked then, and how much longer it is kept if none answers.
+pub const CANDIDATES: usize = 4;
+pub const RECONNECT_AFTER: Duration = Duration::from_millis(900);
+/// How long the oldest batch may wait before it goes to a rival too.
 pub const SAVE_PATIENCE: Duration = Duration::from_millis(1500);
-/// What each such event adds to that. So no save is too slow, and a long stall leaves only its square root.
+/// What each race or failover adds to its wait. So no save is too slow, and a long stall leaves only its square root.
 pub const SAVE_PATIENCE_STEP: Duration = Duration::from_millis(750);
 /// How long a question may wait at first. That doubles whenever it was too short.
 pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidelog_core::ValidatorId;
 
 use super::network::Network;
-use super::parameters::{ANSWER_PATIENCE, MUCH_NEARER, SURVEY_EVERY, SURVEYED};
+use super::parameters::{ANSWER_PATIENCE, CANDIDATES, MUCH_NEARER, SURVEY_EVERY, SURVEYED};
 use super::stream::Stream;
 use crate::calls::CallId;
 
@@ -55,6 +55,19 @@ impl Survey {
         let mut known = Vec::from_iter(self.latencies.iter().map(|(id, time)| (*time, *id)));
         known.sort();
         known.into_iter().map(|(_, id)| id)
+    }
+
+    /// Some that are unlikely to fail together with `carrier` and each other, nearest first. Beyond the nearest
+    /// two, each is much further away than the one before.
+    pub fn scattered(&self, carrier: ValidatorId) -> Vec<ValidatorId> {
+        let mut chosen = Vec::new();
+        for next in self.nearest().filter(|it| *it != carrier) {
+            let is_beyond = |it| self.latencies[it] + MUCH_NEARER < self.latencies[&next];
+            if chosen.len() < 2 || (chosen.len() < CANDIDATES && chosen.iter().all(is_beyond)) {
+                chosen.push(next);
+            }
+        }
+        chosen
     }
 
     /// Whether one is much nearer than the validator of `stream`. The survey's own figure for that is
