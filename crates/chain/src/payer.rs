@@ -8,7 +8,7 @@ use tidelog_core::{CarryEvent, Digest, PayerSigner, SignedBatch, ValidatorId, Ve
 
 use crate::calls::{Action, Answer, CallId};
 use crate::data::{Link, Number, Request, Signing, Tip};
-use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions};
+use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned};
 use crate::rules::{Admission, Backlog, Pending, Reader, Retention, Size, Writer};
 
 /// What does not change while a copy runs.
@@ -210,7 +210,7 @@ impl Payer {
             .chain(self.network.timeouts())
             .chain(self.polls.timeouts())
             .chain(self.questions.timeouts());
-        all.chain(self.carriers.timeouts(self.unsigned_since())).filter(|at| *at > self.now).min()
+        all.chain(self.carriers.timeouts(self.unsigned())).filter(|at| *at > self.now).min()
     }
 
     /// Where it stands.
@@ -327,7 +327,7 @@ impl Payer {
     }
 
     fn carry(&mut self) {
-        let outstanding = outstanding(&self.writer, &self.reader, self.unsigned_since());
+        let outstanding = outstanding(&self.writer, &self.reader, self.unsigned());
         self.carriers.advance(self.now, &mut self.network, &outstanding, self.polls.read_at());
     }
 
@@ -364,19 +364,25 @@ impl Payer {
         }
     }
 
-    fn unsigned_since(&self) -> Option<Duration> {
-        self.pending().taken_at(self.writer.first_unsigned()).filter(|_| self.writer.is_writer())
+    fn unsigned(&self) -> Option<Unsigned> {
+        let pending = Some(self.pending()).filter(|_| self.writer.is_writer())?;
+        let signed = self.writer.unanswered().iter().map(|it| it.signed.header.count as usize);
+        Some(Unsigned {
+            since: pending.taken_at(self.writer.first_unsigned())?,
+            count: pending.len().saturating_sub(signed.sum()),
+            mean_bytes: pending.mean_bytes()?,
+        })
     }
 
     fn outstanding(&self) -> Outstanding<'_> {
-        outstanding(&self.writer, &self.reader, self.unsigned_since())
+        outstanding(&self.writer, &self.reader, self.unsigned())
     }
 }
 
 fn outstanding<'a>(
     writer: &'a Writer,
     reader: &Reader,
-    unsigned_since: Option<Duration>,
+    unsigned: Option<Unsigned>,
 ) -> Outstanding<'a> {
     let batches = writer.unanswered().iter().map(|it| (it.digest, &it.signed));
     // Once a batch's place is taken, or its term has ended, sending it again is of no use.
@@ -390,6 +396,6 @@ fn outstanding<'a>(
     Outstanding {
         batches: batches.collect(),
         takeover: writer.takeover().filter(is_open),
-        unsigned_since,
+        unsigned,
     }
 }

@@ -1,12 +1,11 @@
 //! Which validator carries the chain, and when it moves to another (rules X7 and X8).
 //!
-//! Unanswered batches go to one *carrier*, in order. The chain moves when that fails or falls silent.
+//! Unanswered batches go to one *carrier*, in order. The chain moves when that fails or [falls silent](Failover).
 //!
 //! A late batch does not show whether its carrier is slow or the whole log. If every gateway moved in a slow log,
 //! the moves would keep it slow. So the batch goes to a *rival* too, and the chain moves only if that proves it first.
 //!
-//! The chain also moves to a validator that has been *probed*: home after a while, or one that offers far more
-//! while keys pile up. A takeover goes to several validators at once.
+//! It also moves when a [probe](Probes) finds a better carrier. A takeover goes to several validators at once.
 
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use super::failover::{Failover, Verdict};
 use super::network::Network;
 use super::parameters::*;
 use super::patience::Patience;
+use super::probes::{Probes, Unsigned};
 use super::stream::Stream;
 use super::survey::Survey;
 use crate::calls::CallId;
@@ -25,8 +25,7 @@ pub struct Outstanding<'a> {
     /// In the order of the chain.
     pub batches: Vec<(Digest, &'a SignedBatch)>,
     pub takeover: Option<&'a (Digest, SignedBatch)>,
-    /// Since when the oldest key has waited that is in no batch, if this copy is the writer.
-    pub unsigned_since: Option<Duration>,
+    pub unsigned: Option<Unsigned>,
 }
 
 #[derive(Clone, Debug)]
@@ -38,11 +37,7 @@ pub struct Carriers {
     raced_at: Duration,
     /// How many rivals the oldest batch has had.
     races: usize,
-    probe: Option<Stream>,
-    probed_at: Duration,
-    /// How many validators have been probed in the present overload.
-    probes: usize,
-    tried_home_at: Duration,
+    probes: Probes,
     survey: Survey,
     takeover: Option<Spread>,
     wants_takeover: bool,
@@ -51,11 +46,6 @@ pub struct Carriers {
     /// How long to wait for a proof.
     patience: Patience,
     failover: Failover,
-    moved_at: Duration,
-    /// When the last move or takeover ended.
-    settled_at: Duration,
-    other_way_after: Duration,
-    home_after: Duration,
     signed_at: Option<Duration>,
     moves: u64,
 }
@@ -77,20 +67,13 @@ impl Carriers {
             rival: None,
             raced_at: now,
             races: 0,
-            probe: None,
-            probed_at: now,
-            probes: 0,
-            tried_home_at: now,
+            probes: Probes::new(now),
             survey: Survey::default(),
             takeover: None,
             wants_takeover: false,
             failure_at: None,
             patience: Patience::new(SAVE_PATIENCE),
             failover: Failover::new(now),
-            moved_at: now,
-            settled_at: now,
-            other_way_after: OTHER_WAY_AFTER,
-            home_after: HOME_AFTER,
             signed_at: None,
             moves: 0,
         }
@@ -126,8 +109,11 @@ impl Carriers {
 
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
         let spread = self.takeover.iter_mut().flat_map(|it| &mut it.streams);
-        let others =
-            self.rival.iter_mut().chain(&mut self.probe).chain(&mut self.failover.candidates);
+        let others = self
+            .rival
+            .iter_mut()
+            .chain(&mut self.probes.probe)
+            .chain(&mut self.failover.candidates);
         self.carrier.iter_mut().chain(others).chain(spread)
     }
 
@@ -155,7 +141,7 @@ impl Carriers {
                     && let Some(rival) = self.rival.take_if(|it| it.id == call)
                 {
                     self.survey.strike_off(loser.validator);
-                    self.wants_takeover = loser.unanswered() - 1 > MOST_TO_RESEND;
+                    self.wants_takeover |= loser.unanswered() - 1 > MOST_TO_RESEND;
                     self.move_to(now, network, rival);
                 }
             }
@@ -190,7 +176,7 @@ impl Carriers {
         if carrier.as_ref().is_some_and(|it| it.waits_since().is_some()) {
             self.note_move(now, network, carrier.as_ref().map(|it| it.validator));
         }
-        let other = self.rival.take_if(is_it).or(self.probe.take_if(is_it));
+        let other = self.rival.take_if(is_it).or(self.probes.probe.take_if(is_it));
         let candidate = self.failover.candidates.extract_if(.., is_it).next();
         let Some(stream) = carrier.or(spread).or(other).or(candidate) else { return };
         network.close(call);
@@ -202,13 +188,8 @@ impl Carriers {
     }
 
     fn note_move(&mut self, now: Duration, network: &Network, from: Option<ValidatorId>) {
-        if from == Some(network.home()) {
-            let is_soon = self.moves > 0 && now < self.moved_at + self.home_after;
-            self.home_after =
-                if is_soon { (self.home_after * 2).min(LONGEST_AWAY) } else { HOME_AFTER };
-        }
-        (self.moved_at, self.probed_at, self.failure_at) = (now, now, Some(now));
-        (self.settled_at, self.tried_home_at) = (now, now);
+        self.probes.note_move(now, from == Some(network.home()));
+        self.failure_at = Some(now);
         self.moves += 1;
     }
 
@@ -227,26 +208,15 @@ impl Carriers {
         if let Some(takeover) = outstanding.takeover {
             return self.spread(now, network, takeover);
         }
-        let Outstanding { batches, unsigned_since, .. } = outstanding;
+        let Outstanding { batches, unsigned, .. } = outstanding;
         self.carrier.iter_mut().for_each(|it| it.keep(|it| batches.iter().any(|(d, _)| d == it)));
         self.wants_takeover &= !batches.is_empty();
-        match &self.carrier {
-            None => self.failover.close(network),
-            Some(carrier) => match self.failover.advance(now, network, &mut self.survey, carrier) {
-                Verdict::Stay => {}
-                Verdict::MoveTo(candidate) => {
-                    network.has_failed(now, carrier.validator);
-                    self.move_to(now, network, *candidate);
-                }
-                Verdict::Reconnect => self.fail(now, network, carrier.id),
-            },
-        }
+        self.reconsider(now, network, *unsigned);
         self.race(now, network, batches.first());
-        self.probe(now, network, *unsigned_since);
         if self.wants_takeover {
             return;
         }
-        if self.carrier.is_none() && (!batches.is_empty() || unsigned_since.is_some()) {
+        if self.carrier.is_none() && (!batches.is_empty() || unsigned.is_some()) {
             let validator = network.choose(now, self.preferred, &[]);
             self.carrier = validator.map(|it| Stream::open(now, network, it));
         }
@@ -270,12 +240,13 @@ impl Carriers {
     ) {
         let is_due = self.race_at().is_some_and(|at| at <= now);
         let is_racing = |rival: &Stream| oldest.is_some_and(|(digest, _)| rival.carries(digest));
-        let is_over = |rival: &mut Stream| is_due || self.carrier.is_none() || !is_racing(rival);
+        let is_over = |rival: &mut Stream| is_due || !is_racing(rival);
         self.rival.take_if(is_over).inspect(|it| network.close(it.id));
         let Some((digest, batch)) = oldest.filter(|_| is_due) else { return };
         self.patience.grow(SAVE_PATIENCE_STEP);
         self.raced_at = now;
-        self.rival = self.open_another(now, network, self.races);
+        let rival = self.carrier().and_then(|it| self.survey.another(now, network, it, self.races));
+        self.rival = rival.map(|it| Stream::open(now, network, it));
         self.races += 1;
         self.rival.iter_mut().for_each(|it| it.send(now, network, *digest, batch));
     }
@@ -284,76 +255,45 @@ impl Carriers {
         Some(self.carrier.as_ref()?.waits_since()?.max(self.raced_at) + self.patience.get())
     }
 
-    /// A stream to another validator than the carrier. Further `tries` go ever further away, and then in turn.
-    fn open_another(&self, now: Duration, network: &mut Network, tries: usize) -> Option<Stream> {
-        let carrier = self.carrier()?;
-        let near = self.survey.nearest().filter(|it| *it != carrier).nth(tries);
-        network.choose(now, near, &[carrier]).map(|it| Stream::open(now, network, it))
-    }
-
     /// Makes `stream` the carrier.
     fn move_to(&mut self, now: Duration, network: &mut Network, stream: Stream) {
         self.preferred = Some(stream.validator);
         let left = self.carrier.replace(stream).inspect(|it| network.close(it.id));
+        self.close_others(network);
         self.note_move(now, network, left.map(|it| it.validator));
     }
 
-    /// When keys will have piled up for too long. Those that waited for a move or a takeover are no sign of that.
-    fn overloaded_at(&self, unsigned_since: Option<Duration>) -> Option<Duration> {
-        Some(unsigned_since?.max(self.settled_at) + SAVE_PATIENCE)
+    /// Leaves a carrier that is silent, or worse than another.
+    fn reconsider(&mut self, now: Duration, network: &mut Network, unsigned: Option<Unsigned>) {
+        let Self { carrier: Some(carrier), survey, failover, probes, .. } = self else {
+            return self.close_others(network);
+        };
+        let better = match failover.advance(now, network, survey, carrier) {
+            Verdict::Stay => probes.advance(now, network, survey, carrier, unsigned),
+            Verdict::MoveTo(candidate) => {
+                network.has_failed(now, carrier.validator);
+                Some(*candidate)
+            }
+            Verdict::Reconnect => {
+                let call = carrier.id;
+                return self.fail(now, network, call);
+            }
+        };
+        better.into_iter().for_each(|it| self.move_to(now, network, it));
     }
 
-    /// Looks for a better carrier.
-    fn probe(&mut self, now: Duration, network: &mut Network, unsigned_since: Option<Duration>) {
-        let Some(carrier) = &self.carrier else {
-            self.probe.take().inspect(|it| network.close(it.id));
-            return;
-        };
-        let is_overloaded = self.overloaded_at(unsigned_since).is_some_and(|at| at <= now);
-        let (home, is_link_full) = (network.home(), carrier.is_link_full(now));
-        let Some(probe) = &self.probe else {
-            // A full link is mostly the gateway's own, which no move helps. But the way may be long, or feigned.
-            let may_gain = !is_link_full
-                || self.survey.knows_nearer(carrier)
-                || self.settled_at + self.other_way_after <= now;
-            if !is_overloaded || is_link_full {
-                self.probes = 0;
-            }
-            if carrier.validator != home && self.tried_home_at + self.home_after <= now {
-                (self.probe, self.tried_home_at) = (Some(Stream::open(now, network, home)), now);
-            } else if is_overloaded && may_gain && self.probed_at + OVERLOAD_PROBE_EVERY <= now {
-                (self.probe, self.probed_at) = (self.open_another(now, network, self.probes), now);
-                self.probes += 1;
-            }
-            return;
-        };
-        if probe.advice.is_none() && now < probe.opened_at + self.patience.get() {
-            return;
-        }
-        let (present, load) = (carrier.advised_rate().unwrap_or(0.0), carrier.sent_rate(now));
-        let is_better = probe.advised_rate().is_some_and(|offered| {
-            if probe.validator == home || is_link_full {
-                offered >= (WORTH_MOVING * load).min(present / WORTH_MOVING)
-            } else {
-                is_overloaded && offered >= WORTH_MOVING * present
-            }
-        });
-        if is_link_full && probe.validator != home {
-            self.survey.strike_off(if is_better { carrier.validator } else { probe.validator });
-            self.other_way_after = (self.other_way_after * 2).min(LONGEST_AWAY);
-        }
-        match self.probe.take() {
-            Some(probe) if is_better => self.move_to(now, network, probe),
-            probe => probe.into_iter().for_each(|it| network.close(it.id)),
-        }
+    /// Closes the streams that were opened to be compared with the carrier.
+    fn close_others(&mut self, network: &mut Network) {
+        self.rival.take().inspect(|it| network.close(it.id));
+        self.probes.close(network);
+        self.failover.close(network);
     }
 
     /// Sends a takeover to three validators, and to one more whenever that has taken too long.
     fn spread(&mut self, now: Duration, network: &mut Network, takeover: &(Digest, SignedBatch)) {
         let (digest, batch) = takeover;
         self.wants_takeover = false;
-        self.rival.take().into_iter().chain(self.probe.take()).for_each(|it| network.close(it.id));
-        self.failover.close(network);
+        self.close_others(network);
         let spread = self.takeover.get_or_insert_with(|| {
             // Closing a stream drops its uploads, which the takeover would wait behind.
             self.carrier.take_if(|it| it.is_uploading()).inspect(|it| network.close(it.id));
@@ -390,7 +330,7 @@ impl Carriers {
         let Some(mut ended) = self.takeover.take_if(|it| Some(it.digest) != present) else {
             return;
         };
-        self.settled_at = now;
+        self.probes.note_takeover(now);
         ended.streams.sort_by_key(|it| (it.advice.is_none(), Some(it.validator) != self.preferred));
         let mut streams = ended.streams.into_iter();
         self.carrier = streams.next();
@@ -400,20 +340,15 @@ impl Carriers {
 
     /// Closes all streams of a copy that has nothing to send and is not the writer.
     pub fn stand_by(&mut self, network: &mut Network) {
-        self.failover.close(network);
-        self.carrier
-            .take()
-            .into_iter()
-            .chain(self.rival.take())
-            .chain(self.probe.take())
-            .for_each(|it| network.close(it.id));
+        self.carrier.take().inspect(|it| network.close(it.id));
+        self.close_others(network);
     }
 
     /// The most bytes and keys for a batch, if one should be signed now. It is signed as late as can be.
     pub fn room(&self, now: Duration, outstanding: &Outstanding) -> Option<(usize, usize)> {
         let carrier = self.carrier.as_ref().filter(|it| it.has_room() && !self.wants_takeover)?;
         let is_level = outstanding.batches.iter().all(|(digest, _)| carrier.carries(digest));
-        let is_due = self.next_batch_at(outstanding.unsigned_since).is_none_or(|at| at <= now);
+        let is_due = self.next_batch_at(outstanding.unsigned).is_none_or(|at| at <= now);
         carrier.size().filter(|_| is_level && is_due)
     }
 
@@ -421,29 +356,19 @@ impl Carriers {
         self.signed_at = Some(now);
     }
 
-    fn next_batch_at(&self, unsigned_since: Option<Duration>) -> Option<Duration> {
+    fn next_batch_at(&self, unsigned: Option<Unsigned>) -> Option<Duration> {
         let spacing = (self.patience.usual_wait() / BATCHES_PER_SAVE).min(LONGEST_INTERVAL);
         // Keys that did not fit the last batch do not wait for the advised interval. The carrier's queue paces them.
-        let is_behind = unsigned_since.is_some_and(|since| Some(since) < self.signed_at);
+        let is_behind = unsigned.is_some_and(|it| Some(it.since) < self.signed_at);
         let interval = if is_behind { Duration::ZERO } else { self.carrier.as_ref()?.interval() };
         Some(self.signed_at? + interval.max(spacing))
     }
 
     /// The times at which something may become due. Past ones are among them.
-    pub fn timeouts(&self, unsigned_since: Option<Duration>) -> impl Iterator<Item = Duration> {
-        let (carrier, probe) = (self.carrier.as_ref(), self.probe.as_ref());
-        let waits = [probe.map(|it| it.opened_at), self.takeover.as_ref().map(|it| it.widened_at)];
-        let others = [
-            self.next_batch_at(unsigned_since),
-            self.race_at(),
-            self.survey.timeout(),
-            Some(self.settled_at + self.other_way_after),
-            Some(self.tried_home_at + self.home_after),
-            self.overloaded_at(unsigned_since)
-                .map(|it| it.max(self.probed_at + OVERLOAD_PROBE_EVERY)),
-        ];
-        let waits = waits.into_iter().flatten().map(|since| since + self.patience.get());
-        let silence = carrier.and_then(|it| self.failover.timeouts(it));
-        waits.chain(others.into_iter().flatten()).chain(silence.into_iter().flatten())
+    pub fn timeouts(&self, unsigned: Option<Unsigned>) -> impl Iterator<Item = Duration> {
+        let widen_at = self.takeover.as_ref().map(|it| it.widened_at + self.patience.get());
+        let own = [self.next_batch_at(unsigned), self.race_at(), widen_at, self.survey.timeout()];
+        let silence = self.carrier.as_ref().and_then(|it| self.failover.timeouts(it));
+        own.into_iter().flatten().chain(silence.into_iter().flatten()).chain(self.probes.timeouts())
     }
 }

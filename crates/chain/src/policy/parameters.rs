@@ -28,9 +28,15 @@ pub const LONGEST_AWAY: Duration = Duration::from_secs(640);
 /// How often a chain whose carrier cannot take its load asks another for advice, and how much more that must offer.
 pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
 pub const WORTH_MOVING: f64 = 2.0;
+/// How long keys wait beyond their interval before that, if the carrier's own advice is below their rate.
+pub const OVERLOAD_AFTER: Duration = Duration::from_millis(300);
+/// A lane whose batch has waited about this long advises less for that reason alone (rule D4).
+pub const LATE_ORDER: Duration = Duration::from_secs(2);
+/// Advice of a shorter interval than this is not believed, when carriers are compared.
+pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
+/// When keys have piled up for this long, another carrier is tried whatever this one says. That doubles each time.
+pub const DISTRUST_AFTER: Duration = Duration::from_secs(20);
 
-/// When the way to the carrier cannot take the load, another is tried after this long. That doubles each time.
-pub const OTHER_WAY_AFTER: Duration = Duration::from_secs(20);
 /// How many validators are asked in order to find near ones, and how often.
 pub const SURVEYED: usize = 12;
 pub const SURVEY_EVERY: Duration = Duration::from_secs(600);

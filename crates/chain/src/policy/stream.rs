@@ -6,7 +6,9 @@ use std::time::Duration;
 use tidelog_core::{Advice, CarryEvent, Digest, SignedBatch, ValidatorId};
 
 use super::network::Network;
-use super::parameters::{LONGEST_INTERVAL, MOST_QUEUED, SAVE_PATIENCE, SLOWEST_UPLOAD};
+use super::parameters::{
+    LONGEST_INTERVAL, MOST_QUEUED, SAVE_PATIENCE, SHORTEST_INTERVAL, SLOWEST_UPLOAD,
+};
 use super::upload_window::UploadWindow;
 use crate::calls::CallId;
 
@@ -225,9 +227,12 @@ impl Stream {
         Some((self.window.batch_bytes().min(bytes.min(largest_bytes) as usize), count as usize))
     }
 
-    /// The bytes a second that the carrier offers.
-    pub fn advised_rate(&self) -> Option<f64> {
-        Some(self.advice?.bytes_per_s as f64)
+    /// The bytes a second that the carrier offers for payments of `mean_bytes`. Its sizes must bear its rate out.
+    pub fn advised_rate(&self, mean_bytes: Option<usize>) -> Option<f64> {
+        let Advice { bytes, count, largest_bytes, bytes_per_s, .. } = self.advice?;
+        let by_count = mean_bytes.map_or(f64::INFINITY, |each| each as f64 * f64::from(count));
+        let size = by_count.min(bytes.min(largest_bytes).into());
+        Some((size / self.interval().max(SHORTEST_INTERVAL).as_secs_f64()).min(bytes_per_s as f64))
     }
 
     /// The bytes a second that it has been sent, on average.

@@ -57,6 +57,17 @@ impl Survey {
         known.into_iter().map(|(_, id)| id)
     }
 
+    /// Another validator than `carrier`. Further `tries` go ever further away, and then in turn.
+    pub fn another(
+        &self,
+        now: Duration,
+        network: &mut Network,
+        carrier: ValidatorId,
+        tries: usize,
+    ) -> Option<ValidatorId> {
+        network.choose(now, self.nearest().filter(|it| *it != carrier).nth(tries), &[carrier])
+    }
+
     /// Some that are unlikely to fail together with `carrier` and each other, nearest first. Beyond the nearest
     /// two, each is much further away than the one before.
     pub fn scattered(&self, carrier: ValidatorId) -> Vec<ValidatorId> {

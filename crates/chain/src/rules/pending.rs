@@ -70,6 +70,11 @@ impl Pending {
         self.bytes
     }
 
+    /// The mean length of their envelopes, if there are any.
+    pub(crate) fn mean_bytes(&self) -> Option<usize> {
+        Some(self.bytes.checked_div(self.len())? - OVERHEAD_BYTES)
+    }
+
     /// The number that the next new key gets.
     pub fn next_number(&self) -> Number {
         self.first + self.entries.len() as u64

@@ -1,0 +1,176 @@
+//! When to leave a carrier that works (rule X7). A *probe* asks another validator for its advice: home after a
+//! while, or anybody while keys pile up.
+
+use std::time::Duration;
+
+use tidelog_core::ValidatorId;
+
+use super::network::Network;
+use super::parameters::*;
+use super::stream::Stream;
+use super::survey::Survey;
+
+/// The keys that a writer has in no batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Unsigned {
+    /// Since when the oldest has waited.
+    pub since: Duration,
+    pub count: usize,
+    pub mean_bytes: usize,
+}
+
+impl Unsigned {
+    /// The bytes a second at which they have come.
+    fn load(&self, now: Duration) -> f64 {
+        (self.count * self.mean_bytes) as f64 / (now - self.since).max(OVERLOAD_AFTER).as_secs_f64()
+    }
+}
+
+/// What a probe must offer for the chain to move.
+#[derive(Clone, Copy, Debug, Default)]
+struct Wanted {
+    bytes_per_s: f64,
+    /// The size of a payment, if that is known.
+    mean_bytes: Option<usize>,
+    /// Whether the way to the carrier is what is slow. Whichever of the two is not chosen is then struck off.
+    is_other_way: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Probes {
+    pub probe: Option<Stream>,
+    wanted: Wanted,
+    probed_at: Duration,
+    /// How many validators have been probed in the present overload.
+    tries: usize,
+    /// When the last move or takeover ended. The keys that waited for that are no sign of overload.
+    settled_at: Duration,
+    moved_at: Option<Duration>,
+    tried_home_at: Duration,
+    home_after: Duration,
+    distrust_after: Duration,
+}
+
+impl Probes {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            probe: None,
+            wanted: Wanted::default(),
+            probed_at: now,
+            tries: 0,
+            settled_at: now,
+            moved_at: None,
+            tried_home_at: now,
+            home_after: HOME_AFTER,
+            distrust_after: DISTRUST_AFTER,
+        }
+    }
+
+    pub fn note_move(&mut self, now: Duration, is_from_home: bool) {
+        if is_from_home {
+            let is_soon = self.moved_at.is_some_and(|at| now < at + self.home_after);
+            self.home_after =
+                if is_soon { (self.home_after * 2).min(LONGEST_AWAY) } else { HOME_AFTER };
+        }
+        (self.moved_at, self.probed_at) = (Some(now), now);
+        (self.settled_at, self.tried_home_at) = (now, now);
+    }
+
+    pub fn note_takeover(&mut self, now: Duration) {
+        self.settled_at = now;
+    }
+
+    pub fn close(&mut self, network: &mut Network) {
+        self.probe.take().inspect(|it| network.close(it.id));
+    }
+
+    /// Opens a probe if one is due, and returns it once it has proved better than `carrier`.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        network: &mut Network,
+        survey: &mut Survey,
+        carrier: &Stream,
+        unsigned: Option<Unsigned>,
+    ) -> Option<Stream> {
+        let Some(probe) = &self.probe else {
+            self.probe = self
+                .choose(now, network, survey, carrier, unsigned)
+                .map(|validator| Stream::open(now, network, validator));
+            return None;
+        };
+        if probe.advice.is_none() && now < probe.opened_at + ANSWER_PATIENCE {
+            return None;
+        }
+        let is_better = probe.advised_rate(self.wanted.mean_bytes) >= Some(self.wanted.bytes_per_s);
+        if self.wanted.is_other_way {
+            survey.strike_off(if is_better { carrier.validator } else { probe.validator });
+        }
+        if !is_better {
+            self.close(network);
+        }
+        self.probe.take()
+    }
+
+    /// Whom to probe now, if anybody. It notes what is wanted of that one.
+    fn choose(
+        &mut self,
+        now: Duration,
+        network: &mut Network,
+        survey: &Survey,
+        carrier: &Stream,
+        unsigned: Option<Unsigned>,
+    ) -> Option<ValidatorId> {
+        let overload = unsigned.filter(|it| self.is_overloaded(now, carrier, it));
+        let (mean_bytes, is_link_full) =
+            (unsigned.map(|it| it.mean_bytes), carrier.is_link_full(now));
+        if overload.is_none() || is_link_full {
+            self.tries = 0;
+        }
+        let (advised, sent) = (carrier.advised_rate(mean_bytes)?, carrier.sent_rate(now));
+        let good_enough = (WORTH_MOVING * sent).min(advised / WORTH_MOVING);
+        if carrier.validator != network.home() && self.tried_home_at + self.home_after <= now {
+            self.wanted = Wanted { bytes_per_s: good_enough, mean_bytes, is_other_way: false };
+            self.tried_home_at = now;
+            return Some(network.home());
+        }
+        let unsigned = overload.filter(|_| self.probed_at + OVERLOAD_PROBE_EVERY <= now)?;
+        let waited = now - unsigned.since.max(self.settled_at);
+        // A carrier can feign a full link, or advise more than it takes.
+        let distrusts =
+            self.distrust_after <= if is_link_full { now - self.settled_at } else { waited };
+        let bytes_per_s = if is_link_full {
+            // That is mostly the gateway's own, which no move helps.
+            (distrusts || survey.knows_nearer(carrier)).then_some(good_enough)?
+        } else if distrusts {
+            WORTH_MOVING * advised.min(sent)
+        } else if waited < SAVE_PATIENCE {
+            WORTH_MOVING * unsigned.load(now)
+        } else {
+            WORTH_MOVING * advised
+        };
+        if distrusts {
+            self.distrust_after = (self.distrust_after * 2).min(LONGEST_AWAY);
+        }
+        self.wanted = Wanted { bytes_per_s, mean_bytes, is_other_way: is_link_full };
+        (self.probed_at, self.tries) = (now, self.tries + 1);
+        survey.another(now, network, carrier.validator, self.tries - 1)
+    }
+
+    /// Whether keys pile up through the fault of the carrier, or of the way there.
+    fn is_overloaded(&self, now: Duration, carrier: &Stream, unsigned: &Unsigned) -> bool {
+        let waited = now - unsigned.since.max(self.settled_at);
+        let admits_it = carrier.advised_rate(Some(unsigned.mean_bytes)) < Some(unsigned.load(now));
+        // In a stall a busy lane advises little, and an idle one much. A race tells whether it is one.
+        let is_late = carrier.waits_since().is_some_and(|since| since + LATE_ORDER <= now);
+        !is_late
+            && (waited >= SAVE_PATIENCE
+                || (admits_it && waited >= OVERLOAD_AFTER + carrier.interval()))
+    }
+
+    /// The times at which something may become due. The carrier's advice wakes it for the rest.
+    pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
+        let answer = self.probe.as_ref().map(|it| it.opened_at + ANSWER_PATIENCE);
+        answer.into_iter().chain([self.tried_home_at + self.home_after])
+    }
+}
