@@ -37,6 +37,8 @@ pub struct Carriers {
     raced_at: Duration,
     /// How many rivals the oldest batch has had.
     races: usize,
+    /// Whether a rival has proved one of the carrier's own batches since the carrier last proved any.
+    is_outrun: bool,
     probes: Probes,
     survey: Survey,
     takeover: Option<Spread>,
@@ -67,6 +69,7 @@ impl Carriers {
             rival: None,
             raced_at: now,
             races: 0,
+            is_outrun: false,
             probes: Probes::new(now),
             survey: Survey::default(),
             takeover: None,
@@ -137,13 +140,7 @@ impl Carriers {
                     self.races = 0;
                     self.preferred.get_or_insert(validator);
                 }
-                if let Some(loser) = self.carrier.as_ref().filter(|it| it.owes_proof(digest))
-                    && let Some(rival) = self.rival.take_if(|it| it.id == call)
-                {
-                    self.survey.strike_off(loser.validator);
-                    self.wants_takeover |= loser.unanswered() - 1 > MOST_TO_RESEND;
-                    self.move_to(now, network, rival);
-                }
+                self.judge_race(now, network, call, digest, proof.header.lane);
             }
             CarryEvent::Dropped(_, DropReason::Invalid | DropReason::Unavailable) => {
                 self.fail(now, network, call);
@@ -189,7 +186,7 @@ impl Carriers {
 
     fn note_move(&mut self, now: Duration, network: &Network, from: Option<ValidatorId>) {
         self.probes.note_move(now, from == Some(network.home()));
-        self.failure_at = Some(now);
+        (self.failure_at, self.is_outrun) = (Some(now), false);
         self.moves += 1;
     }
 
@@ -249,6 +246,32 @@ impl Carriers {
         self.rival = rival.map(|it| Stream::open(now, network, it));
         self.races += 1;
         self.rival.iter_mut().for_each(|it| it.send(now, network, *digest, batch));
+    }
+
+    /// The stream `call` has proved that `batch` counts in `lane`. If it is the rival and came first, the chain moves.
+    fn judge_race(
+        &mut self,
+        now: Duration,
+        network: &mut Network,
+        call: CallId,
+        batch: &Digest,
+        lane: ValidatorId,
+    ) {
+        let Some(carrier) = &self.carrier else { return };
+        self.is_outrun &= carrier.id != call;
+        if !carrier.owes_proof(batch) {
+            return;
+        }
+        // If the carrier has ordered it, its own proof is mostly a moment behind. But it may be keeping that back.
+        let wins = |rival: &mut Stream| {
+            rival.id == call
+                && (lane != carrier.validator || std::mem::replace(&mut self.is_outrun, true))
+        };
+        if let Some(rival) = self.rival.take_if(wins) {
+            self.survey.strike_off(carrier.validator);
+            self.wants_takeover |= carrier.unanswered() - 1 > MOST_TO_RESEND;
+            self.move_to(now, network, rival);
+        }
     }
 
     fn race_at(&self) -> Option<Duration> {
