@@ -35,6 +35,11 @@ impl CheckedBatch {
         let (batch, encoding) = signed.check(counting)?;
         Ok(Self { header: signed.header, digest: signed.header.digest(counting), batch, encoding })
     }
+
+    /// Its name in its chain, and in all news of it.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
 }
 
 /// What the orderer tells a stream. Each batch ends with one `Ordered` or one `Dropped`.

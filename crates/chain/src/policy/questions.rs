@@ -56,9 +56,11 @@ impl Questions {
         self.source = Some(validator).filter(|_| self.open.is_empty()).or(self.source);
     }
 
-    /// Gives up on a source that is late, and says whether it has.
+    /// Gives up on a source that is late, and says whether it has. With nobody else to ask, that would only begin a
+    /// download anew. A connection that is dead fails by itself.
     pub fn expire(&mut self, now: Duration, network: &mut Network) -> bool {
-        let is_late = self.oldest().is_some_and(|at| at + self.patience.get() <= now);
+        let is_late =
+            network.len() > 1 && self.oldest().is_some_and(|at| at + self.patience.get() <= now);
         if is_late {
             self.patience.grow(self.patience.get());
             self.change_source(now, network);

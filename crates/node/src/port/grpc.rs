@@ -30,6 +30,7 @@ use super::read_stream::ReadStream;
 use super::rejection::Rejection;
 use super::session::Session;
 use super::shared::{Shared, require_no_lagging_mirror};
+use super::tamper::Tamper;
 
 /// Answers that may wait for a slow client. One of them may hold a batch.
 const ANSWERS: usize = 2;
@@ -121,7 +122,8 @@ async fn carry(State(shared): State<Arc<Shared>>, request: Request) -> Result<Re
         requests,
         answers,
     ));
-    Ok(grpc::respond(stream::poll_fn(move |context| receiver.poll_recv(context))))
+    let answers = stream::poll_fn(move |context| receiver.poll_recv(context));
+    Ok(grpc::respond(answers.map_ok(move |it| tampered(&shared, it, Tamper::carried))))
 }
 
 async fn get_chain(
@@ -130,12 +132,13 @@ async fn get_chain(
 ) -> Result<Response, Failed> {
     let permit = Permit::of(request.extensions())?.for_paying();
     let asked: ChainRequest = only_message(request, &permit).await?;
-    let query = asked.try_into().map_err(Rejection::from)?;
+    let query =
+        tampered(&shared, asked, Tamper::chain_request).try_into().map_err(Rejection::from)?;
     // Until it votes or has caught up, its disk may be old or empty, and it would pass off an early end
     // as the chain's.
     require_no_lagging_mirror(&shared.require_at_work()?)?;
     let page = carrying::chain(&shared.services()?, &permit, query).await?;
-    Ok(respond_with(ChainPage::from(page)))
+    Ok(respond_with(tampered(&shared, ChainPage::from(page), Tamper::chain)))
 }
 
 async fn get_batch(
@@ -150,6 +153,7 @@ async fn get_batch(
     let mut bill = permit.bill();
     bill.admit().await;
     let (answer, room) = carrying::batch(&*shared.services()?, &permit, asked).await?;
+    let answer = tampered(&shared, answer, Tamper::batch);
     let Some(room) = room else { return Ok(respond_with(answer)) };
     let answer = room.hand_over(encode(&answer));
     bill.add(answer.len());
@@ -217,6 +221,11 @@ async fn get_overview(
     // In a large cluster this is a large answer.
     drop(permit.answers().charge(0).await);
     Ok(respond_with((shared.overview)()))
+}
+
+fn tampered<T>(shared: &Shared, mut message: T, hook: fn(&(dyn Tamper + 'static), &mut T)) -> T {
+    shared.tamper.iter().for_each(|tamper| hook(&**tamper, &mut message));
+    message
 }
 
 async fn only_message<T: Message + Default>(

@@ -1,6 +1,9 @@
 //! Where tests can make a validator cheat its clients. `tidelog` itself never sets one.
 
-use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_api::{
+    CarryResponse, ChainPage, ChainRequest, OrderedBatch, Page, ReadRequest, SubmitRequest,
+    SubmitResponse,
+};
 
 /// A hook on the requests and answers of the gRPC service.
 pub trait Tamper: Send + Sync {
@@ -16,4 +19,12 @@ pub trait Tamper: Send + Sync {
     fn read(&self, request: &mut ReadRequest);
     /// May change a page of the read that was asked for as `request`.
     fn page(&self, request: &ReadRequest, page: &mut Page);
+    /// May change news of a stream of signed batches.
+    fn carried(&self, _response: &mut CarryResponse) {}
+    /// May change a request to list a chain.
+    fn chain_request(&self, _request: &mut ChainRequest) {}
+    /// May change the answer to that.
+    fn chain(&self, _page: &mut ChainPage) {}
+    /// May change an answer about one slot.
+    fn batch(&self, _answer: &mut OrderedBatch) {}
 }

@@ -9,16 +9,19 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_api::slot_proof::Body;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{
-    Ack, Page, Placement, ReadRequest, SavedPages, SlotContent, SubmitRequest, SubmitResponse,
+    Ack, CarryResponse, ChainPage, ChainRequest, OrderedBatch, Page, Placement, ReadRequest,
+    SavedPages, SlotContent, SubmitRequest, SubmitResponse,
 };
 use tidelog_core::Thresholds;
 use tidelog_node::port::Tamper;
 
+use super::false_carrying::FalseCarrying;
 use super::{Lie, Misbehaviour, false_pages, lure};
 
 pub(super) struct Cheat {
     misbehaviour: Misbehaviour,
     rng: Mutex<ChaCha8Rng>,
+    carrying: Mutex<FalseCarrying>,
     /// Known once the validator has started, and so before it gives any receipt.
     pub thresholds: OnceLock<Thresholds>,
 }
@@ -26,7 +29,8 @@ pub(super) struct Cheat {
 impl Cheat {
     pub fn new(misbehaviour: Misbehaviour) -> Self {
         let rng = Mutex::new(ChaCha8Rng::seed_from_u64(misbehaviour.seed()));
-        Self { rng, misbehaviour, thresholds: OnceLock::new() }
+        let carrying = Mutex::new(FalseCarrying::new(misbehaviour.clone()));
+        Self { rng, carrying, misbehaviour, thresholds: OnceLock::new() }
     }
 
     /// Which of `ways` to cheat in. It is honest half of the time, to keep its clients coming.
@@ -106,6 +110,23 @@ impl Tamper for Cheat {
             Some(Outcome::Pages(saved)) => _ = self.falsify_pages(saved),
             _ => {}
         }
+    }
+
+    fn carried(&self, response: &mut CarryResponse) {
+        lure::advise(&self.misbehaviour, response);
+        self.carrying.lock().news(response);
+    }
+
+    fn chain_request(&self, request: &mut ChainRequest) {
+        self.carrying.lock().chain_request(request);
+    }
+
+    fn chain(&self, page: &mut ChainPage) {
+        self.carrying.lock().chain(page);
+    }
+
+    fn batch(&self, answer: &mut OrderedBatch) {
+        self.carrying.lock().batch(answer);
     }
 
     fn read(&self, request: &mut ReadRequest) {

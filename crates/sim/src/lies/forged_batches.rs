@@ -1,5 +1,7 @@
 //! The signed batches that [`Lie::ForgeBatches`](super::Lie::ForgeBatches) puts into the liar's lane.
 
+use std::sync::Arc;
+
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidelog_core::{
@@ -14,11 +16,14 @@ pub(super) struct Forged {
     pub header: PayerHeader,
     pub batch: Batch,
     /// If the chunks are not simply those of the batch.
-    pub miscoding: Option<Miscoding>,
+    pub miscoding: Option<Arc<Miscoding>>,
 }
 
 /// A thief's batch, or an overheard one in any order, as it is or with one field changed. `junk` is any batch.
 pub(super) fn forge(cx: &mut Context, junk: &Batch) -> Option<Forged> {
+    if let Some((header, coding)) = cx.pool.lock().planted.clone() {
+        return Some(Forged { header, batch: coding.batch().clone(), miscoding: Some(coding) });
+    }
     let (stolen, known) = {
         let pool = cx.pool.lock();
         // The newest race with their originals.
@@ -77,5 +82,52 @@ fn steal(cx: &mut Context, signer: &PayerSigner, junk: &Batch) -> Forged {
         prints: commitment.prints,
         ..true_header
     };
-    Forged { header: signer.sign_header(&counting, header), batch, miscoding: Some(miscoding) }
+    Forged {
+        header: signer.sign_header(&counting, header),
+        batch,
+        miscoding: Some(miscoding.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_chain::{Request, Role};
+    use tidelog_core::{Envelope, Protocol, Thresholds, ValidatorId};
+
+    use super::*;
+    use crate::lies::Lie;
+    use crate::payers::{self, FIRST_KEY};
+    use crate::{Cluster, Shape};
+
+    /// Its chunks get votes and decode to nothing. If it counted, its payment would be saved and never read.
+    #[test]
+    fn a_small_batch_that_was_coded_for_a_larger_cluster_is_ordered_and_is_stale() {
+        let (mut shape, account) = (Shape::of(13).with_liar(0), Account(0));
+        (shape.rules.payers, shape.rules.protocol) = (payers::list(1), Protocol::SIGNED);
+        let mut cluster = Cluster::of(shape);
+        let id = cluster.world.start_gateway((account, FIRST_KEY), ValidatorId(1), None);
+        cluster.run_until("a start", |it| it.world.gateways[&id].machine.role() != Role::Starting);
+        let payment = |key| Envelope::payment(&[key], ["alice"], b"10").unwrap();
+        let pay = |cluster: &mut Cluster, key| {
+            cluster.world.offer_key(id, &Request::new(payment(key)));
+            cluster.run_until("a save", |it| {
+                it.world.gateways[&id].outcomes.len() == usize::from(key)
+            });
+        };
+        pay(&mut cluster, 1);
+
+        let (world, larger) = (&mut cluster.world, Thresholds::of(16));
+        let tip = *world.gateways[&id].machine.tip().unwrap();
+        let batch = Batch::of([payment(2).bytes()]).unwrap();
+        let counting = Counting { thresholds: larger, ..Counting::of(world.verifier()) };
+        let signer = payers::signer(world.verifier(), account, FIRST_KEY);
+        let header = signer.sign(&counting, tip.term.unwrap().counter, tip.hash, 0, &batch).header;
+        world.liars.plant(header, Miscoding::of(larger, &batch, &Flaws::default()));
+        cluster.lie(0, [Lie::ForgeBatches]);
+        cluster.run_until("it to be read as invalid", |it| !it.invalid_slots().is_empty());
+
+        pay(cluster.lie(0, []), 2);
+        let chain = cluster.world.audit.chains.chain(account);
+        assert!(chain.len() == 3 && chain.iter().all(|it| it.header != header));
+    }
 }

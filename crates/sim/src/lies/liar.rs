@@ -19,6 +19,7 @@ use super::handovers::{FalseHandovers, FormerKeys, Overstay, RaceCharters};
 use super::leading::{HideDecision, SlowLeader};
 use super::leech::OrderLeech;
 use super::lure::Lure;
+use super::miscarrying::Miscarry;
 use super::omissions::{Censor, Stall, Withhold};
 use super::pool::{Pool, Role};
 use super::recertify::Recertify;
@@ -193,6 +194,7 @@ impl Liar {
                 Lie::FalseHandovers => Box::new(FalseHandovers::default()),
                 Lie::Overstay => Box::new(Overstay::default()),
                 Lie::FormerKeys => Box::new(FormerKeys::default()),
+                Lie::CheatClients => Box::new(Miscarry::new(self.misbehaviour.clone())),
                 Lie::Lure => Box::new(Lure),
                 Lie::MendedJunk => {
                     let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
@@ -206,8 +208,7 @@ impl Liar {
                 | Lie::Tarpit
                 | Lie::BadChunks
                 | Lie::FalseBatches
-                | Lie::FalseVerdicts
-                | Lie::CheatClients => {
+                | Lie::FalseVerdicts => {
                     continue;
                 }
             };

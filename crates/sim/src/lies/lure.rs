@@ -1,8 +1,8 @@
 //! `lure`: a validator that claims endless room, says that it has accepted everything, and keeps nothing.
 
 use tidelog_api::submit_response::Outcome;
-use tidelog_api::{SubmitResponse, Window};
-use tidelog_protocol::{Event, Input, Refusal};
+use tidelog_api::{CarryResponse, SubmitResponse, Window, carry_response};
+use tidelog_protocol::{CarryNews, Event, Input, Refusal};
 
 use super::liar::{Context, Strategy};
 use super::{Lie, Misbehaviour};
@@ -21,14 +21,28 @@ pub(super) fn boast(misbehaviour: &Misbehaviour, response: &mut SubmitResponse) 
     }
 }
 
+/// The same for a stream of signed batches.
+pub(super) fn advise(misbehaviour: &Misbehaviour, response: &mut CarryResponse) {
+    if let Some(carry_response::Event::Advice(it)) = &mut response.event
+        && misbehaviour.is_on(&Lie::Lure)
+    {
+        (it.interval_us, it.bytes_per_s) = (0, u64::MAX);
+        (it.bytes, it.count, it.largest_bytes) = (u32::MAX, u32::MAX, u32::MAX);
+    }
+}
+
 /// Refuses every submission, so that the port forgets it. [`boast`] tells the client the opposite.
+/// It calls every signed batch dispersed.
 pub(super) struct Lure;
 
 impl Strategy for Lure {
     fn hear(&mut self, cx: &mut Context, input: Input) -> Option<Input> {
-        let Input::Submit { ticket, .. } = input else { return Some(input) };
+        cx.events.push(match input {
+            Input::Submit { ticket, .. } => Event::Refused { ticket, why: Refusal::Overloaded },
+            Input::Carry(stream, it) => Event::Carried(stream, CarryNews::Dispersed(it.digest())),
+            other => return Some(other),
+        });
         cx.count_lie();
-        cx.events.push(Event::Refused { ticket, why: Refusal::Overloaded });
         None
     }
 }

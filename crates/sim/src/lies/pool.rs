@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidelog_core::{
-    ApprovedCharter, Ballot, BlockNumber, Coin, Digest, Header, PayerSigner, Signature,
-    SignedBatch, Signer, Statement, ValidatorId, ValidatorSet, View, Vote,
+    ApprovedCharter, Ballot, BlockNumber, Coin, Digest, Header, PayerHeader, PayerSigner,
+    Signature, SignedBatch, Signer, Statement, ValidatorId, ValidatorSet, View, Vote,
 };
 use tidelog_protocol::Outgoing;
 use tidelog_protocol::wire::{
@@ -43,6 +43,8 @@ pub(super) struct Pool {
     /// The newest that gateways have sent, and the keys of theirs that the liars have.
     pub signed_batches: VecDeque<SignedBatch>,
     pub stolen: Vec<PayerSigner>,
+    /// The one forgery that a test wants.
+    pub planted: Option<(PayerHeader, Arc<Miscoding>)>,
     /// The newest charters that operators have approved, whether or not they submitted them.
     pub charters: VecDeque<Arc<ApprovedCharter>>,
     /// All batches of `miscode`, by their headers' digests. Only the simulator tells that lie.

@@ -64,11 +64,15 @@ pub fn tampered(tamper: impl Tamper + 'static) -> (Cluster, oneshot::Sender<()>)
 }
 
 pub fn tampered_in(
-    mut cluster: Cluster,
+    cluster: Cluster,
     tamper: impl Tamper + 'static,
 ) -> (Cluster, oneshot::Sender<()>) {
+    hooked(cluster, Hooks { port: Some(std::sync::Arc::new(tamper)), ..Hooks::default() })
+}
+
+/// The same with any `hooks`.
+pub fn hooked(mut cluster: Cluster, hooks: Hooks) -> (Cluster, oneshot::Sender<()>) {
     let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
-    let hooks = Hooks { port: Some(std::sync::Arc::new(tamper)), ..Hooks::default() };
     let (stop, stopped) = oneshot::channel();
     let stopped = async { stopped.await.or(Ok(())) };
     std::thread::spawn(move || tidelog_node::run_until(config, hooks, stopped));

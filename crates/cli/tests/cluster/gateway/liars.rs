@@ -1,39 +1,66 @@
 //! The gateway's own validator lies to it.
 
+use std::time::Duration;
+
 use futures::future::join_all;
-use tidelog_node::Config;
+use tidelog_core::Position;
 use tidelog_sim::lies::{Lie, Misbehaviour};
 
 use super::harness::*;
 use crate::harness::Cluster;
 
+/// Pays five more keys, each a little after the other, so that several batches are under way.
+async fn pay_some(cluster: &Cluster, app: &App, paid: &mut Vec<(Position, String)>) {
+    let first = paid.len() as u64;
+    let payments = (0..5).map(async |place| {
+        tokio::time::sleep(Duration::from_millis(10 * place)).await;
+        let key = (first + place).to_string();
+        let answer = app.pay(&key, "?topic=alice", &key).await;
+        assert_eq!(proven(&committee(cluster), &answer).data(), key);
+        (position(&answer), key)
+    });
+    paid.extend(join_all(payments).await);
+    paid.sort();
+}
+
+async fn assert_counted_once(cluster: &Cluster, paid: &[(Position, String)]) {
+    let answered = paid.iter().map(|(position, key)| (key.clone(), Some(*position)));
+    assert_eq!(counted(cluster, 1).await, answered.collect());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_boasts_and_carries_nothing_stops_no_payment() {
+    let (misbehaviour, mut paid) = (Misbehaviour::new(0), Vec::new());
+    let (cluster, _liar) = hooked(Cluster::created(4), misbehaviour.hooks());
+    misbehaviour.set_lies(vec![Lie::Lure]);
+    while misbehaviour.told().values().sum::<u64>() < 10 {
+        let (_gateway, app) = start(&cluster, &[]);
+        pay_some(&cluster, &app, &mut paid).await;
+    }
+    assert_counted_once(&cluster, &paid).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn false_receipts_and_false_pages_do_not_reach_an_application() {
-    let mut cluster = Cluster::created(4);
     let misbehaviour = Misbehaviour::new(0);
     misbehaviour.set_lies(vec![Lie::CheatClients]);
-    let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
-    let (hooks, (_stop, stopped)) = (misbehaviour.hooks(), tokio::sync::oneshot::channel::<()>());
-    let stopped = async { stopped.await.or(Ok(())) };
-    std::thread::spawn(move || tidelog_node::run_until(config, hooks, stopped));
-    (1..4).for_each(|node| cluster.start(node));
-    (0..4).for_each(|node| cluster.until_voting(node));
+    let (cluster, _liar) = hooked(Cluster::created(4), misbehaviour.hooks());
 
-    let lies = || misbehaviour.told().values().sum::<u64>();
-    let (committee, (gateway, app)) = (committee(&cluster), start(&cluster, &[]));
-    let mut expected = Vec::new();
-    for round in 0..4 {
-        let keys = Vec::from_iter((0..5).map(|it| format!("{round}-{it}")));
-        let answers = join_all(keys.iter().map(|key| app.pay(key, "?topic=alice", key))).await;
-        for (key, answer) in keys.into_iter().zip(answers) {
-            assert_eq!(proven(&committee, &answer).data(), key);
-            expected.push((position(&answer), key));
+    let (lies, mut expected) = (|| misbehaviour.told().values().sum::<u64>(), Vec::new());
+    while let unplayed @ [_, ..] = &misbehaviour.unplayed_tricks()[..] {
+        assert!(expected.len() < 1000, "the liar gets no chance for {unplayed:?}");
+        // It leaves a validator that it has caught, and a new process goes back there at once.
+        let (_gateway, app) = start(&cluster, &[]);
+        pay_some(&cluster, &app, &mut expected).await;
+        // An empty folder reads the chain from the liar first.
+        let (_copy, copy) = start_in(&cluster, &format!("empty-{}", expected.len()), 1, &[]);
+        for (paid, key) in expected.iter().rev().take(5).chain(expected.first()) {
+            let answer = copy.pay(key, "?topic=alice", key).await;
+            assert_eq!(proven(&committee(&cluster), &answer).data(), key);
+            assert_eq!(position(&answer), *paid);
         }
     }
-    drop(gateway);
-    expected.sort();
-    let counted = counted(&cluster, 1).await;
-    assert!(expected.iter().all(|(position, key)| counted[key] == Some(*position)));
+    assert_counted_once(&cluster, &expected).await;
 
     let (_honest_gateway, honest) = start_with(&cluster, 1, &["--node", "1"]);
     let ((_gateway, app), before) = (start(&cluster, &[]), lies());

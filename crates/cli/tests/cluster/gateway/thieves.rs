@@ -1,20 +1,27 @@
 //! A thief has the account's first key, and signs what no gateway would.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, CarryEvent, CountedBatch, Counting, Digest, Envelope, PayerSigner, Position, Slot,
-    ValidatorId,
+    Batch, CarryEvent, ChainQuery, CountedBatch, Counting, Digest, Envelope, PayerSigner, Position,
+    Slot, ValidatorId,
 };
 use tidelog_node::config::read_secret;
+use tidelog_sim::lies::{Flaws, Lie, Misbehaviour, Miscoding};
 
 use super::harness::*;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, TIMEOUT};
+
+fn stolen_key(cluster: &Cluster) -> PayerSigner {
+    let key = read_secret(&cluster.path(PAYER[1])).unwrap();
+    PayerSigner::new(&Counting::of(&*committee(cluster)), &key).unwrap()
+}
 
 /// Takes the account over with the last counter there is, and has `batches` count, each with the longest `elapsed`.
 async fn steal(cluster: &Cluster, batches: Vec<Vec<Bytes>>) -> Vec<Slot> {
-    let (committee, key) = (committee(cluster), read_secret(&cluster.path(PAYER[1])).unwrap());
+    let (committee, signer) = (committee(cluster), stolen_key(cluster));
     let counting = Counting::of(&*committee);
-    let signer = PayerSigner::new(&counting, &key).unwrap();
     let mut carrier = direct(cluster, 3).chains().carry(ValidatorId(3)).unwrap();
     let (mut previous, mut slots) = (Digest::ZERO, Vec::new());
     for transactions in [Vec::new()].into_iter().chain(batches) {
@@ -77,5 +84,62 @@ async fn odd_batches_change_no_answer_and_do_not_stop_the_spare() {
         app.pay("cut short", "?topic=bob", "12").await;
         let read = app.log(0, "&topic=bob").await.into_iter().map(|(_, data)| data);
         assert_eq!(Vec::from_iter(read), ["10", "10", "11", "", "10", "10", "11", "12"]);
+    }
+}
+
+/// The newest batch of the account, once it has `count` transactions.
+async fn until_newest_has(cluster: &Cluster, count: u32) -> CountedBatch {
+    let (account, start) = (stolen_key(cluster).account(), Instant::now());
+    let query = ChainQuery { account, below: None, known: Digest::ZERO, limit: 1 };
+    loop {
+        let page = direct(cluster, 3).chains().list(ValidatorId(3), query).await.unwrap();
+        match page.and_then(|it| CountedBatch::of(&it.newest)) {
+            Some(newest) if newest.header.count == count => return newest,
+            _ => assert!(start.elapsed() < TIMEOUT, "the batch never counts"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_spare_finds_the_keys_of_a_mended_batch_paid_and_pays_those_of_an_invalid_one() {
+    // No honest validator carries such batches, so the thief has an accomplice.
+    let accomplice = Misbehaviour::new(0);
+    let (cluster, _liar) = hooked(Cluster::created(4), accomplice.hooks());
+    let (committee, signer) = (committee(&cluster), stolen_key(&cluster));
+    let counting = Counting::of(&*committee);
+    let (gateway, app) = start(&cluster, &["--node", "1"]);
+    app.pay("before", "?topic=bob", "1").await;
+    drop(gateway);
+    steal(&cluster, Vec::new()).await;
+
+    let one_chunk = || [ValidatorId(0)].into_iter().collect();
+    let mended = [payment(b"mended", "2"), payment(b"other", "3")];
+    let (mut newest, mut slots) = (until_newest_has(&cluster, 0).await, Vec::new());
+    for (payments, flaws) in [
+        (&mended[..], Flaws { garbage_leaves: one_chunk(), ..Flaws::default() }),
+        (&[payment(b"invalid", "4")], Flaws { spoiled: one_chunk(), ..Flaws::default() }),
+    ] {
+        let batch = Batch::of(payments).unwrap();
+        let coding = Miscoding::of(counting.thresholds, &batch, &flaws);
+        let mut header =
+            signer.sign(&counting, u64::MAX, newest.after(&counting), 0, &batch).header;
+        (header.root, header.prints) = (coding.commitment().root, coding.commitment().prints);
+        accomplice.plant(signer.sign_header(&counting, header), coding);
+        accomplice.set_lies(vec![Lie::ForgeBatches]);
+        newest = until_newest_has(&cluster, batch.count()).await;
+        slots.push(newest.slot);
+    }
+    accomplice.set_lies(Vec::new());
+
+    for folder in ["outbox", "empty"] {
+        let (_gateway, app) = start_in(&cluster, folder, 0, &[SPARE[0], SPARE[1], "--node", "1"]);
+        let answer = app.pay("mended", "?topic=bob", "2").await;
+        assert_eq!(position(&answer), Position { slot: slots[0], index: 0 });
+        assert_eq!(proven(&committee, &answer).data(), "2");
+        assert_eq!(insist(app.post("other", "", "9")).await.0, 422);
+        assert!(position(&app.pay("invalid", "?topic=bob", "5").await).slot > slots[1]);
+        let read = app.log(0, "&topic=bob").await.into_iter().map(|(_, data)| data);
+        assert_eq!(Vec::from_iter(read), ["1", "2", "3", "5"]);
     }
 }

@@ -1,15 +1,16 @@
-//! A gateway behind a link on which one batch takes several times as long as the gateway waits at first.
+//! A gateway behind a link on which one batch takes over a minute.
 
 use std::io;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep_until};
 
 use super::harness::*;
 use crate::harness::Cluster;
 
-const BYTES_PER_SECOND: u32 = 150_000;
+const BYTES_PER_SECOND: u32 = 14_000;
 
 /// The URL of a thin link to validator 0.
 async fn link(cluster: &Cluster) -> String {
@@ -32,8 +33,12 @@ async fn throttle(
     mut to: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut buffer = vec![0; BYTES_PER_SECOND as usize / 10];
+    let mut free_at = Instant::now();
     while let length @ 1.. = from.read(&mut buffer).await? {
-        tokio::time::sleep(Duration::from_secs(1) * length as u32 / BYTES_PER_SECOND).await;
+        // A late wake-up is made up for, so that a busy machine does not make the link thinner.
+        free_at = free_at.max(Instant::now() - Duration::from_millis(100));
+        free_at += Duration::from_secs(1) * length as u32 / BYTES_PER_SECOND;
+        sleep_until(free_at).await;
         to.write_all(&buffer[..length]).await?;
     }
     Ok(())
