@@ -49,7 +49,16 @@ impl Log {
     }
 
     pub fn order(&mut self, at: Duration, signed: &SignedBatch) -> OrderProof {
-        let header = Header::carrying(&Tip::none(ValidatorId(0)), &signed.header, Digest::ZERO);
+        self.order_in(ValidatorId(0), at, signed)
+    }
+
+    pub fn order_in(
+        &mut self,
+        lane: ValidatorId,
+        at: Duration,
+        signed: &SignedBatch,
+    ) -> OrderProof {
+        let header = Header::carrying(&Tip::none(lane), &signed.header, Digest::ZERO);
         let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
         self.last = self.last.child(&counting(), Digest::ZERO, vec![header], tips, [][..].into());
         let proof = self.last.prove(slot, Vec::new()).unwrap();

@@ -1,5 +1,7 @@
 //! What the policy achieves, in the model's time.
 
+use std::time::Duration;
+
 use tidelog_chain::{Config, Role};
 use tidelog_core::{Advice, CarryEvent, DropReason, ValidatorId};
 
@@ -16,6 +18,15 @@ fn writer(world: &mut World, config: Config) -> Copy {
 
 fn burst(world: &World, copy: &mut Copy, name: &str, count: usize) {
     (0..count).for_each(|number| _ = copy.pay(world.now, &format!("{name} {number}"), "data"));
+}
+
+/// Offers a key at each tick.
+fn stream(world: &mut World, copy: &mut Copy, time: Duration) {
+    let end = world.now + time;
+    while world.now < end {
+        burst(world, copy, &format!("{:?}", world.now), 1);
+        world.run_for(copy, TICK);
+    }
 }
 
 fn is_done(copy: &Copy) -> bool {
@@ -189,4 +200,84 @@ fn a_deadline_cancels_what_was_pending_before_a_start() {
     copy.restart(world.now);
     assert!(world.run_until(&mut copy, is_done) < seconds(1));
     assert!(!copy.is_saved("k"));
+}
+
+#[test]
+fn a_chain_passes_over_neighbours_that_hang_with_its_carrier_and_needs_no_takeover() {
+    let mut world = World::new();
+    world.latency[3] = 5 * TICK;
+    let mut copy = writer(&mut world, config(0));
+    world.silent.extend((0..3).map(ValidatorId));
+    stream(&mut world, &mut copy, 10 * TICK);
+    assert!(world.run_until(&mut copy, is_done) <= seconds(1));
+    assert_eq!((copy.payer.moves(), world.log.takeovers()), (1, 1));
+}
+
+#[test]
+fn a_chain_stays_if_nobody_else_answers_either_for_a_moment() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    world.silent.extend((0..4).map(ValidatorId));
+    stream(&mut world, &mut copy, seconds(1));
+    world.silent.clear();
+    world.run_until(&mut copy, is_done);
+    assert_eq!(copy.payer.moves(), 0);
+}
+
+#[test]
+fn a_chain_stays_if_a_proof_is_just_late_and_leaves_if_proofs_are_kept_back() {
+    for (delay, moves) in [(35 * TICK, 0), (seconds(600), 1)] {
+        let mut world = World::new();
+        let mut copy = writer(&mut world, config(0));
+        world.proof_delay[0] = delay;
+        for key in ["a", "b", "c"] {
+            assert!(world.pay(&mut copy, key) < seconds(3));
+            world.run_for(&mut copy, seconds(1));
+        }
+        assert_eq!(copy.payer.moves(), moves);
+    }
+}
+
+#[test]
+fn a_chain_soon_leaves_a_lane_that_admits_to_less_than_its_load() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    world.advice[0] = Advice { interval: 4 * TICK, count: 1, ..world.advice[0] };
+    stream(&mut world, &mut copy, 28 * TICK);
+    assert_eq!((copy.payer.moves(), world.log.takeovers()), (1, 1));
+}
+
+#[test]
+fn a_chain_stays_with_a_lane_whose_advice_has_fallen_in_a_stall() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    world.save = seconds(10);
+    stream(&mut world, &mut copy, seconds(3));
+    world.advice[0].interval = seconds(1);
+    stream(&mut world, &mut copy, seconds(5));
+    assert_eq!(copy.payer.moves(), 0);
+}
+
+#[test]
+fn a_chain_leaves_a_carrier_that_advises_more_than_it_takes() {
+    let mut world = World::new();
+    world.boasting.insert(ValidatorId(0));
+    world.advice[0].interval = seconds(1);
+    let mut copy = writer(&mut world, config(0));
+    burst(&world, &mut copy, "burst", 300);
+    assert!(world.run_until(&mut copy, is_done) < seconds(30));
+}
+
+#[test]
+fn batches_that_a_takeover_has_killed_are_not_sent_again_while_the_chain_is_read() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, Config { deadline: Some(seconds(1)), ..config(0) });
+    world.proof_delay[0] = seconds(600);
+    stream(&mut world, &mut copy, 3 * TICK);
+    world.withholding.insert(ValidatorId(0));
+    stream(&mut world, &mut copy, 3 * TICK);
+    world.run_until(&mut copy, |it| it.sent.last().unwrap().bytes.is_empty());
+    let (before, term) = (copy.sent.len(), copy.sent.last().unwrap().header.part.term);
+    world.run_until(&mut copy, is_done);
+    assert!(copy.sent[before..].iter().all(|it| it.header.part.term >= term));
 }

@@ -7,7 +7,7 @@ use tidelog_chain::{Answer, CallId, Config, Question, Role};
 use tidelog_core::{Advice, CarryEvent, SignedBatch, ValidatorId};
 
 use crate::copy::Copy;
-use crate::log::{Log, counting};
+use crate::log::{Log, Ordered, counting};
 
 pub const TICK: Duration = Duration::from_millis(50);
 
@@ -23,17 +23,21 @@ pub struct World {
     pub advice: [Advice; 4],
     /// Validators that take batches and give advice, and do nothing else.
     pub withholding: BTreeSet<ValidatorId>,
+    /// Validators that claim to take batches at any rate.
+    pub boasting: BTreeSet<ValidatorId>,
     /// Validators whose streams say nothing.
     pub silent: BTreeSet<ValidatorId>,
     /// How long each validator's advice takes.
     pub latency: [Duration; 4],
+    /// How long each keeps its proofs back.
+    pub proof_delay: [Duration; 4],
     /// The rate of the link that all uploads share.
     pub link_bytes_per_s: f64,
     link_free_at: Duration,
     /// What a validator does to its answers.
     pub tamper: fn(ValidatorId, Question, &mut Answer),
-    /// What is being ordered: when it will be, and for which stream of which copy.
-    lanes: Vec<(Duration, usize, CallId, SignedBatch)>,
+    /// What is being ordered: when it will be, in which lane, and for which stream of which copy.
+    lanes: Vec<(Duration, ValidatorId, usize, CallId, SignedBatch)>,
 }
 
 impl World {
@@ -52,8 +56,10 @@ impl World {
             save: 4 * TICK,
             advice: [advice; 4],
             withholding: BTreeSet::new(),
+            boasting: BTreeSet::new(),
             silent: BTreeSet::new(),
             latency: [Duration::ZERO; 4],
+            proof_delay: [Duration::ZERO; 4],
             link_bytes_per_s: f64::INFINITY,
             link_free_at: Duration::ZERO,
             tamper: |_, _, _| (),
@@ -98,12 +104,12 @@ impl World {
     pub fn tick(&mut self, copies: &mut [&mut Copy]) {
         self.now += TICK;
         let now = self.now;
-        for (_, place, call, batch) in self.lanes.extract_if(.., |it| it.0 <= now) {
+        for (_, lane, place, call, batch) in self.lanes.extract_if(.., |it| it.0 <= now) {
             let digest = batch.header.digest(&counting());
-            let ordered = CarryEvent::Ordered(digest, self.log.order(now, &batch).into());
+            let ordered = CarryEvent::Ordered(digest, self.log.order_in(lane, now, &batch).into());
             let stream = copies.get_mut(place).and_then(|it| it.streams.get_mut(&call));
             if let Some(stream) = stream {
-                stream.news.push((now, ordered));
+                stream.news.push((now + self.proof_delay[lane.index()], ordered));
             }
         }
         for (place, copy) in copies.iter_mut().enumerate() {
@@ -130,18 +136,30 @@ impl World {
             let advice = self.advice[validator.index()];
             let arrives_at = now + self.latency[validator.index()];
             let bytes_per_s = (f64::from(advice.bytes) / advice.interval.as_secs_f64()) as u64;
-            stream.news.push((arrives_at, CarryEvent::Advice(Advice { bytes_per_s, ..advice })));
+            let told = match self.boasting.contains(&validator) {
+                true => Advice { bytes_per_s: u64::MAX, interval: Duration::ZERO, ..advice },
+                false => Advice { bytes_per_s, ..advice },
+            };
+            stream.news.push((arrives_at, CarryEvent::Advice(told)));
             for batch in stream.batches.drain(..) {
                 let (digest, bytes) = (batch.header.digest(&counting()), batch.bytes.len());
                 let upload = Duration::from_secs_f64(bytes as f64 / self.link_bytes_per_s);
                 self.link_free_at = self.link_free_at.max(now) + upload;
                 stream.received += bytes as u64;
                 stream.news.push((self.link_free_at, CarryEvent::Received(stream.received)));
+                let is_it = |it: &&Ordered| it.proof.header.payer() == Some(batch.header);
+                if let Some(counted) = self.log.chain().rev().take(64).find(is_it) {
+                    let proof = CarryEvent::Ordered(digest, counted.proof.clone().into());
+                    stream
+                        .news
+                        .push((self.link_free_at + self.proof_delay[validator.index()], proof));
+                    continue;
+                }
                 let sealed_at = self.link_free_at.max(stream.next_turn);
                 stream.next_turn = sealed_at + advice.interval;
                 stream.news.push((sealed_at, CarryEvent::Dispersed(digest)));
                 if !self.withholding.contains(&validator) {
-                    self.lanes.push((sealed_at + self.save, place, *call, batch));
+                    self.lanes.push((sealed_at + self.save, validator, place, *call, batch));
                 }
             }
             for (_, event) in stream.news.extract_if(.., |(at, _)| *at <= now) {
