@@ -1,8 +1,8 @@
 //! Reading one topic of a slot by its outline.
 
 use tidelog_core::{
-    Batch, Generation, Header, Leaf, Payment, Slot, SlotKind, TopicIndex, TopicOutline, TopicSlot,
-    Validity,
+    Account, Batch, Envelope, Generation, Header, Leaf, Slot, SlotKind, TopicIndex, TopicOutline,
+    TopicSlot,
 };
 use tidelog_store::{Disk, Held, LogEntry};
 
@@ -11,23 +11,26 @@ use crate::machine::Machine;
 
 /// A batch with a payment of `bytes` for each list of topics, and a plain transaction.
 fn batch(topics: impl Iterator<Item = Vec<String>>, bytes: usize) -> Batch {
-    let validity = Validity::after(Slot(0), 10);
     let payment = |(key, topics): (u32, _)| {
-        Payment::new(validity, &key.to_be_bytes(), topics, &vec![7; bytes]).unwrap().bytes().clone()
+        Envelope::payment(&key.to_be_bytes(), topics, &vec![7; bytes]).unwrap().bytes().clone()
     };
     Batch::of((0..).zip(topics).map(payment).chain(["plain".into()])).unwrap()
 }
 
 fn entry(slot: u64, batch: &Batch) -> LogEntry {
     let header = Header::opening(ME, Generation(1));
-    let leaf = Leaf::new(Slot(slot), &header, SlotKind::Legacy, &Ok(batch.clone()));
-    let outline = TopicOutline::encode(&TopicIndex::of(batch, SlotKind::Legacy));
+    let leaf = Leaf::new(Slot(slot), &header, SlotKind::Counted(Account(0)), &Ok(batch.clone()));
+    let outline = TopicOutline::encode(&TopicIndex::of(batch, SlotKind::Counted(Account(0))));
     let (bytes, chunks) = (batch.bytes().clone(), Vec::new());
     LogEntry { leaf, recoding: None, header, bytes, chunks, outline }
 }
 
 fn expected(entry: &LogEntry, batch: &Batch, topic: &str) -> TopicSlot {
-    TopicSlot::new(&entry.leaf, &TopicIndex::of(batch, SlotKind::Legacy), topic.as_bytes())
+    TopicSlot::new(
+        &entry.leaf,
+        &TopicIndex::of(batch, SlotKind::Counted(Account(0))),
+        topic.as_bytes(),
+    )
 }
 
 #[test]

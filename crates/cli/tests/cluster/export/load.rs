@@ -1,4 +1,4 @@
-//! Payments with copies and late ones among them, and what a table must then hold.
+//! Payments with stale batches and cancellations among them, and what a table must then hold.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -7,15 +7,15 @@ use std::thread::JoinHandle;
 
 use bytes::Bytes;
 use tidelog_client::{Client, Options, Read};
-use tidelog_core::{Payment, Slot, ValidatorId, Validity};
+use tidelog_core::{Envelope, Payment, Slot, ValidatorId, Validity};
 
 use crate::harness::Cluster;
-use crate::signing::block_on;
+use crate::signing::{Writer, block_on};
 
 /// Only turns a test that hangs into one that ends.
 const MOST_ROUNDS: u32 = 20_000;
 
-/// Submits at validators 1 and 2, on a thread of its own.
+/// Pays through validator 1 and submits at validator 2, on a thread of its own.
 pub struct Load {
     stop: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
@@ -23,24 +23,16 @@ pub struct Load {
 
 impl Load {
     pub fn start(cluster: &Cluster) -> Self {
-        let (stop, clients) =
-            (Arc::new(AtomicBool::new(false)), [1, 2].map(|it| client(cluster, it)));
-        let stopped = stop.clone();
+        let (stop, mut writer) = (Arc::new(AtomicBool::new(false)), Writer::new(cluster, 0));
+        let (stopped, client) = (stop.clone(), client(cluster, 2));
         let thread = std::thread::spawn(move || {
-            block_on(async {
-                let [one, other] = clients.map(|client| client());
-                let (mut head, mut earlier) = (Slot(0), Vec::new());
-                for round in (0..MOST_ROUNDS).take_while(|_| !stopped.load(Ordering::Relaxed)) {
-                    let mut group = group(round, head);
-                    head = save(&one, group.clone()).await;
-                    // A copy comes some slots after the original, and so often after a restart.
-                    group.truncate(10);
-                    earlier.push(group);
-                    if earlier.len() > 10 {
-                        save(&other, earlier.swap_remove(rand::random_range(0..10))).await;
-                    }
-                }
-            });
+            for round in (0..MOST_ROUNDS).take_while(|_| !stopped.load(Ordering::Relaxed)) {
+                let batch = Vec::from_iter((0..50).map(|index| envelope(round, index)));
+                writer.extend(&batch);
+                writer.fork(&batch[..10]);
+                let plain = [key(round, 0), any_data()].concat();
+                block_on(async { save(&client(), vec![plain.into()]).await });
+            }
         });
         Self { stop, thread: Some(thread) }
     }
@@ -57,21 +49,45 @@ impl Drop for Load {
     }
 }
 
-/// Plain transactions, payments that live long, and payments that have expired, in any bytes at all.
-fn group(round: u32, head: Slot) -> Vec<Bytes> {
-    let transaction = |index: u32| {
-        let key = [round, index].map(u32::to_be_bytes).concat();
-        let data = Vec::from_iter((0..rand::random_range(0..100)).map(|_| rand::random::<u8>()));
-        let topics: [&[u8]; 3] = [b"alice", b"bob", b"\0\xff"];
-        let topics = topics.into_iter().filter(|_| rand::random());
-        let validity = match index % 5 {
-            0 => return [key, data].concat().into(),
-            1 => Validity { expiry: head, lifetime: 1 },
-            _ => Validity::after(head, 1000),
-        };
-        Payment::new(validity, &key, topics, &data).unwrap().bytes().clone()
+fn key(round: u32, index: u32) -> Vec<u8> {
+    [round, index].map(u32::to_be_bytes).concat()
+}
+
+fn any_data() -> Vec<u8> {
+    (0..rand::random_range(0..100)).map(|_| rand::random()).collect()
+}
+
+fn any_topics() -> impl Iterator<Item = &'static [u8]> {
+    [&b"alice"[..], b"bob", b"\0\xff"].into_iter().filter(|_| rand::random())
+}
+
+fn envelope(round: u32, index: u32) -> Bytes {
+    let envelope = match index % 5 {
+        0 => Envelope::cancellation(&key(round, index)),
+        _ => Envelope::payment(&key(round, index), any_topics(), &any_data()),
     };
-    (0..50).map(transaction).collect()
+    envelope.unwrap().bytes().clone()
+}
+
+/// Fills some slots as an earlier release did: with unsigned payments, late ones, and copies some slots after.
+pub fn write_history(cluster: &Cluster) {
+    block_on(async {
+        let [one, other] = [1, 2].map(|node| client(cluster, node)());
+        let (mut head, mut earlier) = (Slot(0), Vec::new());
+        for round in 0..40 {
+            let group = Vec::from_iter((0..50).map(|index| {
+                let late = Validity { expiry: head, lifetime: 1 };
+                let validity = if index % 5 == 0 { late } else { Validity::after(head, 1000) };
+                let payment = Payment::new(validity, &key(round, index), any_topics(), &any_data());
+                payment.unwrap().bytes().clone()
+            }));
+            earlier.push(group[..10].to_vec());
+            head = save(&one, group).await;
+            if earlier.len() > 10 {
+                save(&other, earlier.swap_remove(rand::random_range(0..10))).await;
+            }
+        }
+    });
 }
 
 /// Returns the highest slot of them.
@@ -91,10 +107,11 @@ pub struct Expected {
     pub next: u64,
     pub copies: usize,
     pub late: usize,
+    pub stale: usize,
 }
 
 /// The query for the rows of a table, whose name follows.
-pub const ROWS: &str = "SELECT slot, index, key, (SELECT string_agg(t::text, ',') FROM unnest(topics) t), \
+pub const ROWS: &str = "SELECT slot, index, payer, key, (SELECT string_agg(t::text, ',') FROM unnest(topics) t), \
                         topics IS NULL, expiry, data FROM";
 
 /// Reads every transaction from slot 0, and applies the rule in the plainest way, with no bound on memory.
@@ -102,7 +119,7 @@ pub fn expected(cluster: &Cluster, from: u64, topic: Option<&str>) -> Expected {
     let hex =
         |bytes: &[u8]| bytes.iter().fold("\\x".to_owned(), |text, it| text + &format!("{it:02x}"));
     let (client, mut seen) = (client(cluster, 1), HashSet::new());
-    let mut expected = Expected { rows: Vec::new(), next: 0, copies: 0, late: 0 };
+    let mut expected = Expected { rows: Vec::new(), next: 0, copies: 0, late: 0, stale: 0 };
     block_on(async {
         let mut reader = client().read(Read { current: true, ..Read::default() });
         while let Some(page) = reader.next().await {
@@ -110,8 +127,20 @@ pub fn expected(cluster: &Cluster, from: u64, topic: Option<&str>) -> Expected {
             expected.next = page.next.0;
             for (position, transaction) in page.entries() {
                 let columns = match Payment::parse(transaction.clone()) {
+                    None if let Some(it) = Envelope::parse(transaction.clone()) => {
+                        // The load puts an envelope in a stale batch only after it has counted.
+                        let is_stale = !seen.insert(transaction.clone());
+                        expected.stale += usize::from(is_stale);
+                        let is_wanted =
+                            topic.is_none_or(|topic| it.topics().any(|it| it == topic.as_bytes()));
+                        if is_stale || it.is_cancellation() || !is_wanted {
+                            continue;
+                        }
+                        let topics = Vec::from_iter(it.topics().map(hex)).join(",");
+                        format!("payer-0|{}|{topics}|f||{}", hex(it.key()), hex(&it.data()))
+                    }
                     None if topic.is_some() => continue,
-                    None => format!("||t||{}", hex(transaction)),
+                    None => format!("|||t||{}", hex(transaction)),
                     Some(it)
                         if topic
                             .is_some_and(|topic| it.topics().all(|it| it != topic.as_bytes())) =>
@@ -129,7 +158,7 @@ pub fn expected(cluster: &Cluster, from: u64, topic: Option<&str>) -> Expected {
                     Some(it) => {
                         let (topics, expiry) =
                             (Vec::from_iter(it.topics().map(hex)).join(","), it.validity().expiry);
-                        format!("{}|{topics}|f|{expiry}|{}", hex(it.key()), hex(&it.data()))
+                        format!("|{}|{topics}|f|{expiry}|{}", hex(it.key()), hex(&it.data()))
                     }
                 };
                 if position.slot.0 >= from {
@@ -142,9 +171,9 @@ pub fn expected(cluster: &Cluster, from: u64, topic: Option<&str>) -> Expected {
 }
 
 /// What makes a client of `node`, on the runtime that calls it.
-pub fn client(cluster: &Cluster, node: u16) -> impl FnOnce() -> Client + use<> {
+pub fn client(cluster: &Cluster, node: u16) -> impl Fn() -> Client + use<> {
     let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
-    let addresses = file.addresses.iter().map(|it| it.client.clone()).collect();
+    let addresses: Vec<_> = file.addresses.iter().map(|it| it.client.clone()).collect();
     let options = Options { home: ValidatorId(node), failover: false, ..Options::default() };
-    move || Client::new(file.committee, addresses, options).unwrap()
+    move || Client::new(file.committee.clone(), addresses.clone(), options.clone()).unwrap()
 }

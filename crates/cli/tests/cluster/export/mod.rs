@@ -16,7 +16,7 @@ use tidelog_core::{Payment, Slot, Validity};
 
 use crate::harness::{Cluster, Process, until};
 use crate::signing::{before_the_cut_over, block_on};
-use load::{Load, ROWS, client, expected, save};
+use load::{Load, ROWS, client, expected, save, write_history};
 use postgres::Postgres;
 
 /// An exporter in the background. Unless it is made [`with`](Self::with) other arguments, it follows.
@@ -90,6 +90,7 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
              FOR EACH ROW EXECUTE FUNCTION dawdle();
          CHECKPOINT",
     );
+    write_history(&cluster);
     let load = Load::start(&cluster);
     let roles: [(&str, &[&str]); 3] = [
         ("tidelog", &[]),
@@ -130,7 +131,7 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
         all.copies,
         all.late
     );
-    assert!(alice.copies > 0 && alice.late > 0);
+    assert!(alice.copies > 0 && alice.late > 0 && alice.stale > 0);
     for (exporter, table, expected) in [(0, "tidelog", all), (2, "alice", alice)] {
         exporters[exporter].until_beyond(&postgres, table, expected.next - 1);
         assert_rows(&postgres, table, &expected.rows);
@@ -184,7 +185,7 @@ fn it_waits_for_a_database_that_is_not_up_and_refills_one_that_is_restored() {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn it_leaves_a_frozen_validator_and_waits_for_its_only_one() {
-    let mut cluster = before_the_cut_over();
+    let mut cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
     let mut pinned = cluster.command(&["export", "--follow", "--node", "0", "--table", "pinned"]);
     let _pinned = Process(pinned.env("TIDELOG_DATABASE", postgres.address()).spawn().unwrap());

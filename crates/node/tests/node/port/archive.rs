@@ -8,13 +8,13 @@ use std::{fs, thread};
 use futures::future::join_all;
 use reqwest::StatusCode;
 use tidelog_api::Status;
-use tidelog_client::{Client, Read};
-use tidelog_core::{Position, Slot, ValidatorId};
+use tidelog_client::{Client, Read, Select};
+use tidelog_core::{Position, ValidatorId};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{sleep, timeout};
 
 use super::http::{get, json};
-use super::payments::counted;
+use super::paying::{current_positions, paid_to, with_payer};
 use super::topics::{of_topic, pay};
 use crate::cluster::{Cluster, LONG, eventually, read};
 use crate::slow_disk::{Access, before_each};
@@ -24,14 +24,14 @@ const READERS: usize = 24;
 
 /// Validator 0 has thinned the first of these payments, whose positions are returned too.
 async fn thinned() -> (Cluster, Vec<Position>) {
-    thinned_in(Cluster::before_cut_over(None), 0).await
+    thinned_in(with_payer(None), 0).await
 }
 
 /// The same in that cluster, with payments through validator `home`.
 async fn thinned_in(mut cluster: Cluster, home: u16) -> (Cluster, Vec<Position>) {
     cluster.restart_with_log_budget(0, 16);
     let client = cluster.pinned(0);
-    let old = pay(&cluster.pinned(home), 2000, 10_000).await;
+    let old = pay(&cluster, home, 2000, 10_000).await;
     let end = old.iter().max().unwrap().slot;
     let is_thinned = |it: &Status| it.retrieved > end.0 && it.whole_log_bytes < 12_000_000;
     eventually(async || client.status(ValidatorId(0)).await.ok().filter(is_thinned)).await;
@@ -79,9 +79,10 @@ impl Hang {
 /// Saves payments, and reads them by their topic. Returns where they begin.
 async fn pay_and_read(cluster: &Cluster, reader: &Client) -> Position {
     // An earlier client remembers an old head, as far as which a reader would have to look back.
-    let new = pay(&cluster.pinned(0), 100, 100).await;
+    let new = pay(cluster, 0, 100, 100).await;
     let first = *new.iter().min().unwrap();
-    assert_eq!(counted(reader, first.slot, Some("5")).await.unwrap(), of_topic(&new, 5));
+    let select = Select { from: first.slot, topic: Some("5".into()), ..Select::default() };
+    assert_eq!(current_positions(reader, select).await.unwrap(), of_topic(&new, 5));
     first
 }
 
@@ -90,9 +91,9 @@ async fn readers_of_an_archive_that_hangs_hold_up_no_reader_of_the_disk() {
     let (mut cluster, old) = thinned().await;
     let client = cluster.pinned(0);
     let hang = Hang::begin(&mut cluster).await;
-    let late = join_all((0..2).map(|_| counted(&client, Slot(0), Some("4"))));
+    let late = join_all((0..2).map(|_| paid_to(&client, "4")));
     hang.spares(late, pay_and_read(&cluster, &client)).await;
-    assert!(counted(&client, Slot(0), Some("4")).await.unwrap().starts_with(&of_topic(&old, 4)));
+    assert!(paid_to(&client, "4").await.unwrap().starts_with(&of_topic(&old, 4)));
 }
 
 #[tokio::test]
@@ -120,7 +121,7 @@ async fn readers_of_topics_do_not_wait_for_as_long_again_once_the_archive_answer
     const HANG: Duration = Duration::from_secs(15);
     let (mut cluster, _) = thinned().await;
     let hang = Hang::begin(&mut cluster).await;
-    let read = || get(&cluster, "/v1/log?limit=1&topic=4&unsigned=true");
+    let read = || get(&cluster, "/v1/log?limit=1&topic=4");
     hang.spares(read(), sleep(HANG)).await;
     let answer = timeout(HANG - Duration::from_secs(1), read()).await.expect("its thread rests");
     assert_eq!(answer.status(), StatusCode::OK);
@@ -129,7 +130,7 @@ async fn readers_of_topics_do_not_wait_for_as_long_again_once_the_archive_answer
 /// The store then no longer knows below which slot all is in the archive.
 #[tokio::test]
 async fn a_topic_is_read_from_an_archive_of_whole_batches_after_the_loss_of_the_manifest() {
-    let mut cluster = Cluster::before_cut_over(None);
+    let mut cluster = with_payer(None);
     cluster.stop(0);
     let config = cluster.data_folder(0).with_file_name("node.toml");
     let text = fs::read_to_string(&config).unwrap();
@@ -141,14 +142,14 @@ async fn a_topic_is_read_from_an_archive_of_whole_batches_after_the_loss_of_the_
     cluster.run(0);
     cluster.wait_until_ready().await;
     let client = cluster.pinned(0);
-    let read = timeout(LONG, counted(&client, Slot(0), Some("4"))).await.expect("it never ends");
+    let read = timeout(LONG, paid_to(&client, "4")).await.expect("it never ends");
     assert_eq!(read.unwrap(), of_topic(&old, 4));
 }
 
 #[tokio::test]
 async fn a_read_of_a_thinned_slot_ends_while_the_peers_are_gone_and_works_once_they_are_back() {
     // It would still have the batches of its own lane.
-    let (mut cluster, old) = thinned_in(Cluster::before_cut_over(None), 1).await;
+    let (mut cluster, old) = thinned_in(with_payer(None), 1).await;
     (0..4).for_each(|id| cluster.stop(id));
     cluster.run(0);
     let client = cluster.pinned(0);
@@ -156,8 +157,7 @@ async fn a_read_of_a_thinned_slot_ends_while_the_peers_are_gone_and_works_once_t
     eventually(async || client.status(ValidatorId(0)).await.ok().filter(serves)).await;
 
     let first = old.iter().min().unwrap().slot;
-    let paths =
-        ["", "&topic=4&unsigned=true"].map(|topic| format!("/v1/log?limit=1&from={first}{topic}"));
+    let paths = ["", "&topic=4"].map(|topic| format!("/v1/log?limit=1&from={first}{topic}"));
     let refused = async |path: &String| {
         eventually(async || {
             let answer = get(&cluster, path).await;
@@ -178,7 +178,7 @@ async fn a_read_of_a_thinned_slot_ends_while_the_peers_are_gone_and_works_once_t
 
 #[tokio::test]
 async fn status_says_that_the_download_waits_for_an_archive_that_is_slow_and_never_fails() {
-    let mut cluster = Cluster::before_cut_over(None);
+    let mut cluster = with_payer(None);
     cluster.restart_with_log_budget(0, 16);
     cluster.stop(0);
     let gate = Arc::<RwLock<()>>::default();
@@ -195,7 +195,7 @@ async fn status_says_that_the_download_waits_for_an_archive_that_is_slow_and_nev
         Some(client.status(ValidatorId(0)).await.ok()?.detail.contains("its download waits"))
     };
 
-    pay(&cluster.pinned(1), 2500, 10_000).await;
+    pay(&cluster, 1, 2500, 10_000).await;
     eventually(async || says_so().await.filter(|it| *it)).await;
     drop(closed);
     eventually(async || says_so().await.filter(|it| !it)).await;

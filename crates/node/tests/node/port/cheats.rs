@@ -11,10 +11,10 @@ use tidelog_api::{
     TopicSlot,
 };
 use tidelog_client::{Client, Error, Options, Read, Receipts};
-use tidelog_core::{Batch, Slot, ValidatorId, Validity};
+use tidelog_core::{Batch, Slot, ValidatorId};
 use tidelog_node::port::{PortConfig, Tamper};
 
-use super::payments::{copy, counted, make};
+use super::paying::{paid_to, pay_all, payment, with_payer};
 use crate::cluster::{Cluster, LONG, own_address, payments, positions, read, save};
 
 enum Cheat {
@@ -188,13 +188,12 @@ async fn a_current_read_with_a_true_but_old_barrier() {
 /// A reader of a topic that must keep to the cheater is told so, and any other finds every payment.
 async fn topic_reads_survive(cheat: fn(&mut Page)) {
     let cheater = Cheater { cheat: Cheat::Page(cheat), told: AtomicUsize::new(0) };
-    let cluster = Cluster::before_cut_over(Some(Arc::new(cheater)));
+    let cluster = with_payer(Some(Arc::new(cheater)));
     cluster.wait_until_ready().await;
-    let payer = cluster.pinned(1);
-    let paid = make(&payer, Validity::LONGEST, &[&["alice"], &["bob"], &["alice"]]).await;
-    let saved = copy(&payer, &paid).await;
+    let paid = ["alice", "bob", "alice"].map(|topic| payment([topic], b"10"));
+    let saved = pay_all(&cluster, 1, &paid).await;
 
-    let told = counted(&cluster.pinned(0), Slot(0), Some("alice")).await;
+    let told = paid_to(&cluster.pinned(0), "alice").await;
     assert!(matches!(told, Err(Error::FalseAnswer { .. })), "{told:?}");
     // If the topic's proof only fails to come, the whole slots are read, about which this cheater is honest.
     let scanned = async |client: Client| {
@@ -210,7 +209,7 @@ async fn topic_reads_survive(cheat: fn(&mut Page)) {
         Err(error) => assert!(matches!(error, Error::FalseAnswer { .. }), "{error:?}"),
     }
     let roaming = cluster.roaming();
-    assert_eq!(counted(&roaming, Slot(0), Some("alice")).await.unwrap(), [saved[0], saved[2]]);
+    assert_eq!(paid_to(&roaming, "alice").await.unwrap(), [saved[0], saved[2]]);
     assert!(scanned(roaming).await.unwrap().contains(&saved[2]));
 }
 

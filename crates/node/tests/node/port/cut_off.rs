@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_client::{Client, EntryReader, Options, Select};
-use tidelog_core::{Position, Validity};
+use tidelog_core::Position;
 use tidelog_node::port::Tamper;
 use tokio::sync::Mutex;
 
-use super::payments::{copy, make};
+use super::paying::{pay_all, payment, with_payer};
 use crate::cluster::{Cluster, LONG, eventually};
 
 #[derive(Default)]
@@ -37,8 +37,8 @@ struct Parted {
 impl Parted {
     async fn start() -> Self {
         let reads_at_home = Arc::new(Reads::default());
-        let mut home = Cluster::before_cut_over(Some(reads_at_home.clone()));
-        let mut rest = Cluster::before_cut_over(None);
+        let mut home = with_payer(Some(reads_at_home.clone()));
+        let mut rest = with_payer(None);
         home.wait_until_ready().await;
         rest.wait_until_ready().await;
         (1..4).for_each(|id| home.stop(id));
@@ -53,8 +53,7 @@ impl Parted {
     }
 
     async fn pay(&self) -> Position {
-        let payer = self.rest.pinned(1);
-        copy(&payer, &make(&payer, Validity::LONGEST, &[&["alice"]]).await).await[0]
+        pay_all(&self.rest, 1, &[payment(["alice"], b"10")]).await[0]
     }
 }
 
@@ -72,11 +71,7 @@ async fn poll(reader: &Mutex<EntryReader>) -> Option<Position> {
 async fn a_payee_that_polls_is_paid_all_the_same() {
     let parted = Parted::start().await;
     for topic in [None, Some("alice".into())] {
-        let reader = Mutex::new(parted.client().entries(Select {
-            topic,
-            unsigned: true,
-            ..Select::default()
-        }));
+        let reader = Mutex::new(parted.client().entries(Select { topic, ..Select::default() }));
         for _ in 0..2 {
             let paid = parted.pay().await;
             eventually(async || poll(&reader).await.filter(|last| *last == paid)).await;
@@ -93,8 +88,6 @@ async fn a_payee_that_polls_is_paid_all_the_same() {
 async fn a_payee_whose_reader_is_never_kept_is_paid_too() {
     let parted = Parted::start().await;
     let (client, paid) = (parted.client(), parted.pay().await);
-    let reader = || {
-        Mutex::new(client.entries(Select { from: paid.slot, unsigned: true, ..Select::default() }))
-    };
+    let reader = || Mutex::new(client.entries(Select { from: paid.slot, ..Select::default() }));
     eventually(async || poll(&reader()).await.filter(|last| *last == paid)).await;
 }

@@ -15,6 +15,7 @@ mod liars;
 mod metrics;
 mod old_retries;
 mod page_receipts;
+mod paying;
 mod payments;
 mod rates;
 mod raw;

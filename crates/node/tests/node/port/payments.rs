@@ -7,47 +7,39 @@ use bytes::Bytes;
 use serde_json::Value;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Numbers, Page, ReadRequest, SubmitRequest, SubmitResponse, submit_response};
-use tidelog_client::{Client, Entry, Error, Options, Select};
+use tidelog_client::{Client, Error, Options, Select};
 use tidelog_core::{Payment, Position, Slot, Validity};
 use tidelog_node::port::Tamper;
 
+use super::paying::current_positions;
 use crate::cluster::{Cluster, LONG, pinned, positions, save};
 
 /// One payment for each of `topics`, valid for `lifetime` slots from now.
-pub async fn make(client: &Client, lifetime: u16, topics: &[&[&str]]) -> Vec<Payment> {
+async fn make(client: &Client, lifetime: u16, topics: &[&[&str]]) -> Vec<Payment> {
     let validity = Validity::after(client.head().await.unwrap(), lifetime);
     let key = || rand::random::<[u8; 16]>();
     topics.iter().map(|topics| Payment::new(validity, &key(), *topics, b"10").unwrap()).collect()
 }
 
 /// Saves a copy of each payment, and returns their positions.
-pub async fn copy(client: &Client, payments: &[Payment]) -> Vec<Position> {
+async fn copy(client: &Client, payments: &[Payment]) -> Vec<Position> {
     let bytes: Vec<_> = payments.iter().map(|it| it.bytes().clone()).collect();
     positions(&save(client, &bytes).await)
 }
 
 /// Where the entries are that count from `from` on, up to the end of the current log.
-pub async fn counted(
+async fn counted(
     client: &Client,
     from: Slot,
     topic: Option<&'static str>,
 ) -> Result<Vec<Position>, Error> {
-    let select = Select {
-        from,
-        topic: topic.map(Bytes::from),
-        current: true,
-        unsigned: true,
-        ..Select::default()
-    };
-    let (mut reader, mut entries) = (client.entries(select), Vec::new());
-    while let Some(page) = reader.next().await {
-        entries.extend(page?.entries.into_iter().map(|Entry { position, .. }| position));
-    }
-    Ok(entries)
+    let select =
+        Select { from, topic: topic.map(Bytes::from), unsigned: true, ..Select::default() };
+    current_positions(client, select).await
 }
 
 /// Saves a copy of `payment`, which must be valid where it lands.
-pub async fn valid_copy(client: &Client, payment: &Payment) -> Position {
+async fn valid_copy(client: &Client, payment: &Payment) -> Position {
     let position = client.submit(payment.bytes().clone()).await.unwrap().position;
     assert!(payment.validity().contains(position.slot), "{position}");
     position
