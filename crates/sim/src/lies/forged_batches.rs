@@ -99,10 +99,12 @@ mod tests {
     use crate::payers::{self, FIRST_KEY};
     use crate::{Cluster, Shape};
 
-    /// Its chunks get votes and decode to nothing. If it counted, its payment would be saved and never read.
+    /// Its five chunks of padding are zeros under any n, and their holders and the liars are a quorum. If it
+    /// counted, its payment would be saved and never read.
     #[test]
     fn a_small_batch_that_was_coded_for_a_larger_cluster_is_ordered_and_is_stale() {
-        let (mut shape, account) = (Shape::of(13).with_liar(0), Account(0));
+        let mut shape = [0, 10, 11, 12].into_iter().fold(Shape::of(13), Shape::with_liar);
+        let account = Account(0);
         (shape.rules.payers, shape.rules.protocol) = (payers::list(1), Protocol::SIGNED);
         let mut cluster = Cluster::of(shape);
         let id = cluster.world.start_gateway((account, FIRST_KEY), ValidatorId(1), None);

@@ -47,6 +47,7 @@ async fn false_receipts_and_false_pages_do_not_reach_an_application() {
     let (cluster, _liar) = hooked(Cluster::created(4), misbehaviour.hooks());
 
     let (lies, mut expected) = (|| misbehaviour.told().values().sum::<u64>(), Vec::new());
+    let (_standby, standby) = start_in(&cluster, "standby", 2, &["--via", "0"]);
     while let unplayed @ [_, ..] = &misbehaviour.unplayed_tricks()[..] {
         assert!(expected.len() < 1000, "the liar gets no chance for {unplayed:?}");
         // It leaves a validator that it has caught, and a new process goes back there at once.
@@ -60,6 +61,12 @@ async fn false_receipts_and_false_pages_do_not_reach_an_application() {
             assert_eq!(position(&answer), *paid);
         }
     }
+    // This one has had nobody but the liar to read from, and must have kept nothing false.
+    misbehaviour.set_lies(Vec::new());
+    for (paid, key) in &expected {
+        assert_eq!(position(&standby.state(key).await), *paid);
+    }
+    misbehaviour.set_lies(vec![Lie::CheatClients]);
     assert_counted_once(&cluster, &expected).await;
 
     let (_honest_gateway, honest) = start_with(&cluster, 1, &["--node", "1"]);
