@@ -230,12 +230,12 @@ impl Permit {
     pub fn charge_proof(&self, right: Right, bytes: usize) {
         let (client, entry) = (self.0.role(), self.0.role().entry());
         let read_rate = client.read_rate.lock()[self.1 as usize].clone();
-        let (limiter, rate) = match right {
-            Right::Submit => (&client.submit_rate, entry.submit_bytes_per_s),
-            Right::Read => (&read_rate.sent, entry.read_bytes_per_s),
-        };
-        if let Some(rate) = rate {
-            limiter.overdraw(time_for(bytes, rate));
+        match (right, entry.submit_bytes_per_s, entry.read_bytes_per_s) {
+            (Right::Submit, Some(rate), _) => {
+                _ = client.submit_rate.overdraw(time_for(bytes, rate))
+            }
+            (Right::Read, _, Some(rate)) => read_rate.charge_receipt(time_for(bytes, rate)),
+            _ => {}
         }
     }
 

@@ -6,6 +6,8 @@
 //! Readers take silence for a failure, and one batch can take minutes of a rate. So an answer that
 //! waits for its turn trickles out meanwhile. Those bytes are charged as they go.
 //!
+//! A receipt is too small to trickle for long. So it waits only for earlier receipts, and pages wait for it.
+//!
 //! What was read for an answer and never sent is *waste*, and has a rate of its own. A client that is
 //! beyond that waits before anything more is read for it.
 
@@ -23,7 +25,7 @@ use tokio::time::sleep;
 
 /// How far ahead of its rate a client may run.
 pub const BURST: Duration = Duration::from_secs(1);
-/// A trickle is twice the 4,000 bytes a second that the client libraries take for silence.
+/// A trickle is twice the 4,000 bytes a second that the libraries of earlier releases take for silence.
 const PIECE_BYTES: usize = 4000;
 const PIECE_EVERY: Duration = Duration::from_millis(500);
 /// All trickles together get one part in this many of the rate, so that the turns always go on.
@@ -37,21 +39,36 @@ const WASTE_BURST_BYTES: usize = 64 << 20;
 
 /// One client's accounts.
 pub struct ReadRate {
-    /// Held by the answer whose turn is next.
-    queue: Mutex<()>,
-    pub sent: RateLimiter,
+    /// All answers are charged to the first, and receipts to the second too.
+    answers: Turns,
+    receipts: Turns,
     trickled: RateLimiter,
     wasted: RateLimiter,
 }
 
 impl Default for ReadRate {
     fn default() -> Self {
-        let [sent, trickled, wasted] = [BURST, BURST, Duration::ZERO].map(RateLimiter::new);
-        Self { queue: Mutex::new(()), sent, trickled, wasted }
+        let [trickled, wasted] = [BURST, Duration::ZERO].map(RateLimiter::new);
+        let turns = || Turns { queue: Mutex::new(()), sent: RateLimiter::new(BURST) };
+        Self { answers: turns(), receipts: turns(), trickled, wasted }
     }
 }
 
 impl ReadRate {
+    /// Charges this much of the rate for a receipt.
+    pub fn charge_receipt(&self, time: Duration) {
+        self.answers.sent.overdraw(time);
+        self.receipts.sent.overdraw(time);
+    }
+}
+
+struct Turns {
+    /// Held by the answer whose turn is next.
+    queue: Mutex<()>,
+    sent: RateLimiter,
+}
+
+impl Turns {
     /// Waits until all earlier answers are paid for. The caller charges its own before it drops the guard.
     async fn turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
         let first = self.queue.lock().await;
@@ -113,12 +130,12 @@ impl Bill {
         self.time_for(self.unpaid) >= BURST
     }
 
-    /// Waits for its turn, and pays.
+    /// Waits for its turn among the client's receipts, and pays.
     pub async fn pay(mut self) {
         if self.bytes_per_s.is_some() {
-            let accounts = self.accounts.clone();
-            let _turn = accounts.turn().await;
-            self.pay_for(self.unpaid);
+            let _turn = self.accounts.receipts.turn().await;
+            self.accounts.charge_receipt(self.time_for(self.unpaid));
+            self.unpaid = 0;
         }
     }
 
@@ -136,7 +153,7 @@ impl Bill {
     async fn send(mut self, mut rest: Bytes, pieces: mpsc::Sender<Bytes>) {
         let accounts = self.accounts.clone();
         {
-            let mut turn = pin!(accounts.turn());
+            let mut turn = pin!(accounts.answers.turn());
             while self.unpaid > 0 && !rest.is_empty() {
                 tokio::select! {
                     biased;
@@ -162,7 +179,7 @@ impl Bill {
     }
 
     fn pay_for(&mut self, bytes: usize) {
-        self.accounts.sent.overdraw(self.time_for(bytes));
+        self.accounts.answers.sent.overdraw(self.time_for(bytes));
         self.unpaid -= bytes;
     }
 

@@ -102,13 +102,22 @@ async fn a_reader_that_waits_for_its_rate_does_not_time_out() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_client_that_waits_for_its_rate_for_a_receipt_does_not_time_out() {
     let (cluster, position) = with_large_batch(20_000).await;
     let auditor =
         cluster.client(Options { timeout: Duration::from_secs(5), ..known_as("auditor") });
     // This takes 50 s of the rate.
     entries(ask(&cluster, "auditor", position.slot).await).await;
+    auditor.receipt(position).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_receipt_that_waits_for_an_earlier_one_does_not_time_out() {
+    let (cluster, position) = with_large_batch(20_000).await;
+    let auditor =
+        cluster.client(Options { timeout: Duration::from_secs(5), ..known_as("auditor") });
+    auditor.receipt(position).await.unwrap();
     auditor.receipt(position).await.expect("known issue: it waits for its turn in silence");
 }
 
