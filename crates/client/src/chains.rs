@@ -103,14 +103,14 @@ impl Chains {
         let ask = |source, stub| order(&self.validators.committee, numbered(source), stub, slot);
         let mut plan = self.validators.readers(None);
         plan.sources.sort_by_key(|(_, role)| *role == Role::Mirror);
-        first_answer(&self.validators, plan, ask).await
+        first_answer(&self.validators, asking_all(plan), ask).await
     }
 
     /// As [`Self::batch`], from whichever validator answers first.
     pub async fn fetch_batch(&self, slot: Slot) -> Result<JudgedBatch, Error> {
         let committee = &self.validators.committee;
         let ask = |source, stub| judged_batch(committee, numbered(source), stub, slot);
-        first_answer(&self.validators, self.validators.voters(), ask).await
+        first_answer(&self.validators, asking_all(self.validators.voters()), ask).await
     }
 
     /// As [`Self::batch`], for one of many batches. Its order proof is just as true, but has no acks if its block is old:
@@ -185,6 +185,11 @@ impl Chains {
         page.newest.verify(&*self.validators.committee)?;
         Ok(Some(page))
     }
+}
+
+/// An honest validator may be unable to rebuild a batch that another can, so every source is asked if need be.
+fn asking_all(plan: Plan) -> Plan {
+    Plan { liars: plan.sources.len() - 1, ..plan }
 }
 
 async fn order(

@@ -100,6 +100,8 @@ pub struct EntryReader {
     /// The longest log that was proven to this client when the read began, and by whom.
     longest: Option<(Slot, NodeId)>,
     is_at_second_source: bool,
+    /// The first source of this read, if it has had no new slot. It loses its rank if the second has one.
+    without_news: Option<NodeId>,
 }
 
 impl EntryReader {
@@ -119,6 +121,7 @@ impl EntryReader {
             checked_at: None,
             longest: source.validators.ranking.longest(),
             is_at_second_source: false,
+            without_news: None,
             current,
             source,
             from,
@@ -239,6 +242,13 @@ impl EntryReader {
                 Some(Ok(page)) => {
                     if page.next > self.from {
                         self.checked_at.get_or_insert_with(Instant::now);
+                        if let Some(first) =
+                            self.without_news.take().filter(|_| self.is_at_second_source)
+                        {
+                            self.source.validators.ranking.on_setback(first);
+                        }
+                    } else if !self.is_at_second_source {
+                        self.without_news = Some(NodeId::founder(page.validator));
                     }
                     return Ok(Some(page));
                 }
@@ -270,9 +280,7 @@ impl EntryReader {
             return Some(ahead);
         }
         let is_due = self.checked_at.is_none_or(|at| at.elapsed() >= ATTEMPT_TIMEOUT);
-        let others =
-            (is_due || validators.ranking.take_end_check()).then(|| validators.readers(None))?;
-        others.sources.into_iter().map(|(source, _)| source).find(|it| *it != first)
+        (is_due || validators.ranking.take_end_check()).then(|| validators.other_reader(first))?
     }
 }
 

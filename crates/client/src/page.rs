@@ -20,7 +20,7 @@ pub struct Page {
     /// Whether that prefix holds all that was saved before the read began. Unless the read is
     /// raw, this is verified.
     pub current: bool,
-    /// Who served it.
+    /// Who served it: a validator, or the mirror with this node id.
     pub validator: ValidatorId,
 }
 

@@ -22,8 +22,9 @@ struct Open<'a, T> {
     source: NodeId,
     answers: Answers<'a, T>,
     arrived: Arrived,
-    /// When it was asked, until it has answered.
+    /// When it was asked, until it has given a slot.
     asked: Option<Duration>,
+    has_answered: bool,
 }
 
 /// One read, with its open requests.
@@ -75,7 +76,8 @@ impl<'a, T> Race<'a, T> {
             let until = match sources.poll(clock.now()) {
                 Action::Ask(source) => {
                     let ((stub, arrived), asked) = (validators.open(source), Some(clock.now()));
-                    open.push(Open { source, answers: ask(source, stub), arrived, asked });
+                    let answers = ask(source, stub);
+                    open.push(Open { source, answers, arrived, asked, has_answered: false });
                     continue;
                 }
                 Action::Cancel(source) => {
@@ -101,9 +103,8 @@ impl<'a, T> Race<'a, T> {
             let source = open[rank].source;
             match outcome {
                 Some(Ok(answer)) => {
-                    if let Some(asked) = open[rank].asked.take() {
-                        ranking.on_first_answer(source, now - asked);
-                        for silent in open[..rank].iter().filter(|it| it.asked.is_some()) {
+                    if !std::mem::replace(&mut open[rank].has_answered, true) {
+                        for silent in open[..rank].iter().filter(|it| !it.has_answered) {
                             ranking.on_setback(silent.source);
                             if validators.role(silent.source) == Role::Home {
                                 ranking.replace_home_by(source);
@@ -127,6 +128,10 @@ impl<'a, T> Race<'a, T> {
     /// The answer that `source` has just given has at least one slot, and ends before `reach`. It says that it
     /// has the slots before `claim`.
     pub fn advance(&mut self, source: NodeId, reach: Slot, claim: Slot) {
+        let request = self.open.iter_mut().find(|it| it.source == source);
+        if let Some(asked) = request.and_then(|it| it.asked.take()) {
+            self.validators.ranking.on_first_slot(source, self.waited - asked);
+        }
         if self.sources.handle_answer(self.waited, source, reach, claim) {
             self.causes = Causes::default();
         }

@@ -29,7 +29,8 @@ struct Known {
 }
 
 impl Ranking {
-    pub fn on_first_answer(&self, source: NodeId, delay: Duration) {
+    /// An empty page does not count, or a source that withholds the log would be the quickest.
+    pub fn on_first_slot(&self, source: NodeId, delay: Duration) {
         self.0.lock().delays.insert(source, delay);
     }
 

@@ -195,6 +195,17 @@ impl Validators {
         plan
     }
 
+    /// A source of the log other than `first`, and mostly a mirror. It is random, or two liars could refer to each
+    /// other for ever.
+    pub fn other_reader(&self, first: NodeId) -> Option<NodeId> {
+        let mut others = self.readers(None).sources;
+        others.retain(|(it, _)| *it != first);
+        others.shuffle(&mut rand::rng());
+        let wants_mirror = rand::random_ratio(7, 8);
+        let mirror = others.iter().find(|(_, role)| wants_mirror && *role == Role::Mirror);
+        mirror.or(others.first()).map(|(source, _)| *source)
+    }
+
     /// How many validators to ask before giving up: with failover f + 1, of which one is honest, or all that were named.
     pub fn tries(&self) -> usize {
         let spares = self.options.spares.as_ref().map_or(self.committee.thresholds().f, Vec::len);

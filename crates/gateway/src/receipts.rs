@@ -5,16 +5,13 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tidelog_client::{Chains, Client};
-use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot, Thresholds};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use crate::Refusal;
 use crate::folder::{Evidence, Record};
@@ -22,8 +19,6 @@ use crate::folder::{Evidence, Record};
 /// Coded batches that are kept, and that are being made at once.
 const KEPT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 const LOADING: usize = 4;
-const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(3);
-const MOST_ASKED: usize = 3;
 
 struct Coded {
     order: OrderProof,
@@ -80,11 +75,11 @@ impl Receipts {
         let (order, batch) = match (stored, batch) {
             (Some(order), Some(batch)) if !order.acks.is_empty() => (order, batch),
             (_, Some(batch)) => {
-                let order = self.fetch(|validator| self.chains.order(validator, slot)).await?;
+                let order = self.fetch(self.chains.fetch_order(slot)).await?;
                 (self.with_kept_acks(record, order).await?, batch)
             }
             (stored, None) => {
-                let fetched = self.fetch(|validator| self.chains.batch(validator, slot)).await?;
+                let fetched = self.fetch(self.chains.fetch_batch(slot)).await?;
                 let order = match stored.filter(|it| !it.acks.is_empty()) {
                     Some(order) => order,
                     None => self.with_kept_acks(record, fetched.order).await?,
@@ -108,25 +103,12 @@ impl Receipts {
         Ok(OrderProof { acks: kept.map_err(|error| Refusal::Halted(error.to_string()))?, ..order })
     }
 
-    /// Asks the next validator whenever one has failed or is slow, and takes the first answer that comes.
-    async fn fetch<T, F>(&self, ask: impl Fn(ValidatorId) -> F) -> Result<T, Refusal>
-    where
-        F: Future<Output = Result<T, tidelog_client::Error>>,
-    {
+    async fn fetch<T>(
+        &self,
+        call: impl Future<Output = Result<T, tidelog_client::Error>>,
+    ) -> Result<T, Refusal> {
         let _turn = self.fetching.acquire().await;
-        let (mut validators, mut first_failure) = (self.chains.candidates().into_iter(), None);
-        let mut asked = FuturesUnordered::new();
-        loop {
-            if asked.len() < MOST_ASKED {
-                asked.extend(validators.next().map(&ask));
-            }
-            match timeout(ASK_ANOTHER_AFTER, asked.next()).await {
-                Ok(Some(Ok(answer))) => return Ok(answer),
-                Ok(Some(Err(error))) => _ = first_failure.get_or_insert(error),
-                Ok(None) => return Err(first_failure.expect("there is a validator").into()),
-                Err(_) => {}
-            }
-        }
+        Ok(call.await?)
     }
 }
 

@@ -16,13 +16,13 @@ use crate::log::{COMMITTEE, LONG, Log, end_of_long_log, receipt_of_only};
 use crate::validator::Script;
 
 /// It only turns a hang into a failure.
-const DEADLINE: Duration = Duration::from_secs(120);
+pub const DEADLINE: Duration = Duration::from_secs(120);
 
-fn raw() -> Read {
+pub fn raw() -> Read {
     Read { verify: false, ..Read::default() }
 }
 
-fn raw_page(slots: std::ops::Range<u64>) -> Page {
+pub fn raw_page(slots: std::ops::Range<u64>) -> Page {
     let content = |slot| SlotContent { slot, header: vec![0; 32].into(), ..SlotContent::default() };
     Page { slots: slots.map(content).collect(), ..Page::default() }
 }
@@ -253,7 +253,7 @@ async fn a_slow_page_arrives_if_only_home_admits_the_reader() {
     read_to_end(client, raw()).await;
 }
 
-/// Its page is cut off, as that of a liar would be for hours.
+/// Its answer would come in 20 s. That of a liar could take hours.
 #[tokio::test]
 async fn a_slow_stranger_does_not_hold_a_reader_whom_all_others_deny() {
     let mut addresses = vec![locked_port(); 4];
@@ -261,6 +261,15 @@ async fn a_slow_stranger_does_not_hold_a_reader_whom_all_others_deny() {
     let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
     let mut search = client.scan(b"alice", Slot(0)..Slot(2));
     let answer = timeout(DEADLINE, search.next()).await.unwrap().map(drop);
+    assert!(matches!(answer, Err(Error::Denied { .. })), "{answer:?}");
+
+    // Also if it is asked before home.
+    let mut addresses = vec![Script::NoReceipt(Code::Unauthenticated).serve(); 4];
+    addresses[1] =
+        link(Script::Receipt(receipt_of_only(&[1; 800_000]).into()).serve(), 40_000).await;
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    let receipt = client.receipt_from(ValidatorId(1), Position::default());
+    let answer = timeout(DEADLINE, receipt).await.unwrap().map(drop);
     assert!(matches!(answer, Err(Error::Denied { .. })), "{answer:?}");
 }
 
