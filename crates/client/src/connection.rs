@@ -21,8 +21,7 @@ use tower::{BoxError, service_fn};
 use crate::Error;
 use crate::dialer::Dialer;
 use crate::meter::{Arrived, Metered};
-use crate::tls::{Handshake, Identity, Tls, server_name};
-use crate::trust::Trust;
+use crate::tls::{Handshake, Identity, Tls, Trust, server_name};
 
 const PING_EVERY: Duration = Duration::from_secs(5);
 /// Long, because a ping queues behind receipts on a link that may have just collapsed. A TLS

@@ -16,7 +16,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-use crate::trust::{self, Trust};
+use crate::trust;
 
 /// A connection, with or without TLS.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -27,6 +27,17 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 pub trait Handshake: Send + Sync {
     /// Secures `socket` for HTTP/2. It must fail unless the host has proved who it is.
     fn secure(&self, socket: Box<dyn Socket>) -> BoxFuture<'_, io::Result<Box<dyn Socket>>>;
+}
+
+/// What one validator's port is trusted by.
+#[derive(Clone, Copy)]
+pub enum Trust<'a> {
+    /// Whatever the program's own TLS trusts.
+    Foreign(&'a Arc<dyn Handshake>),
+    /// Certificates in PEM that were given for this validator.
+    Own(&'a [u8]),
+    /// Certificates in PEM that were given for all validators, whose ports are at `hosts`.
+    Shared { pem: &'a [u8], hosts: &'a [ServerName<'static>] },
 }
 
 /// A client certificate with its key.

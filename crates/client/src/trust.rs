@@ -6,8 +6,6 @@
 //! that it names. But a firm chooses the names in its own certificate, so where they leave a doubt about
 //! whose port a host is, they are refused.
 
-use std::sync::Arc;
-
 use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
@@ -15,21 +13,8 @@ use x509_cert::der::Decode;
 use x509_cert::ext::pkix::BasicConstraints;
 use x509_cert::{Certificate, TbsCertificate};
 
-use crate::Handshake;
-
 const REMEDY: &str = "remedy: say whose each certificate is: give --ca a folder with 0.pem for \
                       validator 0, and so on, or in a program set `ca_pem_by_validator`";
-
-/// What one validator's port is trusted by.
-#[derive(Clone, Copy)]
-pub enum Trust<'a> {
-    /// Whatever the program's own TLS trusts.
-    Foreign(&'a Arc<dyn Handshake>),
-    /// Certificates in PEM that were given for this validator.
-    Own(&'a [u8]),
-    /// Certificates in PEM that were given for all validators, whose ports are at `hosts`.
-    Shared { pem: &'a [u8], hosts: &'a [ServerName<'static>] },
-}
 
 struct Trusted<'a> {
     der: &'a CertificateDer<'static>,
