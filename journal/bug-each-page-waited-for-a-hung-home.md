@@ -15,3 +15,5 @@ If no other validator serves this client, nothing changes.
 
 ## Cost
 While home hangs, reads still wait 5 s for it once in 25 s. They stay at the other validator for up to 20 s after home is back, though it may be farther away or behind.
+
+In the Rust library, [hedged reads](hedged-reads.md) have since replaced this fix.

@@ -13,3 +13,5 @@ It gives up only when the latest answer of every validator was a denial or a lie
 
 ## Test
 `a_follower_outlasts_…` in `client/tests/answers/endings.rs`.
+
+In the Rust library, [hedged reads](hedged-reads.md) have since replaced this fix.

@@ -21,3 +21,5 @@ A second review narrowed that to a page from home, since a liar that trickled a 
 Liars that are asked one after another can each hold a reader, or a search, for longer than the one before.
 A lying home that alone admits a reader cannot be told from a thin link. One page has at most 16 MiB and must come at 4 KB a second, so that
 ends too, but by that arithmetic only after days. The way to another validator is a certificate.
+
+In the Rust library, [hedged reads](hedged-reads.md) have since replaced this fix.

@@ -21,3 +21,5 @@ A liar that trickles a receipt holds its reader for longer than 5 s, as with a p
 
 **Still open:** an answer that comes at under 4 KB/s counts as silence. Some floor is needed, since a validator that hangs still answers pings, and those bytes count too.
 A submission keeps its time limits, which free the memory that stalled uploads hold. Longer ones would let a stranger keep a gateway's room for bodies full at little cost.
+
+In the Rust library, [hedged reads](hedged-reads.md) have since replaced this fix.

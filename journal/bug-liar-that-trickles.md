@@ -20,3 +20,5 @@ The test in `client/src/page_timer.rs`, Python's `test_slow_answers.py`, and the
 
 ## Cost
 If no other validator answers and at most f refuse, a liar still looks like a thin link. By arithmetic it can then hold a Rust client with failover for days, and a Python client for weeks.
+
+In the Rust library, [hedged reads](hedged-reads.md) have since replaced this fix.

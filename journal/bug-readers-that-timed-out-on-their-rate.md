@@ -42,7 +42,8 @@ Some waits are still silent, and can time out. They do not lengthen the wait for
 - A gateway answers over HTTP only once it has a whole page. At 100,000 bytes a second and with batches of 4 MB, three applications had 7 timeouts in 200 s, and one got nothing.
 - The receipt of a position waits for its turn, and is too small to trickle for long. Beside one reader of such a backlog, none of 124 came in time.
 
-`a_client_that_waits_for_its_rate_for_a_receipt_does_not_time_out` shows the last of these, and is expected to fail.
+The last of these was mended later. Receipts have a queue of their own, and are still charged to the pages' account, so the two together keep to the rate.
+A receipt can still time out behind an earlier receipt of a large batch: `a_receipt_that_waits_for_an_earlier_one_does_not_time_out` is expected to fail.
 
 What a page has read and its `limit` leaves out is not charged, so one client at 100,000 bytes a second had 800 MB read a second. To count that as waste would slow honest readers with small limits, and was not built.
 `a_rate_bounds_the_disk_reads_of_a_limit_that_leaves_out_a_large_batch` is expected to fail.

@@ -20,3 +20,5 @@ Plain turns were not chosen for Rust's followers: each turn at an honest validat
 ## Cost
 A client that reads makes two small requests every 10 s. A long plain read takes a slot. A liar can still keep a follower about 20 s behind
 what f + 1 validators have downloaded.
+
+In the Rust library, [hedged reads](hedged-reads.md) have since replaced this fix.
