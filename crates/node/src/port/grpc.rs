@@ -168,7 +168,7 @@ async fn get_head(State(shared): State<Arc<Shared>>, request: Request) -> Result
     if let Some(order) = barrier.order.as_ref().filter(|_| accounts) {
         barrier.accounts = Some(head::accounts(&services, Slot(order.slot)).await?);
     }
-    Ok(respond_with(barrier))
+    Ok(respond_with(tampered(&shared, barrier, Tamper::head)))
 }
 
 async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {

@@ -1,8 +1,8 @@
 //! Where tests can make a validator cheat its clients. `tidelog` itself never sets one.
 
 use tidelog_api::{
-    CarryResponse, ChainPage, ChainRequest, OrderedBatch, Page, ReadRequest, SubmitRequest,
-    SubmitResponse,
+    BarrierProof, CarryResponse, ChainPage, ChainRequest, OrderedBatch, Page, ReadRequest,
+    SubmitRequest, SubmitResponse,
 };
 
 /// A hook on the requests and answers of the gRPC service.
@@ -15,6 +15,8 @@ pub trait Tamper: Send + Sync {
     }
     /// May change an answer to a submission.
     fn answer(&self, response: &mut SubmitResponse);
+    /// May change an answer to `GetHead`.
+    fn head(&self, _proof: &mut BarrierProof) {}
     /// May change a read before it is served.
     fn read(&self, request: &mut ReadRequest);
     /// May change a page of the read that was asked for as `request`.

@@ -3,7 +3,9 @@
 use futures::future::join_all;
 use futures::stream;
 use rustix::process::Signal;
+use tidelog_api as port;
 use tidelog_gateway::api::SubmitRequest;
+use tidelog_node::port::Tamper;
 use tokio::time::timeout;
 
 use super::grpc::payment;
@@ -207,4 +209,38 @@ async fn old_batches_are_read_without_their_acks_and_still_give_one_receipt_for_
     (0..4).for_each(|node| cluster.kill(node));
     let (_gateway, app) = start_in(&cluster, "empty", 0, &[]);
     assert_eq!(app.pay("0", "", "10").await, answer);
+}
+
+/// Says that no account has ever paid, as a validator far behind would, and with `true` forges the table to fit.
+struct HidesChains(bool);
+
+impl Tamper for HidesChains {
+    fn submission(&self, _: &mut port::SubmitRequest) {}
+    fn answer(&self, _: &mut port::SubmitResponse) {}
+    fn read(&self, _: &mut port::ReadRequest) {}
+    fn page(&self, _: &port::ReadRequest, _: &mut port::Page) {}
+
+    fn chain(&self, page: &mut port::ChainPage) {
+        *page = port::ChainPage::default();
+    }
+
+    fn head(&self, proof: &mut port::BarrierProof) {
+        proof.accounts.iter_mut().filter(|_| self.0).for_each(|table| table.rows.clear());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_whose_home_hides_the_end_of_the_chain_calls_no_saved_key_unknown() {
+    for forges_table in [false, true] {
+        let (cluster, _liar) = tampered(HidesChains(forges_table));
+        let (_writer, writer) = start_in(&cluster, "outbox", 0, &["--node", "1"]);
+        let (_standby, standby) = start_in(&cluster, "copy", 1, &["--node", "0"]);
+        assert_eq!(insist(standby.get("/v1/transactions/never")).await.0, 404);
+        for key in ["a", "b", "c"] {
+            let paid = writer.pay(key, "", "10").await;
+            let (status, found) = insist(standby.get(&format!("/v1/transactions/{key}"))).await;
+            assert_eq!(status, 200, "{found}");
+            assert_eq!(position(&found), position(&paid));
+        }
+    }
 }
