@@ -39,8 +39,6 @@ const READY_POLL: Duration = Duration::from_millis(100);
 const NOTICE: Duration = Duration::from_secs(1);
 /// How long validators are kept running for another machine's audit, after settling is over.
 const AUDITS: Duration = Duration::from_secs(300);
-/// What is kept of the logs of all validators, on all machines together. Gateways get as much.
-const LOG_BYTES: u64 = 8 << 20;
 
 /// What `tidelog-lab run` is told.
 #[derive(Debug, clap::Args)]
@@ -53,6 +51,9 @@ pub struct Options {
     /// Where the validators' disks go while they run [default: the temporary folder].
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// How much is kept of the logs of all nodes, on all machines together. Gateways get as much.
+    #[arg(long, default_value_t = 8, value_name = "MB")]
+    log_mb: u32,
     /// What lies between the validators.
     #[arg(long, value_enum, default_value = "user")]
     pub links: links::Kind,
@@ -150,7 +151,7 @@ impl Run<'_> {
         let stage = Stage { scenario: scenario.clone(), start: Instant::now(), accesses, local };
 
         let seen = self.play(stage, &validators, &gateways, &mut links, &rendezvous).await;
-        let share = LOG_BYTES / u64::from(self.scenario.nodes);
+        let share = u64::from(options.log_mb) * 1_000_000 / u64::from(self.scenario.nodes);
         validators.iter().try_for_each(|validator| validator.resident.trim_log(share))?;
         let share = share * validators.len() as u64 / gateways.len().max(1) as u64;
         gateways.iter().try_for_each(|gateway| gateway.resident.trim_log(share))?;

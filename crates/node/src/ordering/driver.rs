@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::Outlet;
 use super::commit::{Committer, Failed};
 use super::inbound::Inbound;
+use super::trace;
 use crate::reading::Inlet;
 use crate::status::StatusBoard;
 
@@ -117,6 +118,7 @@ impl Driver {
         self.hear_witness();
         loop {
             let step = self.orderer.poll(self.start.elapsed());
+            trace::step(&step);
             let wake = self.orderer.deadline().min(self.summarise());
             self.committer.carry_out(step).await?;
             // Yields to Tokio now and then, so that a busy loop still notices a request to stop.
@@ -157,6 +159,7 @@ impl Driver {
     }
 
     fn handle(&mut self, input: Input) {
+        trace::input(&input);
         self.orderer.handle(self.start.elapsed(), input);
     }
 

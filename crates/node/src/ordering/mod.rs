@@ -20,6 +20,7 @@ mod inbound;
 mod mirroring;
 mod outlet;
 mod stored;
+mod trace;
 
 pub use chains::{MissingBlock, find_counted, list_chain};
 pub(crate) use driver::{Environment, Incarnation, begin};
