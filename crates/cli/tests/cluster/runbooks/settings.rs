@@ -40,7 +40,7 @@ fn a_validator_that_has_only_voted_for_a_while_keeps_its_log_and_catches_up() {
     let (off, on) = ("\ndata = ", "\nvote_only = true\ndata = ");
     let held = cluster.status(3)["retrieved"].as_u64();
     cluster.edit(&config(3), off, on);
-    says(OPERATIONS, "`whole_log_mb` is required");
+    says(OPERATIONS, "`vote_only = true` requires that setting");
     cluster.edit(&config(3), "[limits]", "[limits]\nwhole_log_mb = 1000");
     restart(&mut cluster, 3);
     log.push(cluster.submit(3, "while it only votes"));
