@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Client, Credentials, Error, Identity, Options, Right};
-use tidelog_core::{Cluster, Mirrors, ValidatorId, Verifier, read_text};
+use tidelog_core::{Cluster, Mirrors, NodeId, ValidatorId, Verifier, read_text};
 use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep};
 
@@ -71,6 +71,11 @@ impl Access {
                 "--node {node} contradicts --via, which allows only validator {via}\n\
                  remedy: leave one of them out; TIDELOG_VIA counts as --via"
             );
+            ensure!(
+                cluster.committee.thresholds().contains(via)
+                    || !needs.iter().any(|it| matches!(it, Right::Submit)),
+                "node {via} is a mirror, which only serves reads\nremedy: name a validator with --node or --via"
+            );
             return Ok(client);
         }
         if self.node.is_none() && self.identity.is_some() {
@@ -94,13 +99,17 @@ impl Access {
         let Some(via) = &self.via.clone().or(mirror.map(|it| it.to_string())) else {
             return Ok(None);
         };
-        let only = |address: &String, options| {
-            self.connect(cluster, vec![address.clone(); cluster.addresses.len()], options)
+        let only = |address: &String, options: Options| {
+            let mut cluster = cluster.clone();
+            cluster
+                .addresses_mut(NodeId(options.home.0))
+                .into_iter()
+                .for_each(|it| it.client.clone_from(address));
+            self.connect(&cluster, vec![address.clone(); cluster.addresses.len()], options)
         };
-        let has_ca_folder = self.ca.as_deref().is_some_and(Path::is_dir);
-        let (id, address) = if via.contains("://") {
+        let (home, address) = if via.contains("://") {
             ensure!(
-                !has_ca_folder,
+                !self.ca.as_deref().is_some_and(Path::is_dir),
                 "a URL in --via does not say which file of the folder in --ca is for it\n\
                  remedy: give --ca that file, or give --via the validator's id"
             );
@@ -118,14 +127,6 @@ impl Access {
                 Err(error) => return Err(with_remedy(error).context(format!("cannot use {via}"))),
             };
             (id, via)
-        } else if let id = self.named(cluster, via)?
-            && let Some(mirror) = cluster.mirrors.iter().find(|it| it.node.id.0 == id.0)
-        {
-            ensure!(
-                !has_ca_folder,
-                "--via names a mirror, and --ca a folder\nremedy: give --ca the file {id}.pem in it"
-            );
-            (id, &mirror.node.addresses.client)
         } else {
             let id = self.named(cluster, via)?;
             if self.ca.is_some() {
@@ -136,11 +137,15 @@ impl Access {
                     Options { home: id, ..Options::default() },
                 )?;
             }
-            (id, &cluster.addresses[id.index()].client)
+            let mirror = cluster.mirrors.iter().find(|it| it.node.id.0 == id.0);
+            (
+                id,
+                &mirror
+                    .map_or_else(|| &cluster.addresses[id.index()], |it| &it.node.addresses)
+                    .client,
+            )
         };
-        // A client's home must be a seat. All seats have this one address, so any will do for a mirror.
-        let home = if cluster.committee.thresholds().contains(id) { id } else { ValidatorId(0) };
-        Ok(Some((id, only(address, Options { home, failover: false, ..options })?)))
+        Ok(Some((home, only(address, Options { home, failover: false, ..options })?)))
     }
 
     /// The only node that has `via` as its id or its name. Other firms choose their own names, so where
@@ -246,7 +251,12 @@ impl Access {
         // `--via` promises to contact nobody else, unless other nodes are named too.
         let takes_mirrors =
             self.via.is_none() || options.mirror.is_some() || options.signers.is_some();
-        let mirrors = if takes_mirrors { cluster.mirrors.clone() } else { Mirrors::default() };
+        let mirrors = if takes_mirrors {
+            cluster.mirrors.clone()
+        } else {
+            let home = cluster.mirrors.iter().filter(|it| it.node.id.0 == options.home.0);
+            Mirrors::new(home.cloned().collect(), 0)?
+        };
         let options = Options { credentials, mirrors, ..options };
         Ok(Client::new(cluster.committee.clone(), addresses, options)?)
     }

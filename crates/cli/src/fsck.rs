@@ -121,6 +121,7 @@ fn describe(inspection: &Inspection, is_mirror: bool, out: &mut impl Write) -> i
         writeln!(out, "MISSING blocks  {} to {}", gap.start, gap.end.minus(1))?;
     }
     writeln!(out, "chunk store     {chunks} chunks")?;
+    let slots = slots.minus(inspection.first_slot.0);
     writeln!(out, "whole log       {slots} slots, {thinned_slots} of them thinned")?;
     writeln!(out, "archive         {packs} objects")?;
     for run in &inspection.damaged_slots {

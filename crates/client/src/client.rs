@@ -172,9 +172,7 @@ impl Client {
     /// What `validator` says about itself, or the mirror with that id. Nothing in it can be verified.
     pub async fn status(&self, validator: ValidatorId) -> Result<Status, Error> {
         let node = NodeId::founder(validator);
-        if self.validators.mirror_name(node).is_none() {
-            self.validators.require_member(validator)?;
-        }
+        self.validators.require_node(validator)?;
         let stub = self.validators.connection(node).shared();
         let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_status(StatusRequest {}));
@@ -203,8 +201,8 @@ impl Client {
 
     /// What `validator` has heard of all of them. That cannot be verified either.
     pub async fn overview(&self, validator: ValidatorId) -> Result<Overview, Error> {
-        self.validators.require_member(validator)?;
-        let mut stub = self.validators.connections[validator.index()].shared();
+        self.validators.require_node(validator)?;
+        let mut stub = self.validators.connection(NodeId(validator.0)).shared();
         let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_overview(StatusRequest {}));
         let mut overview = answer.await?.into_inner();
         text::clean_overview(&mut overview);

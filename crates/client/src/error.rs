@@ -41,7 +41,7 @@ pub enum Error {
         reason: String,
     },
     /// The validator says that it votes without downloading the log.
-    #[error("validator {validator} only votes, and has no log to read")]
+    #[error("node {validator} does not serve that: {reason}")]
     VoteOnly {
         /// Who said so.
         validator: ValidatorId,

@@ -83,7 +83,10 @@ impl Validators {
             chosen_mirror,
             later_home: Arc::default(),
         };
-        validators.candidates().into_iter().try_for_each(|it| validators.require_member(it))?;
+        // A client that keeps to one node may keep to a mirror.
+        let require =
+            if validators.options.failover { Self::require_member } else { Self::require_node };
+        validators.candidates().into_iter().try_for_each(|it| require(&validators, it))?;
         for signer in validators.options.signers.iter().flat_map(Signers::iter) {
             if validators.role(signer.id) != Role::Mirror {
                 validators.require_member(numbered(signer.id))?;
@@ -210,6 +213,11 @@ impl Validators {
     pub fn tries(&self) -> usize {
         let spares = self.options.spares.as_ref().map_or(self.committee.thresholds().f, Vec::len);
         if self.options.failover { spares + 1 } else { 1 }
+    }
+
+    /// Fails unless `node` is a validator or a listed mirror.
+    pub fn require_node(&self, node: ValidatorId) -> Result<(), Error> {
+        self.mirror_name(NodeId(node.0)).map_or_else(|| self.require_member(node), |_| Ok(()))
     }
 
     pub fn require_member(&self, validator: ValidatorId) -> Result<(), Error> {

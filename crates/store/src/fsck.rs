@@ -47,6 +47,8 @@ pub struct Inspection {
     pub chunks: u64,
     /// The length of the whole log.
     pub slots: Slot,
+    /// The first of those that it keeps. Only a mirror's is ever above zero.
+    pub first_slot: Slot,
     /// How many of those are held as a chunk only.
     pub thinned_slots: u64,
     /// How many objects the archive holds.
@@ -112,6 +114,7 @@ pub(crate) fn inspect(
         records_intact: settings.me.is_mirror() || matches!(found, Found::Intact(_)),
         packs: inspector.packs()?,
         chunks: inspector.chunks()?,
+        first_slot: store.log().start(),
         slots: store.log().len(),
         ..Inspection::default()
     };

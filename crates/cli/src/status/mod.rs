@@ -38,29 +38,23 @@ pub async fn run(Args { access }: Args) -> Result<()> {
     let mirrors = cluster.mirrors.iter().map(|it| ValidatorId(it.node.id.0));
     let nodes = thresholds.validators().chain(mirrors);
     let shown: Vec<_> = nodes.filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
-    let (client, answers, others, is_pinned) =
-        match access.via(&cluster, Options::default(), false).await? {
-            Some((via, client)) => {
-                let answer = client.status(client.home()).await;
-                (client, vec![(via, answer)], Vec::new(), true)
-            }
-            None => {
-                let home = access.node.map(ValidatorId).unwrap_or_default();
-                let options = Options { home, ..Options::default() };
-                let others = thresholds.validators().filter(|id| !shown.contains(id)).collect();
-                let client = access.client_of_all(&cluster, options)?;
-                let answers = ask(&client, shown.iter().copied()).await;
-                (client, answers, others, false)
-            }
-        };
+    let (client, asked, others) = match access.via(&cluster, Options::default(), false).await? {
+        Some((via, client)) => (client, vec![via], Vec::new()),
+        None => {
+            let options =
+                Options { home: ValidatorId(access.node.unwrap_or(0)), ..Options::default() };
+            let others = thresholds.validators().filter(|id| !shown.contains(id)).collect();
+            (access.client_of_all(&cluster, options)?, shown.clone(), others)
+        }
+    };
+    let answers = ask(&client, asked.into_iter()).await;
     let mut rows: Vec<_> = shown.into_iter().map(|id| row(&cluster, id, &answers)).collect();
     let witness = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
     let witness = witness
         .min_by_key(|(id, status)| (!thresholds.contains(*id), std::cmp::Reverse(status.peers)))
         .map(|(id, _)| id);
     if let Some(witness) = witness.filter(|_| rows.iter().any(|row| row.status.is_err())) {
-        let asked_as = if is_pinned { client.home() } else { witness };
-        fill_in(&mut rows, &client, witness, asked_as).await;
+        fill_in(&mut rows, &client, witness).await;
     }
 
     let text = if access.json {
@@ -114,12 +108,12 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
 
 /// Puts in the rows that have no status what `witness` has heard since this began. Anything older
 /// may be from before a validator was stopped, and an operator would take it for the cue to stop the next.
-async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId, asked_as: ValidatorId) {
+async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
     let began = Instant::now();
     let mut awaited: Vec<_> = rows.iter_mut().filter(|row| row.status.is_err()).collect();
     loop {
         let waited = began.elapsed();
-        let Ok(overview) = client.overview(asked_as).await else { return };
+        let Ok(overview) = client.overview(witness).await else { return };
         let role = overview.own_status().map_or("validator", Status::role);
         awaited.retain_mut(|row| {
             let Some(member) = overview.node(row.id.0.into()) else { return false };

@@ -20,6 +20,8 @@ async fn mirrors_serve_reads_and_validators_take_submissions() {
 
     let (status, refusal) = cluster.get(0, "/v1/log");
     assert!(status == 421 && refusal.contains("read at a mirror: mirror-4, mirror-5"), "{refusal}");
+    assert!(cluster.refusal(&["read", "--node", "0"]).contains("mirror-4, mirror-5"));
+    assert!(cluster.refusal(&["submit", "pay", "--node", "4"]).contains("node 4 is a mirror"));
     assert!(cluster.logged(0).contains("set `archive.bucket`"));
     let mirror = App::at(format!("http://127.0.0.1:{}", cluster.client_port(4)));
     let submission = mirror.http.post(format!("{}/v1/transactions", mirror.address)).body("pay");
@@ -51,6 +53,8 @@ fn a_mirror_that_starts_late_refuses_earlier_slots_and_another_start() {
     let (status, refusal) = cluster.get(4, &format!("/v1/log?from={early}"));
     assert!(status == 421 && refusal.contains("log begins at slot"), "{refusal}");
     assert_eq!(cluster.get(4, &format!("/v1/receipts/{early}/0")).0, 200);
+    let refusal = cluster.refusal(&["read", "--node", "4"]);
+    assert!(refusal.contains("mirror-4") && refusal.contains("log begins at slot"), "{refusal}");
     assert!(cluster.ok(&["status"]).contains("its log begins at slot"));
 
     assert!(cluster.terminate(4).success());
@@ -82,7 +86,8 @@ fn operators_see_each_mirror_and_when_too_few_keep_up() {
         let row = table.lines().find(|row| row.contains(name)).unwrap();
         row.split_whitespace().nth(2).unwrap().to_owned()
     };
-    for flags in [&[][..], &["--via", "node-1"], &["--via", "mirror-4"]] {
+    let url = format!("http://localhost:{}", cluster.client_port(4));
+    for flags in [&[][..], &["--via", "node-1"], &["--via", "mirror-4"], &["--via", &url]] {
         let table = cluster.ok(&[&["status"], flags].concat());
         assert!(
             state_of(&table, "mirror-5") == "mirroring" && !table.contains("by topic"),
