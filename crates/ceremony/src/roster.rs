@@ -44,7 +44,7 @@ pub(super) struct Secrets {
 
 impl Secrets {
     pub fn with_coin(&self, coin: [u8; 32]) -> SecretKeys {
-        SecretKeys { signing: self.signing, voting: self.voting, coin }
+        SecretKeys { signing: self.signing, voting: self.voting, coin, archive: None }
     }
 
     pub fn member(&self) -> Member {

@@ -125,6 +125,6 @@ fn verify_certificates(bencher: Bencher, count: usize) {
 #[divan::bench]
 fn make_coin(bencher: Bencher) {
     let (committee, keys) = quorum();
-    let shares: Vec<_> = keys.iter().map(|key| (key.id(), key.share(&on(0)))).collect();
+    let shares: Vec<_> = keys.iter().map(|key| (key.id(), key.share(&on(0)).unwrap())).collect();
     bencher.bench(|| assert!(committee.verify_coin(&on(0), &committee.combine(&shares).unwrap())));
 }

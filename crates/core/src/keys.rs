@@ -21,8 +21,8 @@ use sha2::Sha256;
 use crate::bls::{COIN_NAMESPACE, POSSESSION_SUITE, VOTE_SUITE};
 use crate::codec::fixed;
 use crate::{
-    Charter, CoinShare, Committee, CommitteeError, Hasher, Keychain, Mac, Member, Membership,
-    Rules, Signature, Signer, Statement, Thresholds, ValidatorId, Verifier, Vote,
+    Charter, CoinShare, Committee, CommitteeError, Digest, Hasher, Keychain, Mac, Member,
+    Membership, Rules, Signature, Signer, Statement, Thresholds, ValidatorId, Verifier, Vote,
 };
 
 /// One validator's secrets as they are written down. `Debug` shows none of them.
@@ -35,12 +35,30 @@ pub struct SecretKeys {
     /// The seed of its BLS key.
     #[serde(with = "fixed")]
     pub voting: [u8; 32],
-    /// Its share of the coin's key.
+    /// Its share of the coin's key, or [`Self::NO_COIN`].
     #[serde(with = "fixed")]
     pub coin: [u8; 32],
+    /// The [archive key](Self::archive_key) of the node's first keys, if these have replaced them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<Digest>,
 }
 
 impl SecretKeys {
+    /// The `coin` of a newcomer whose leaver has not handed its share over (rule H8). No share is zero.
+    pub const NO_COIN: [u8; 32] = [0; 32];
+
+    /// New keys for the same node of `cluster`. They keep its share of the coin, and its archive key.
+    #[must_use]
+    pub fn rotated(&self, cluster: Digest, rng: &mut impl CryptoRng) -> Self {
+        let archive = Some(self.archive_key(cluster));
+        Self { signing: rng.random(), voting: rng.random(), coin: self.coin, archive }
+    }
+
+    /// The secret that tags the node's archive and its witness. It outlasts its keys, or every tag would fail (rule J2).
+    pub fn archive_key(&self, cluster: Digest) -> Digest {
+        self.archive.unwrap_or_else(|| first_archive_key(&self.signing, cluster))
+    }
+
     /// The public half of the signing and voting keys, with the proof of possession.
     pub fn member(&self) -> Member {
         let voting = self.voting_key();
@@ -63,6 +81,11 @@ impl fmt::Debug for SecretKeys {
     }
 }
 
+/// The archive key of the node of `cluster` whose first signing key has this `seed`.
+pub fn first_archive_key(seed: &[u8; 32], cluster: Digest) -> Digest {
+    Hasher::new(b"tidelog/archive/").bytes(seed).bytes(&cluster.0).finish()
+}
+
 /// Why secrets do not belong to a committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum KeyError {
@@ -80,7 +103,7 @@ pub struct Keyring {
     id: ValidatorId,
     signing: SigningKey,
     voting: bls::SecretKey,
-    coin: Share,
+    coin: Option<Share>,
     sealing: Hmac<Sha256>,
 }
 
@@ -90,10 +113,14 @@ impl Keyring {
         let me = secrets.member();
         let mut members = committee.thresholds().validators().zip(&committee.membership().members);
         let (id, _) = members.find(|(_, member)| **member == me).ok_or(KeyError::Stranger)?;
-        let private = Private::decode(secrets.coin.to_vec()).map_err(|_| KeyError::CoinShare)?;
         let index = Participant::new(committee.bls.coin_shares[id.index()].into());
-        let coin = Share { index, private };
-        if committee.bls.coin.partial_public(coin.index).ok() != Some(coin.public::<MinSig>()) {
+        let coin =
+            Private::decode(secrets.coin.to_vec()).ok().map(|private| Share { index, private });
+        let coin = coin.filter(|it| {
+            committee.bls.coin.partial_public(index).ok() == Some(it.public::<MinSig>())
+        });
+        // Every founder has a share.
+        if coin.is_none() && (secrets.coin != SecretKeys::NO_COIN || committee.epoch() == 0) {
             return Err(KeyError::CoinShare);
         }
         let sealing_key = Hasher::new(b"tidelog/seal/").bytes(&secrets.signing).finish();
@@ -121,10 +148,11 @@ impl Signer for Keyring {
         Vote(self.voting.sign(&self.committee.message(statement), VOTE_SUITE, &[]).serialize())
     }
 
-    fn share(&self, statement: &Statement) -> CoinShare {
+    fn share(&self, statement: &Statement) -> Option<CoinShare> {
         let message = self.committee.message(statement);
-        let share = threshold::sign_message::<MinSig>(&self.coin, COIN_NAMESPACE, &message);
-        CoinShare(share.value.encode()[..].try_into().expect("a point of G1 is 48 bytes"))
+        let share =
+            threshold::sign_message::<MinSig>(self.coin.as_ref()?, COIN_NAMESPACE, &message);
+        Some(CoinShare(share.value.encode()[..].try_into().expect("a point of G1 is 48 bytes")))
     }
 
     fn mac(&self, stamp: &[u8]) -> Mac {
@@ -180,6 +208,7 @@ pub fn deal(
             signing: rng.random(),
             voting: rng.random(),
             coin: share.private.encode()[..].try_into().expect("a scalar is 32 bytes"),
+            archive: None,
         })
         .collect();
     let members = secrets.iter().map(SecretKeys::member).collect();

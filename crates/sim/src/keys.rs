@@ -107,9 +107,8 @@ impl Keys {
     pub fn coin(&self, instance: BlockNumber, view: View) -> Coin {
         let (thresholds, statement) =
             (self.verifier.thresholds(), Statement::Coin { instance, view });
-        let signers = self.signers[..thresholds.q].iter();
-        let shares: Vec<_> =
-            signers.map(|signer| (signer.id(), signer.share(&statement))).collect();
+        let share = |signer: &Arc<dyn Signer>| Some((signer.id(), signer.share(&statement)?));
+        let shares = Vec::from_iter(self.signers.iter().filter_map(share).take(thresholds.q));
         self.verifier.combine(&shares).expect("q true shares")
     }
 }
@@ -245,8 +244,8 @@ impl Signer for ModelSigner {
         Vote(pack([self.model.tag(self.id, self.model.subject(Kind::Vote, statement))]))
     }
 
-    fn share(&self, statement: &Statement) -> CoinShare {
-        self.model.share(self.id, self.model.subject(Kind::Share, statement))
+    fn share(&self, statement: &Statement) -> Option<CoinShare> {
+        Some(self.model.share(self.id, self.model.subject(Kind::Share, statement)))
     }
 
     fn mac(&self, stamp: &[u8]) -> Mac {

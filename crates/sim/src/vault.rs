@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
     Addresses, Charter, Cluster, Digest, Keychain, Member, Operator, OwnKeys, Protocol, Quota,
@@ -52,11 +52,13 @@ impl Vault {
         })
     }
 
-    /// New keys for `seat`, which come with its share of the coin (rule H8).
-    pub fn make_keys(&self, seat: ValidatorId, rng: &mut ChaCha8Rng) -> Member {
+    /// New keys for `seat`, with its share of the coin unless that is lost (rule H8). Only real keys can lack one.
+    pub fn make_keys(&self, seat: ValidatorId, has_share: bool, rng: &mut ChaCha8Rng) -> Member {
         let mut made = self.made.lock();
-        let coin = made[seat.index()].1.coin;
-        let secrets = SecretKeys { signing: rng.random(), voting: rng.random(), coin };
+        let mut secrets = made[seat.index()].1.rotated(self.founding.hash(), rng);
+        if !has_share {
+            secrets.coin = SecretKeys::NO_COIN;
+        }
         let member = secrets.member();
         made.push((member.clone(), secrets));
         member

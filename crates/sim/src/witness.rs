@@ -58,7 +58,7 @@ impl Signer for Watched {
         vote
     }
 
-    fn share(&self, statement: &Statement) -> CoinShare {
+    fn share(&self, statement: &Statement) -> Option<CoinShare> {
         self.signer.share(statement)
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use hmac::{Hmac, KeyInit, Mac as _};
 use sha2::Sha256;
-use tidelog_core::{Digest, Hasher};
+use tidelog_core::{Digest, Hasher, SecretKeys, first_archive_key};
 
 use crate::log::Archived;
 
@@ -16,7 +16,12 @@ pub struct ArchiveKey(Digest);
 impl ArchiveKey {
     /// The key of the validator of `cluster` that has this `secret`.
     pub fn derive(secret: &[u8; 32], cluster: Digest) -> Self {
-        Self(Hasher::new(b"tidelog/archive/").bytes(secret).bytes(&cluster.0).finish())
+        Self(first_archive_key(secret, cluster))
+    }
+
+    /// The key of a validator, which stays the same when its other `secrets` are replaced.
+    pub fn of(secrets: &SecretKeys, cluster: Digest) -> Self {
+        Self(secrets.archive_key(cluster))
     }
 
     pub(crate) fn tag(&self, archived: &Archived) -> Digest {

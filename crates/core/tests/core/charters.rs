@@ -189,8 +189,8 @@ fn seats_hold_other_shares_than_their_numbers_only_of_a_new_coin_and_can_toss_it
     let share = |seat: usize| {
         let secrets = SecretKeys { coin: shares[3 - seat].coin, ..epochs.secrets[seat].clone() };
         let keys = Keyring::new(committee.clone(), &secrets).unwrap();
-        assert!(committee.verify_share(keys.id(), &toss, &keys.share(&toss)));
-        (keys.id(), keys.share(&toss))
+        assert!(committee.verify_share(keys.id(), &toss, &keys.share(&toss).unwrap()));
+        (keys.id(), keys.share(&toss).unwrap())
     };
     assert!(committee.verify_coin(&toss, &committee.combine(&[0, 1, 2].map(share)).unwrap()));
 }

@@ -21,7 +21,7 @@ pub fn node(id: u16) -> Node {
 
 /// New keys for a validator, which keep the `coin` share.
 pub fn fresh_secrets(seed: u8, coin: [u8; 32]) -> SecretKeys {
-    SecretKeys { signing: [seed; 32], voting: [seed; 32], coin }
+    SecretKeys { signing: [seed; 32], voting: [seed; 32], coin, archive: None }
 }
 
 pub fn fresh_keys(seed: u8) -> Member {

@@ -109,3 +109,14 @@ fn a_payers_key_that_was_struck_off_does_not_come_back_under_a_higher_number() {
     let refusal = epochs.enter(0, &second).check_approved(&epochs.keychain(0), &approved);
     assert_eq!(refusal.unwrap_err(), SuccessionError::RetiredKey(0).into());
 }
+
+#[test]
+fn new_keys_keep_the_archive_key_in_their_file_and_first_keys_have_the_file_of_earlier_releases() {
+    let (first, cluster, rng) =
+        (Epochs::new().secrets.remove(0), Digest([1; 32]), &mut rand::rng());
+    let third = first.rotated(cluster, rng).rotated(cluster, rng);
+    let read: SecretKeys = toml::from_str(&toml::to_string(&third).unwrap()).unwrap();
+    assert_ne!(read.member(), first.member());
+    assert_eq!(read.archive_key(cluster), first_archive_key(&first.signing, cluster));
+    assert!(!toml::to_string(&first).unwrap().contains("archive"));
+}

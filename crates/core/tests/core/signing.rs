@@ -44,7 +44,8 @@ fn any_q_shares_make_the_same_coin_and_fewer_make_none() {
     for n in [4, 6, 8] {
         let (committee, keys) = cluster(n, 1);
         let q = committee.thresholds().q;
-        let mut shares: Vec<_> = keys.iter().map(|key| (key.id(), key.share(&COIN))).collect();
+        let mut shares: Vec<_> =
+            keys.iter().map(|key| (key.id(), key.share(&COIN).unwrap())).collect();
         let coin = committee.combine(&shares[..q]).unwrap();
         assert!(committee.verify_coin(&COIN, &coin));
         assert_eq!(committee.combine(&shares[n - q..]), Some(coin));
@@ -65,7 +66,7 @@ fn a_key_without_proof_of_possession_founds_no_committee() {
 #[test]
 fn a_share_counts_only_for_its_own_signer_and_view() {
     let (committee, keys) = cluster(4, 1);
-    let share = keys[1].share(&COIN);
+    let share = keys[1].share(&COIN).unwrap();
     assert!(committee.verify_share(ValidatorId(1), &COIN, &share));
     assert!(!committee.verify_share(ValidatorId(2), &COIN, &share));
     let next = Statement::Coin { instance: BlockNumber(7), view: View(3) };

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use serde::Deserialize;
 use tidelog_core::{Cluster, FileError, Keyring, NodeId, Peer, SecretKeys, Signer, ValidatorId};
+use tidelog_store::ArchiveKey;
 
 use super::secret::{MirrorKey, read_secret};
 
@@ -23,6 +24,8 @@ pub struct Identity {
     pub node: NodeId,
     /// What it proves to its peers, and what a mirror attests with.
     pub(crate) signing: SigningKey,
+    /// What tags its archive and its witness.
+    pub(crate) archive_key: ArchiveKey,
     /// What a validator votes with. A mirror has none.
     pub keyring: Option<Arc<Keyring>>,
 }
@@ -37,7 +40,8 @@ impl Identity {
                     .map_err(|error| FileError::new(key, error, remedy))?;
                 let (node, signing) =
                     (NodeId::founder(keyring.id()), SigningKey::from_bytes(&secrets.signing));
-                Ok(Self { node, signing, keyring: Some(Arc::new(keyring)) })
+                let archive_key = ArchiveKey::of(&secrets, cluster.committee.id());
+                Ok(Self { node, signing, archive_key, keyring: Some(Arc::new(keyring)) })
             }
             KeyFile::Mirror(secret) => {
                 let listed = cluster.mirrors.iter().find(|it| it.signing_key == secret.public());
@@ -46,7 +50,9 @@ impl Identity {
                         format!("list it with `tidelog found set-mirrors --add`, or {remedy}");
                     FileError::new(key, "the cluster file lists no mirror with this key", remedy)
                 })?;
-                Ok(Self { node: listed.node.id, signing: secret.signing_key(), keyring: None })
+                let signing = secret.signing_key();
+                let archive_key = ArchiveKey::derive(signing.as_bytes(), cluster.committee.id());
+                Ok(Self { node: listed.node.id, signing, archive_key, keyring: None })
             }
         }
     }

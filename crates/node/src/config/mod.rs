@@ -171,7 +171,7 @@ impl Config {
     }
 
     pub(crate) fn archive_key(&self) -> ArchiveKey {
-        ArchiveKey::derive(self.me.signing.as_bytes(), self.cluster.committee.id())
+        self.me.archive_key
     }
 
     /// The bucket if one is named, and otherwise a folder on `disk`. Nothing is asked of it yet.

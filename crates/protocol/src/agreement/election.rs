@@ -66,7 +66,7 @@ impl Election {
         }
         // One of f + 1 shares is honest, and so q proposers have a commit certificate.
         let due = self.shares.len() > cx.thresholds().f || self.has_quorum_of_commits(cx);
-        self.share = due.then(|| cx.signer.share(&self.statement));
+        self.share = due.then(|| cx.signer.share(&self.statement)).flatten();
         self.share
     }
 

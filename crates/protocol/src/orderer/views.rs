@@ -82,10 +82,10 @@ impl Views<'_> {
     }
 
     /// Proposes wherever this validator is a proposer. Unless others wait for it, it does so only at
-    /// the policy's pace, and only if it has a batch that it has not yet proposed, or the epoch is ending.
+    /// the policy's pace, and only if it has a batch that it has not yet proposed.
     fn propose(&mut self) {
         let (early, none) = (self.early_lanes(), ValidatorSet::default());
-        let Self { cx, policy, lanes, agreement, last, .. } = self;
+        let Self { cx, policy, lanes, agreement, .. } = self;
         for (place, number) in agreement.undecided().into_iter().enumerate() {
             if !agreement.may_propose(cx, number) {
                 continue;
@@ -104,7 +104,7 @@ impl Views<'_> {
             let has_news = || {
                 let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
                 let mut tips = lanes.claimed().copied().chain(early);
-                begun || last.is_some() || !tips.all(|tip| agreement.has_proposed(&tip))
+                begun || !tips.all(|tip| agreement.has_proposed(&tip))
             };
             if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {
                 let incumbents = agreement.leaders().values().map(|it| it[0]).collect();

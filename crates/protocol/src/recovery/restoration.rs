@@ -45,3 +45,23 @@ impl Restoration {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidelog_core::Thresholds;
+
+    use super::*;
+
+    #[test]
+    fn a_stamp_from_after_the_fence_is_not_outlived_when_a_charter_narrows_the_window() {
+        let rules = Rules { window: 1, ..Rules::for_size(4) };
+        let mut env = Env::new(ValidatorId(0), Thresholds::of(4), rules, Duration::ZERO, 0);
+        let (fence, head) = (BlockNumber(50), BlockNumber(200));
+        env.first_block = BlockNumber(100);
+        let restoration = Restoration::UpTo(fence.plus(8));
+        assert!(!restoration.has_outlived(&env, fence, head));
+        assert!(restoration.has_outlived(&env, fence.minus(1), head));
+    }
+}

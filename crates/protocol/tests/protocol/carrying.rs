@@ -231,3 +231,10 @@ fn a_validator_without_the_list_of_payers_makes_no_block_with_a_signed_batch() {
         assert_eq!(solo.summary().block, BlockNumber(blocks));
     }
 }
+
+#[test]
+fn a_batch_that_was_checked_under_other_payers_is_not_sealed() {
+    let mut solo = Solo::with(with_leaders());
+    let digest = hand(&mut solo, STREAM, &signed(0, &[]));
+    assert_eq!(news(&solo.wait(MOMENT)), [CarryNews::Dropped(digest, DropReason::Invalid)]);
+}

@@ -26,7 +26,7 @@ fn commit_vote(solo: &mut Solo, from: u16, on: Statement) -> Option<QuorumCertif
 }
 
 fn share(solo: &mut Solo, from: u16, view: u32) -> Answers {
-    let share = signer(from).share(&Statement::Coin { instance: FIRST, view: View(view) });
+    let share = signer(from).share(&Statement::Coin { instance: FIRST, view: View(view) }).unwrap();
     solo.say(from, 0, ViewMessage::CoinShare(share))
 }
 
@@ -223,7 +223,8 @@ fn more_than_q_commit_certificates_or_coin_shares_at_once_do_what_q_do() {
     assert!(solo.say_at_once(&OTHERS, commit).has_coin_share());
 
     let coin = Statement::Coin { instance: FIRST, view: View(0) };
-    let answers = solo.say_at_once(&OTHERS, |id| ViewMessage::CoinShare(signer(id).share(&coin)));
+    let answers =
+        solo.say_at_once(&OTHERS, |id| ViewMessage::CoinShare(signer(id).share(&coin).unwrap()));
     assert!(any!(answers.ledger(), LedgerMessage::WantCut(..)), "it knows the decision");
 }
 

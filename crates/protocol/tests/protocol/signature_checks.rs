@@ -85,7 +85,7 @@ fn a_false_coin_share_makes_it_verify_no_true_one_twice() {
     let mut solo = Solo::new();
     let share = |id: u16, view| {
         let statement = Statement::Coin { instance: FIRST, view: View(view) };
-        in_view(FIRST, 0, ViewMessage::CoinShare(signer(id).share(&statement)))
+        in_view(FIRST, 0, ViewMessage::CoinShare(signer(id).share(&statement).unwrap()))
     };
     solo.tell(1, share(1, 0));
     solo.tell(2, share(2, 1));

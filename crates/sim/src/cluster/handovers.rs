@@ -22,7 +22,7 @@ impl Cluster {
 
     /// Lists new keys for the holder of `seat`, and puts them beside its present ones.
     pub fn rotate(&mut self, seat: u16, terms: &mut Terms) -> &mut Self {
-        self.list_new_keys(seat, terms);
+        self.list_new_keys(seat, true, terms);
         for host in self.world.hosts.iter().filter(|it| it.id.0 == seat) {
             host.held_keys().keys.lock().push(terms.seats[usize::from(seat)].keys.clone());
         }
@@ -31,16 +31,22 @@ impl Cluster {
 
     /// Gives `seat` to a new node, whose machine is yet to be [set up](Self::seat_newcomer).
     pub fn enrol(&mut self, seat: u16, terms: &mut Terms) -> &mut Self {
-        self.list_new_keys(seat, terms);
+        self.list_new_keys(seat, true, terms);
         terms.last_node = terms.last_node.next();
         terms.seats[usize::from(seat)].node.id = terms.last_node;
         self
     }
 
-    fn list_new_keys(&mut self, seat: u16, terms: &mut Terms) {
+    /// The same, if the leaver does not hand over its share of the coin. It takes real signatures.
+    pub fn expel(&mut self, seat: u16, terms: &mut Terms) -> &mut Self {
+        self.enrol(seat, terms).list_new_keys(seat, false, terms);
+        self
+    }
+
+    fn list_new_keys(&mut self, seat: u16, has_share: bool, terms: &mut Terms) {
         let vault = self.host(seat).held_keys().vault.clone();
         terms.seats[usize::from(seat)].keys =
-            vault.make_keys(ValidatorId(seat), &mut self.world.rng);
+            vault.make_keys(ValidatorId(seat), has_share, &mut self.world.rng);
     }
 
     /// Destroys the machine of `seat` with its disk and keys. The next start is that of a newcomer, which has the
@@ -81,6 +87,9 @@ impl Cluster {
     #[track_caller]
     pub fn hand_over(&mut self, at: u16, terms: &Terms) -> &mut Self {
         let approved = self.approve(terms);
+        self.run_until("it to be in the newest epoch", |it| {
+            it.summary(at).epoch + 1 == terms.epoch
+        });
         self.propose(at, &approved)
             .run_until("the handover", |it| it.summary(at).epoch == terms.epoch)
     }

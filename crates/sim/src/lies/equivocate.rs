@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rand::RngExt;
 use tidelog_core::{
-    Ballot, Batch, BlockNumber, Digest, Encoding, Header, Height, Statement, Tip, ValidatorId,
-    ValidatorSet, View, Vote,
+    Ballot, Batch, BlockNumber, CoinShare, Digest, Encoding, Header, Height, Statement, Tip,
+    ValidatorId, ValidatorSet, View, Vote,
 };
 use tidelog_protocol::wire::{
     AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Message, Offer, Proposal,
@@ -224,7 +224,11 @@ impl Strategy for Equivocate {
                     ViewMessage::Propose(proposal) => {
                         let ballot = Ballot { instance, view, proposer: cx.me, cut: proposal.cut };
                         self.propose_rival(cx, ballot, proposal, &mut outgoing.to);
-                        let share = cx.setup.signer.share(&Statement::Coin { instance, view });
+                        let share = cx
+                            .setup
+                            .signer
+                            .share(&Statement::Coin { instance, view })
+                            .unwrap_or(CoinShare([0; 48]));
                         cx.send(cx.peers(), say_in(&ballot, ViewMessage::CoinShare(share)));
                     }
                     ViewMessage::ViewChange(view_change) if view_change.lock.is_some() => {

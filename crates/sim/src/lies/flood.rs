@@ -72,7 +72,9 @@ fn far_future(cx: &mut Context) -> Message {
         }
         1 => {
             let (instance, view) = (cx.head.next(), View(far(cx) as u32));
-            let body = ViewMessage::CoinShare(signer.share(&Statement::Coin { instance, view }));
+            let body = ViewMessage::CoinShare(
+                signer.share(&Statement::Coin { instance, view }).unwrap_or(CoinShare([0; 48])),
+            );
             AgreementMessage { instance, view, body }.into()
         }
         2 => {

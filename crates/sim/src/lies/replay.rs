@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tidelog_core::{Block, FullBlock, Statement, View, Vote, codec};
+use tidelog_core::{Block, CoinShare, FullBlock, Statement, View, Vote, codec};
 use tidelog_protocol::Outgoing;
 use tidelog_protocol::wire::{
     AgreementMessage, Cut, Decision, DispersalMessage, LedgerMessage, Message, Proposal,
@@ -148,7 +148,9 @@ impl Replay {
                     }
                     ViewMessage::ViewChange(view_change) => view_change.vote = other_vote()?,
                     ViewMessage::CoinShare(share) => {
-                        *share = signer.share(&Statement::Coin { instance, view: view.next() });
+                        *share = signer
+                            .share(&Statement::Coin { instance, view: view.next() })
+                            .unwrap_or(CoinShare([0; 48]));
                     }
                     ViewMessage::Cut(_, certificates) => {
                         let certificate = certificates.first_mut()?;

@@ -36,7 +36,8 @@ impl Keys {
 
     fn coin(&self, view: u32) -> Coin {
         let statement = Statement::Coin { instance: FIRST, view: View(view) };
-        let share = |id: u16| (ValidatorId(id), self.signers[usize::from(id)].share(&statement));
+        let share =
+            |id: u16| (ValidatorId(id), self.signers[usize::from(id)].share(&statement).unwrap());
         self.committee.combine(&OTHERS.map(share)).unwrap()
     }
 }

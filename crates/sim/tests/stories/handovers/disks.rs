@@ -134,3 +134,17 @@ fn a_damaged_first_block_is_made_again_from_the_proof() {
         assert_eq!(cluster.summary(3).restore_block, Some(BlockNumber(0)), "it has recovered");
     }
 }
+
+#[test]
+fn a_first_block_that_rots_under_a_running_validator_is_written_again_once() {
+    let mut cluster = founded(Shape::of(4));
+    cluster.lose(|it| it.epoch == 1 && it.offer().is_some());
+    let first = renew(&mut cluster, 3).run_for(SECOND).epoch().first_block.block.number;
+    let is_lost =
+        |it: &mut Cluster| it.stores(3).store().blocks().lost_decisions().contains(&first);
+    cluster.flip_bits(3, "blocks/0", 300);
+    cluster.run_until("the damage to be found", |it| {
+        !it.stores(3).store().health().damaged_files.is_empty()
+    });
+    assert!(!is_lost(cluster.run_for(30 * SECOND)) && cluster.is_restored(3));
+}

@@ -87,3 +87,14 @@ fn asynchronous_views_go_on_with_f_leaked_shares_of_the_coin() {
     let request = cluster.submit_any(3, 100);
     assert!(cluster.run_for_blocks(1, 20).is_saved(request));
 }
+
+#[test]
+fn a_newcomer_without_a_share_of_the_coin_votes_and_only_asynchronous_views_need_all_others() {
+    let mut cluster = founded(Shape { signatures: Signatures::Real, ..asynchronous(4) });
+    let mut terms = cluster.draft();
+    cluster.expel(3, &mut terms).seat_newcomer(3, &terms).start(3).hand_over(0, &terms);
+    let with_leaders = Terms { leader_views: 3, ..all_save(&mut cluster, [3]).draft() };
+    assert_eq!(cluster.summary(0).ignored, []);
+
+    all_save(cluster.hand_over(0, &with_leaders).run_for(SECOND).kill(2), [3]);
+}

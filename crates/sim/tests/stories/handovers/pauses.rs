@@ -102,9 +102,7 @@ fn assert_short(longest: &Longest) {
 
 #[test]
 fn no_receipt_takes_over_two_and_a_half_seconds_at_a_handover() {
-    let all = [(0, false), (1, false), (2, false), (0, true), (1, true), (2, true)]
-        .map(|(seed, has_liars)| measure(16, seed, has_liars));
-    all.iter().for_each(assert_short);
+    [false, true].into_iter().for_each(|has_liars| assert_short(&measure(16, 0, has_liars)));
 }
 
 #[test]

@@ -2,8 +2,9 @@
 
 use tidelog_sim::{Cluster, Shape};
 
-use super::{all_save, founded};
+use super::{all_save, founded, renew};
 use crate::MOMENT;
+use crate::listening::Listen;
 
 #[track_caller]
 fn pay_all(cluster: &mut Cluster, gateway: u64, keys: u32) -> &mut Cluster {
@@ -51,4 +52,15 @@ fn a_key_that_is_struck_off_blocks_no_lane_and_a_new_account_pays() {
         pay_all(pay_all(&mut cluster, spare, 400), newcomer, 5);
         assert_eq!(cluster.run_until_quiet().payments_read(), 405);
     }
+}
+
+#[test]
+fn a_signed_batch_that_a_handover_voids_is_sealed_again_without_its_gateway() {
+    let mut cluster = founded(Shape::of(4).with_payers(1));
+    let gateway = cluster.start_gateway(0, 1);
+    pay_all(&mut cluster, gateway, 1)
+        .lose(|it| it.epoch == 0 && it.from.0 == 1 && it.offer().is_some());
+    cluster.pay(gateway, 1);
+    assert_eq!(cluster.run_for(5 * MOMENT).stop_gateway(gateway).payments_read(), 1);
+    assert_eq!(renew(&mut cluster, 0).run_for(10 * MOMENT).payments_read(), 2);
 }
