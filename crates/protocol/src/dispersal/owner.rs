@@ -364,7 +364,6 @@ impl Owner {
     pub fn has_own_to_seal(&self, blocks_wanted: bool) -> bool {
         !self.pending.is_empty()
             || self.first_void().is_some()
-            || self.unsealed_charter().is_some()
             || (blocks_wanted && !self.has_unordered())
     }
 
@@ -377,7 +376,7 @@ impl Owner {
         void.map(|sealed| &sealed.signed.header)
     }
 
-    /// Starts on what must come before any new batch: one that was sealed before a restart or a handover, or the
+    /// Starts on what must come before any new batch: one that was sealed before a restart, or the
     /// opening of a generation if there is a use for that.
     pub fn resume(
         &mut self,
@@ -385,7 +384,7 @@ impl Owner {
         head: &FullBlock,
         blocks_wanted: bool,
     ) -> Option<Header> {
-        if let Some(header) = self.relaunch(cx).or_else(|| self.carry_over(cx, head)) {
+        if let Some(header) = self.relaunch(cx) {
             return Some(header);
         }
         // The batches of an abandoned generation become void only once a higher one is ordered.
@@ -393,6 +392,7 @@ impl Owner {
             self.has_unordered()
                 || self.has_own_to_seal(blocks_wanted)
                 || self.carried.streams().next().is_some()
+                || self.unsealed_charter().is_some()
                 || self.unordered.values().any(|it| it.is_carried_over(cx))
         };
         (self.tip.is_none() && is_of_use()).then(|| self.open_generation(cx, head))?
@@ -407,15 +407,8 @@ impl Owner {
         Some((self.tip?, room)).filter(|_| !is_backlog_full(unordered(), quota, cx.thresholds()))
     }
 
-    /// Seals its charter, or a void batch again, or else up to `limit` of the bytes that wait, if the quota allows it.
+    /// Seals a void batch again, or else up to `limit` of the bytes that wait, if the quota allows it.
     pub fn seal_own(&mut self, cx: &mut Context, head: &FullBlock, limit: usize) -> Option<Launch> {
-        if let Some(hash) = self.unsealed_charter() {
-            let ((parent, _), nonce) = (self.room(cx)?, Digest(cx.env.rng.random()));
-            let empty = Header::after(&parent, &Batch::default(), Commitment::EMPTY, nonce);
-            let header = Header { part: Some(HeaderPart::Charter(hash)), ..empty };
-            self.seal_empty(cx, head, header);
-            return Some(Launch::Sealed(header));
-        }
         let void = self.first_void().copied();
         let least = void.map_or(self.pending.least_bytes(), |header| header.length as usize);
         let (parent, room) = self.room(cx).filter(|(_, room)| least <= *room)?;
@@ -469,7 +462,22 @@ impl Owner {
         Some(Launch::Sealed(header))
     }
 
-    /// Seals again the next signed batch that a handover has voided, if the quota allows it.
+    /// Seals its charter, or again a batch that a handover has voided, if the quota allows it. These take no turn of
+    /// the lane, since all that waits would then be late by as many turns.
+    pub fn seal_for_handover(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Launch> {
+        if let Some(hash) = self.unsealed_charter() {
+            let ((parent, _), nonce) = (self.room(cx)?, Digest(cx.env.rng.random()));
+            let empty = Header::after(&parent, &Batch::default(), Commitment::EMPTY, nonce);
+            let header = Header { part: Some(HeaderPart::Charter(hash)), ..empty };
+            self.seal_empty(cx, head, header);
+            return Some(Launch::Sealed(header));
+        }
+        match self.first_void().is_some_and(|it| !it.generation.is_of(cx.epoch())) {
+            true => self.seal_own(cx, head, 0),
+            false => self.carry_over(cx, head).map(Launch::Sealed),
+        }
+    }
+
     fn carry_over(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Header> {
         let (id, void) = self.unordered.iter().find(|(_, it)| it.is_carried_over(cx))?;
         let (id, payer) = (*id, void.signed.header.payer()?);

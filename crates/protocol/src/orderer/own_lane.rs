@@ -75,8 +75,11 @@ impl OwnLane<'_> {
     /// Starts on the lane's next batch. False if there is none, or it must wait.
     fn launch(&mut self, blocks_wanted: bool) -> bool {
         let Self { cx, policy, owner, ledger, .. } = self;
-        if let Some(header) = owner.resume(cx, ledger.head(), blocks_wanted) {
-            policy.on_launched(&mut cx.env, &owner.disperser, &header);
+        let resumed = owner.resume(cx, ledger.head(), blocks_wanted).map(Launch::Sealed);
+        if let Some(launch) = resumed.or_else(|| owner.seal_for_handover(cx, ledger.head())) {
+            if let Launch::Sealed(header) = launch {
+                policy.on_launched(&mut cx.env, &owner.disperser, &header);
+            }
             return true;
         }
         let own = owner.has_own_to_seal(blocks_wanted).then(|| owner.pending.bytes());
