@@ -12,6 +12,6 @@
 | Where is the design's `released`? | Left out. | Validators learn that bound from each other (H11), so no operator has to copy it. |
 | May a validator replace one of its two keys? | No. | Both are in one file, so a thief has both. |
 
-A key that was retired two charters ago can be listed again. Only the approving operators prevent that.
+Two charters alone do not show that a key was retired earlier. [Voters check that](entering-an-epoch-in-place.md), since they have them all.
 
 The type that held the founders' keys was called `Charter`, and is now `Membership`. The vectors keep the key `charter` for it.
