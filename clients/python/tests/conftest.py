@@ -26,11 +26,11 @@ PORT_BLOCK = 50
 class Local:
     """The files and the processes of a cluster."""
 
-    def __init__(self, folder: Path, base_port: int):
+    def __init__(self, folder: Path, base_port: int, mirrors: int = 0):
         self.folder, self.base_port = folder, base_port
         self.gateway = f"127.0.0.1:{base_port + 8}"
         self.processes: dict[object, subprocess.Popen] = {}
-        self.run("dev", "--no-run", "--base-port", base_port)
+        self.run("dev", "--no-run", "--base-port", base_port, "--mirrors", mirrors)
         self.cluster = Cluster.load(folder / ".tidelog/cluster.toml")
 
     def run(self, *args: object) -> str:
@@ -55,11 +55,11 @@ class Local:
 
 
 @pytest.fixture
-def created(tmp_path: Path) -> Iterator[Local]:
-    """A cluster of which nothing runs yet."""
+def created(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Local]:
+    """A cluster of which nothing runs yet. A test may give the number of its mirrors."""
     claim = _claim_ports()
     with claim:
-        local = Local(tmp_path, claim.getsockname()[1] + 1)
+        local = Local(tmp_path, claim.getsockname()[1] + 1, getattr(request, "param", 0))
         yield local
         for name in list(local.processes):
             local.kill(name)

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidelog_client::{Credentials, Options, Read, Receipts, Select};
-use tidelog_core::{Cluster, Position, Slot, ValidatorId};
+use tidelog_client::{Credentials, Options, Receipts, Select};
+use tidelog_core::{Cluster, Position, Signers, Slot, ValidatorId};
 
 use crate::failure::exception;
 use crate::patience::Patience;
@@ -34,6 +34,8 @@ struct Settings {
     home: u16,
     spares: Vec<u16>,
     mirror: Option<String>,
+    signers: Option<Vec<String>>,
+    agree: Option<usize>,
     token: Option<String>,
     timeout: f64,
 }
@@ -46,9 +48,21 @@ impl Client {
     /// A client that has connected to nobody yet, and the jobs of its `https` connections.
     #[staticmethod]
     fn open(py: Python<'_>, settings: Settings) -> PyResult<(Self, Ports, TlsJobs)> {
-        let Settings { cluster_file, addresses, home, spares, mirror, token, timeout } = settings;
+        let Settings {
+            cluster_file,
+            addresses,
+            home,
+            spares,
+            mirror,
+            signers,
+            agree,
+            token,
+            timeout,
+        } = settings;
         let cluster = py.detach(|| Cluster::parse(Path::new("the cluster file"), &cluster_file));
         let cluster = cluster.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let signers = signers.map(|names| Signers::named(&cluster, &names, agree)).transpose();
+        let signers = signers.map_err(|error| PyValueError::new_err(error.to_string()))?;
         let (jobs, tls_jobs) = TlsJobs::new();
         let mirrors =
             cluster.mirrors.iter().map(|it| (it.node.id.0, it.node.addresses.client.clone()));
@@ -61,6 +75,7 @@ impl Client {
             home: ValidatorId(home),
             mirrors: cluster.mirrors,
             mirror,
+            signers,
             retry_bytes: stream::BACKLOG_BYTES,
             spares: Some(spares.into_iter().map(ValidatorId).collect()),
             credentials: Credentials { token, own_tls, ..Credentials::default() },
@@ -99,14 +114,9 @@ impl Client {
         })
     }
 
-    // A reader has connections of its own, since its caller may stop taking pages for any time.
     fn follow(&self, py: Python<'_>, slot: u64) -> PyResult<Results> {
         let (patience, from) = (self.0.get()?.clone(), Position { slot: Slot(slot), index: 0 });
-        Results::of(py, |outlet| async move {
-            let reader =
-                patience.client.separate().read(Read { from, follow: true, ..Read::default() });
-            reads::transactions(patience, reader, outlet).await
-        })
+        Results::of(py, |outlet| reads::transactions(patience, from, outlet))
     }
 
     fn entries(
@@ -121,8 +131,8 @@ impl Client {
         let select =
             Select { from: Slot(slot), topic, unsigned, follow: true, ..Select::default() };
         Results::of(py, |outlet| async move {
-            let client = patience.client.separate().with(Receipts::default(), memos);
-            reads::entries(patience, client.entries(select), outlet).await
+            let client = patience.client.with(Receipts::default(), memos);
+            reads::entries(Patience { client, ..patience }, select, outlet).await
         })
     }
 }

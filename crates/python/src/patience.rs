@@ -35,14 +35,20 @@ impl Patience {
     }
 
     /// Waits for a follower's next `page`, for as long as anybody answers a read of nothing. That tells an
-    /// idle log from an outage.
+    /// idle log from an outage. For one that `has_topic`, a lack of attestations is an outage too.
     pub async fn follow<T>(
         &self,
         page: impl Future<Output = Option<Result<T, Error>>>,
+        has_topic: bool,
     ) -> PyResult<T> {
         let from = Position { slot: Slot(u64::MAX), index: 0 };
         let nothing = Read { from, verify: false, ..Read::default() };
-        let probe = || async { self.client.read(nothing).next().await.transpose() };
+        let probe = || async {
+            match self.client.alerts().waiting.filter(|_| has_topic) {
+                Some(why) => Err(Error::Unattested(why)),
+                None => self.client.read(nothing).next().await.transpose(),
+            }
+        };
         let outage = async {
             loop {
                 sleep(self.timeout / 8).await;

@@ -1,8 +1,11 @@
 //! Following the log. The next page is verified while Python takes the one before.
+//!
+//! A reader has connections of its own, since its caller may stop taking pages for any time.
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use tidelog_client::{Entry, EntryReader, Reader};
+use tidelog_client::{Entry, Read, Select};
+use tidelog_core::Position;
 
 use crate::patience::Patience;
 use crate::results::{Data, Outlet};
@@ -11,18 +14,22 @@ use crate::results::{Data, Outlet};
 const MOST_ROWS: usize = 4096;
 
 /// Gives lists of `(slot, index, transaction)`, until it fails.
-pub async fn transactions(patience: Patience, mut reader: Reader, outlet: Outlet) -> PyResult<()> {
+pub async fn transactions(patience: Patience, from: Position, outlet: Outlet) -> PyResult<()> {
+    let mut reader =
+        patience.client.separate().read(Read { from, follow: true, ..Read::default() });
     loop {
-        let page = patience.follow(reader.next()).await?;
+        let page = patience.follow(reader.next(), false).await?;
         let rows = page.entries().map(|(at, bytes)| (at.slot.0, at.index, Data(bytes.clone())));
         give_in_parts(Vec::from_iter(rows).into_iter(), &outlet).await;
     }
 }
 
 /// Gives lists of [`Row`]s, until it fails.
-pub async fn entries(patience: Patience, mut reader: EntryReader, outlet: Outlet) -> PyResult<()> {
+pub async fn entries(patience: Patience, select: Select, outlet: Outlet) -> PyResult<()> {
+    let has_topic = select.topic.is_some();
+    let mut reader = patience.client.separate().entries(select);
     loop {
-        let page = patience.follow(reader.next()).await?;
+        let page = patience.follow(reader.next(), has_topic).await?;
         give_in_parts(page.entries.into_iter().map(row), &outlet).await;
     }
 }

@@ -15,6 +15,8 @@ class _Settings(TypedDict):
     home: int
     spares: list[int]
     mirror: str | None
+    signers: list[str] | None
+    agree: int | None
     token: str | None
     timeout: float
 

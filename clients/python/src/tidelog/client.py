@@ -29,6 +29,8 @@ class Client:
     named, so it needs `node`. Threads may share a client, but a forked child must make its own.
 
     It reads the log from the mirrors that the cluster file lists, and first from the one called `mirror`.
+    A read by topic then rests on their attestations. With `signers`, which are mirrors or validators by name
+    or number, it rests on `agree` of those instead, and by default on all.
 
     A submission that is turned away after an attempt that may have arrived raises `TimeoutError` at
     once, since its outcome is unknown.
@@ -47,6 +49,8 @@ class Client:
         tls: SSLContext | Mapping[int, SSLContext] | None = None,
         timeout: float = 60,
         mirror: str | None = None,
+        signers: Iterable[str | int] | None = None,
+        agree: int | None = None,
     ):
         if node is None:
             if token is not None:
@@ -57,6 +61,12 @@ class Client:
         nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
         if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
+        if isinstance(signers, str):
+            raise TypeError(f"signers are a list: write signers=[{signers!r}]")
+        if agree is not None and (signers is None or agree < 1):
+            raise ValueError(
+                "`agree` is how many of `signers` must attest: name them, and at least 1"
+            )
         if not cluster.text:
             raise ValueError("a client needs the whole cluster file: use `Cluster.load`")
         self._cluster = cluster
@@ -67,6 +77,8 @@ class Client:
                 "home": nodes[0],
                 "spares": nodes[1:],
                 "mirror": mirror,
+                "signers": None if signers is None else [*map(str, signers)],
+                "agree": agree,
                 "token": token or None,
                 "timeout": timeout,
             }
@@ -135,7 +147,7 @@ class Client:
         """Yields each payment once, with its `payer` and its `key`, and waits for more at the end.
 
         With a `topic` it yields only the payments of that, and downloads little else. That none is left
-        out is proven too, which waits until f + 1 validators have downloaded them.
+        out is proven too, which waits for the signers, or without any until f + 1 validators have the slots.
 
         An `unsigned` read also yields plain transactions, and the payments from before the cut-over. Any
         other raises `Refused` if it begins there. For those payments it first looks back, for up to 32,768

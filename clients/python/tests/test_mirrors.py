@@ -1,0 +1,38 @@
+"""Reading from real mirrors, beside validators that only vote."""
+
+import pytest
+
+from tidelog import Client, Gateway
+
+pytestmark = pytest.mark.parametrize("created", [3], indirect=True)
+
+
+def test_a_payee_reads_from_the_mirrors_and_takes_nothing_that_too_few_have_attested(created):
+    # Mirror 6 stays down.
+    for node in range(4):
+        created.start(node)
+    for node in 4, 5:
+        created.spawn(node, "mirror", "--config", f".tidelog/mirror-{node}/node.toml")
+    created.start_gateway()
+    paid = Gateway(created.gateway, timeout=120).pay("invoice", b"10", topics=["bob"])
+
+    def first(**choice):
+        return next(Client(created.cluster, **choice).entries(topic="bob"))
+
+    assert next(Client(created.cluster).follow(paid.slot)).slot == paid.slot
+    assert first().key == first(mirror="mirror-6").key == "invoice"
+    assert first(signers=["mirror-5", 6], agree=1).key == "invoice"
+    with pytest.raises(TimeoutError, match="attest.*mirror-6|mirror-6.*attest"):
+        first(signers=["mirror-5", 6], timeout=3)
+
+
+def test_a_choice_that_cannot_work_is_refused_at_once(created):
+    for choice, why in [
+        ({"mirror": "nobody"}, "nobody"),
+        ({"signers": ["nobody"]}, "nobody"),
+        ({"signers": []}, "agree"),
+        ({"signers": [4], "agree": 2}, "agree"),
+        ({"agree": 1}, "signers"),
+    ]:
+        with pytest.raises(ValueError, match=why):
+            Client(created.cluster, **choice)
