@@ -6,8 +6,8 @@ use clap::{ArgAction, Parser, Subcommand};
 use tidelog_core::Thresholds;
 use tidelog_sim::{
     play, play_ailing, play_all, play_all_ailing, play_all_handovers, play_all_kept_archives,
-    play_all_old_disks, play_all_payers, play_all_restoring, play_handovers, play_kept_archives,
-    play_old_disks, play_payers, play_restoring,
+    play_all_mirrors, play_all_old_disks, play_all_payers, play_all_restoring, play_handovers,
+    play_kept_archives, play_mirrors, play_old_disks, play_payers, play_restoring,
 };
 use tracing::Level;
 
@@ -53,6 +53,11 @@ struct Arguments {
     // change to ordering or recovery. See journal/entering-an-epoch-in-place.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
     handovers: bool,
+    /// Plays the histories in which mirrors follow the log, fail and lie.
+    // Tries rules U1, U3 and X15 amid other faults. Off because it replaces the ordinary histories. Turn it on
+    // after a change to mirroring or retrieval. See journal/following-without-a-seat.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers"])]
+    mirrors: bool,
 }
 
 #[derive(Subcommand)]
@@ -93,6 +98,7 @@ fn main() -> ExitCode {
         restoring,
         old_disks,
         handovers,
+        mirrors,
     } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
@@ -104,6 +110,7 @@ fn main() -> ExitCode {
                 _ if restoring => play_all_restoring(seeds),
                 _ if old_disks => play_all_old_disks(seeds),
                 _ if handovers => play_all_handovers(seeds),
+                _ if mirrors => play_all_mirrors(seeds),
                 _ => play_all(seeds, nodes),
             };
             print!("{tally}");
@@ -120,6 +127,7 @@ fn main() -> ExitCode {
                 _ if restoring => play_restoring(seed),
                 _ if old_disks => play_old_disks(seed),
                 _ if handovers => play_handovers(seed),
+                _ if mirrors => play_mirrors(seed),
                 _ => play(seed, nodes),
             };
             println!("{history:?}");

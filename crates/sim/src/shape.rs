@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Digest, Protocol, Rules, Thresholds, ValidatorId};
+use tidelog_core::{Digest, NodeId, Protocol, Rules, Thresholds, ValidatorId};
 use tidelog_protocol::Tuning;
 use tidelog_store::{ArchiveKey, Settings};
 
@@ -27,6 +27,10 @@ pub struct Shape {
     pub twins: Vec<ValidatorId>,
     /// The validators that begin by only voting, and do not download the log.
     pub vote_only: Vec<ValidatorId>,
+    /// How many mirrors there are.
+    pub mirrors: usize,
+    /// Those of them that may lie.
+    pub lying_mirrors: Vec<NodeId>,
     /// The longest that a sync takes on a healthy disk.
     pub sync_time: Duration,
     /// The budget of each chunk store.
@@ -55,6 +59,8 @@ impl Shape {
             liars: Vec::new(),
             twins: Vec::new(),
             vote_only: Vec::new(),
+            mirrors: 0,
+            lying_mirrors: Vec::new(),
             sync_time: Duration::from_millis(2),
             chunk_budget: 1_000_000_000,
             log_budget: None,
@@ -85,6 +91,12 @@ impl Shape {
         self.chunk_budget =
             self.settings(ValidatorId(0)).least_chunk_budget(self.rules.largest_quota());
         self
+    }
+
+    /// The mirrors' ids, which follow the numbers of the validators and their twins.
+    pub fn mirror_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let first = (self.n + self.twins.len()) as u16;
+        (first..first + self.mirrors as u16).map(NodeId)
     }
 
     /// The committee's thresholds.

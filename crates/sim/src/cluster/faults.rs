@@ -206,7 +206,10 @@ impl Cluster {
     /// How often each lie has been told, by all liars together.
     pub fn lies_told(&self) -> BTreeMap<&'static str, u64> {
         let mut told = BTreeMap::new();
-        for misbehaviour in self.world.hosts.iter().filter_map(|host| host.misbehaviour.as_ref()) {
+        let of_mirrors = self.world.mirrors.iter().map(|mirror| &mirror.misbehaviour);
+        for misbehaviour in
+            self.world.hosts.iter().map(|host| &host.misbehaviour).chain(of_mirrors).flatten()
+        {
             for (name, times) in misbehaviour.told() {
                 *told.entry(name).or_default() += times;
             }

@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod handovers;
 mod impersonation;
+mod mirrors;
 mod paying;
 mod settling;
 mod upgrade;

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidelog_core::{
-    Account, Batch, Counting, Digest, Encoding, KeyNumber, PayerHeader, PayerSigner, SignedBatch,
+    Account, Batch, Counting, Digest, Encoding, Envelope, KeyNumber, PayerHeader, PayerSigner,
+    SignedBatch,
 };
 
 use super::liar::Context;
 use super::miscoding::{Flaws, Miscoding, misframe};
+use crate::counting::TOPICS;
 
 /// A payer's header, and how to code the batch that goes with it.
 pub(super) struct Forged {
@@ -70,7 +72,9 @@ fn steal(cx: &mut Context, signer: &PayerSigner, junk: &Batch) -> Forged {
         let header = signer.sign(&counting, counter, Digest(cx.rng.random()), 0, &batch).header;
         return Forged { header, batch, miscoding: None };
     };
-    let true_header = signer.sign(&counting, row.term.counter, row.chain, 0, junk).header;
+    // Every other time it signs the topics of payments that its batch does not hold (rule X15).
+    let claimed = if row.chain.0[0].is_multiple_of(2) { &invented_payments() } else { junk };
+    let true_header = signer.sign(&counting, row.term.counter, row.chain, 0, claimed).header;
     let batch = if cx.rng.random_ratio(1, 3) { misframe(junk, &mut cx.rng) } else { junk.clone() };
     let miscoding = Miscoding::of(cx.thresholds, &batch, &Flaws::draw(cx.thresholds, &mut cx.rng));
     let (commitment, length, count) =
@@ -132,4 +136,10 @@ mod tests {
         let chain = cluster.world.audit.chains.chain(account);
         assert!(chain.len() == 3 && chain.iter().all(|it| it.header != header));
     }
+}
+
+/// A batch that pays every topic, and that is never ordered.
+pub(crate) fn invented_payments() -> Batch {
+    let envelope = Envelope::payment(b"invented", TOPICS, b"a million").expect("within limits");
+    Batch::of([envelope.bytes().clone()]).expect("within limits")
 }

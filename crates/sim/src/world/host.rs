@@ -203,6 +203,8 @@ impl World {
         self.give_turn(self.now, host, Turn::Maintenance);
         self.begin_witnessing(host);
         (0..self.hosts.len()).for_each(|peer| self.reconnect(host, peer));
+        let me = self.hosts[host].id.into();
+        self.shape.mirror_ids().for_each(|mirror| self.reconnect_mirror(mirror, me));
     }
 
     /// Ends the host's process. What it wrote stays in the disk's cache, and what it sent travels
@@ -274,6 +276,7 @@ impl World {
         }
         // A liar may forge its own disk, and checksums do not tell that from a sound one.
         let may_be_forged = *harmed && misbehaviour.is_some();
+        let orderer = ordering::feed(orderer, &process.store, &setup);
         process.orderer = Some(match misbehaviour {
             Some(misbehaviour) => misbehaviour.wrap_orderer(orderer, &setup),
             None => orderer,

@@ -8,6 +8,8 @@ mod gateways;
 mod holding;
 mod host;
 mod late_answers;
+mod mirror_wires;
+mod mirrors;
 mod miscoded;
 mod off_disk;
 mod ordering;
@@ -23,7 +25,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Epoch, ValidatorId, Verifier};
+use tidelog_core::{Epoch, NodeId, Peer, ValidatorId, Verifier};
 use tidelog_protocol::StreamId;
 use tidelog_protocol::retrieval::{Input, Job};
 
@@ -31,6 +33,10 @@ pub(crate) use self::gateways::GatewayId;
 use self::gateways::{Gateway, Reply};
 pub(crate) use self::host::Host;
 pub(crate) use self::late_answers::LateAnswers;
+use self::mirror_wires::MirrorPacket;
+pub use self::mirror_wires::MirrorTraffic;
+use self::mirrors::MirrorTurn;
+pub(crate) use self::mirrors::{Mirror, MirrorProcess};
 pub(crate) use self::off_disk::OffDisk;
 use self::ports::{AtPort, Call};
 pub(crate) use self::tasks::Stall;
@@ -47,6 +53,9 @@ enum Happening {
     Arrival(Packet),
     /// For one incarnation of one host. It lapses if the host has restarted since.
     Turn(HostId, u32, Turn),
+    /// The same two for mirrors.
+    Seatless(Box<MirrorPacket>),
+    AtMirror(NodeId, u32, MirrorTurn),
     /// On a call of this client.
     AtPort(u64, Box<AtPort>),
     Reply(GatewayId, Box<Reply>),
@@ -79,6 +88,8 @@ pub(crate) struct World {
     /// The newest epoch that anybody has entered, if the cluster hands over.
     pub epoch: Option<Epoch>,
     pub hosts: Vec<Host>,
+    pub mirrors: Vec<Mirror>,
+    pub mirror_traffic: BTreeMap<(Peer, Peer), MirrorTraffic>,
     pub gateways: BTreeMap<GatewayId, Gateway>,
     /// What the liars share.
     pub liars: Misbehaviour,
@@ -118,7 +129,9 @@ impl World {
         let audit = Audit::new(keys.verifier.clone(), shape.liars.iter().copied().collect());
         let mut world = Self {
             now: Duration::ZERO,
-            network: Network::new(hosts.len()),
+            network: Network::new(hosts.len() + shape.mirrors),
+            mirrors: Mirror::all(&shape, &liars),
+            mirror_traffic: BTreeMap::new(),
             gateways: BTreeMap::new(),
             calls: BTreeMap::new(),
             clients: 0,
@@ -144,6 +157,7 @@ impl World {
         };
         world.hand_out_keys();
         (0..world.hosts.len()).for_each(|host| world.start(host));
+        world.shape.mirror_ids().for_each(|id| world.start_mirror(id));
         world
     }
 
@@ -189,6 +203,12 @@ impl World {
                     if self.hosts[host].incarnation == incarnation =>
                 {
                     self.take_turn(host, turn);
+                }
+                Some(Happening::Seatless(packet)) => self.arrive_seatless(*packet),
+                Some(Happening::AtMirror(id, incarnation, turn))
+                    if self.mirror(id).incarnation == incarnation =>
+                {
+                    self.take_mirror_turn(id, turn);
                 }
                 Some(Happening::AtPort(client, what)) => self.at_port(client, *what),
                 Some(Happening::Reply(gateway, reply)) => self.tell_gateway(gateway, *reply),

@@ -4,12 +4,13 @@
 use std::mem;
 use std::time::Duration;
 
-use tidelog_core::chunk_size;
+use tidelog_core::{Peer, chunk_size};
 use tidelog_node::ordering::stage;
 use tidelog_protocol::{Event, Input, Outgoing, Step, VotingState, retrieval};
 use tidelog_store::{Commit, Error};
 
 use super::host::{Host, Process};
+use super::mirror_wires::MirrorPayload;
 use super::{Turn, World};
 use crate::network::HostId;
 
@@ -142,6 +143,13 @@ impl World {
             }
         }
         self.post(host, step.epoch, step.after_sync);
+        for (to, answer) in step.to_mirrors {
+            self.send_seatless(
+                self.hosts[host].id.into(),
+                Peer::Mirror(to),
+                MirrorPayload::Answer(answer),
+            );
+        }
         step.entered
             .into_iter()
             .for_each(|it| self.tell_retriever(host, retrieval::Input::Epoch(it)));

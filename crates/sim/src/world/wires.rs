@@ -9,6 +9,7 @@ use tidelog_protocol::wire::Message;
 use tidelog_protocol::wire::retrieval::Envelope;
 use tidelog_protocol::{Input, retrieval};
 
+use super::mirror_wires::MirrorPayload;
 use super::{Happening, Turn, World};
 use crate::Signatures;
 use crate::network::{HostId, ObstacleId, Packet, Payload};
@@ -44,7 +45,9 @@ impl World {
     }
 
     pub(super) fn send_bulk(&mut self, host: HostId, to: Peer, it: Envelope) {
-        let Peer::Validator(to) = to else { return };
+        let Peer::Validator(to) = to else {
+            return self.send_seatless(self.hosts[host].id.into(), to, MirrorPayload::Bulk(it));
+        };
         tracing::trace!("to {to}: {:.200}", format!("{it:?}"));
         for part in self.late_answer(host, to, &it).into_iter().flatten() {
             self.send(to.index(), 0, self.hosts[host].id, &Payload::Bulk(Rc::new(part)));
@@ -104,7 +107,10 @@ impl World {
         let latest = self.now + within;
         let mut agenda = std::mem::take(&mut self.agenda).into_vec();
         for Reverse((nanos, _, place)) in &mut agenda {
-            if matches!(self.happenings[*place], Some(Happening::Arrival(_))) {
+            if matches!(
+                self.happenings[*place],
+                Some(Happening::Arrival(_) | Happening::Seatless(_))
+            ) {
                 *nanos = (*nanos).min(latest.as_nanos() as u64);
             }
         }

@@ -97,13 +97,13 @@ fn full_shares_are_kept_once_for_each_unclean_batch_before_the_loss() {
         let blocks = cluster.stores(0).store().blocks();
         let length = |slot| blocks.containing(slot).unwrap().unwrap().header(slot).unwrap().length;
         let most: u64 = unclean.into_iter().map(|slot| u64::from(length(slot)) + OVERHEAD).sum();
-        let kept = bytes_in(&cluster, 0, "archive/spilled");
+        let kept = bytes_in(cluster.disk(0), "archive/spilled");
         assert!(most / 2 < kept && kept <= most, "it keeps {kept} bytes, of {most} at most");
-        assert!(bytes_in(&cluster, 0, "chunks") < kept / 10);
+        assert!(bytes_in(cluster.disk(0), "chunks") < kept / 10);
 
         let before = cluster.invalid_slots().len();
         cluster.start(LIAR).run_until("more of them", |it| it.invalid_slots().len() > 2 * before);
         cluster.kill(LIAR).restart(0).run_until_quiet().run_for(30 * SECOND);
-        assert_eq!(bytes_in(&cluster, 0, "archive/spilled"), kept);
+        assert_eq!(bytes_in(cluster.disk(0), "archive/spilled"), kept);
     }
 }

@@ -7,6 +7,7 @@ use tidelog_core::{Slot, ValidatorId};
 use tidelog_protocol::wire::retrieval::Message;
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape};
+use tidelog_store::MemoryDisk;
 
 use crate::SECOND;
 
@@ -21,8 +22,8 @@ pub fn fill(cluster: &mut Cluster, count: usize, bytes: usize) {
     }
 }
 
-pub fn bytes_in(cluster: &Cluster, id: u16, folder: &str) -> u64 {
-    let files = cluster.disk(id).files().into_iter();
+pub fn bytes_in(disk: &MemoryDisk, folder: &str) -> u64 {
+    let files = disk.files().into_iter();
     files.filter(|(path, _)| path.starts_with(folder)).map(|(_, size)| size).sum()
 }
 
@@ -44,7 +45,7 @@ fn with_helpers(helpers: u16, liars: u16) -> Cluster {
 }
 
 /// Replaces the disk of validator 0. Returns what it has fetched and what it keeps, as parts of the log.
-fn fetched_and_kept(cluster: &mut Cluster) -> (f64, f64) {
+pub fn fetched_and_kept(cluster: &mut Cluster) -> (f64, f64) {
     let fetched = Rc::new(Cell::new(0));
     let counter = fetched.clone();
     cluster.hold(move |packet| {
@@ -54,7 +55,7 @@ fn fetched_and_kept(cluster: &mut Cluster) -> (f64, f64) {
         false
     });
     assert_eq!(cluster.replace_disk(0).retrieved(0), Slot(0));
-    let (log, kept) = ((BATCHES * BATCH_BYTES) as f64, bytes_in(cluster, 0, "archive"));
+    let (log, kept) = ((BATCHES * BATCH_BYTES) as f64, bytes_in(cluster.disk(0), "archive"));
     println!("it has fetched {} bytes and keeps {kept}, of {log}", fetched.get());
     (fetched.get() as f64 / log, kept as f64 / log)
 }
@@ -114,5 +115,5 @@ fn a_restoration_that_power_cuts_interrupt_goes_on_where_it_was() {
         }
         cluster.restart(0);
     }
-    assert!(bytes_in(&cluster, 0, "archive") < (BATCHES * BATCH_BYTES / 5) as u64);
+    assert!(bytes_in(cluster.disk(0), "archive") < (BATCHES * BATCH_BYTES / 5) as u64);
 }

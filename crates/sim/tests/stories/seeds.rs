@@ -143,3 +143,15 @@ fn one_seed_gives_one_history() {
     }
     assert_ne!(play(1, None).fingerprint, play(2, None).fingerprint);
 }
+
+#[test]
+fn histories_of_mirrors_that_fail_and_lie_keep_every_promise() {
+    let tally = tidelog_sim::play_all_mirrors(0..120);
+    assert_passed(&tally);
+    let faults = ["late-mirror", "roll-back-mirror", "lying-mirror", "replace-disk"];
+    for what in faults.into_iter().chain(["mirror-proves-order", "payee-paid", "mirror-convicted"])
+    {
+        assert!(tally.troubles.get(what) > Some(&50), "{what} is rare");
+    }
+    assert!(tally.troubles.contains_key("key-convicted"), "no payer has lied");
+}

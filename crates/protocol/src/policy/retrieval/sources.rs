@@ -172,12 +172,13 @@ impl Sources {
     /// All peers, beginning after this validator, so that not everybody
     /// starts with the same.
     pub fn forecasts(&self, now: Duration) -> Vec<Forecast> {
-        let share = self.pace() / self.thresholds.n as f64;
         let (Peer::Validator(ValidatorId(own)) | Peer::Mirror(NodeId(own))) = self.me;
         let first = Peer::Validator(ValidatorId(own % self.thresholds.n as u16));
         let all = self.sources.range(first..).chain(self.sources.range(..first));
         let peers = all.filter(|(peer, _)| **peer != self.me);
         let forecast = |(&peer, source): (&Peer, &Source)| {
+            // A mirror is expected to fill the link alone, so that the validators' uplinks are spared.
+            let share = self.pace() / if peer.is_mirror() { 1.0 } else { self.thresholds.n as f64 };
             let rate = (source.sent + MEMORY.1 * share) / (source.took + MEMORY.1);
             Forecast {
                 peer,
