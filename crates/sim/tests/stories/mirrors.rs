@@ -123,7 +123,7 @@ fn leeching_mirrors_stay_within_the_budget_of_the_feed_and_starve_no_other() {
 fn mirrors_cannot_help_f_validators_to_have_a_batch_taken_for_invalid() {
     let mut cluster = Cluster::of(shape(4, 8, 8).with_liar(3));
     (4..12).for_each(|liar| _ = cluster.mirror_lies(liar, [Lie::FalseVerdicts]));
-    fill(&mut cluster, 40, 5000);
+    cluster.run_for_blocks(1, 40);
     cluster.lie(3, [Lie::FalseVerdicts]).wipe(0).set_vote_only(0, false).start(0).run_until_quiet();
     assert!(downloaded(&mut cluster, ValidatorId(0).into())[1] > 0);
     assert_eq!((cluster.retrieved(0), cluster.invalid_slots()), (cluster.ordered(), Vec::new()));
@@ -161,14 +161,15 @@ fn a_mirror_can_begin_at_the_end_of_an_idle_log_or_wait_for_a_later_slot() {
     assert_eq!([4, 5].map(|id| cluster.mirror_stores(id).first_slot()), [end, end.plus(5)]);
 }
 
+/// What does not fit the other's queue goes to validators, or a lying mirror could set the pace.
 #[test]
-fn a_mirror_that_is_far_behind_copies_from_another() {
+fn a_mirror_that_is_far_behind_copies_most_from_another() {
     let mut cluster = Cluster::of(shape(7, 2, 0));
     fill(cluster.kill_mirror(8), 120, 100_000);
     cluster.run_until_mirrored().take_mirror_traffic();
     cluster.start_mirror(8).run_until_mirrored();
     let [of_validators, of_mirror] = downloaded(&mut cluster, Peer::Mirror(NodeId(8)));
-    assert!(of_validators < of_mirror / 10, "{of_validators} and {of_mirror}");
+    assert!(3 * of_validators < 2 * of_mirror, "{of_validators} and {of_mirror}");
 }
 
 /// Sixteen voters and three mirrors with a log of 6 MB.
