@@ -93,6 +93,12 @@ fn steal(cx: &mut Context, signer: &PayerSigner, junk: &Batch) -> Forged {
     }
 }
 
+/// A batch that pays every topic, and that is never ordered.
+pub(crate) fn invented_payments() -> Batch {
+    let envelope = Envelope::payment(b"invented", TOPICS, b"a million").expect("within limits");
+    Batch::of([envelope.bytes().clone()]).expect("within limits")
+}
+
 #[cfg(test)]
 mod tests {
     use tidelog_chain::{Request, Role};
@@ -136,10 +142,4 @@ mod tests {
         let chain = cluster.world.audit.chains.chain(account);
         assert!(chain.len() == 3 && chain.iter().all(|it| it.header != header));
     }
-}
-
-/// A batch that pays every topic, and that is never ordered.
-pub(crate) fn invented_payments() -> Batch {
-    let envelope = Envelope::payment(b"invented", TOPICS, b"a million").expect("within limits");
-    Batch::of([envelope.bytes().clone()]).expect("within limits")
 }

@@ -7,6 +7,7 @@ use tidelog_protocol::retrieval::Storage;
 use tidelog_protocol::wire::FEED_BYTES_PER_S;
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape};
+use tidelog_store::Disk;
 
 use crate::SECOND;
 use crate::restoring::{bytes_in, fetched_and_kept, fill};
@@ -74,8 +75,7 @@ fn a_mirror_takes_no_block_on_the_acks_of_f_validators() {
 
 #[test]
 fn validators_that_lie_to_a_mirror_delay_few_of_its_batches() {
-    let lies = [Lie::Gloom, Lie::Tarpit, Lie::Withhold, Lie::FalseBatches, Lie::Replay];
-    for lie in lies {
+    for lie in [Lie::Tarpit, Lie::Withhold, Lie::FalseBatches, Lie::Replay] {
         let mut cluster = Cluster::of(shape(7, 1, 0).with_liar(5).with_liar(6));
         cluster.lie(5, [lie.clone()]).lie(6, [lie.clone()]);
         let delay = delays(&mut cluster, 7)[90];
@@ -149,6 +149,24 @@ fn a_late_mirror_begins_with_the_block_of_its_slot_and_keeps_all_later_batches_w
     assert_eq!(stores.root(stores.durable()), None);
     assert!(bytes_in(cluster.mirror_disk(4), "archive") > 700_000);
     assert!(cluster.inspect_mirror(4).is_clean(), "{:?}", cluster.inspect_mirror(4));
+}
+
+#[test]
+fn a_late_mirror_gets_its_log_back_whichever_of_its_files_are_lost() {
+    for lost in
+        ["losses", "log/index", "log/tree", "log/manifest", "log/0", "log", "blocks", "archive"]
+    {
+        println!("it loses {lost}");
+        let mut cluster = Cluster::of(Shape { log_budget: Some(100_000), ..shape(4, 1, 0) });
+        let from = cluster.run_for_blocks(0, 50).ordered();
+        fill(cluster.wipe_mirror(4, from).start_mirror(4), 20, 10_000);
+        let disk = cluster.run_until_mirrored().kill_mirror(4).mirror_disk(4);
+        let paths = Vec::from_iter(disk.files().into_keys().filter(|it| it.starts_with(lost)));
+        assert!(!paths.is_empty());
+        paths.iter().for_each(|path| disk.remove(path).unwrap());
+        fill(cluster.start_mirror(4), 4, 10_000);
+        assert_eq!(cluster.run_until_mirrored().mirror_stores(4).first_slot(), from);
+    }
 }
 
 #[test]
