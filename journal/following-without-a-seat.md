@@ -37,7 +37,10 @@ The time from a receipt to the batch at an honest mirror, over 100 batches of 30
 | 7 of 8 mirrors boast and answer late | believe claims to fresh batches | 31 ms | 51 ms | 646 ms |
 | | today's | 31 ms | 40 ms | 51 ms |
 
-What asking early gains by itself was not measured. A lying owner can still be late with its own batch, until its forecast has become poor.
+What asking early gains by itself was not measured.
+
+**What is still open.** The liars above had no batches of their own. With some, they are asked as owners, and the ninth decile is 608 ms. We had guessed that a poor forecast would keep them out, but that is forgotten in 4 s.
+Resting a slow owner would not help against 42 that take turns. The remedy is to ask a second source for the oldest slot well before the timeout, and its cost must be measured on real links.
 
 **Pushed chunks are not built.** They would save about one round trip to the k-th nearest voter. They need credit for bytes that nobody has asked for, and a buffer for chunks that are not ordered yet.
 That is worth it only if payees on real links miss their target by about that much.

@@ -30,8 +30,10 @@ fn downloaded(cluster: &mut Cluster, to: Peer) -> [usize; 2] {
 }
 
 /// How long after its receipt each of 100 transactions is at `mirror`, the shortest time first.
-fn delays(cluster: &mut Cluster, mirror: u16) -> Vec<Duration> {
+/// The `busy` validators have batches of their own ordered meanwhile.
+fn delays(cluster: &mut Cluster, mirror: u16, busy: &[u16]) -> Vec<Duration> {
     let mut delays = Vec::from_iter((0..100).map(|_| {
+        busy.iter().for_each(|at| _ = cluster.submit_any(*at, 3000));
         fill(cluster, 1, 30_000);
         let (saved, end) = (cluster.now(), cluster.ordered());
         cluster.run_until("the mirror", |it| it.mirrored(mirror) >= end).now() - saved
@@ -78,16 +80,25 @@ fn validators_that_lie_to_a_mirror_delay_few_of_its_batches() {
     for lie in [Lie::Tarpit, Lie::Withhold, Lie::FalseBatches, Lie::Replay] {
         let mut cluster = Cluster::of(shape(7, 1, 0).with_liar(5).with_liar(6));
         cluster.lie(5, [lie.clone()]).lie(6, [lie.clone()]);
-        let delay = delays(&mut cluster, 7)[90];
+        let delay = delays(&mut cluster, 7, &[])[90];
         assert!(delay < SECOND / 5, "{lie:?}: {delay:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn owners_that_are_late_with_their_own_batches_delay_few_others_at_a_mirror() {
+    let mut cluster = Cluster::of(shape(7, 1, 0).with_liar(5).with_liar(6));
+    cluster.lie(5, [Lie::Tarpit]).lie(6, [Lie::Tarpit]);
+    let delay = delays(&mut cluster, 7, &[5, 6])[90];
+    assert!(delay < SECOND / 5, "known issue: {delay:?}");
 }
 
 #[test]
 fn mirrors_that_boast_and_answer_late_delay_no_fresh_batch_at_another() {
     let mut cluster = Cluster::of(shape(4, 8, 7));
     (4..11).for_each(|liar| _ = cluster.mirror_lies(liar, [Lie::Tarpit]));
-    assert!(delays(&mut cluster, 11)[99] < SECOND / 10);
+    assert!(delays(&mut cluster, 11, &[])[99] < SECOND / 10);
 }
 
 #[test]
