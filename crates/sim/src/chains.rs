@@ -36,6 +36,8 @@ pub(crate) struct Chains {
     kinds: Vec<SlotKind>,
     /// How often each honest lane may still order each batch.
     sendings: BTreeMap<(ValidatorId, Digest), u32>,
+    /// The epoch in which each honest lane last took each batch from its queue.
+    taken_in: BTreeMap<(ValidatorId, Digest), u64>,
     read: BTreeMap<(Account, KeyHash), Outcome>,
     answered: BTreeSet<(Account, KeyHash, Position, Option<[u8; 16]>)>,
     /// How often each thing has happened that a history is meant to bring about.
@@ -49,6 +51,7 @@ impl Chains {
         Self {
             verifier,
             later: BTreeMap::new(),
+            taken_in: BTreeMap::new(),
             liars,
             signed,
             stolen,
@@ -77,6 +80,10 @@ impl Chains {
 
     pub fn on_handed(&mut self, carrier: ValidatorId, batch: Digest) {
         *self.sendings.entry((carrier, batch)).or_default() += 1;
+    }
+
+    pub fn on_sealed(&mut self, carrier: ValidatorId, batch: Digest, epoch: u64) {
+        self.taken_in.insert((carrier, batch), epoch);
     }
 
     /// An honest `carrier` has dropped or ordered one sending of `batch`.
@@ -149,10 +156,14 @@ impl Chains {
 
     /// The chain hash before the batch at `slot`, if that counts.
     fn count(&mut self, slot: Slot, header: &Header) -> Option<Digest> {
+        let epoch = header.generation.epoch();
         let (lane, header, verifier) = (header.lane, header.payer()?, self.verifier.clone());
         let (part, counting) = (header.part, Counting::of(&*verifier));
         if !self.liars.contains(lane) {
             self.on_used(lane, header.digest(&counting));
+        }
+        if self.taken_in.get(&(lane, header.digest(&counting))).is_some_and(|it| *it < epoch) {
+            self.note("carried-over-batch");
         }
         let is_own = self.signed.contains(&header);
         let is_thiefs =

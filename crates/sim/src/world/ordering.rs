@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidelog_core::{Peer, chunk_size};
 use tidelog_node::ordering::stage;
-use tidelog_protocol::{Event, Input, Outgoing, Step, VotingState, retrieval};
+use tidelog_protocol::{CarryNews, Event, Input, Outgoing, Step, VotingState, retrieval};
 use tidelog_store::{Commit, Error};
 
 use super::host::{Host, Process};
@@ -138,6 +138,9 @@ impl World {
         if let Host { id, misbehaviour: None, .. } = self.hosts[host] {
             self.note_chunks(host, &step.writes);
             for event in &step.events {
+                if let Event::Carried(_, CarryNews::Sealed(batch)) = event {
+                    self.audit.chains.on_sealed(id, *batch, step.epoch);
+                }
                 self.truth.on_event(id, event);
                 self.audit.on_event(&self.truth.epochs, id, event);
             }

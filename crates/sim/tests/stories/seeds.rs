@@ -94,7 +94,7 @@ fn histories_with_handovers_keep_every_promise() {
     assert_passed(&tally);
     let lies = ["race-charters", "false-handovers", "overstay", "former-keys"];
     for trouble in
-        ["handover", "newcomer", "void-batch", "wipe", "roll-back"].into_iter().chain(lies)
+        ["handover", "newcomer", "carried-over-batch", "wipe", "roll-back"].into_iter().chain(lies)
     {
         assert!(tally.troubles[trouble] > 20, "{trouble} is rare");
     }
