@@ -127,7 +127,8 @@ the code, flags and documents that they name may not exist in this one. Of its w
 
 | page | in short |
 | --- | --- |
-| [signers](signers.md) | A reader names whose word it takes that a topic is complete, and asks them itself to sign each block, since f + 1 validators cannot keep up. |
+| [attested-pages](attested-pages.md) | Mirrors attest to topics roots, a payee follows those beside its pages, and one download settles whatever differs from the payer's signature. |
+| [signers](signers.md) | Superseded by attested-pages. A reader names whose word it takes that a topic is complete, and asks them itself to sign each block, since f + 1 validators cannot keep up. |
 | [late-readers](late-readers.md) | An outline in each batch's frame lets late payees catch up, and memos spare an exporter its look back. |
 | [cohorts](cohorts.md) | Each payment is also listed under its validity, so one tiny payment cannot force gigabytes of look back. No look back is repeated. |
 | [restoring-by-chunks](restoring-by-chunks.md) | A lost disk costs a kth of the log, and waits for nobody's download. Every voter keeps a share for ever, so releases and recodings are gone. |

@@ -32,7 +32,8 @@ pub struct Select {
     /// The first slot. It need not exist yet.
     pub from: Slot,
     /// Only the payments of this topic, at little more than their size, and with proof that none is
-    /// missing. Unless the read is raw, that waits until f + 1 validators have downloaded them.
+    /// missing. Unless the read is raw, that waits until f + 1 validators have downloaded them, or until
+    /// the client's [signers](crate::Options::signers) have attested to them.
     pub topic: Option<Bytes>,
     /// Whether to wait for more at the end, and to outlast failures.
     // Gains each new slot without another request, which was not measured. Off so that a read ends. Turn it
