@@ -28,7 +28,7 @@ use tokio::task::spawn_blocking;
 
 use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
-use crate::port::{Attester, Backend, Port, connection_limit};
+use crate::port::{AttestingKey, Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
@@ -316,8 +316,7 @@ impl LongLived<'_> {
 
     fn begin(&self, orderer: Box<dyn Ordering>, peers: Inbound) -> io::Result<Incarnation> {
         let (me, verifier) = (&self.config.me, self.config.cluster.committee.clone());
-        let attester =
-            me.is_mirror().then(|| Arc::new(Attester::new(me.signing.clone(), &*verifier)));
+        let attesting_key = Arc::new(AttestingKey::new(me.signing.clone(), &*verifier));
         let epoch = verifier.epoch();
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
@@ -334,7 +333,7 @@ impl LongLived<'_> {
             log: self.reading.reader(),
             store: store.clone(),
             is_mirror: me.is_mirror(),
-            attester,
+            attesting_key,
         });
         drop(on_its_own_threads);
         let outlet = Outlet {

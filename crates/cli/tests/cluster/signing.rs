@@ -81,7 +81,12 @@ impl Writer {
 
     /// Has a batch of `transactions` count, and returns its slot.
     pub fn extend(&mut self, transactions: &[Bytes]) -> Slot {
-        let OrderProof { header, before, slot, .. } = self.order(self.chain, transactions);
+        self.cheat(transactions, transactions)
+    }
+
+    /// The same, but it signs the topics root of a batch of `shown`.
+    pub fn cheat(&mut self, transactions: &[Bytes], shown: &[Bytes]) -> Slot {
+        let OrderProof { header, before, slot, .. } = self.order(self.chain, transactions, shown);
         let counting = Counting::of(&*self.file.committee);
         self.chain = header.payer().unwrap().chain_after(&counting, &before.expect("it counts"));
         slot
@@ -89,14 +94,18 @@ impl Writer {
 
     /// Has a batch ordered that does not extend the chain, as that of an outdated gateway.
     pub fn fork(&self, transactions: &[Bytes]) -> Slot {
-        let order = self.order(Digest(rand::random()), transactions);
+        let order = self.order(Digest(rand::random()), transactions, transactions);
         assert_eq!(order.before, None);
         order.slot
     }
 
-    fn order(&self, previous: Digest, transactions: &[Bytes]) -> OrderProof {
+    fn order(&self, previous: Digest, transactions: &[Bytes], shown: &[Bytes]) -> OrderProof {
         let (committee, batch) = (&self.file.committee, Batch::of(transactions).unwrap());
-        let signed = self.signer.sign(&Counting::of(&**committee), 1, previous, 0, &batch);
+        let counting = Counting::of(&**committee);
+        let sign = |batch: &Batch| self.signer.sign(&counting, 1, previous, 0, batch);
+        let mut signed = sign(&batch);
+        signed.header.part.topics = sign(&Batch::of(shown).unwrap()).header.part.topics;
+        signed.header = self.signer.sign_header(&counting, signed.header);
         let addresses = self.file.addresses.iter().map(|it| it.client.clone()).collect();
         let carry = async {
             let client = Client::new(committee.clone(), addresses, Options::default()).unwrap();

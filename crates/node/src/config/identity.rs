@@ -22,7 +22,7 @@ enum KeyFile {
 pub struct Identity {
     /// Its number.
     pub node: NodeId,
-    /// What it proves to its peers, and what a mirror attests with.
+    /// What it proves to its peers, and what it attests with.
     pub(crate) signing: SigningKey,
     /// What tags its archive and its witness.
     pub(crate) archive_key: ArchiveKey,

@@ -25,8 +25,7 @@ pub async fn attestations(
     from: Slot,
     limit: u64,
 ) -> Result<Vec<Attestation>, Rejection> {
-    let refusal = || Rejection::Invalid("only a mirror attests".into());
-    let attester = services.attester.clone().ok_or_else(refusal)?;
+    let attesting_key = services.attesting_key.clone();
     wait_until_retrieved(&services.log, from).await?;
     let first = services.order.block(from).await?;
     let retrieved = wait_until_retrieved(&services.log, first.end_slot().minus(1)).await?;
@@ -36,7 +35,8 @@ pub async fn attestations(
         let blocks = std::iter::successors(Some(first), next)
             .take_while(|block| block.first_slot < retrieved && block.end_slot() <= retrieved)
             .filter(|block| block.slot_count > 0);
-        let attest = |block| Some(attester.attest(&block, attested_tree(&store, &block)?.root()));
+        let attest =
+            |block| Some(attesting_key.attest(&block, attested_tree(&store, &block)?.root()));
         Vec::from_iter(blocks.take(limit.min(PAGE_BLOCKS) as usize).map_while(attest))
     };
     Some(off_runtime(work).await?).filter(|it| !it.is_empty()).ok_or_else(|| unreadable(from))

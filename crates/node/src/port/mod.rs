@@ -15,7 +15,7 @@
 
 mod access;
 mod attested_read;
-mod attester;
+mod attesting_key;
 mod batch_cache;
 mod carrying;
 mod config;
@@ -47,7 +47,7 @@ mod topic_read;
 mod unproven;
 
 pub use self::access::connection_limit;
-pub use self::attester::Attester;
+pub use self::attesting_key::AttestingKey;
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;
 pub use self::member_metrics::OverviewSource;

@@ -1,6 +1,6 @@
 //! Opens the port, and connects it to the validator behind it.
 
-use super::attester::Attester;
+use super::attesting_key::AttestingKey;
 use super::carrying::Streams;
 use super::config::PortConfig;
 use super::error::PortError;
@@ -51,8 +51,8 @@ pub struct Backend {
     pub store: Arc<Store>,
     /// Whether a follower stands in for the orderer.
     pub is_mirror: bool,
-    /// Only a mirror has one.
-    pub attester: Option<Arc<Attester>>,
+    /// For the readers that have this node among their signers.
+    pub attesting_key: Arc<AttestingKey>,
 }
 
 /// The open port. Dropping it closes every connection.
@@ -149,7 +149,7 @@ impl Port {
             log,
             store,
             is_mirror,
-            attester,
+            attesting_key,
         } = backend;
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone()));
@@ -177,7 +177,7 @@ impl Port {
             order,
             topics,
             is_mirror,
-            attester,
+            attesting_key,
         }));
     }
 }

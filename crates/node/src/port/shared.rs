@@ -1,6 +1,6 @@
 //! What the handlers of all requests share.
 
-use super::attester::Attester;
+use super::attesting_key::AttestingKey;
 use super::carrying::Streams;
 use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
@@ -34,8 +34,8 @@ pub struct Services {
     pub order: OrderProofs,
     pub topics: TopicIndexes,
     pub is_mirror: bool,
-    /// Only a mirror has one.
-    pub attester: Option<Arc<Attester>>,
+    /// For the readers that have this node among their signers.
+    pub attesting_key: Arc<AttestingKey>,
 }
 
 impl Services {

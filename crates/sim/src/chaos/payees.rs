@@ -179,7 +179,7 @@ impl Reader {
                 }
                 Ruling::Wait => {
                     let (id, indexes) = unheard.next()?;
-                    let word = port::Attester::new(key(*id), verifier)
+                    let word = port::AttestingKey::new(key(*id), verifier)
                         .attest(&full.block, tree(indexes).root());
                     claim.hear(
                         verifier,

@@ -72,13 +72,19 @@ pub fn tampered_in(
 
 /// The same with any `hooks`.
 pub fn hooked(mut cluster: Cluster, hooks: Hooks) -> (Cluster, oneshot::Sender<()>) {
-    let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
-    let (stop, stopped) = oneshot::channel();
-    let stopped = async { stopped.await.or(Ok(())) };
-    std::thread::spawn(move || tidelog_node::run_until(config, hooks, stopped));
+    let stop = run_hooked(&cluster, 0, hooks);
     (1..4).for_each(|node| cluster.start(node));
     (0..4).for_each(|node| cluster.until_voting(node));
     (cluster, stop)
+}
+
+/// Runs `node` in this process with `hooks`, for as long as the result is kept.
+pub fn run_hooked(cluster: &Cluster, node: usize, hooks: Hooks) -> oneshot::Sender<()> {
+    let config = Config::load(&cluster.path(&cluster.config(node))).unwrap();
+    let (stop, stopped) = oneshot::channel();
+    let stopped = async { stopped.await.or(Ok(())) };
+    std::thread::spawn(move || tidelog_node::run_until(config, hooks, stopped));
+    stop
 }
 
 pub fn copy_folder(cluster: &Cluster, from: &str, to: &str) {

@@ -1,6 +1,7 @@
 //! Mirrors as processes, beside validators that only vote (rules U1 to U7).
 
 mod outages;
+mod payees;
 mod refusals;
 mod serving;
 

@@ -1,16 +1,16 @@
-//! A mirror's key, as far as its client port may use it (rule U5).
+//! A node's key, as far as its client port may use it (rule U5).
 
 use ed25519_dalek::{Signer, SigningKey};
 use tidelog_core::{Attestation, Block, Digest, Signature, Verifier};
 
 /// Signs attestations, and nothing else.
-pub struct Attester {
+pub struct AttestingKey {
     key: SigningKey,
     cluster: Digest,
     epoch: u64,
 }
 
-impl Attester {
+impl AttestingKey {
     /// For the cluster and the epoch of `verifier`.
     pub fn new(key: SigningKey, verifier: &dyn Verifier) -> Self {
         Self { key, cluster: verifier.cluster(), epoch: verifier.epoch() }
