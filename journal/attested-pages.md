@@ -58,3 +58,10 @@ The rule is `core/payee.rs`, with no socket or clock.
 - **The import of an old outbox still needs checkpoints or whole slots.** Mirrors that hid an unsigned payment from it would make it pay that key again.
 
 What a reader has proven is not stored. A restart costs one more download for each liar, and is how an operator forgives a mended mirror.
+
+## What a real run showed
+
+**The target is not met yet.** In one run with 128 validators and three mirrors on 131 machines, on a good day, a payee's 674,726 payments were all right, but the slowest 1% took 3.4 s. Saving alone took 1.7 s there.
+A payment waits until its whole block is at its source and at `agree` mirrors, and then up to 100 ms for the next page.
+
+On one busy machine with four validators, three topics of 7,420 payments in 2,023 slots were read from slot 0 in 3.2 s, and had the positions, payers and keys of a read of the whole log. Catching up on a thin link was not run.
