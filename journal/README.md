@@ -241,6 +241,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [What a plain `fsck` has found was not known to the validator](bug-plain-fsck-tells-nobody.md)
 - [A reader with another list of payers named the wrong payer](bug-reader-names-the-wrong-payer.md)
 - [Two runs of `submit --lines` paid a line twice](bug-moved-lines-paid-twice.md)
+- [Refusals that were wrong: a false 422, a false 404, and a 503 for ever](bug-wrong-refusals.md)
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
 - [A file that was deleted during a start ended it](bug-file-deleted-during-a-start.md)
 - [After a power cut, `submit --key --lines` could refuse its own lines for good](bug-garbage-among-sent-lines.md)

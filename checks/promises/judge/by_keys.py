@@ -72,16 +72,9 @@ def answers_are_true(history):
             yield "P3 P5", not is_true and f"{story}, and the log has for it {rows}"
         elif outcome == "conflict":
             is_true = len(sendings[key]) > 1 and all(row.name != it["name"] for row in rows[:1])
-            # It may have met other data that was only pending, and has lost to this since.
-            was_open = len(sendings[key]) > 1 and not _was_settled(history, key, it["sent"])
-            yield "N25", not (is_true or was_open) and f"{story}, with its own data"
+            yield "N25", not is_true and f"{story}, with its own data"
         elif outcome is None and it.get("status") not in (None, 0, 504):
             yield "P3", f"{it['gateway']} answered {key} with {it['status']}"
-
-
-def _was_settled(history, key, before: float) -> bool:
-    every = (it for it, other in _attempts(history) if other == key and it["t"] < before)
-    return any(it["outcome"] == "saved" for it in every)
 
 
 def payers_sent_what_counts(history):

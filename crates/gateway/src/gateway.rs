@@ -120,7 +120,11 @@ fn start_paying(
     let receipts =
         Receipts::new(Evidence::new(disk.clone()), committee.thresholds(), client.clone());
     let (retention, chains) = (Retention { keep: limits.keep, stolen_since }, client.chains());
-    let chain_end = ChainEnd::new(chains.clone(), signer.account());
+    let (prover, account) = (chains.clone(), signer.account());
+    let chain_end = ChainEnd::start(move || {
+        let prover = prover.clone();
+        async move { prover.end(account).await.ok() }
+    });
     let (validators, seed) = (Vec::new(), Digest::ZERO);
     let driver = Handle::start(Setup {
         disk,

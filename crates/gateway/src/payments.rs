@@ -13,8 +13,8 @@ use tokio::time::timeout;
 
 use crate::Refusal;
 use crate::chain_end::ChainEnd;
-use crate::driver::{Handle, Known, Offered, Sequence, Settled, State};
-use crate::earlier::{self, Fate, Import};
+use crate::driver::{Fit, Handle, Known, Offered, Sequence, Settled, State};
+use crate::earlier::{self, Fate, Import, Turn};
 use crate::folder::Record;
 use crate::metrics::Metrics;
 use crate::receipts::Receipts;
@@ -112,6 +112,7 @@ impl Payments {
     ) -> Result<Accepted, Refusal> {
         let Some(import) = &self.import else { return self.offer(requests, wait, sequence).await };
         let (mut offered, mut earlier) = (Vec::with_capacity(requests.len()), Vec::new());
+        let mut turn = Turn::default();
         let has_refused = |earlier: &[(usize, Reply)]| matches!(earlier.last(), Some((_, Err(_))));
         for (place, request) in requests.into_iter().enumerate() {
             if sequence.is_some() && has_refused(&earlier) {
@@ -119,7 +120,7 @@ impl Payments {
                 continue;
             }
             let is_unused = async { Ok(self.driver.status(request.key()).await?.is_none()) };
-            let known = import.decided(request.envelope(), is_unused).await;
+            let known = import.decided(request.envelope(), is_unused, &mut turn).await;
             let answers =
                 |known: earlier::Known| known.answers(request.envelope()).then_some(known.fate);
             match known.map(|known| known.map(answers)) {
@@ -152,7 +153,7 @@ impl Payments {
         let offered =
             self.patiently(wait, || self.driver.offer(requests.clone(), sequence.cloned())).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
-        let Offered { answers, taken, settled } = offered.inspect_err(refuse_all)?;
+        let Offered { answers, taken, contested, settled } = offered.inspect_err(refuse_all)?;
         let (mut replies, mut failure) = (Vec::with_capacity(answers.len()), None);
         for (answer, request) in answers.into_iter().zip(&*requests) {
             replies.push(match answer {
@@ -164,7 +165,8 @@ impl Payments {
             });
         }
         self.metrics.accepted.inc_by(taken as u64);
-        self.count(replies.iter().flatten(), replies.len() - taken);
+        self.metrics.conflicts.inc_by(contested as u64);
+        self.count(replies.iter().flatten(), replies.len() - taken - contested);
         Ok(Accepted { replies, settled, since, earlier: Vec::new() })
     }
 
@@ -181,12 +183,22 @@ impl Payments {
     /// Waits for the outcome of each, or says why it gets none.
     pub async fn outcomes(&self, accepted: Accepted) -> Result<Vec<Reply>, Refusal> {
         let (Accepted { mut replies, settled, since, earlier }, mut failure) = (accepted, None);
-        for Settled { place, record, other } in
+        for Settled { place, fit, record, other } in
             settled.await.map_err(|_| self.driver.why_dropped())?
         {
             replies[place] = Some(match (record, other) {
                 (None, _) => Err(Refusal::Skipped.into()),
-                (Some(record), Some(request)) => self.compare(record, &request, &mut failure).await,
+                (Some(record), Some(request)) if fit == Fit::Same => {
+                    self.compare(record, &request, &mut failure).await
+                }
+                // The request itself was not kept, since nothing would bound such requests' memory.
+                (Some(_), Some(_)) => {
+                    Err(Refusal::Interrupted("another gateway has paid this key meanwhile".into())
+                        .into())
+                }
+                (Some(Record { content: Some(_), .. }), None) if fit == Fit::Other => {
+                    Err(Refusal::Conflict.into())
+                }
                 (Some(record), None) => Ok(record.into()),
             });
         }
@@ -206,7 +218,10 @@ impl Payments {
         self.check_key(key)?;
         let Some(import) = &self.import else { return self.status_in_chain(key.as_bytes()).await };
         let Some(known) = import.look_up(key.as_bytes(), None).await? else {
-            return self.status_in_chain(key.as_bytes()).await;
+            return match self.status_in_chain(key.as_bytes()).await {
+                Err(Refusal::UnknownKey) if import.has_stray(key) => Err(Refusal::Stray),
+                status => status,
+            };
         };
         match known.fate.clone() {
             Fate::Saved(at) => Ok(Status::Saved(Box::new(import.receipt(known, at).await?))),
@@ -233,9 +248,9 @@ impl Payments {
         if let Some(known) = ask().await? {
             return Ok(known);
         }
-        let read = async { self.driver.catch_up(self.chain_end.fresh().await?).await };
+        let read = async { self.driver.catch_up(self.chain_end.fresh().await?).await.ok() };
         let refusal = match timeout(READ_WAIT, read).await {
-            Ok(Ok(())) => Refusal::UnknownKey,
+            Ok(Some(())) => Refusal::UnknownKey,
             _ => Refusal::Behind(self.driver.condition().map_err(Refusal::Halted)?.next_slot),
         };
         ask().await?.ok_or(refusal)

@@ -66,6 +66,11 @@ pub enum Refusal {
     )]
     Importing,
     #[error(
+        "the log has a payment with this key from before the upgrade, which the imported outbox does not \
+         know and anybody could have made; send the payment again to learn its outcome"
+    )]
+    Stray,
+    #[error(
         "another gateway has just taken this account over, so this one takes no new key for some seconds; \
          try again with the same key, here or there"
     )]
@@ -113,6 +118,7 @@ impl Refusal {
             Self::Starting(_)
             | Self::Behind(_)
             | Self::Importing
+            | Self::Stray
             | Self::Skipped
             | Self::Yielding
             | Self::CutOff

@@ -29,7 +29,7 @@ const MOST_LOOK_UPS: usize = 16;
 )]
 pub struct Terms {
     /// Make it a payment. The same command can then be run again safely. With --lines, each line is a
-    /// payment under K/NUMBER
+    /// payment under K/NUMBER, counting from 0
     #[arg(long, value_name = "K")]
     key: Option<String>,
     /// Make it a payment that `read --topic T` finds; up to 8 times. Without --key, each run is a new one

@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 use tidelog_core::{Payment, Slot, Validity};
 use tidelog_store::{FolderDisk, RecordLog};
 
-use crate::gateway::harness::{App, insist, position, start_in};
+use crate::gateway::harness::{App, insist, position, send, start_in};
 use crate::harness::{Cluster, Process};
 
 const RELEASES: [&str; 2] = ["77a5a8b", "190bdfcc"];
@@ -201,13 +201,27 @@ async fn a_payment_in_the_name_of_an_outbox_without_seals_answers_for_nothing_el
     let cluster = upgraded("77a5a8b");
     emptied(&cluster, ["settled", "pending"]);
     let (_gateway, app) = gateway(&cluster);
-    assert_eq!(insist(app.get("/v1/transactions/settled")).await.0, 404);
+    assert_eq!(insist(app.get("/v1/transactions/never")).await.0, 404);
+    let (status, answer) = send(app.get("/v1/transactions/settled")).await;
+    assert_eq!(status, 503, "it is neither unknown nor known to be saved: {answer}");
     for (key, topics, data) in
         [("settled", "?topic=bob", "other data"), ("in-the-log", "?topic=carol", "pay in-the-log")]
     {
         assert!(verify(&cluster, &app.pay(key, topics, data).await).contains("paid by payer-0"));
     }
     assert_eq!(insist(app.post("settled", "?topic=bob", "pay settled")).await.0, 422);
+}
+
+#[tokio::test]
+async fn of_such_a_payment_and_another_with_its_key_that_come_at_once_only_one_is_called_saved() {
+    let cluster = upgraded("77a5a8b");
+    emptied(&cluster, ["settled", "pending"]);
+    let (_gateway, app) = gateway(&cluster);
+    for key in ["settled", "in-the-log"] {
+        let post = async |data: String| insist(app.post(key, "?topic=bob", data)).await.0;
+        let statuses = tokio::join!(post(format!("pay {key}")), post("other data".into()));
+        assert!(matches!(statuses, (200, 422) | (422, 200)), "{statuses:?}");
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use super::sequence::Sequence;
 use crate::Refusal;
 use crate::folder::{Record, Usage};
+use crate::request::repeats;
 
 pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
 
@@ -33,14 +34,38 @@ pub struct Offered {
     pub answers: Vec<Result<Known, Box<Refusal>>>,
     /// How many of them had new keys, which were taken.
     pub taken: usize,
+    /// How many wait for a key under which something else is pending.
+    pub contested: usize,
     /// Comes when all that were pending are settled.
     pub settled: oneshot::Receiver<Vec<Settled>>,
+}
+
+/// How a request compares with what is pending under its key. Only the key's outcome shows which of the two
+/// counts, since another copy may have paid either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fit {
+    Same,
+    FewerTopics,
+    Other,
+}
+
+impl Fit {
+    pub fn of(request: &Request, pending: &Request) -> Self {
+        if pending.content() == request.content() {
+            Self::Same
+        } else if repeats(request.envelope(), pending.envelope()) {
+            Self::FewerTopics
+        } else {
+            Self::Other
+        }
+    }
 }
 
 /// The outcome of a key that was pending.
 pub struct Settled {
     /// Its place among the requests.
     pub place: usize,
+    pub fit: Fit,
     /// `None` if the key was conditional, and has been withdrawn.
     pub record: Option<Record>,
     /// What was pending, if another copy has paid something else under the key.

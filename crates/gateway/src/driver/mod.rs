@@ -20,7 +20,7 @@ use tidelog_core::Slot;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::messages::Message;
-pub use self::messages::{Condition, Known, Offered, Settled, State};
+pub use self::messages::{Condition, Fit, Known, Offered, Settled, State};
 pub use self::sequence::Sequence;
 use self::session::Session;
 pub use self::session::Setup;

@@ -11,12 +11,11 @@ use tokio::sync::{mpsc, watch};
 
 use super::calls::{Calls, News};
 use super::merging::MergeThread;
-use super::messages::{Condition, Known, Message, Offered, State};
+use super::messages::{Condition, Fit, Known, Message, Offered, State};
 use super::sequence::Sequence;
-use super::waiting::Waiting;
+use super::waiting::{Waiter, Waiting};
 use crate::folder::{Folder, Limits, Owner};
 use crate::metrics::Metrics;
-use crate::request::repeats;
 use crate::{Error, Refusal};
 
 /// How often it does what no event asks for.
@@ -170,8 +169,8 @@ impl Session {
         let (now, state) = (self.now(), self.state());
         let obstacle = state.obstacle().or(state.is_busy().then_some(Refusal::Busy));
         let absent_at = self.folder.tip().map_or(Digest::ZERO, |tip| tip.hash);
-        let (mut answers, mut waiters, mut taken) =
-            (Vec::with_capacity(requests.len()), Vec::new(), 0);
+        let (mut answers, mut waiters, mut taken, mut contested) =
+            (Vec::with_capacity(requests.len()), Vec::new(), 0, 0);
         for (place, request) in requests.iter().enumerate() {
             if self.payer.pending().number_of(request.key()).is_none() {
                 let answer = match (self.look_up(request.key())?, &obstacle) {
@@ -203,17 +202,15 @@ impl Session {
                 }
             };
             let pending = self.payer.pending().get(number).expect("it is pending");
-            if pending.content() == request.content()
-                || repeats(request.envelope(), pending.envelope())
-            {
-                waiters.push((place, number, pending.clone()));
-                answers.push(Ok(Known::Pending));
-            } else {
+            let fit = Fit::of(request, pending);
+            if fit == Fit::Other {
                 sequence.iter().for_each(Sequence::stop);
-                answers.push(Err(Box::new(Refusal::Conflict)));
+                contested += 1;
             }
+            waiters.push(Waiter { place, number, pending: pending.clone(), fit });
+            answers.push(Ok(Known::Pending));
         }
-        Ok(Ok(Offered { answers, taken, settled: self.waiting.add(waiters, sequence) }))
+        Ok(Ok(Offered { answers, taken, contested, settled: self.waiting.add(waiters, sequence) }))
     }
 
     fn status(&mut self, key: KeyHash) -> Result<Result<Option<Known>, Refusal>, Error> {

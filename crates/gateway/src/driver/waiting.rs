@@ -3,13 +3,18 @@
 use tidelog_chain::{Number, Pending, Request};
 use tokio::sync::oneshot;
 
-use super::messages::Settled;
+use super::messages::{Fit, Settled};
 use super::sequence::Sequence;
 use crate::Error;
 use crate::folder::Folder;
 
 /// A request's place in its group, and what is pending under its key.
-pub type Waiter = (usize, Number, Request);
+pub struct Waiter {
+    pub place: usize,
+    pub number: Number,
+    pub pending: Request,
+    pub fit: Fit,
+}
 
 struct Group {
     open: Vec<Waiter>,
@@ -45,12 +50,14 @@ impl Waiting {
         in_order: bool,
     ) -> Result<(), Error> {
         for group in self.0.iter_mut().filter(|it| !in_order || pending.get(it.first).is_none()) {
-            for (place, _, request) in group.open.extract_if(.., |it| pending.get(it.1).is_none()) {
+            let ended = group.open.extract_if(.., |it| pending.get(it.number).is_none());
+            for Waiter { place, pending: request, fit, .. } in ended {
                 let record = folder.get(request.key())?;
                 let differs = record.is_none_or(|it| request.differs_from(it.content));
                 group.sequence.iter().filter(|_| differs).for_each(Sequence::stop);
                 group.settled.push(Settled {
                     place,
+                    fit,
                     record,
                     other: differs.then(|| request.into()),
                 });
@@ -68,6 +75,33 @@ impl Waiting {
     }
 }
 
+/// A failing disk can lose the keys that groups wait for. A stream whose application is slow to take
+/// its answers has not learned of that yet, and would pay its later keys behind the gap.
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.iter().flat_map(|it| &it.sequence).for_each(Sequence::stop);
+    }
+}
+
 fn lowest(waiters: &[Waiter]) -> Option<Number> {
-    waiters.iter().map(|(_, number, _)| *number).min()
+    waiters.iter().map(|it| it.number).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::Envelope;
+
+    use super::*;
+
+    #[test]
+    fn a_sequence_stops_if_its_keys_are_left_without_an_outcome() {
+        let pending = Request::new(Envelope::payment(b"k/1", ["t"], b"10").unwrap());
+        let (mut waiting, open, answered) =
+            (Waiting::default(), Sequence::default(), Sequence::default());
+        let waiter = Waiter { place: 0, number: 0, pending, fit: Fit::Same };
+        drop(waiting.add(vec![waiter], Some(open.clone())));
+        drop(waiting.add(Vec::new(), Some(answered.clone())));
+        drop(waiting);
+        assert_eq!((open.is_stopped(), answered.is_stopped()), (true, false));
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidelog_client::Client;
 use tidelog_core::{Envelope, Position, Receipt, Thresholds};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 
 use super::error::ImportError;
 use super::keys::{Earlier, Fate, Known, Step};
@@ -18,16 +18,33 @@ pub struct Import {
     pub(super) thresholds: Thresholds,
     /// Is told when a part of the search has ended.
     pub(super) searched: watch::Sender<()>,
+    turns: Arc<Mutex<()>>,
 }
+
+/// Keeps other requests from the keys of strays. A caller holds it until the chain has taken its new keys,
+/// or one key could become both a stray's and a new payment's.
+#[derive(Default)]
+pub struct Turn(Option<OwnedMutexGuard<()>>);
 
 impl Import {
     pub fn new(earlier: Earlier, client: Client, thresholds: Thresholds) -> Self {
-        Self { earlier: Arc::new(earlier), client, thresholds, searched: watch::Sender::new(()) }
+        Self {
+            earlier: Arc::new(earlier),
+            client,
+            thresholds,
+            searched: watch::Sender::new(()),
+            turns: Arc::default(),
+        }
     }
 
     /// Whether the outbox has just this key, which today's rules may not allow.
     pub fn has_key(&self, key: &str) -> bool {
         self.earlier.has_key(key.as_bytes())
+    }
+
+    /// Whether only the log has a payment with this key in the outbox's name.
+    pub fn has_stray(&self, key: &str) -> bool {
+        self.earlier.has_stray(key.as_bytes())
     }
 
     /// Succeeds unless all new keys wait for the search.
@@ -57,8 +74,13 @@ impl Import {
         &self,
         request: &Envelope,
         is_unused: impl Future<Output = Result<bool, Refusal>>,
+        Turn(turn): &mut Turn,
     ) -> Result<Option<Known>, Refusal> {
-        let known = self.after_search(request).await?;
+        let mut known = self.after_search(request).await?;
+        if known.is_none() && turn.is_none() && self.earlier.has_stray(request.key()) {
+            *turn = Some(self.turns.clone().lock_owned().await);
+            known = self.after_search(request).await?;
+        }
         let strays = self.earlier.strays(request);
         if known.is_none() && !strays.is_empty() && is_unused.await? {
             for position in strays {

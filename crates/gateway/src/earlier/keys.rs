@@ -40,8 +40,16 @@ enum Record {
     /// Payments without a settlement, each with its position if the log has it.
     Unsettled(Vec<(Bytes, Option<Position>)>),
     Reached(Step),
-    /// [Strays](Earlier::strays), by the hash of their key and data.
-    Strays(Vec<(u64, Position)>),
+    Strays(Vec<Stray>),
+}
+
+/// A payment in the outbox's name, which the outbox does not know, and which a stranger may have made.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Stray {
+    /// The hashes of its key and of its data.
+    key: u64,
+    data: u64,
+    position: Position,
 }
 
 /// How far the import has come.
@@ -138,7 +146,7 @@ struct Progress {
     step: Option<Step>,
     /// By each of their names, and then by key.
     unsettled: BTreeMap<(u64, Vec<u8>), (Payment, Option<Position>)>,
-    strays: BTreeSet<(u64, Position)>,
+    strays: BTreeSet<Stray>,
 }
 
 impl Progress {
@@ -228,16 +236,21 @@ impl Earlier {
         }
     }
 
-    /// Where a *stray* may answer `request`, earliest first. That is a payment in the outbox's name, which the
-    /// outbox does not know, and which a stranger may have made.
+    /// Whether a [`Stray`] has `key`.
+    pub(super) fn has_stray(&self, key: &[u8]) -> bool {
+        let first = Stray { key: hash(key), ..Stray::default() };
+        self.progress.lock().strays.range(first..).next().is_some_and(|it| it.key == first.key)
+    }
+
+    /// Where a [`Stray`] may answer `request`, earliest first.
     pub(super) fn strays(&self, request: &Envelope) -> Vec<Position> {
         let strays = &self.progress.lock().strays;
         if strays.is_empty() {
             return Vec::new();
         }
-        let name = stray_name(request.key(), &request.data());
-        let named = strays.range((name, Position::default())..).take_while(|it| it.0 == name);
-        named.map(|(_, position)| *position).collect()
+        let (key, data) = (hash(request.key()), hash(&request.data()));
+        let from = strays.range(Stray { key, data, ..Stray::default() }..);
+        from.take_while(|it| (it.key, it.data) == (key, data)).map(|it| it.position).collect()
     }
 
     /// Makes a stray one of the outbox's payments, if it answers `request`. Payees have booked it, whoever made it.
@@ -342,7 +355,8 @@ impl Earlier {
                 None if lacks_keys == Lacks::Perhaps => {
                     let keys =
                         [Some(payment.key().into()), alias(payment.key())].into_iter().flatten();
-                    let strays = keys.map(|key| (stray_name(&key, &payment.data()), position));
+                    let data = hash(&payment.data());
+                    let strays = keys.map(|key| Stray { key: hash(&key), data, position });
                     return Ok(self.add(Record::Strays(strays.collect()))?);
                 }
                 None => lacks_keys == Lacks::Yes,
@@ -441,10 +455,6 @@ fn list(
 
 fn hash(key: &[u8]) -> u64 {
     u64::from_be_bytes(*Digest::of(key).0.first_chunk().expect("a digest is longer"))
-}
-
-fn stray_name(key: &[u8], data: &[u8]) -> u64 {
-    hash(&[&Digest::of(data).0, key].concat())
 }
 
 fn has_key(payment: &Payment, key: &[u8]) -> bool {

@@ -18,6 +18,6 @@ mod seals;
 mod search;
 mod settlement;
 
-pub use self::answers::Import;
+pub use self::answers::{Import, Turn};
 pub use self::error::ImportError;
 pub use self::keys::{Earlier, Fate, Known};

@@ -42,7 +42,7 @@ impl MirrorKey {
 
 /// Reads a TOML file of secrets, unless its mode is too open.
 pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let restore = "restore it from the backup of this node's keys";
+    let restore = "restore it from the backup of your keys";
     let unreadable = |error| FileError::new(path, format!("cannot read it: {error}"), restore);
     let mode = path.metadata().map_err(unreadable)?.permissions().mode() & 0o777;
     if mode & FORBIDDEN_MODES != 0 {

@@ -37,6 +37,28 @@ impl Load {
         Self { stop, thread: Some(thread) }
     }
 
+    /// Pays as an earlier release did, before the cut-over.
+    pub fn start_unsigned(cluster: &Cluster) -> Self {
+        let stop = Arc::new(AtomicBool::new(false));
+        let (stopped, clients) = (stop.clone(), [1, 2].map(|it| client(cluster, it)));
+        let thread = std::thread::spawn(move || {
+            block_on(async {
+                let [one, other] = clients.map(|client| client());
+                let (mut head, mut earlier) = (Slot(0), Vec::new());
+                for round in (0..MOST_ROUNDS).take_while(|_| !stopped.load(Ordering::Relaxed)) {
+                    let group = unsigned_group(round, head);
+                    // A copy comes some slots after the original, and so often after a restart.
+                    earlier.push(group[..10].to_vec());
+                    head = save(&one, group).await;
+                    if earlier.len() > 10 {
+                        save(&other, earlier.swap_remove(rand::random_range(0..10))).await;
+                    }
+                }
+            });
+        });
+        Self { stop, thread: Some(thread) }
+    }
+
     pub fn finish(mut self) {
         self.stop.store(true, Ordering::Relaxed);
         self.thread.take().unwrap().join().unwrap();
@@ -69,25 +91,15 @@ fn envelope(round: u32, index: u32) -> Bytes {
     envelope.unwrap().bytes().clone()
 }
 
-/// Fills some slots as an earlier release did: with unsigned payments, late ones, and copies some slots after.
-pub fn write_history(cluster: &Cluster) {
-    block_on(async {
-        let [one, other] = [1, 2].map(|node| client(cluster, node)());
-        let (mut head, mut earlier) = (Slot(0), Vec::new());
-        for round in 0..40 {
-            let group = Vec::from_iter((0..50).map(|index| {
-                let late = Validity { expiry: head, lifetime: 1 };
-                let validity = if index % 5 == 0 { late } else { Validity::after(head, 1000) };
-                let payment = Payment::new(validity, &key(round, index), any_topics(), &any_data());
-                payment.unwrap().bytes().clone()
-            }));
-            earlier.push(group[..10].to_vec());
-            head = save(&one, group).await;
-            if earlier.len() > 10 {
-                save(&other, earlier.swap_remove(rand::random_range(0..10))).await;
-            }
-        }
-    });
+/// Unsigned payments that live long, and some that have expired.
+fn unsigned_group(round: u32, head: Slot) -> Vec<Bytes> {
+    let payment = |index| {
+        let late = Validity { expiry: head, lifetime: 1 };
+        let validity = if index % 5 == 0 { late } else { Validity::after(head, 1000) };
+        let payment = Payment::new(validity, &key(round, index), any_topics(), &any_data());
+        payment.unwrap().bytes().clone()
+    };
+    (0..50).map(payment).collect()
 }
 
 /// Returns the highest slot of them.

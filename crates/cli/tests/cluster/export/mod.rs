@@ -16,7 +16,7 @@ use tidelog_core::{Payment, Slot, Validity};
 
 use crate::harness::{Cluster, Process, until};
 use crate::signing::{before_the_cut_over, block_on};
-use load::{Load, ROWS, client, expected, save, write_history};
+use load::{Load, ROWS, client, expected, save};
 use postgres::Postgres;
 
 /// An exporter in the background. Unless it is made [`with`](Self::with) other arguments, it follows.
@@ -90,39 +90,40 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
              FOR EACH ROW EXECUTE FUNCTION dawdle();
          CHECKPOINT",
     );
-    write_history(&cluster);
-    let load = Load::start(&cluster);
     let roles: [(&str, &[&str]); 3] = [
         ("tidelog", &[]),
         ("tidelog", &["--node", "3"]),
         ("alice", &["--table", "alice", "--topic", "alice", "--from", "20", "--unsigned"]),
     ];
     let mut exporters = roles.map(|(_, args)| Exporter::start(&cluster, &postgres, args));
-    for round in 0..40 {
-        let victim = round % 4;
-        let table = roles[victim % 3].0;
-        exporters[victim % 3].until_beyond(
-            &postgres,
-            table,
-            postgres.next_slot(table).unwrap_or(0),
-        );
-        std::thread::sleep(Duration::from_millis(rand::random_range(0..200)));
-        if let Some(exporter) = exporters.get_mut(victim) {
-            exporter.assert_running();
-            exporter.process.signal(Signal::KILL);
-            *exporter = Exporter::start(&cluster, &postgres, roles[victim].1);
-        } else {
-            postgres.kill();
-            postgres.start();
+    for start in [Load::start_unsigned, Load::start] {
+        let load = start(&cluster);
+        for round in 0..40 {
+            let victim = round % 4;
+            let table = roles[victim % 3].0;
+            exporters[victim % 3].until_beyond(
+                &postgres,
+                table,
+                postgres.next_slot(table).unwrap_or(0),
+            );
+            std::thread::sleep(Duration::from_millis(rand::random_range(0..200)));
+            if let Some(exporter) = exporters.get_mut(victim) {
+                exporter.assert_running();
+                exporter.process.signal(Signal::KILL);
+                *exporter = Exporter::start(&cluster, &postgres, roles[victim].1);
+            } else {
+                postgres.kill();
+                postgres.start();
+            }
+            // The exporters read from validator 3, and from 0 unless that fails.
+            if round % 5 == 4 {
+                let node = [0, 3][round % 2];
+                cluster.kill(node);
+                cluster.start(node);
+            }
         }
-        // The exporters read from validator 3, and from 0 unless that fails.
-        if round % 5 == 4 {
-            let node = [0, 3][round % 2];
-            cluster.kill(node);
-            cluster.start(node);
-        }
+        load.finish();
     }
-    load.finish();
 
     let (all, alice) = (expected(&cluster, 0, None), expected(&cluster, 20, Some("alice")));
     println!(

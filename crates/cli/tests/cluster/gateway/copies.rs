@@ -68,6 +68,31 @@ async fn a_backup_that_is_given_a_key_before_it_can_read_the_log_does_not_pay_it
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_counts_is_not_refused_for_another_that_is_only_pending() {
+    let mut cluster = with_a_copy().await;
+    let (gateway, app) = start(&cluster, &[]);
+    let others = [("data", "?topic=bob", "11"), ("topics", "?topic=bob&topic=carol", "10")];
+    let paid = join_all(others.map(|(key, ..)| app.pay(key, "?topic=bob", "10"))).await;
+    drop(gateway);
+    (0..4).for_each(|node| cluster.kill(node));
+
+    let (_backup, app) = start_in(&cluster, "copy", 0, &[]);
+    for (key, topics, data) in others {
+        tokio::spawn(send(app.post(key, topics, data)));
+        assert_eq!(app.state(key).await["state"], "pending");
+    }
+    let retries = others.map(|(key, ..)| tokio::spawn(insist(app.post(key, "?topic=bob", "10"))));
+    app.until_counted("conflict", 1).await;
+    app.until_counted("recognised", 1).await;
+    cluster.start_all();
+    for (retry, paid) in retries.into_iter().zip(paid) {
+        let (status, answer) = retry.await.unwrap();
+        assert_eq!(status, 200, "{answer}");
+        assert_eq!(position(&answer), position(&paid));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_copies_that_get_the_same_keys_at_once_give_the_same_positions() {
     let cluster = with_a_copy().await;
     let (_original, original) = start(&cluster, &[]);

@@ -149,6 +149,17 @@ impl App {
         answer
     }
 
+    /// Waits until it has counted so many payments under `outcome`, which it does before it answers them.
+    pub async fn until_counted(&self, outcome: &str, count: usize) {
+        let line = format!("payments_total{{outcome=\"{outcome}\"}} {count}\n");
+        let counted = async {
+            while !insist(self.get("/metrics")).await.1.as_str().unwrap().contains(&line) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, counted).await.expect(&line);
+    }
+
     /// The state of `key`, once it is known.
     pub async fn state(&self, key: &str) -> Value {
         let start = Instant::now();

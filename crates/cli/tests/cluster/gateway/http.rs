@@ -42,8 +42,10 @@ async fn a_retry_may_name_fewer_topics_while_its_key_is_pending_and_once_it_is_s
     let (mut cluster, _gateway, app) = start_alone(&[]).await;
     tokio::spawn(send(app.post("k", "?topic=alice&topic=bob", "10")));
     app.state("k").await;
-    assert_eq!(send(app.post("k", "?topic=carol", "10")).await.0, 422);
+    let other = tokio::spawn(insist(app.post("k", "?topic=carol", "10")));
+    app.until_counted("conflict", 1).await;
     let (early, ()) = tokio::join!(app.pay("k", "?topic=bob", "10"), async { cluster.start_all() });
+    assert_eq!(other.await.unwrap().0, 422);
     assert_eq!(app.pay("k", "", "10").await, early);
     assert_eq!(proven(&committee(&cluster), &early).topics().count(), 2);
 }
@@ -144,14 +146,16 @@ async fn with_no_validator_payments_stay_pending_up_to_a_limit_and_are_saved_lat
         assert_eq!(app.state(key).await, json!({"state": "pending"}));
     }
     assert_eq!(send(app.post("3", "", "x")).await.0, 429);
-    assert_eq!(send(app.post("1", "", "x")).await.0, 422);
 
     drop(gateway);
     let (_gateway, app) = start(&cluster, &flags);
     assert_eq!(send(app.get("/readyz")).await.0, 503);
     assert_eq!(send(app.get("/v1/log?current=true")).await.0, 503);
     assert_eq!(app.state("2").await, json!({"state": "pending"}));
+    let other = tokio::spawn(insist(app.post("2", "", "x")));
+    app.until_counted("conflict", 1).await;
     cluster.start_all();
+    assert_eq!(other.await.unwrap().0, 422);
     // Nobody asks for the first again.
     app.pay("2", "", &data).await;
     app.pay("3", "", "x").await;
