@@ -141,7 +141,7 @@ fn endpoint(url: &str) -> Checked {
     Ok(())
 }
 
-fn timers(Tuning { batch_interval_ms, block_interval_ms, view_timeout_ms }: Tuning) -> Checked {
+fn timers(Tuning { batch_interval_ms, block_interval_ms, view_timeout_ms, .. }: Tuning) -> Checked {
     let timers = [
         ("batch_interval_ms", batch_interval_ms),
         ("block_interval_ms", block_interval_ms),

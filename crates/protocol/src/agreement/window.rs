@@ -272,7 +272,12 @@ impl Agreement {
 
     /// Whether waiting to propose would gain nothing: others have proposed, or a lock dictates the cut.
     pub fn is_pressing(&self, number: BlockNumber) -> bool {
-        self.instances.get(&number).is_some_and(|it| it.has_voted() || it.dictated().is_some())
+        self.instances.get(&number).is_some_and(Instance::has_voted) || self.is_dictated(number)
+    }
+
+    /// Whether a lock dictates the cut of the instance's current view.
+    pub fn is_dictated(&self, number: BlockNumber) -> bool {
+        self.instances.get(&number).is_some_and(|it| it.dictated().is_some())
     }
 
     /// Whether a proposal of this validator's that is still current reaches as far as `tip`.

@@ -372,6 +372,7 @@ impl Ordering for Orderer {
         cx.env.now = now;
         match input {
             Input::Message { from, message } if from != cx.me() && cx.env.listens_to(from) => {
+                self.policy.on_heard(&cx.env, from);
                 match message.fits(cx.thresholds()) {
                     true => self.receive(from, message),
                     false => cx.env.ignore(from, "a malformed message"),

@@ -44,7 +44,7 @@ impl Views<'_> {
         let certified: Vec<Tip> = lanes.claimed().copied().collect();
         let open = |instance| {
             let (view, leaders) = (agreement.view(cx, instance).0, agreement.leaders()[&instance]);
-            OpenView { instance, view, leaders }
+            OpenView { instance, view, leaders, is_dictated: agreement.is_dictated(instance) }
         };
         let views: Vec<_> = agreement.undecided().into_iter().map(open).collect();
         let leaders = agreement.leaders().values().flatten().copied().collect();

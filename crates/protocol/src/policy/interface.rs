@@ -19,11 +19,12 @@ use super::offers::{Offers, PlannedOffer, Votes};
 use super::proof_sources::ProofSources;
 use super::tuning::{Tuning, duration};
 use super::turns::Turns;
+use super::unfit::{OpenView, Unfit};
 use super::unordered::Unordered;
 use super::view_timer::ViewTimer;
 use crate::carry::StreamId;
 use crate::env::Env;
-use crate::wire::{Complaint, ComplaintReport, Decision, Leaders, RoundTrips};
+use crate::wire::{Complaint, ComplaintReport, Decision, RoundTrips};
 
 pub(crate) struct Policy {
     links: Links,
@@ -53,18 +54,10 @@ pub(crate) enum Turn {
     Carried(StreamId),
 }
 
-/// The view that an undecided instance is in.
-#[derive(Clone, Copy)]
-pub(crate) struct OpenView {
-    pub instance: BlockNumber,
-    pub view: View,
-    pub leaders: Leaders,
-}
-
 impl Policy {
     pub fn new(env: &Env, tuning: Tuning) -> Self {
         Self {
-            links: Links::new(env),
+            links: Links::new(env).with_roll_calls(tuning.roll_calls.unwrap_or(true)),
             batch_timer: BatchTimer::new(env, duration(tuning.batch_interval_ms)),
             batch_limit: BatchLimit::default(),
             turns: Turns::default(),
@@ -120,6 +113,11 @@ impl Policy {
         fit_to_lead: bool,
     ) -> Option<(u64, RoundTrips)> {
         self.links.ping(env, busy, fit_to_lead)
+    }
+
+    /// Any message has come from a peer.
+    pub fn on_heard(&mut self, env: &Env, from: ValidatorId) {
+        self.links.on_heard(env, from);
     }
 
     pub fn on_report(&mut self, from: ValidatorId, report: RoundTrips) {
@@ -312,7 +310,16 @@ impl Policy {
                 self.early_tips.on_withdrawn(env);
             }
         }
-        self.skip_unfit_leaders(env, views);
+        let awaited = views.first().filter(|it| env.rules.has_leader(it.view));
+        let awaited = awaited.map(|it| it.leaders[it.view.0 as usize]);
+        self.links.wait_for(env, awaited.filter(|_| !certified.is_empty()));
+        if let Some(leader) = awaited.filter(|it| self.links.has_gone_silent(env, *it)) {
+            self.leader_election.on_silent(env, leader);
+        }
+        let unfit = Unfit { env, links: &self.links, election: &self.leader_election };
+        unfit.skip(&mut self.complaints, views);
+        let is_fit = |view: &usize| views.first().is_none_or(|it| !unfit.leads(it, *view));
+        let last_fit = (1..env.rules.leader_views.into()).rfind(is_fit);
         let next = views.first().filter(|it| !env.rules.has_leader(it.view));
         self.view_timer.on_asynchronous_view(env, next.map(|it| (it.instance, it.view)));
         self.unordered.on_certified(env, certified);
@@ -323,8 +330,6 @@ impl Policy {
         let expired = self.view_timer.expired_views(env, timeout, due, passed_over);
         // The last fit leader keeps the time of those after it, and is left only by refusing. If the
         // network is what is slow, what follows it is slower still, and a complaint would last.
-        let is_fit = |view: &usize| views.first().is_none_or(|it| !self.is_unfit(env, it, *view));
-        let last_fit = (1..env.rules.leader_views.into()).rfind(is_fit);
         let expired = expired.min(last_fit.unwrap_or(1));
         // The cuts of the W open instances may be locked already, and they name the next W leaders.
         let last = head.plus(2 * env.window());
@@ -334,31 +339,6 @@ impl Policy {
             true => Complaint::of_all(last),
             false => self.complaints.upheld(env),
         }
-    }
-
-    /// Complains at once of the views whose leaders are not worth waiting for.
-    fn skip_unfit_leaders(&mut self, env: &Env, views: &[OpenView]) {
-        for view in 0..env.rules.leader_views.into() {
-            // A complaint covers all earlier instances, so it must stop at the first fit leader.
-            let is_left = |it: &OpenView| it.view.0 as usize > view;
-            let over = views.iter().take_while(|it| is_left(it) || self.is_unfit(env, it, view));
-            // Most instances never come to their later views.
-            let is_reached = |it: &&OpenView| match view.checked_sub(it.view.0 as usize) {
-                Some(1..) => self.complaints.covers(env, view - 1, it.instance),
-                ahead => ahead.is_some(),
-            };
-            if let Some(last) = over.filter(is_reached).last() {
-                self.complaints.make(env, view, last.instance);
-            }
-        }
-    }
-
-    fn is_unfit(&self, env: &Env, open: &OpenView, view: usize) -> bool {
-        let leader = open.leaders[view];
-        // The rotation may come round to a leader that has failed before it is known to be silent.
-        (view > 0 && self.leader_election.is_banned(env, leader))
-            || self.links.has_gone_silent(env, leader)
-            || self.links.is_too_thin_to_lead(leader)
     }
 
     pub fn on_complaint(&mut self, env: &Env, from: ValidatorId, report: ComplaintReport) {

@@ -5,7 +5,8 @@
 //!
 //! Liars may really be best placed, or report each other so. Trying them one after the other would
 //! cost a timeout each. So after any failure a proposer keeps the lead for a while if it is placed
-//! no worse than is usual, and the leader that failed is passed over for ever longer.
+//! no worse than is usual, and the leader that failed is passed over for ever longer. Only a
+//! silence after a calm time is excused, since any machine may stall for a moment.
 //!
 //! Liars seem best above all when they withhold their votes from an honest leader. So a leader hands
 //! over only to a validator that is in the commit certificate of its own last block.
@@ -16,7 +17,7 @@ use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet};
 
 use super::ban::Ban;
 use super::links::Links;
-use super::parameters::ordering::views::{MARGIN, MEMORY};
+use super::parameters::ordering::views::{CALM, MARGIN, MEMORY};
 use crate::env::Env;
 use crate::wire::QuorumCertificate;
 
@@ -24,13 +25,18 @@ pub(super) struct LeaderElection {
     bans: Vec<Ban>,
     /// The newest instance whose first leader has failed, and when that was seen.
     failure: Option<(BlockNumber, Duration)>,
+    /// The last leader that was found silent, and when.
+    silent: Option<(ValidatorId, Duration)>,
+    /// Until when no better leader is looked for.
+    wary_until: Duration,
     /// The newest of the last W blocks that this validator proposed, and whose votes decided it.
     voters: Option<(BlockNumber, ValidatorSet)>,
 }
 
 impl LeaderElection {
     pub fn new(env: &Env) -> Self {
-        Self { bans: vec![Default::default(); env.thresholds.n], failure: None, voters: None }
+        let bans = vec![Default::default(); env.thresholds.n];
+        Self { bans, failure: None, silent: None, wary_until: Duration::ZERO, voters: None }
     }
 
     /// Takes the commit certificate of a new head.
@@ -42,13 +48,22 @@ impl LeaderElection {
         }
     }
 
+    pub fn on_silent(&mut self, env: &Env, leader: ValidatorId) {
+        self.silent = Some((leader, env.now));
+    }
+
     /// A quorum has left the first view of `instance`, which `leader` led. One complaint ends the
     /// first views of 2W instances, and the leaders of all but the lowest have not been tried.
     pub fn on_failure(&mut self, env: &Env, instance: BlockNumber, leader: ValidatorId) {
         if self.failure.is_some_and(|(last, _)| instance < last.plus(2 * env.window())) {
             return;
         }
-        self.failure = Some((instance, env.now));
+        let before = self.failure.replace((instance, env.now));
+        let was_silent = self.silent.is_some_and(|(id, at)| id == leader && env.now < at + MEMORY);
+        if was_silent && before.is_none_or(|(_, at)| env.now >= at + CALM) {
+            return tracing::info!(%leader, "replacing a leader: it fell silent");
+        }
+        self.wary_until = env.now + MEMORY / 2;
         if let Some(length) = self.bans[leader.index()].impose(env) {
             tracing::info!(%leader, "passing over a leader for {} s: its view failed", length.as_secs());
         }
@@ -75,8 +90,7 @@ impl LeaderElection {
         let candidates: Vec<_> =
             eligible.filter_map(|id| Some((id, links.round_trip_as_leader(env, id)?))).collect();
         let best = candidates.iter().map(|it| it.1).min().unwrap_or_default();
-        let after_failure = self.failure.is_some_and(|(_, at)| env.now < at + MEMORY / 2);
-        let is_wary = after_failure || self.voters.is_none();
+        let is_wary = env.now < self.wary_until || self.voters.is_none();
         let enough = if is_wary { best.max(links.usual_quorum_round_trip()) } else { best };
         let within = |share: u32| {
             let limit = enough + (enough / 8 + MARGIN) / share;
@@ -108,5 +122,19 @@ mod tests {
         assert!(!is_banned_after(8, MEMORY), "the same complaint has ended that view");
         assert!(is_banned_after(9, MEMORY) && is_banned_after(9, MEMORY * 4));
         assert!(!is_banned_after(9, MEMORY * 5));
+    }
+
+    #[test]
+    fn a_silence_is_excused_only_after_a_calm_time() {
+        let mut env =
+            Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
+        let mut election = LeaderElection::new(&env);
+        let banned = [(1, CALM), (2, CALM / 2), (3, CALM)].map(|(leader, calm)| {
+            env.now += calm;
+            election.on_silent(&env, ValidatorId(leader));
+            election.on_failure(&env, BlockNumber(100 * u64::from(leader)), ValidatorId(leader));
+            election.is_banned(&env, ValidatorId(leader))
+        });
+        assert_eq!(banned, [false, true, false]);
     }
 }

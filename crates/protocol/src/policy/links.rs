@@ -11,6 +11,7 @@ use rand::RngExt;
 use tidelog_core::ValidatorId;
 
 use super::parameters::ordering::links::*;
+use super::roll_call::RollCall;
 use crate::env::Env;
 use crate::wire::RoundTrips;
 
@@ -24,6 +25,7 @@ pub(super) struct Links {
     leader_send_time: Duration,
     next_ping: Duration,
     busy_until: Duration,
+    roll_call: Option<RollCall>,
 }
 
 #[derive(Clone, Default)]
@@ -61,7 +63,12 @@ impl Links {
             leader_send_time: Duration::ZERO,
             next_ping: env.now,
             busy_until: env.now + PING_WHILE_IDLE,
+            roll_call: Some(RollCall::new(env)),
         }
+    }
+
+    pub fn with_roll_calls(self, are_on: bool) -> Self {
+        Self { roll_call: self.roll_call.filter(|_| are_on), ..self }
     }
 
     /// How long it takes this validator to hear back from a quorum, queues included.
@@ -77,7 +84,7 @@ impl Links {
     /// The quorum round trip of a validator if it were the leader, unless it is unfit for that. A
     /// thin link has short round trips only while it is empty, and a leader's messages would fill it.
     pub fn round_trip_as_leader(&self, env: &Env, id: ValidatorId) -> Option<Duration> {
-        let link = Some(&self.links[id.index()]).filter(|link| link.answers(env.now))?;
+        let link = Some(&self.links[id.index()]).filter(|_| self.is_present(env, id))?;
         let to_quorum = if id == env.me { self.quorum_round_trip } else { link.to_quorum? };
         Some(to_quorum + link.report.get(id)?)
     }
@@ -110,8 +117,32 @@ impl Links {
 
     /// Whether `peer` has stopped answering while a quorum has not, which puts the fault at its end.
     pub fn has_gone_silent(&self, env: &Env, peer: ValidatorId) -> bool {
-        !self.answers(peer, env.now)
+        !self.is_present(env, peer)
             && self.links.iter().filter(|link| link.answers(env.now)).count() >= env.thresholds.q
+    }
+
+    /// Whether `peer` answers pings, and has missed no roll call.
+    fn is_present(&self, env: &Env, peer: ValidatorId) -> bool {
+        let link = &self.links[peer.index()];
+        let called = self.roll_call.as_ref().zip(link.round_trip);
+        link.answers(env.now) && !called.is_some_and(|(it, time)| it.is_absent(env, peer, time))
+    }
+
+    /// Takes the leader that the next block waits for, and calls the roll if that is quiet.
+    pub fn wait_for(&mut self, env: &mut Env, leader: Option<ValidatorId>) {
+        let Some(roll_call) = &mut self.roll_call else { return };
+        let awaited = leader.filter(|it| *it != env.me).map(|it| (it, &self.links[it.index()]));
+        if roll_call.is_due(env, awaited.map(|(id, it)| (id, it.to_quorum.unwrap_or_default()))) {
+            self.next_ping = env.now;
+        }
+        if let Some(deadline) = awaited.and_then(|(id, it)| roll_call.deadline(id, it.round_trip?))
+        {
+            env.reached(deadline);
+        }
+    }
+
+    pub fn on_heard(&mut self, env: &Env, from: ValidatorId) {
+        self.roll_call.iter_mut().for_each(|it| it.on_heard(env, from));
     }
 
     pub fn on_report(&mut self, from: ValidatorId, report: RoundTrips) {
@@ -129,6 +160,7 @@ impl Links {
             None => sample,
         });
         link.unanswered_since = None;
+        self.roll_call.iter_mut().for_each(|it| it.on_pong(from, sent));
         if let Some(round_trip) = nth(self.measured(env), env.thresholds.q) {
             self.quorum_round_trip = round_trip;
         }
@@ -157,6 +189,7 @@ impl Links {
         self.weigh_reports(env);
         self.pings.retain(|(_, sent)| env.now < *sent + LONGEST_DELAY);
         self.pings.push_back((nonce, env.now));
+        self.roll_call.iter_mut().for_each(|it| it.on_ping(env));
         for peer in env.thresholds.validators().filter(|peer| *peer != env.me) {
             self.links[peer.index()].unanswered_since.get_or_insert(env.now);
         }

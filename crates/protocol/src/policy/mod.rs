@@ -15,6 +15,7 @@
 //! | `turns` | whose batch that is |
 //! | `offers`, `peer_selection` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
+//! | `roll_call`, `unfit` | which leaders not to wait for at all |
 //! | `leader_election`, `ban` | whom to name as leader |
 //! | `early_tips` | which batches a leader proposes without a certificate |
 //! | `ack_schedule` | whom to send an order ack, and when |
@@ -37,12 +38,15 @@ pub(crate) mod parameters;
 mod peer_selection;
 mod proof_sources;
 pub(crate) mod retrieval;
+mod roll_call;
 mod tuning;
 mod turns;
+mod unfit;
 mod unordered;
 mod view_timer;
 
 pub(crate) use catch_up::Lag;
-pub(crate) use interface::{OpenView, Policy, Turn};
+pub(crate) use interface::{Policy, Turn};
 pub(crate) use offers::Votes;
 pub use tuning::Tuning;
+pub(crate) use unfit::OpenView;

@@ -17,6 +17,9 @@ pub struct Tuning {
     /// How long it waits for a leader before it leaves the view.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub view_timeout_ms: Option<u32>,
+    /// Whether it calls the roll when a leader is quiet. It does unless this is `false`, which is for comparisons.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub roll_calls: Option<bool>,
 }
 
 pub(super) fn duration(milliseconds: Option<u32>) -> Option<Duration> {

@@ -35,6 +35,15 @@ fn link(answers: &Answers) -> impl Iterator<Item = &LinkMessage> {
     answers.sent().filter_map(|it| find!([&it.message], Message::Link(it) => it))
 }
 
+/// Waits for its next ping, and returns the nonce.
+fn next_ping(solo: &mut Solo) -> u64 {
+    loop {
+        if let Some(nonce) = find!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(it, _) => *it) {
+            return nonce;
+        }
+    }
+}
+
 /// The last instances of its newest complaint.
 fn complaint(answers: &Answers) -> Option<[u64; 3]> {
     let complaints = link(answers).filter_map(|it| find!([it], LinkMessage::Complaint(it) => it));
@@ -280,15 +289,12 @@ fn named_after(proposer: u16, voters: [u16; 3], reports: [[u64; 4]; 3]) -> u16 {
         QuorumCertificate { ballot, votes: votes(&voters, Statement::Commit(ballot)) };
     solo.tell(1, LedgerMessage::Decided(Box::new(decision), Vec::new()));
     for _ in 0..8 {
-        let mut nonce = None;
-        while nonce.is_none() {
-            nonce = find!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(it, _) => *it);
-        }
+        let nonce = next_ping(&mut solo);
         solo.wait(2 * MOMENT);
         for (from, report) in OTHERS.into_iter().zip(reports) {
             let report = RoundTrips::from_iter(report.map(|ms| Some(Duration::from_millis(ms))));
             solo.send(from, LinkMessage::Ping(0, report));
-            solo.send(from, LinkMessage::Pong { nonce: nonce.unwrap() });
+            solo.send(from, LinkMessage::Pong { nonce });
         }
     }
     let answers = solo.announce(1, certificate(opening(1, 1)));
@@ -319,4 +325,34 @@ fn a_pong_without_the_nonce_measures_nothing() {
     OTHERS.into_iter().for_each(|id| solo.send(id, LinkMessage::Pong { nonce: u64::MAX }));
     let report = find!(link(&solo.wait(3 * MOMENT)), LinkMessage::Ping(_, it) => it.clone());
     assert_eq!(report.unwrap().get(ValidatorId(1)), None);
+}
+
+/// Waits for its next ping, and has `peers` answer it.
+fn answer_ping(solo: &mut Solo, peers: &[u16]) {
+    let nonce = next_ping(solo);
+    peers.iter().for_each(|from| solo.send(*from, LinkMessage::Pong { nonce }));
+}
+
+/// Without a quorum's answers, the fault may be at this end.
+#[test]
+fn a_leader_that_misses_a_roll_call_is_complained_of_if_a_quorum_has_answered() {
+    for (answering, complains) in [(&[2, 3][..], true), (&[2], false), (&OTHERS, false)] {
+        let mut solo = follower();
+        answer_ping(&mut solo, &OTHERS);
+        show_certificates(&mut solo, &[2]);
+        answer_ping(&mut solo, answering);
+        assert_eq!(complaint(&solo.wait(2 * MOMENT)), None);
+        assert_eq!(complaint(&solo.wait(MOMENT)).is_some(), complains, "{answering:?}");
+    }
+}
+
+#[test]
+fn any_message_answers_a_roll_call() {
+    let mut solo = follower();
+    answer_ping(&mut solo, &OTHERS);
+    show_certificates(&mut solo, &[2]);
+    answer_ping(&mut solo, &[2, 3]);
+    solo.wait(2 * MOMENT);
+    solo.propose_in(5, 1, &cut(1));
+    assert_eq!(complaint(&solo.wait(2 * MOMENT)), None);
 }

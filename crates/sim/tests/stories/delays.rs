@@ -180,6 +180,16 @@ fn dead_leaders_in_a_row_cost_no_timeout_each() {
     assert!(delays[delays.len() - 1] < TIMEOUT, "{delays:?}");
 }
 
+/// The view timer alone would let a certificate wait for 1½ timeouts before anybody complains.
+#[test]
+fn the_loss_of_the_leaders_region_delays_no_certificate_by_two_seconds() {
+    let (mut cluster, dead) = (on_four_continents(&[]), [0, 4, 8, 12]);
+    delays(&mut cluster, &all_but(&dead), 3 * SECOND);
+    dead.iter().for_each(|id| _ = cluster.kill(*id));
+    let delays = delays(&mut cluster, &all_but(&dead), 5 * SECOND);
+    assert!(delays[delays.len() - 1] < 2 * SECOND, "{:?}", delays.last());
+}
+
 #[test]
 fn ten_seconds_after_a_fault_certificates_wait_as_long_as_before_it() {
     const BEST_PLACED: [u16; 4] = [0, 4, 8, 12];

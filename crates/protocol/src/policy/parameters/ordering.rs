@@ -17,6 +17,11 @@ pub mod links {
     pub const PING_WHILE_IDLE: Duration = ms(10_000);
     /// A peer whose pong is this much later than two round trips is not counted on.
     pub const SILENT: Duration = ms(800);
+    /// The roll is called when a leader has been quiet for this long. The answer may be as much later
+    /// than a round trip.
+    pub const QUIET: Duration = ms(150);
+    /// Nobody misses a roll call who has been heard from within this time.
+    pub const ABSENT: Duration = ms(400);
     /// About what a leader sends each peer for one block, with the certificates that it is asked
     /// for.
     pub const LEADER_BYTES: f64 = 4000.0;
@@ -119,6 +124,8 @@ pub mod views {
     /// How long a failed leader is first passed over, and a slow asynchronous view remembered. For
     /// half as long after a failure, no better leader is looked for.
     pub const MEMORY: Duration = ms(10_000);
+    /// A leader's silence is excused if no leader has failed for this long.
+    pub const CALM: Duration = ms(30_000);
     /// Each further ban is four times as long, up to this.
     pub const LONGEST_BAN: Duration = ms(640_000);
     /// A certificate or a quorum of votes that takes longer than this is never prompt.

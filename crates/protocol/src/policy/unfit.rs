@@ -1,0 +1,60 @@
+//! Which leaders are not worth waiting for (rule V2).
+
+use tidelog_core::{BlockNumber, View};
+
+use super::complaints::Complaints;
+use super::leader_election::LeaderElection;
+use super::links::Links;
+use crate::env::Env;
+use crate::wire::Leaders;
+
+/// The view that an undecided instance is in.
+#[derive(Clone, Copy)]
+pub(crate) struct OpenView {
+    pub instance: BlockNumber,
+    pub view: View,
+    pub leaders: Leaders,
+    /// Whether a lock from an earlier view dictates its cut.
+    pub is_dictated: bool,
+}
+
+/// What is known against leaders.
+pub(super) struct Unfit<'a> {
+    pub env: &'a Env,
+    pub links: &'a Links,
+    pub election: &'a LeaderElection,
+}
+
+impl Unfit<'_> {
+    pub fn leads(&self, open: &OpenView, view: usize) -> bool {
+        let leader = open.leaders[view];
+        // The rotation may come round to a leader that has failed before it is known to be silent.
+        (view > 0 && self.election.is_banned(self.env, leader))
+            || self.links.has_gone_silent(self.env, leader)
+            || self.links.is_too_thin_to_lead(leader)
+    }
+
+    /// Complains at once of the views that such leaders have.
+    pub fn skip(&self, complaints: &mut Complaints, views: &[OpenView]) {
+        let env = self.env;
+        for view in 0..env.rules.leader_views.into() {
+            // A complaint covers all earlier instances, so it must stop at the first fit leader.
+            let is_left = |it: &OpenView| it.view.0 as usize > view;
+            let over = views.iter().take_while(|it| is_left(it) || self.leads(it, view));
+            // Most instances never come to their later views.
+            let is_reached = |it: &&OpenView| match view.checked_sub(it.view.0 as usize) {
+                Some(1..) => complaints.covers(env, view - 1, it.instance),
+                ahead => ahead.is_some(),
+            };
+            if let Some(last) = over.filter(is_reached).last() {
+                complaints.make(env, view, last.instance);
+            }
+        }
+        // A cut that such a leader has locked most likely names it again. The complaint of that view
+        // is then upheld before its instance opens.
+        let over = views.iter().take_while(|it| self.leads(it, 0));
+        if let Some(last) = over.filter(|it| it.is_dictated && it.view == View(1)).last() {
+            complaints.make(env, 0, last.instance.plus(env.window()));
+        }
+    }
+}
