@@ -24,13 +24,13 @@ const CONTROL_BYTES_A_BATCH: u64 = 1000;
 const CERTIFICATE_BYTES: u64 = 320;
 /// What any f peers together may send for agreement and pacing. Blocks are rarer in a larger cluster,
 /// but a leader's proposals are longer, so no peer's share is below the second figure.
-const LIARS_AGREEMENT_BYTES_PER_S: u64 = 1_250_000;
-const LEAST_AGREEMENT_BYTES_PER_S: u64 = 88_000;
+const LIARS_AGREEMENT_BYTES_PER_S: u64 = 1_600_000;
+const LEAST_AGREEMENT_BYTES_PER_S: u64 = 92_000;
 /// What any f peers together may send on their bulk connections without credit. An honest one sends
 /// only requests and acks in that way.
 const LIARS_BULK_BYTES_PER_S: u64 = 2_000_000;
 /// What pacing, and requests for a feed or the acks in one, may take on a mirror's control connection.
-const SEATLESS_BYTES_PER_S: u64 = 88_000;
+const SEATLESS_BYTES_PER_S: u64 = 92_000;
 
 /// Opens the peer port and starts dialing, on the current runtime.
 pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {

@@ -44,6 +44,8 @@ struct Arguments {
     block_interval_ms: Option<u32>,
     #[arg(long)]
     roll_calls: Option<bool>,
+    #[arg(long)]
+    relays: Option<bool>,
     /// Also lists who proposed each block, and in which view.
     #[arg(long)]
     blocks: bool,
@@ -78,7 +80,7 @@ fn found(arguments: &Arguments, liars: &[u16]) -> Cluster {
     shape.vote_only = shape.thresholds().validators().collect();
     shape.rules.window = arguments.window.unwrap_or(shape.rules.window);
     shape.tuning.block_interval_ms = arguments.block_interval_ms;
-    shape.tuning.roll_calls = arguments.roll_calls;
+    (shape.tuning.roll_calls, shape.tuning.relays) = (arguments.roll_calls, arguments.relays);
     let (mut cluster, latency) =
         (Cluster::starting(shape), Duration::from_millis(arguments.jitter_ms));
     cluster.set_conditions(Conditions { latency, ..Conditions::CALM }).set_regions(REGIONS);

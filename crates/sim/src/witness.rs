@@ -128,7 +128,9 @@ impl Witness {
                 return;
             }
             Message::Agreement(message) => match &message.body {
-                ViewMessage::LockVote(vote) | ViewMessage::CommitVote(vote) => vote,
+                ViewMessage::LockVote(vote)
+                | ViewMessage::CommitVote(vote)
+                | ViewMessage::VoteCopy(_, _, vote) => vote,
                 ViewMessage::ViewChange(view_change) => &view_change.vote,
                 ViewMessage::Propose(proposal) => {
                     self.reach(who, message.instance, message.view);

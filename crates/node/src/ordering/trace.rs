@@ -62,6 +62,7 @@ fn describe(message: &Message) -> Option<String> {
                 ViewMessage::LockCertificate(_) => "lock",
                 ViewMessage::CommitVote(_) => "commit-vote",
                 ViewMessage::CommitCertificate(_) => "commit",
+                ViewMessage::VoteCopy(..) => "vote-copy",
                 ViewMessage::CoinShare(_) => "coin-share",
                 ViewMessage::ViewChange(_) => "view-change",
             };

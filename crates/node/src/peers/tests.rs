@@ -146,7 +146,8 @@ fn an_honest_peer_that_does_all_it_can_at_once_keeps_within_its_rate_of_control_
         let it = Sizes::of(thresholds);
         let (batches, blocks) =
             (f64::from(rules.largest_quota().batches_per_s), blocks_per_s(thresholds));
-        let pings = (64.0 / thresholds.n as f64).min(4.0);
+        // Those that are due, and roll calls (rule V2).
+        let pings = (64.0 / thresholds.n as f64).min(4.0) + 4.0;
         let limits = limits(thresholds, &rules, PEER, Channel::Control);
         // A frame is charged for its bytes or as one message, whichever is more.
         let least = limits.bytes_per_second as f64 / limits.messages_per_second as f64;
@@ -155,7 +156,10 @@ fn an_honest_peer_that_does_all_it_can_at_once_keeps_within_its_rate_of_control_
         let vote = write + frame(it.stamp) + frame(it.vote);
         let dispersal = batches * (vote + write + frame(it.certificate));
         let leading = 3.0 * write + frame(it.proposal) + 2.0 * frame(it.quorum_certificate);
-        let agreement = blocks * (leading + vote);
+        // A leader's copies for a relay share the writes of its proposal and its lock certificate (rule V6).
+        // There are relays only if no leader has a quorum within 40 ms, and eight blocks take 2½ times that.
+        let copies = blocks.min(80.0) * 2.0 * frame(it.vote + 33.0);
+        let agreement = blocks * (leading + vote) + copies;
         let links = CREDITS_PER_S * write
             + 2.0 * pings * (write + frame(2.0 * FRAMING + thresholds.n as f64))
             + (write + frame(FRAMING + MAX_BULLETIN_BYTES as f64));

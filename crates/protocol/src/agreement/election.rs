@@ -41,6 +41,15 @@ impl Election {
         self.commits.entry(proposer).or_insert((commit, proposer == cx.me()));
     }
 
+    /// The same for one that has been verified.
+    pub fn on_true_commit_certificate(&mut self, commit: QuorumCertificate) {
+        self.commits.insert(commit.ballot.proposer, (commit, true));
+    }
+
+    pub fn has_commit_certificate(&self, proposer: ValidatorId) -> bool {
+        self.commits.contains_key(&proposer)
+    }
+
     pub fn on_share(&mut self, from: ValidatorId, share: CoinShare) {
         if self.leader.is_none() {
             self.shares.entry(from).or_insert(share);

@@ -8,14 +8,15 @@ use tidelog_core::{Ballot, BlockNumber, Digest, Tip, ValidatorId, ValidatorSet, 
 use super::election::Election;
 use super::proposer::Proposer;
 use super::records::Records;
+use super::relay::{Relay, Routes};
 use super::view_changes::ViewChanges;
 use super::voter::Voter;
 use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::wire::{
-    AgreementMessage, Cut, ElectedCertificate, Leaders, OwnProposal, Proposal, Record, ViewChange,
-    ViewChangeCertificate, ViewMessage, ViewState,
+    AgreementMessage, Cut, ElectedCertificate, Leaders, OwnProposal, Proposal, QuorumCertificate,
+    Record, Round, ViewChange, ViewChangeCertificate, ViewMessage, ViewState,
 };
 
 /// How long a view may last before its messages are sent again.
@@ -36,6 +37,8 @@ pub(super) struct Instance {
 struct CurrentView {
     proposer: Option<Proposer>,
     voter: Voter,
+    /// One for each round.
+    relays: [Relay; 2],
     election: Election,
     view_changes: ViewChanges,
     /// Who has been sent its view change.
@@ -49,6 +52,7 @@ impl CurrentView {
         Self {
             proposer: None,
             voter: Voter::default(),
+            relays: Round::BOTH.map(Relay::new),
             election: Election::new(instance, view, leader),
             view_changes: ViewChanges::new(instance, view),
             told: ValidatorSet::default(),
@@ -189,16 +193,91 @@ impl Instance {
         body: ViewMessage,
     ) {
         use ViewMessage::{CommitCertificate, LockCertificate, Propose};
+        let owner = self.leader().unwrap_or(from);
         if let LockCertificate(certificate) | CommitCertificate(certificate) = &body
-            && certificate.ballot != self.ballot(from, certificate.ballot.cut)
+            && certificate.ballot != self.ballot(owner, certificate.ballot.cut)
         {
-            return cx.env.ignore(from, "a ballot that is not its own");
+            return cx.env.ignore(from, "a ballot that is neither its own nor its leader's");
         }
-        if matches!(body, Propose(_) | LockCertificate(_) | CommitCertificate(_))
-            && self.leader().is_some_and(|it| it != from)
-        {
-            return cx.env.ignore(from, "a ballot in a view that it does not lead");
+        match body {
+            Propose(_) if from != owner => {
+                cx.env.ignore(from, "a ballot in a view that it does not lead")
+            }
+            LockCertificate(it) if from != owner => self.on_relayed(cx, from, Round::Lock, it),
+            CommitCertificate(it) if from != owner => self.on_relayed(cx, from, Round::Commit, it),
+            ViewMessage::VoteCopy(round, cut, vote)
+                if self.leader().is_some_and(|it| it != cx.me()) =>
+            {
+                let ballot = self.ballot(owner, cut);
+                self.current.relays[round as usize].on_copy(from, ballot, vote)
+            }
+            _ => self.handle_direct(cx, lanes, from, body),
         }
+    }
+
+    /// Whether it has a use for its leader's certificate of this `round`. A leader goes by the votes
+    /// that it was sent itself, since it hands over only to their senders (rule V4).
+    fn wants_certificate(&self, cx: &Context, round: Round) -> bool {
+        self.leader().filter(|it| *it != cx.me()).is_some_and(|leader| match round {
+            Round::Lock => {
+                !self.state.stopped && self.current.voter.lock_certificate(leader).is_none()
+            }
+            Round::Commit => !self.current.election.has_commit_certificate(leader),
+        })
+    }
+
+    /// It is verified at once, so that a false one cannot take the place of the leader's.
+    fn on_relayed(
+        &mut self,
+        cx: &mut Context,
+        relay: ValidatorId,
+        round: Round,
+        it: QuorumCertificate,
+    ) {
+        if self.wants_certificate(cx, round) {
+            match cx.verifier.verify_quorum(round.statement(it.ballot), &it.votes) {
+                true => self.take_certificate(cx, round, it),
+                false => cx.env.ignore(relay, "a false certificate of its leader's"),
+            }
+        }
+    }
+
+    fn take_certificate(&mut self, cx: &mut Context, round: Round, it: QuorumCertificate) {
+        match round {
+            Round::Lock => {
+                self.current.voter.on_relayed_lock_certificate(cx, &mut self.records, it)
+            }
+            Round::Commit => self.current.election.on_true_commit_certificate(it),
+        }
+    }
+
+    /// Sends the relays its new votes, and makes certificates of the copies that it has (rule V6).
+    fn relay(&mut self, cx: &mut Context, routes: &Routes) {
+        let Some(leader) = self.leader() else { return };
+        for round in Round::BOTH {
+            if let Some((cut, vote)) = self.current.voter.sent(leader, round)
+                && !self.state.stopped
+            {
+                let ballot = self.ballot(leader, cut);
+                self.current.relays[round as usize].send_copy(cx, routes, ballot, vote);
+            }
+            if self.wants_certificate(cx, round)
+                && let Some(it) = self.current.relays[round as usize].certify(cx, routes)
+            {
+                self.take_certificate(cx, round, it);
+            }
+        }
+    }
+
+    /// Takes a message that has passed through no relay.
+    fn handle_direct(
+        &mut self,
+        cx: &mut Context,
+        lanes: &mut Lanes,
+        from: ValidatorId,
+        body: ViewMessage,
+    ) {
+        use ViewMessage::{CommitCertificate, LockCertificate, Propose};
         let (voting, records) = (!self.state.stopped, &mut self.records);
         let CurrentView { proposer, voter, election, view_changes, .. } = &mut self.current;
         match (body, proposer) {
@@ -256,7 +335,13 @@ impl Instance {
     }
 
     /// Does all that is due in the view, and returns the decision once there is one.
-    pub fn drive(&mut self, cx: &mut Context, lanes: &mut Lanes) -> Option<ElectedCertificate> {
+    pub fn drive(
+        &mut self,
+        cx: &mut Context,
+        lanes: &mut Lanes,
+        routes: &Routes,
+    ) -> Option<ElectedCertificate> {
+        self.relay(cx, routes);
         if let Some(share) = self.current.election.release_share(cx) {
             cx.broadcast(self.message(ViewMessage::CoinShare(share)));
         }
@@ -279,6 +364,7 @@ impl Instance {
         }
         if !self.state.stopped {
             self.current.voter.retry(cx, lanes, &mut self.records);
+            self.relay(cx, routes);
         }
         if self.current.resend.due(&mut cx.env) {
             self.resend(cx, &cx.env.everyone());

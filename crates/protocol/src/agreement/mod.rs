@@ -18,8 +18,10 @@ mod leaders;
 mod proofs;
 mod proposer;
 mod records;
+mod relay;
 mod view_changes;
 mod voter;
 mod window;
 
+pub(crate) use relay::Routes;
 pub(crate) use window::Agreement;

@@ -9,7 +9,7 @@ use super::records::Records;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::wire::{
-    AgreementMessage, AvailabilityCertificate, CompactCut, Cut, QuorumCertificate, Record,
+    AgreementMessage, AvailabilityCertificate, CompactCut, Cut, QuorumCertificate, Record, Round,
     ViewMessage,
 };
 
@@ -27,6 +27,8 @@ pub(super) struct Voter {
     tried_at: u64,
     /// The proposers that have sent a full cut.
     answered: ValidatorSet,
+    /// Whether a relay's lock certificate has had the commit vote, and the leader's has yet to come.
+    is_ahead_of_leader: bool,
 }
 
 struct Waiting {
@@ -68,6 +70,16 @@ impl Voter {
 
     pub fn lock_certificate(&self, proposer: ValidatorId) -> Option<&QuorumCertificate> {
         self.commit_votes.get(&proposer).map(|(certificate, _)| certificate)
+    }
+
+    /// The cut and the vote that it has sent the proposer in a `round`, since it was started.
+    pub fn sent(&self, proposer: ValidatorId, round: Round) -> Option<(Digest, Vote)> {
+        match round {
+            Round::Lock => self.lock_votes.get(&proposer).and_then(|it| Some((it.0, it.1?))),
+            Round::Commit => {
+                self.commit_votes.get(&proposer).and_then(|it| Some((it.0.ballot.cut, it.1?)))
+            }
+        }
     }
 
     /// Whether the proposer has had its lock vote. If that was for this ballot, it gets it again.
@@ -203,9 +215,22 @@ impl Voter {
     pub fn on_lock_certificate(&mut self, cx: &mut Context, certificate: QuorumCertificate) {
         let ballot = certificate.ballot;
         match self.commit_votes.contains_key(&ballot.proposer) {
+            // The vote has crossed it on the way. If that was lost, the leader asks again.
+            true if std::mem::take(&mut self.is_ahead_of_leader) => {}
             true => self.send_commit_vote(cx, ballot),
             false => _ = self.unverified.entry(ballot.proposer).or_insert(certificate),
         }
+    }
+
+    /// Takes the first lock certificate of a leader view, if a relay has made it. It has been verified.
+    pub fn on_relayed_lock_certificate(
+        &mut self,
+        cx: &mut Context,
+        records: &mut Records,
+        certificate: QuorumCertificate,
+    ) {
+        self.is_ahead_of_leader = self.unverified.remove(&certificate.ballot.proposer).is_none();
+        self.cast_commit_vote(cx, records, certificate);
     }
 
     /// Keeps the true lock certificates, and answers each with a commit vote. They are verified one
@@ -222,13 +247,23 @@ impl Voter {
         for certificate in certificates.into_values() {
             let ballot = certificate.ballot;
             if all_hold || hold(cx, &[&certificate]) {
-                records.add(cx, &Record::CommitVote(certificate.clone()));
-                self.note_commit_vote(certificate);
-                self.send_commit_vote(cx, ballot);
+                self.cast_commit_vote(cx, records, certificate);
             } else {
                 cx.env.ignore(ballot.proposer, "a false lock certificate");
             }
         }
+    }
+
+    fn cast_commit_vote(
+        &mut self,
+        cx: &mut Context,
+        records: &mut Records,
+        certificate: QuorumCertificate,
+    ) {
+        let ballot = certificate.ballot;
+        records.add(cx, &Record::CommitVote(certificate.clone()));
+        self.note_commit_vote(certificate);
+        self.send_commit_vote(cx, ballot);
     }
 
     fn send_commit_vote(&mut self, cx: &mut Context, ballot: Ballot) {

@@ -11,6 +11,7 @@ use tidelog_core::{BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSe
 
 use super::instance::Instance;
 use super::leaders::leaders;
+use super::relay::Routes;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::wire::{
@@ -32,6 +33,8 @@ pub(crate) struct Agreement {
     leaders: BTreeMap<BlockNumber, Leaders>,
     /// The leader views that it leaves at once, and so gives no vote in (rules V2 and V3).
     pub abandoned: Complaint,
+    /// Where votes and certificates go besides the leader (rule V6).
+    pub routes: Routes,
     early: Vec<VecDeque<AgreementMessage>>,
     /// The open range and each instance's view when the early messages were last tried.
     tried_at: (RangeInclusive<BlockNumber>, Vec<View>),
@@ -76,6 +79,7 @@ impl Agreement {
                 .map(|it| (it, leaders_of(it)))
                 .collect(),
             abandoned: Complaint::default(),
+            routes: Routes::default(),
             early: vec![VecDeque::new(); cx.thresholds().n],
             tried_at: (none, Vec::new()),
         }
@@ -164,7 +168,7 @@ impl Agreement {
     /// Does what is due in every open instance, and returns the new decisions.
     pub fn drive(&mut self, cx: &mut Context, lanes: &mut Lanes) -> Vec<ElectedCertificate> {
         self.undecided().into_iter().for_each(|number| self.leave_if_abandoned(cx, number));
-        let drive = |number| self.instances.get_mut(&number)?.drive(cx, lanes);
+        let drive = |number| self.instances.get_mut(&number)?.drive(cx, lanes, &self.routes);
         let undecided = undecided(&self.open, self.head, &self.decided);
         let decisions: Vec<_> = undecided.filter_map(drive).collect();
         self.decided.extend(decisions.iter().map(|it| it.ballot().instance));

@@ -1,9 +1,9 @@
 //! Agreement, with the policy's choices of when to propose and when to give up on a leader
-//! (rules V2 to V5).
+//! (rules V2 to V6).
 
 use tidelog_core::{BlockNumber, Tip, ValidatorSet, View};
 
-use crate::agreement::Agreement;
+use crate::agreement::{Agreement, Routes};
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::ledger::Ledger;
@@ -26,6 +26,8 @@ impl Views<'_> {
         self.agreement.open(self.cx, horizon, self.last);
         if self.cx.rules().leader_views > 0 {
             self.watch_leaders();
+            let (relays, neighbours) = self.policy.relays_and_neighbours();
+            self.agreement.routes = Routes { relays, neighbours };
         }
         loop {
             for decision in self.agreement.drive(self.cx, self.lanes) {

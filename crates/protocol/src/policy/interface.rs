@@ -341,6 +341,12 @@ impl Policy {
         }
     }
 
+    /// Whom to send copies of the votes for a leader, and whom the certificates that such copies make.
+    pub fn relays_and_neighbours(&self) -> (ValidatorSet, ValidatorSet) {
+        let relays = self.tuning.relays.unwrap_or(true).then(|| self.links.relays.clone());
+        (relays.unwrap_or_default(), self.links.neighbours.clone())
+    }
+
     pub fn on_complaint(&mut self, env: &Env, from: ValidatorId, report: ComplaintReport) {
         self.complaints.add(env, from, report);
     }

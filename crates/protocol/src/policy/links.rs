@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::ValidatorId;
+use tidelog_core::{ValidatorId, ValidatorSet};
 
 use super::parameters::ordering::links::*;
+use super::relays;
 use super::roll_call::RollCall;
 use crate::env::Env;
 use crate::wire::RoundTrips;
@@ -26,6 +27,9 @@ pub(super) struct Links {
     next_ping: Duration,
     busy_until: Duration,
     roll_call: Option<RollCall>,
+    /// As of the last ping: the relays, and who is near this validator.
+    pub relays: ValidatorSet,
+    pub neighbours: ValidatorSet,
 }
 
 #[derive(Clone, Default)]
@@ -64,6 +68,8 @@ impl Links {
             next_ping: env.now,
             busy_until: env.now + PING_WHILE_IDLE,
             roll_call: Some(RollCall::new(env)),
+            relays: ValidatorSet::default(),
+            neighbours: ValidatorSet::default(),
         }
     }
 
@@ -206,5 +212,9 @@ impl Links {
         }
         let usual = nth(self.links.iter().map(|link| link.to_quorum), q);
         self.usual_quorum_round_trip = usual.unwrap_or_default();
+        let report = |id: ValidatorId| &self.links[id.index()].report;
+        let candidates = current.iter().filter(|_| self.usual_quorum_round_trip >= FAR);
+        self.relays = relays::choose(env, candidates.map(|id| (*id, report(*id))));
+        self.neighbours = relays::neighbours(env, env.me, report(env.me));
     }
 }

@@ -18,6 +18,7 @@
 //! | `roll_call`, `unfit` | which leaders not to wait for at all |
 //! | `leader_election`, `ban` | whom to name as leader |
 //! | `early_tips` | which batches a leader proposes without a certificate |
+//! | `relays` | who else is sent the votes for a leader |
 //! | `ack_schedule` | whom to send an order ack, and when |
 //! | `catch_up` | whom to ask for missed blocks, and when to fast-forward |
 //! | [`retrieval`] | the same for downloads, behind an interface of its own |
@@ -37,6 +38,7 @@ mod offers;
 pub(crate) mod parameters;
 mod peer_selection;
 mod proof_sources;
+mod relays;
 pub(crate) mod retrieval;
 mod roll_call;
 mod tuning;

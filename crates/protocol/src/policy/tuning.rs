@@ -20,6 +20,9 @@ pub struct Tuning {
     /// Whether it calls the roll when a leader is quiet. It does unless this is `false`, which is for comparisons.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub roll_calls: Option<bool>,
+    /// Whether it sends copies of its votes to a relay in each region. It does unless this is `false`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relays: Option<bool>,
 }
 
 pub(super) fn duration(milliseconds: Option<u32>) -> Option<Duration> {

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    Aggregate, Ballot, BlockNumber, Coin, CoinShare, Digest, Thresholds, ValidatorSet, View, Vote,
+    Aggregate, Ballot, BlockNumber, Coin, CoinShare, Digest, Statement, Thresholds, ValidatorSet,
+    View, Vote,
 };
 
 use super::cut::{CompactCut, Cut};
@@ -20,7 +21,8 @@ pub struct AgreementMessage {
     pub body: ViewMessage,
 }
 
-/// The steps of a view, in their order. A proposer sends only its own proposal and certificates.
+/// The steps of a view, in their order. A proposer sends only its own proposal and certificates. A
+/// leader's certificates may also come from a relay (rule V6).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ViewMessage {
     /// From anybody: the view is open.
@@ -43,6 +45,38 @@ pub enum ViewMessage {
     CoinShare(CoinShare),
     /// From anybody: I have stopped voting in the view.
     ViewChange(Box<ViewChange>),
+    /// To a relay: the vote that I have sent the leader, on its ballot with this cut.
+    VoteCopy(Round, Digest, Vote),
+}
+
+/// The two rounds of votes on a ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Round {
+    /// The first.
+    Lock,
+    /// The second.
+    Commit,
+}
+
+impl Round {
+    /// Both, in their order.
+    pub const BOTH: [Self; 2] = [Self::Lock, Self::Commit];
+
+    /// What a vote of this round signs.
+    pub fn statement(self, ballot: Ballot) -> Statement {
+        match self {
+            Self::Lock => Statement::Lock(ballot),
+            Self::Commit => Statement::Commit(ballot),
+        }
+    }
+
+    /// The message that carries a quorum of such votes.
+    pub fn certificate(self, certificate: QuorumCertificate) -> ViewMessage {
+        match self {
+            Self::Lock => ViewMessage::LockCertificate(certificate),
+            Self::Commit => ViewMessage::CommitCertificate(certificate),
+        }
+    }
 }
 
 /// A proposer's cut for a view.
@@ -116,9 +150,10 @@ impl Fits for AgreementMessage {
                 it.fits(thresholds)
             }
             ViewMessage::ViewChange(view_change) => view_change.lock.fits(thresholds),
-            ViewMessage::LockVote(_) | ViewMessage::CommitVote(_) | ViewMessage::CoinShare(_) => {
-                true
-            }
+            ViewMessage::LockVote(_)
+            | ViewMessage::CommitVote(_)
+            | ViewMessage::VoteCopy(..)
+            | ViewMessage::CoinShare(_) => true,
         }
     }
 }

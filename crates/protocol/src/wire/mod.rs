@@ -16,7 +16,7 @@ mod recovery;
 pub mod retrieval;
 
 pub use agreement::{
-    AgreementMessage, ElectedCertificate, Proposal, QuorumCertificate, ViewChange,
+    AgreementMessage, ElectedCertificate, Proposal, QuorumCertificate, Round, ViewChange,
     ViewChangeCertificate, ViewMessage,
 };
 pub use cut::{CompactCut, Cut, Leaders};

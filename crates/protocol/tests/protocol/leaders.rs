@@ -17,7 +17,7 @@ use crate::{any, find};
 const TIMEOUT: Duration = Duration::from_millis(358);
 
 /// Validator 0 after four blocks, which have named validator 1 for instances 5 to 8.
-fn follower() -> Solo {
+pub fn follower() -> Solo {
     let mut solo = Solo::with(with_leaders());
     (0..4).for_each(|_| _ = solo.order(&[]));
     solo
@@ -50,7 +50,7 @@ fn complaint(answers: &Answers) -> Option<[u64; 3]> {
     complaints.last().map(|it| it.made.0.map(|last| last.0))
 }
 
-fn complain(solo: &mut Solo, from: u16, last: u64) -> Answers {
+pub fn complain(solo: &mut Solo, from: u16, last: u64) -> Answers {
     complain_of(solo, from, [last, 0, 0])
 }
 
@@ -328,7 +328,7 @@ fn a_pong_without_the_nonce_measures_nothing() {
 }
 
 /// Waits for its next ping, and has `peers` answer it.
-fn answer_ping(solo: &mut Solo, peers: &[u16]) {
+pub fn answer_ping(solo: &mut Solo, peers: &[u16]) {
     let nonce = next_ping(solo);
     peers.iter().for_each(|from| solo.send(*from, LinkMessage::Pong { nonce }));
 }

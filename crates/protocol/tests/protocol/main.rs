@@ -22,6 +22,7 @@ mod own_lane;
 mod own_slots;
 mod proposing;
 mod recovery;
+mod relays;
 mod repairs;
 mod shapes;
 mod signature_checks;

@@ -161,7 +161,10 @@ impl Pool {
                     collection.votes.insert(from, view_change.vote);
                 }
             }
-            ViewMessage::WantCut(_) | ViewMessage::Cut(..) | ViewMessage::CoinShare(_) => {}
+            ViewMessage::WantCut(_)
+            | ViewMessage::VoteCopy(..)
+            | ViewMessage::Cut(..)
+            | ViewMessage::CoinShare(_) => {}
         }
     }
 

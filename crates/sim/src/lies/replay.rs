@@ -143,9 +143,9 @@ impl Replay {
             }
             &mut Message::Agreement(AgreementMessage { instance, view, ref mut body }) => {
                 match body {
-                    ViewMessage::LockVote(vote) | ViewMessage::CommitVote(vote) => {
-                        *vote = other_vote()?
-                    }
+                    ViewMessage::LockVote(vote)
+                    | ViewMessage::CommitVote(vote)
+                    | ViewMessage::VoteCopy(_, _, vote) => *vote = other_vote()?,
                     ViewMessage::ViewChange(view_change) => view_change.vote = other_vote()?,
                     ViewMessage::CoinShare(share) => {
                         *share = signer

@@ -83,7 +83,7 @@ pub(super) fn claim_to_be_ahead(message: &mut Message) -> bool {
 /// Whether `message` helps its receiver to a quorum, or to a block that it has missed.
 pub(super) fn is_help(message: &Message) -> bool {
     use LedgerMessage::{Ack, Cut, Decided, Headers, Proofs, RecentBlock};
-    use ViewMessage::{CoinShare, CommitVote, LockVote, ViewChange};
+    use ViewMessage::{CoinShare, CommitVote, LockVote, ViewChange, VoteCopy};
     matches!(
         message,
         Message::Dispersal(DispersalMessage::Vote(..))
@@ -92,7 +92,7 @@ pub(super) fn is_help(message: &Message) -> bool {
             )
             | Message::Link(LinkMessage::Complaint(_))
             | Message::Agreement(AgreementMessage {
-                body: LockVote(_) | CommitVote(_) | CoinShare(_) | ViewChange(_),
+                body: LockVote(_) | CommitVote(_) | CoinShare(_) | ViewChange(_) | VoteCopy(..),
                 ..
             })
     )

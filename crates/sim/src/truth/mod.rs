@@ -157,13 +157,13 @@ impl Truth {
             return Some("fewer than q have left the view before");
         }
         match body {
-            ViewMessage::LockVote(vote) | ViewMessage::CommitVote(vote) => {
-                match sender.statement(vote) {
-                    Statement::Lock(ballot) => self.flaw_in_lock_vote(sender.id(), ballot),
-                    Statement::Commit(ballot) if self.has_quorum(&Statement::Lock(ballot)) => None,
-                    _ => Some("the ballot has no lock certificate"),
-                }
-            }
+            ViewMessage::LockVote(vote)
+            | ViewMessage::CommitVote(vote)
+            | ViewMessage::VoteCopy(_, _, vote) => match sender.statement(vote) {
+                Statement::Lock(ballot) => self.flaw_in_lock_vote(sender.id(), ballot),
+                Statement::Commit(ballot) if self.has_quorum(&Statement::Lock(ballot)) => None,
+                _ => Some("the ballot has no lock certificate"),
+            },
             ViewMessage::CoinShare(_) => {
                 let committed =
                     self.instances.get(&instance).and_then(|it| it.committed.get(&view));

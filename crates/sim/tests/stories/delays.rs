@@ -23,8 +23,14 @@ const TIMEOUT: Duration = Duration::from_millis(3 * 335 + 350 + 2 * N as u64);
 const FIRST_IN_ROTATION: [u16; 5] = [0, 1, 8, 15, 6];
 
 fn on_four_continents(liars: &[u16]) -> Cluster {
-    let mut cluster =
-        Cluster::starting(liars.iter().copied().fold(Shape::of(N.into()), Shape::with_liar));
+    with_relays(liars, true)
+}
+
+/// Honest relays blunt some lies. Liars can be the relays too, so no bound may rest on them (rule V6).
+fn with_relays(liars: &[u16], relays: bool) -> Cluster {
+    let mut shape = liars.iter().copied().fold(Shape::of(N.into()), Shape::with_liar);
+    shape.tuning.relays = Some(relays);
+    let mut cluster = Cluster::starting(shape);
     cluster.set_conditions(Conditions { latency: MOMENT / 33, ..Conditions::CALM });
     cluster.set_regions(REGIONS).run_until_quiet().overhear();
     cluster
@@ -64,8 +70,10 @@ fn all_but(others: &[u16]) -> Vec<u16> {
 
 /// The bound of `docs/protocol.md`, for liars that are best placed and liars that are next in turn.
 fn assert_bounded(lies: &[Lie]) {
-    for liars in [[0, 4, 8, 12, 1], FIRST_IN_ROTATION] {
-        let (mut cluster, honest) = (on_four_continents(&liars), all_but(&liars));
+    for (liars, relays) in
+        [([0, 4, 8, 12, 1], false), (FIRST_IN_ROTATION, false), (FIRST_IN_ROTATION, true)]
+    {
+        let (mut cluster, honest) = (with_relays(&liars, relays), all_but(&liars));
         liars.iter().for_each(|liar| _ = cluster.lie(*liar, lies.to_vec()));
         let delays = delays(&mut cluster, &honest, 40 * SECOND);
         let (median, longest) = (delays[delays.len() / 2], delays[delays.len() - 1]);
@@ -103,7 +111,7 @@ fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_b
 #[test]
 fn validators_that_a_leader_leaves_out_keep_up_with_its_blocks() {
     let (liars, victims) = ([0, 1, 2, 3, 4], [11, 12, 13, 14, 15]);
-    let mut cluster = on_four_continents(&liars);
+    let mut cluster = with_relays(&liars, false);
     cluster.lose(move |it| {
         let is_answer = it.ledger().is_some_and(|it| !matches!(it, LedgerMessage::Newest(..)));
         let is_needed = it.agreement().is_some() || is_answer || it.is_bulk();
@@ -119,7 +127,7 @@ fn validators_that_a_leader_leaves_out_keep_up_with_its_blocks() {
 #[test]
 fn liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again() {
     const LIARS: [u16; 5] = [0, 1, 2, 3, 4];
-    let (mut cluster, honest) = (on_four_continents(&LIARS), all_but(&LIARS));
+    let (mut cluster, honest) = (with_relays(&LIARS, false), all_but(&LIARS));
     LIARS.iter().for_each(|liar| _ = cluster.lie(*liar, [Lie::HideDecision]));
     delays(&mut cluster, &honest, 40 * SECOND);
     let leaders: Vec<_> =
@@ -156,7 +164,7 @@ fn waits(cluster: &mut Cluster, spoiler: u16, time: Duration) -> Vec<Duration> {
 #[test]
 fn an_owner_that_spoils_early_proposals_costs_a_view_ever_more_rarely() {
     const SPOILER: u16 = 5;
-    let mut cluster = on_four_continents(&[]);
+    let mut cluster = with_relays(&[], false);
     let calm = waits(&mut cluster, SPOILER, 5 * SECOND);
     let (mut all, mut slow_rounds) = (Vec::new(), 0);
     for _ in 0..20 {

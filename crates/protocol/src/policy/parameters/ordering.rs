@@ -27,6 +27,14 @@ pub mod links {
     pub const LEADER_BYTES: f64 = 4000.0;
     /// A leader is passed over by those whose uplinks would send that this much sooner.
     pub const THIN: Duration = ms(200);
+    /// Validators with a shorter round trip between them are in one region.
+    pub const NEAR: Duration = ms(50);
+    /// With a shorter round trip to a quorum there are no relays: they gain little, and blocks are many.
+    pub const FAR: Duration = ms(80);
+    /// A region gets a relay if it has one validator in this many.
+    pub const SMALLEST_REGION: usize = 16;
+    /// Each relay costs every validator two messages a block.
+    pub const MOST_RELAYS: usize = 6;
     /// No round trip or queue is believed to be longer.
     pub const LONGEST_DELAY: Duration = ms(5000);
 }
