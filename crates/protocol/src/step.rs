@@ -203,6 +203,16 @@ pub enum Write {
     Bind,
 }
 
+impl Step {
+    /// The batches whose chunks it writes.
+    pub fn stored_chunks(&self) -> impl Iterator<Item = Header> {
+        self.writes.iter().filter_map(|write| match write {
+            Write::Chunk(header, _) => Some(*header),
+            _ => None,
+        })
+    }
+}
+
 /// A message for some peers.
 #[derive(Clone, Debug)]
 pub struct Outgoing {

@@ -323,6 +323,11 @@ impl Store {
         outcome
     }
 
+    /// The same from the chunk store alone, by the digest of a header that may not be ordered yet.
+    pub fn recent_chunk(&self, header: &Digest) -> Result<Option<Chunk>> {
+        self.chunks.get(header)
+    }
+
     /// What a read of `slot` would fetch from the archive, if the disk does not have it.
     pub fn archive_place(&self, slot: Slot) -> Result<ArchivePlace> {
         self.packs.locate(slot)

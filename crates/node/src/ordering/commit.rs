@@ -105,6 +105,7 @@ impl Writer {
         while self.waiting.blocking_recv_many(&mut group, usize::MAX) > 0 {
             let (mut steps, room): (Vec<Step>, Vec<_>) = group.drain(..).unzip();
             let mut commit = Commit::default();
+            let chunks = Vec::from_iter(steps.iter().flat_map(Step::stored_chunks));
             let writes = steps.iter_mut().flat_map(|step| mem::take(&mut step.writes));
             writes.for_each(|write| stage(&mut commit, write));
             if let Err(error) = self.commit(&commit) {
@@ -112,6 +113,7 @@ impl Writer {
                 return Err(error);
             }
             self.outlet.release(steps);
+            chunks.into_iter().for_each(|header| self.outlet.reading.stored(header));
             drop(room);
         }
         Ok(())

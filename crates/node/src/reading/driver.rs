@@ -8,6 +8,7 @@ use tidelog_core::{FullBlock, Peer, codec};
 use tidelog_net::pacing::Upload;
 use tidelog_net::{Channel, Event, Inbox, Mesh, Urgency, Who};
 use tidelog_protocol::Retrieving;
+use tidelog_protocol::retrieval::Event::Retrieved;
 use tidelog_protocol::retrieval::{Input, Transfer};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -78,6 +79,11 @@ impl Driver {
         step.transfers.into_iter().for_each(|transfer| self.transfer(transfer));
         step.jobs.into_iter().for_each(|job| self.workers.give(job));
         for event in step.events {
+            if let Retrieved(entries) = &event
+                && let Some(last) = entries.last()
+            {
+                tracing::debug!(target: "steps", "retrieved {}", last.slot().next());
+            }
             self.stores.note(&event);
             self.shared.publish(event);
         }

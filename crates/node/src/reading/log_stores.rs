@@ -12,13 +12,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_core::{
     Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Peer,
-    Slot, Thresholds, ValidatorId, codec, merkle,
+    Slot, Thresholds, ValidatorId, chunk_size, codec, merkle,
 };
 use tidelog_protocol::retrieval::{
     Certified, Entry, Event, Evidence, Fetched, Outcome, Storage, Task,
 };
 use tidelog_protocol::wire::retrieval::{
-    Answer, FULL_BLOCKS_BYTES, Form, Holding, Legacy, Question, Recoded, share_weight,
+    Answer, BatchName, FULL_BLOCKS_BYTES, Form, Holding, Legacy, Question, Recoded, share_weight,
 };
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::{Held, Judged, LogEntry, Store};
@@ -226,6 +226,19 @@ impl LogStores {
                 Answer::Holdings(
                     shares.map(|it| it.map_or(Holding::Missing, Holding::Chunk)).collect(),
                 )
+            }
+            Question::Unordered { names, bytes } => {
+                let mut room = bytes as usize;
+                // A false length ends the work, so that little more is read than was asked for.
+                let holding = |name: BatchName| {
+                    room = room.checked_sub(name.weight(self.thresholds))?;
+                    let Some(chunk) = or_later(self.store.recent_chunk(&name.header)) else {
+                        return Some(Holding::Missing);
+                    };
+                    (chunk.data.len() == chunk_size(self.thresholds, name.length))
+                        .then(|| Holding::Chunk(chunk.without_row_path()))
+                };
+                Answer::Holdings(names.into_iter().map(holding).collect::<Option<_>>()?)
             }
             Question::Blocks { first, last } => {
                 let (mut blocks, mut bytes) = (Vec::new(), 0);

@@ -25,9 +25,10 @@ use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use tidelog_core::{FullBlock, Peer, Signer, Verifier};
+use tidelog_core::{FullBlock, Header, Peer, Signer, Verifier};
 use tidelog_net::{Inbox, Mesh};
 pub use tidelog_protocol::retrieval::Entry;
+use tidelog_protocol::retrieval::Input;
 use tidelog_protocol::{Retriever, Retrieving, Summary};
 use tidelog_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -82,9 +83,9 @@ pub fn start(
     let (done, outcomes) = mpsc::unbounded_channel();
     let (stop, stopped) = oneshot::channel();
     let (newest, blocks) = watch::channel(None);
-    let shared = Arc::new(Shared::new(stores.clone(), request));
+    let shared = Arc::new(Shared::new(stores.clone(), request.clone()));
     let workers = Workers::start(&stores, &mesh, &done)?;
-    let inlet = Inlet { newest, stores: stores.clone() };
+    let inlet = Inlet { newest, request, stores: stores.clone() };
     let driver = Driver {
         retriever,
         stores,
@@ -125,10 +126,16 @@ impl Drop for Reading {
 #[derive(Clone)]
 pub struct Inlet {
     newest: watch::Sender<Option<Arc<FullBlock>>>,
+    request: mpsc::Sender<Input>,
     stores: LogStores,
 }
 
 impl Inlet {
+    /// The own chunk of this batch is durable. If retrieval is too busy to hear it, mirrors ask other validators.
+    pub fn stored(&self, header: Header) {
+        drop(self.request.try_send(Input::Stored(header.into())));
+    }
+
     /// This block is decided and durable. Only the newest is passed on, as the rest are in the store.
     pub fn block(&self, full: Arc<FullBlock>) {
         self.newest.send_replace(Some(full));

@@ -34,6 +34,17 @@ impl Holdings {
         self.take(buffer, slot, self.me, Form::Unclean, holding);
     }
 
+    /// Takes what `from` gave as its own chunk before the batch had this `slot`. `false` if that was a lie.
+    pub fn take_prefetched(
+        &mut self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
+        from: ValidatorId,
+        chunk: Chunk,
+    ) -> bool {
+        self.take_chunk(buffer, slot, (from, Form::Chunk), chunk)
+    }
+
     /// Takes `peer`'s answer to a request for `slots` in `form`, up to the first false holding.
     pub fn take_answer(
         &mut self,

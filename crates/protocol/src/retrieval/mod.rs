@@ -13,6 +13,7 @@
 //! | `backfill` | checks the blocks that this validator skipped or lost, along their hash chain |
 //! | `signer`, `checkpoints`, `proofs` | sign checkpoints, collect acks, and prove slots with them |
 //! | `serving` | bounds what each peer can make this validator do |
+//! | `notices`, `prefetched` | tell mirrors of new chunks, and hold those that a mirror has fetched until they are ordered |
 //! | `backlog` | knows how far the order has got, and how long slots have waited |
 //! | `ticket` | ties the outcome of a task to whatever waits for it |
 //! | `step`, `intervals` | are the inputs and outputs |
@@ -26,6 +27,8 @@ mod holdings;
 mod intervals;
 mod judge;
 mod legacy;
+mod notices;
+mod prefetched;
 mod proofs;
 mod requests;
 mod restoring;
@@ -49,6 +52,8 @@ pub(crate) use self::intervals::Intervals;
 pub(crate) use self::judge::Failure;
 pub use self::judge::{Entry, Evidence, Gathered, Judgement};
 pub(crate) use self::legacy::LegacyBounds;
+pub(crate) use self::notices::Notices;
+pub(crate) use self::prefetched::{PREFETCH_BYTES, PREFETCH_TIME, Prefetched};
 pub(crate) use self::proofs::Proofs;
 pub(crate) use self::requests::{Check, Received, Requests};
 pub(crate) use self::restoring::Restoring;

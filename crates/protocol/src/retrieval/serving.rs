@@ -68,15 +68,15 @@ impl Serving {
 
     /// Queues `request`, or drops it if it is beyond the bounds.
     pub fn handle_request(&mut self, now: Duration, from: Peer, request: Request, is_urgent: bool) {
-        if let Question::Batches { slots, bytes, .. } | Question::Shares { slots, bytes, .. } =
-            &request.question
-        {
-            let is_whole = matches!(request.question, Question::Batches { form: Form::Whole, .. });
-            let is_one_chunk = !is_whole && slots.len() == 1;
-            let limit = if is_one_chunk { self.largest_chunk } else { 0 }.max(ANSWER_BYTES);
-            if *bytes as usize > limit {
-                return;
-            }
+        let is_one_chunk = match &request.question {
+            Question::Batches { form: Form::Whole, .. } => false,
+            Question::Batches { slots, .. } | Question::Shares { slots, .. } => slots.len() == 1,
+            Question::Unordered { names, .. } => names.len() == 1,
+            Question::Blocks { .. } | Question::BlockHash(_) | Question::Leaf { .. } => false,
+        };
+        let limit = if is_one_chunk { self.largest_chunk } else { 0 }.max(ANSWER_BYTES);
+        if request.question.bytes() > limit {
+            return;
         }
         // A cancelled request may still be with the stores, and a sent answer not yet reported.
         let queue = self.queues.entry(from).or_default();

@@ -39,6 +39,7 @@ impl Retriever {
             Input::Message { .. } | Input::Connected(_) => {}
             Input::Uploaded(peer, tag) => self.serving.uploaded(peer, tag),
             Input::Budget(bytes_per_s) => self.policy.handle_budget(bytes_per_s),
+            Input::Stored(header) => self.duties.iter_mut().for_each(|it| it.notices.add(&header)),
             Input::Block(full) => {
                 if full.block.first_slot > self.backlog.ordered() {
                     self.backfill.look();
@@ -102,6 +103,16 @@ impl Retriever {
                 self.act();
             }
             Message::Progress => {}
+            Message::WantNotices => {
+                if let (Some(duties), Peer::Mirror(mirror)) = (&mut self.duties, from) {
+                    duties.notices.subscribe(now, mirror);
+                }
+            }
+            Message::Notice(names) => {
+                if let (Peer::Mirror(_), Peer::Validator(seat)) = (self.me, from) {
+                    self.policy.handle_notice(now, seat, &names);
+                }
+            }
             Message::Released(checkpoint, acks) => {
                 if let Some((legacy, seat)) = self.legacy_with(from) {
                     legacy.handle_release(seat, Certified { checkpoint, acks });

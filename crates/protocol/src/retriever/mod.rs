@@ -13,6 +13,7 @@
 
 mod inputs;
 mod poll;
+mod prefetching;
 mod retrieving;
 mod state;
 

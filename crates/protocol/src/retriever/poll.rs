@@ -28,6 +28,7 @@ impl Retriever {
         self.poll_backfill(storage, timer);
         self.poll_downloads(storage, timer);
         self.poll_checkpoints(storage, timer);
+        self.duties.iter_mut().for_each(|it| it.notices.poll(timer, &mut self.step));
         self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
         self.policy.set_timer(timer);
         self.requests.poll(&mut self.step);
@@ -90,6 +91,10 @@ impl Retriever {
                 }
                 check
             }
+            Question::Unordered { names, .. } => match peer {
+                Peer::Validator(seat) => self.take_unordered(now, seat, &names, answer),
+                Peer::Mirror(_) => Check::Unchecked,
+            },
             Question::Blocks { first, last } => {
                 let is_full = answer.has_all_blocks_that_fit(first);
                 let check = self.backfill.handle_blocks(last, answer, &mut self.step);
@@ -119,6 +124,8 @@ impl Retriever {
         if now >= self.inspect_at {
             self.inspect_at = now + INSPECTION;
             self.announce_progress(storage);
+            self.renew_notices(now);
+            self.prefetched.expire(now);
             self.backfill.look();
             (self.is_repair_due, self.repair_from) = (true, Slot(0));
             self.inspect_duties(now, storage);
@@ -211,6 +218,9 @@ impl Retriever {
         let ordered = self.backlog.ordered().min(storage.download_end());
         let batches = self.buffer.admit(ordered, self.policy.bytes_to_admit(), storage);
         self.policy.want(timer.now, &batches);
+        if self.me.is_mirror() {
+            self.use_prefetched(timer.now, &batches);
+        }
         self.policy.fetch_batches(self.buffer.retrieved(), timer);
         self.act();
         self.buffer.poll(timer, &mut self.step);

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use tidelog_core::{NodeId, Peer, Quota, Signer, Slot, Thresholds, Verifier};
 
-use crate::policy::parameters::retrieval::{schedule, search};
+use crate::policy::parameters::retrieval::{prefetch, schedule, search};
 use crate::policy::retrieval::{Action, RetrievalPolicy};
 use crate::retrieval::{
     Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals,
-    LegacyBounds, Proofs, Requests, Restoring, Serving, Step, Task,
+    LegacyBounds, Notices, Prefetched, Proofs, Requests, Restoring, Serving, Step, Task,
 };
 use crate::wire::Channel;
 use crate::wire::retrieval::{Legacy, Message};
@@ -20,6 +20,7 @@ pub(super) struct Duties {
     pub signer: CheckpointSigner,
     pub restoring: Restoring,
     pub legacy: LegacyBounds,
+    pub notices: Notices,
 }
 
 /// The retrieval of one validator or mirror.
@@ -31,6 +32,7 @@ pub struct Retriever {
     pub(super) requests: Requests,
     pub(super) holdings: Holdings,
     pub(super) buffer: DownloadBuffer,
+    pub(super) prefetched: Prefetched,
     pub(super) backfill: Backfill,
     pub(super) serving: Serving,
     pub(super) checkpoints: Checkpoints,
@@ -59,6 +61,7 @@ impl Retriever {
             signer: CheckpointSigner::new(signer),
             restoring: Restoring::new(me, verifier.thresholds()),
             legacy: LegacyBounds::new(me, verifier.clone()),
+            notices: Notices::new(prefetch::NOTICE_GAP),
         };
         Self::with(verifier, me.into(), Some(duties), retrieved)
     }
@@ -94,6 +97,7 @@ impl Retriever {
             requests: Requests::new(largest_block),
             holdings: Holdings::new(me, thresholds),
             buffer: DownloadBuffer::new(thresholds, retrieved, schedule::APPEND_RETRY),
+            prefetched: Prefetched::default(),
             backfill: Backfill::new(thresholds, intervals),
             serving: Serving::new(thresholds, schedule::BLOCK_LAG),
             checkpoints: Checkpoints::new(verifier, intervals),

@@ -1,6 +1,7 @@
 //! Retrieval's messages, which travel on the Bulk channel.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,12 @@ const ANSWER_BLOCKS: usize = FULL_BLOCKS_BYTES / 128;
 pub const PART_BYTES: usize = 8 << 10;
 /// How many requests a validator may have in flight to one peer.
 pub const OPEN_REQUESTS: usize = 16;
+/// The most batches that one notice or request may name. They take less room than a part.
+pub const NAMES: usize = 128;
+/// For how long after a [`Message::WantNotices`] a mirror is sent notices.
+pub const NOTICE_LEASE: Duration = Duration::from_secs(3);
+/// What the encoding of a [`Holding`] adds to its contents.
+const HOLDING_BYTES: usize = 9;
 /// Each validator gives one ack.
 const MOST_ACKS: usize = *Thresholds::SIZES.end();
 
@@ -79,6 +86,31 @@ pub enum Message {
     Ack(Checkpoint, Signature),
     /// The q acks of a release that 190bdfcc collected, for a peer that knows only a shorter one (rule H11).
     Released(Checkpoint, #[serde(deserialize_with = "codec::at_most::<MOST_ACKS, _, _>")] Vec<Ack>),
+    /// A mirror asks for notices, for a [while](NOTICE_LEASE).
+    WantNotices,
+    /// The sender has just stored its chunks of these batches (rule U4).
+    Notice(#[serde(deserialize_with = "codec::at_most::<NAMES, _, _>")] Vec<BatchName>),
+}
+
+/// Names a batch that may have no slot yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchName {
+    /// The digest of its header.
+    pub header: Digest,
+    /// Its length in bytes.
+    pub length: u32,
+}
+
+impl BatchName {
+    /// That of the batch with this header.
+    pub fn of(header: &Header) -> Self {
+        Self { header: header.digest(), length: header.length }
+    }
+
+    /// An upper bound on the encoded size of a [`Holding::Chunk`] of this batch.
+    pub fn weight(&self, thresholds: Thresholds) -> usize {
+        HOLDING_BYTES + chunk_size(thresholds, self.length) + path_bytes(thresholds)
+    }
 }
 
 /// Names a request among those that its sender has made since it started.
@@ -133,6 +165,14 @@ pub enum Question {
         /// Their [`share_weight`] together. The answer is no heavier.
         bytes: u32,
     },
+    /// The own chunk of each of these batches, of which the peer has given [notice](Message::Notice).
+    Unordered {
+        /// The batches.
+        #[serde(deserialize_with = "codec::at_most::<NAMES, _, _>")]
+        names: Vec<BatchName>,
+        /// Their [`BatchName::weight`] together. The answer is no heavier.
+        bytes: u32,
+    },
 }
 
 impl Question {
@@ -144,7 +184,9 @@ impl Question {
     /// About how long the answer is.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Batches { bytes, .. } | Self::Shares { bytes, .. } => *bytes as usize,
+            Self::Batches { bytes, .. }
+            | Self::Shares { bytes, .. }
+            | Self::Unordered { bytes, .. } => *bytes as usize,
             Self::Blocks { first, last } => {
                 let blocks = last.next().minus(first.0).0;
                 blocks.saturating_mul(4096).min(ANSWER_BYTES as u64) as usize
@@ -206,6 +248,7 @@ impl Answer {
                 Opening::Holdings(count),
                 Question::Batches { slots, .. } | Question::Shares { slots, .. },
             ) => count == slots.len(),
+            (Opening::Holdings(count), Question::Unordered { names, .. }) => count == names.len(),
             (Opening::Blocks(count), Question::Blocks { first, last }) => {
                 count <= last.next().minus(first.0).0
             }
@@ -281,12 +324,13 @@ impl Form {
     pub fn weight(self, thresholds: Thresholds, header: &Header) -> usize {
         let path = path_bytes(thresholds);
         let chunk = chunk_size(thresholds, header.length) + path;
-        9 + match self {
-            Self::Chunk | Self::ChunkOf(_) => chunk,
-            Self::Unclean => 2 * chunk + path + 2 * size_of::<Digest>() + 6,
-            Self::FullShare(_) => chunk + path + 6,
-            Self::Whole => header.length as usize,
-        }
+        HOLDING_BYTES
+            + match self {
+                Self::Chunk | Self::ChunkOf(_) => chunk,
+                Self::Unclean => 2 * chunk + path + 2 * size_of::<Digest>() + 6,
+                Self::FullShare(_) => chunk + path + 6,
+                Self::Whole => header.length as usize,
+            }
     }
 }
 

@@ -30,6 +30,10 @@ impl FalseHoldings {
                 Task::Serve(asker, Question::Shares { seat, slots, .. }) => {
                     (asker, Form::ChunkOf(*seat), slots)
                 }
+                Task::Serve(asker, Question::Unordered { names, .. }) => {
+                    self.asked.insert(*asker, (Form::Chunk, vec![None; names.len()]));
+                    continue;
+                }
                 _ => continue,
             };
             let header = |slot: &_| Some((*slot, *storage.block_of(*slot)?.header(*slot)?));
@@ -58,7 +62,12 @@ impl FalseHoldings {
     ) {
         let Some((form, headers)) = self.asked.remove(&asker) else { return };
         for (holding, header) in holdings.iter_mut().zip(headers) {
-            let Some((slot, header)) = header else { continue };
+            let Some((slot, header)) = header else {
+                if let Holding::Chunk(unordered) = holding {
+                    *holding = spoil_chunk(unordered.clone(), rng);
+                }
+                continue;
+            };
             *holding = match (std::mem::replace(holding, Holding::Missing), form) {
                 (Holding::Whole(bytes), _) => Holding::Whole(garble(&bytes)),
                 // The very bytes that an unclean batch is mended to, or would be.

@@ -14,7 +14,7 @@ use tidelog_core::{
 };
 use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage, Transfer};
 use tidelog_protocol::wire::retrieval::{
-    ANSWER_BYTES, Answer, Form, Holding, Message, Part, Question, Request, RequestId,
+    ANSWER_BYTES, Answer, BatchName, Form, Holding, Message, Part, Question, Request, RequestId,
 };
 use tidelog_protocol::wire::{Cut, Decision, ElectedCertificate, QuorumCertificate};
 use tidelog_protocol::{Retriever, Retrieving};
@@ -139,7 +139,11 @@ impl LyingHolder {
         let (retrieved, rng) = (self.retriever.retrieved(), &mut self.rng);
         let far = Slot(u64::MAX >> rng.random_range(0..64));
         let slots = (retrieved.minus(64).0..retrieved.0).map(Slot).collect();
+        // All liars make up the same batches, so that their notices add up.
+        let name = |length| BatchName { header: Digest::of(&retrieved.0.to_le_bytes()), length };
+        let names = Vec::from([0, 1, 100_000, u32::MAX].map(name));
         let questions = [
+            Question::Unordered { names: names.clone(), bytes: ANSWER_BYTES as u32 },
             Question::Batches { form: Form::Chunk, slots, bytes: ANSWER_BYTES as u32 },
             Question::Batches { form: Form::Whole, slots: vec![far], bytes: rng.random() },
             Question::Blocks { first: BlockNumber(0), last: BlockNumber(far.0) },
@@ -149,6 +153,8 @@ impl LyingHolder {
             .map(|question| Message::Request(Request { id: RequestId(u64::MAX), question }));
         let checkpoint = Checkpoint { slots: retrieved, root: Digest(rng.random()) };
         let others = [
+            Message::WantNotices,
+            Message::Notice(names),
             Message::WantAck { slots: far, oldest: Slot(0) },
             Message::Ack(checkpoint, Signature(rng.random())),
         ];
@@ -200,8 +206,10 @@ impl Retrieving for LyingHolder {
                 if let Message::Ack(_, signature) = envelope.message {
                     self.last_ack = Some(signature);
                 }
-                if let Message::Request(Request { question: Question::Batches { .. }, .. }) =
-                    envelope.message
+                if let Message::Request(Request {
+                    question: Question::Batches { .. } | Question::Unordered { .. },
+                    ..
+                }) = envelope.message
                     && self.misbehaviour.tells(&Lie::Withhold)
                 {
                     return;

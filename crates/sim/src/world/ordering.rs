@@ -145,6 +145,10 @@ impl World {
                 self.audit.on_event(&self.truth.epochs, id, event);
             }
         }
+        // Without mirrors nobody hears of them, and a poll for each would only take time.
+        for header in Vec::from_iter(step.stored_chunks().filter(|_| !self.mirrors.is_empty())) {
+            self.tell_retriever(host, retrieval::Input::Stored(header.into()));
+        }
         self.post(host, step.epoch, step.after_sync);
         for (to, answer) in step.to_mirrors {
             self.send_seatless(

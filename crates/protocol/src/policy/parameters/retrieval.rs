@@ -54,6 +54,28 @@ pub mod search {
     pub const HASH_TIMEOUT: Duration = Duration::from_secs(3);
 }
 
+/// Fetching batches at a mirror before they are ordered.
+pub mod prefetch {
+    use std::time::Duration;
+
+    /// The least time between two notices of one validator.
+    pub const NOTICE_GAP: Duration = Duration::from_millis(40);
+    /// The time between two rounds of requests. The open requests of one source must cover its round trip.
+    pub const ROUND: Duration = Duration::from_millis(40);
+    /// One chunk more than k is asked for, for every so many.
+    pub const CHUNKS_PER_SPARE: usize = 11;
+    /// A chunk is counted on for this many times the delay that was expected of it, and `SLACK` more.
+    pub const PATIENCE: f64 = 1.25;
+    /// Delays that differ by less than this count as alike.
+    pub const SLACK: Duration = Duration::from_millis(50);
+    /// For about how long it is remembered that a source had a queue.
+    pub const MEMORY: Duration = Duration::from_secs(4);
+    /// An ordered batch is searched for in the usual way after this long.
+    pub const GRACE: Duration = Duration::from_secs(1);
+    /// A mirror that is this far behind asks for no notices.
+    pub const LAG: Duration = Duration::from_secs(3);
+}
+
 /// Asking helpers for lost shares.
 pub mod helpers {
     /// The batches of one request have about this many bytes at most, since the helper codes them all

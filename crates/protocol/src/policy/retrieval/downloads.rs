@@ -66,6 +66,24 @@ impl Downloads {
         }
     }
 
+    /// Has the search for `slot` wait for the chunks that are on their way, at most `until` then.
+    pub fn await_prefetch(&mut self, now: Duration, slot: Slot, until: Duration) {
+        if let Some(search) = self.searches.get_mut(&slot) {
+            search.pause = Some(Pause::Prefetch);
+            self.sleeping.remove(&(now + LOOK_UP_TIMEOUT, slot));
+            self.sleeping.insert((until, slot));
+        }
+    }
+
+    /// No more of those will come.
+    pub fn end_prefetch(&mut self, slot: Slot) {
+        if let Some(search) = self.searches.get_mut(&slot)
+            && search.pause.take_if(|pause| *pause == Pause::Prefetch).is_some()
+        {
+            self.new.insert(slot);
+        }
+    }
+
     pub fn start_recall(&mut self, now: Duration, wanted: &[(Slot, Header)]) {
         if let Some(((first, _), (last, _))) = wanted.first().zip(wanted.last()) {
             self.recalls.retain(|slots| self.searches.range(slots.clone()).next().is_some());
@@ -190,7 +208,7 @@ impl Downloads {
                 if !timer.reached(at) {
                     break;
                 }
-                if search.pause.take() == Some(Pause::OwnStores) {
+                if search.pause.take() != Some(Pause::NextRound) {
                     self.new.insert(slot);
                 } else {
                     // A chunk that no peer had may have turned up in the own stores.

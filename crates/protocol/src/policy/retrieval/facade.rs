@@ -11,15 +11,18 @@ use super::downloads::Downloads;
 use super::fetches::{BlockFetch, LeafFetches};
 use super::helpers::Helpers;
 use super::interface::{Action, Reply};
+use super::prefetch::Prefetch;
 use super::readers::RecentBlocks;
 use super::sources::{End, Report, Sources};
+use crate::policy::parameters::retrieval::prefetch::GRACE;
 use crate::timer::Timer;
-use crate::wire::retrieval::{Question, RequestId};
+use crate::wire::retrieval::{BatchName, Question, RequestId};
 
 /// Decides whom to ask for what, and when.
 pub struct RetrievalPolicy {
     sources: Sources,
     downloads: Downloads,
+    prefetch: Prefetch,
     blocks: BlockFetch,
     leaves: LeafFetches,
     helpers: Helpers,
@@ -32,6 +35,7 @@ impl RetrievalPolicy {
         Self {
             sources: Sources::new(me, thresholds),
             downloads: Downloads::new(thresholds),
+            prefetch: Prefetch::new(thresholds),
             blocks: BlockFetch::default(),
             leaves: LeafFetches::default(),
             helpers: Helpers::new(me.chunk(), thresholds),
@@ -83,6 +87,7 @@ impl RetrievalPolicy {
                 !slots.iter().any(|it| self.downloads.searches.contains_key(it))
             }
             Question::Shares { slots, .. } => !slots.iter().any(|it| self.helpers.is_wanted(*it)),
+            Question::Unordered { .. } => true,
             Question::Leaf { slot, .. } => !self.leaves.is_wanted(*slot),
             Question::Blocks { .. } | Question::BlockHash(_) => false,
         });
@@ -153,6 +158,10 @@ impl RetrievalPolicy {
 
     /// Asks for the wanted batches, as far as it is time to. `retrieved` slots are durable here.
     pub fn fetch_batches(&mut self, retrieved: Slot, timer: &mut Timer) {
+        let is_searched = |slot| self.downloads.searches.contains_key(&slot);
+        for slot in self.prefetch.poll(is_searched, &mut self.sources, timer) {
+            self.downloads.end_prefetch(slot);
+        }
         self.downloads.poll(retrieved, &mut self.sources, timer);
     }
 
@@ -201,6 +210,36 @@ impl RetrievalPolicy {
     }
 }
 
+/// Fetching ahead of the order, at a mirror.
+impl RetrievalPolicy {
+    /// `from` says that it has its chunks of these batches.
+    pub fn handle_notice(&mut self, now: Duration, from: ValidatorId, names: &[BatchName]) {
+        names.iter().for_each(|name| self.prefetch.handle_notice(now, from, *name));
+    }
+
+    /// It has been asked for one of those, and does not have it.
+    pub fn handle_false_notice(&mut self, now: Duration, from: ValidatorId) {
+        self.sources.disappointed(now, from.into());
+    }
+
+    /// `None` if no more chunks of this batch are wanted, and otherwise its slot if it has one.
+    pub fn wants_prefetched(&self, name: &BatchName) -> Option<Option<Slot>> {
+        self.prefetch.wants(name)
+    }
+
+    /// One more of its chunks has come.
+    pub fn handle_prefetched(&mut self, name: &BatchName) {
+        self.prefetch.handle_chunk(name);
+    }
+
+    /// It is the batch at `slot`, which has just been given to [`Self::want`].
+    pub fn handle_ordered(&mut self, now: Duration, name: &BatchName, slot: Slot) {
+        if self.prefetch.handle_ordered(now, name, slot) {
+            self.downloads.await_prefetch(now, slot, now + GRACE);
+        }
+    }
+}
+
 /// How requests fared.
 impl RetrievalPolicy {
     pub fn handle_reply(&mut self, now: Duration, from: Peer, id: RequestId, reply: Reply) {
@@ -211,7 +250,7 @@ impl RetrievalPolicy {
     /// Works through the requests that have ended, up to the next that has an answer to be checked.
     pub fn next_answer(&mut self) -> Option<(Peer, RequestId)> {
         loop {
-            let Report { id, peer, question, end } = self.sources.reports.pop_front()?;
+            let Report { id, peer, question, end, time } = self.sources.reports.pop_front()?;
             // Its search has gone on, and may be waiting for another answer of the same peer.
             if end == End::Overdue {
                 return Some((peer, id));
@@ -219,6 +258,9 @@ impl RetrievalPolicy {
             match (&question, peer.seat()) {
                 (Question::Batches { slots, .. }, _) => self.downloads.report(peer, slots, end),
                 (Question::Shares { slots, .. }, _) => self.helpers.report(peer, slots),
+                (Question::Unordered { names, .. }, Some(seat)) => {
+                    self.prefetch.report(time.end, seat, names, time.end - time.start)
+                }
                 (Question::Blocks { last, .. }, Some(seat)) => self.blocks.report(seat, *last, end),
                 (Question::Leaf { slot, .. }, Some(seat)) => self.leaves.report(seat, *slot, end),
                 (Question::BlockHash(_), _) | (_, None) => {}

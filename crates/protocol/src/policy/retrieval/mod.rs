@@ -11,6 +11,7 @@
 //! | `sources` | knows what each peer has been asked and how soon it answers, and times requests out |
 //! | `overdue` | keeps the few late requests whose answers still count |
 //! | `downloads`, `search`, `plan` | choose when to ask for each batch, and whom |
+//! | `prefetch` | chooses whom a mirror asks for batches that are not ordered yet |
 //! | `fetches` | chooses whom to ask for blocks and leaves |
 //! | `helpers` | chooses whom to ask for lost shares, and when to rebuild their batches instead |
 //! | `readers` | says which peers to serve first |
@@ -22,6 +23,7 @@ mod helpers;
 mod interface;
 mod overdue;
 mod plan;
+mod prefetch;
 mod readers;
 mod search;
 mod sources;

@@ -14,6 +14,8 @@ use crate::wire::retrieval::Form;
 pub(super) enum Pause {
     OwnStores,
     NextRound,
+    /// Chunks that were asked for before the batch was ordered are on their way.
+    Prefetch,
 }
 
 /// Asking one peer for the whole batch, which is tried once at most.

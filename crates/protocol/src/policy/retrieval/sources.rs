@@ -26,6 +26,8 @@ pub(super) struct Report {
     pub peer: Peer,
     pub question: Question,
     pub end: End,
+    /// From when it was sent until it ended.
+    pub time: Range<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -207,6 +209,13 @@ impl Sources {
         forecasts.min_by(|a, b| a.time_for(0).total_cmp(&b.time_for(0)))?.peer.seat()
     }
 
+    /// About the least time that `peer` takes to answer, and for how long its oldest request has been open.
+    pub fn distance_and_wait(&self, now: Duration, peer: ValidatorId) -> (Duration, Duration) {
+        let source = &self.sources[&peer.into()];
+        let waited = source.open.front().map_or(Duration::ZERO, |it| now - it.asked_at);
+        (Duration::from_secs_f64(source.distance.unwrap_or(0.0)), waited)
+    }
+
     /// Whether `peer` owes the answer to a question that is `meant`.
     pub fn owes(&self, peer: ValidatorId, meant: impl Fn(&Question) -> bool) -> bool {
         self.sources[&peer.into()].open.iter().any(|it| meant(&it.question))
@@ -290,7 +299,13 @@ impl Sources {
             // It may have been repeated.
             self.actions.push(Action::Cancel(peer, id));
             if matches!(reply, Reply::Last(_)) {
-                self.reports.push_back(Report { id, peer, question, end: End::Overdue });
+                self.reports.push_back(Report {
+                    id,
+                    peer,
+                    question,
+                    end: End::Overdue,
+                    time: Range::default(),
+                });
             }
         }
     }
@@ -331,6 +346,14 @@ impl Sources {
     pub fn handle_connected(&mut self, now: Duration, peer: Peer) {
         self.cancel_overdue(|of, _| of == peer);
         self.give_up(now, peer, |_| Some(End::Lost));
+    }
+
+    /// `peer` lacks what it said that it had. That can happen to an honest one, so it rests as if it were late.
+    pub fn disappointed(&mut self, now: Duration, peer: Peer) {
+        let source = self.sources.entry(peer).or_default();
+        if now >= source.rest_until {
+            source.fail(now);
+        }
     }
 
     pub fn lied(&mut self, now: Duration, peer: Peer) {
@@ -430,16 +453,17 @@ impl Sources {
     }
 
     fn end(&mut self, now: Duration, peer: Peer, id: RequestId, end: End) {
-        let question = self.close(now, peer, id);
-        self.reports.extend(question.map(|question| Report { id, peer, question, end }));
+        if let Some(Open { question, asked_at, .. }) = self.close(now, peer, id) {
+            self.reports.push_back(Report { id, peer, question, end, time: asked_at..now });
+        }
     }
 
-    fn close(&mut self, now: Duration, peer: Peer, id: RequestId) -> Option<Question> {
+    fn close(&mut self, now: Duration, peer: Peer, id: RequestId) -> Option<Open> {
         let source = self.sources.entry(peer).or_default();
         let place = source.open.iter().position(|open| open.id == id)?;
         if place == 0 {
             (source.first_since, source.asked_idle) = (now, None);
         }
-        source.open.remove(place).map(|open| open.question)
+        source.open.remove(place)
     }
 }

@@ -1,0 +1,65 @@
+//! The chunks that a mirror has fetched ahead of the order (rule U4).
+//!
+//! None of them is checked or believed here. They leave only for the download buffer, once a slot has
+//! their header, and are verified against that header like any other chunk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_core::{Chunk, Digest, ValidatorId};
+
+use crate::wire::retrieval::BatchName;
+
+/// The most that is held.
+pub const PREFETCH_BYTES: usize = 256 << 20;
+/// For how long a batch may wait for its slot.
+pub const PREFETCH_TIME: Duration = Duration::from_secs(10);
+/// What a chunk is charged beyond its bytes and its paths, which bounds their number too.
+const CHUNK_BYTES: usize = 256;
+
+struct Held {
+    since: Duration,
+    bytes: usize,
+    chunks: Vec<(ValidatorId, Chunk)>,
+}
+
+#[derive(Default)]
+pub struct Prefetched {
+    held: BTreeMap<BatchName, Held>,
+    bytes: usize,
+}
+
+impl Prefetched {
+    /// Keeps what `from` says is its chunk of that batch. `false` if there is no room.
+    pub fn keep(
+        &mut self,
+        now: Duration,
+        name: BatchName,
+        from: ValidatorId,
+        chunk: Chunk,
+    ) -> bool {
+        let paths = size_of::<Digest>() * (chunk.path.len() + chunk.row_path.len());
+        let bytes = CHUNK_BYTES + chunk.data.len() + paths;
+        if self.bytes + bytes > PREFETCH_BYTES {
+            return false;
+        }
+        let held =
+            self.held.entry(name).or_insert(Held { since: now, bytes: 0, chunks: Vec::new() });
+        held.chunks.push((from, chunk));
+        (held.bytes, self.bytes) = (held.bytes + bytes, self.bytes + bytes);
+        true
+    }
+
+    /// Takes out the chunks of that batch, each with its sender.
+    pub fn take(&mut self, name: &BatchName) -> Vec<(ValidatorId, Chunk)> {
+        let Some(held) = self.held.remove(name) else { return Vec::new() };
+        self.bytes -= held.bytes;
+        held.chunks
+    }
+
+    /// Drops the batches that have waited too long.
+    pub fn expire(&mut self, now: Duration) {
+        let expired = self.held.extract_if(.., |_, it| now >= it.since + PREFETCH_TIME);
+        self.bytes -= expired.map(|(_, it)| it.bytes).sum::<usize>();
+    }
+}
