@@ -86,12 +86,11 @@ fn validators_that_lie_to_a_mirror_delay_few_of_its_batches() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn owners_that_are_late_with_their_own_batches_delay_few_others_at_a_mirror() {
     let mut cluster = Cluster::of(shape(7, 1, 0).with_liar(5).with_liar(6));
     cluster.lie(5, [Lie::Tarpit]).lie(6, [Lie::Tarpit]);
     let delay = delays(&mut cluster, 7, &[5, 6])[90];
-    assert!(delay < SECOND / 5, "known issue: {delay:?}");
+    assert!(delay < SECOND / 5, "{delay:?}");
 }
 
 #[test]

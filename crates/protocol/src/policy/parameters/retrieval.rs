@@ -66,6 +66,9 @@ pub mod prefetch {
     pub const CHUNKS_PER_SPARE: usize = 11;
     /// A chunk is counted on for this many times the delay that was expected of it, and `SLACK` more.
     pub const PATIENCE: f64 = 1.25;
+    /// Time in a source's queue counts this many times as much as distance. A queue shows a full uplink, which
+    /// the source's own firm needs for its payments.
+    pub const QUEUE_WEIGHT: u32 = 4;
     /// Delays that differ by less than this count as alike.
     pub const SLACK: Duration = Duration::from_millis(50);
     /// For about how long it is remembered that a source had a queue.

@@ -50,7 +50,9 @@ struct Delay {
 struct Draft {
     seat: ValidatorId,
     forecast: Forecast,
+    /// How long it is expected to take, and the same with its queue counted several times.
     delay: Duration,
+    cost: Duration,
     names: Vec<BatchName>,
     bytes: usize,
 }
@@ -207,7 +209,7 @@ impl Prefetch {
         }
     }
 
-    /// A draft for each validator, the quickest first.
+    /// A draft for each validator, the cheapest first.
     fn drafts(&self, now: Duration, sources: &Sources) -> Vec<Draft> {
         let draft = |forecast: Forecast| {
             let seat = forecast.peer.seat()?;
@@ -216,16 +218,17 @@ impl Prefetch {
             let (distance, waited) = sources.distance_and_wait(now, seat);
             let kept = (-(now - at).div_duration_f64(MEMORY)).exp();
             let delay = (distance + took.saturating_sub(distance).mul_f64(kept)).max(waited);
-            Some(Draft { seat, forecast, delay, names: Vec::new(), bytes: 0 })
+            let cost = distance + (delay - distance) * QUEUE_WEIGHT;
+            Some(Draft { seat, forecast, delay, cost, names: Vec::new(), bytes: 0 })
         };
         let mut drafts = Vec::from_iter(sources.forecasts(now).into_iter().filter_map(draft));
-        drafts.sort_by_key(|it| (it.forecast.is_suspect, it.delay));
+        drafts.sort_by_key(|it| (it.forecast.is_suspect, it.cost));
         drafts
     }
 
     fn ask(&mut self, now: Duration, sources: &mut Sources) {
         let (mut drafts, wanted) = (self.drafts(now, sources), self.wanted());
-        let usual = drafts[drafts.len() / 2].delay;
+        let Draft { delay: usual_delay, cost: usual_cost, .. } = drafts[drafts.len() / 2];
         let mut fetches = Vec::from_iter(&mut self.fetches);
         fetches.sort_by_key(|(_, it)| it.since);
         for (name, fetch) in fetches {
@@ -238,7 +241,7 @@ impl Prefetch {
             for draft in drafts.iter_mut().filter(|it| holders.contains(it.seat)) {
                 let Forecast { is_suspect, is_due_for_trial, .. } = draft.forecast;
                 // The notice of a quicker holder may be about to come.
-                let is_worth_it = draft.delay <= usual + SLACK + (now - fetch.since);
+                let is_worth_it = draft.cost <= usual_cost + SLACK + (now - fetch.since);
                 let is_due = if is_suspect { is_due_for_trial } else { needed > 0 && is_worth_it };
                 if !is_due
                     || fetch.asked.contains(draft.seat)
@@ -249,7 +252,7 @@ impl Prefetch {
                 fetch.asked.insert(draft.seat);
                 draft.forecast.is_due_for_trial = false;
                 if !is_suspect {
-                    let patience = draft.delay.max(usual).mul_f64(PATIENCE) + SLACK;
+                    let patience = draft.delay.max(usual_delay).mul_f64(PATIENCE) + SLACK;
                     fetch.awaited.insert(draft.seat, now + patience);
                     needed -= 1;
                 }
