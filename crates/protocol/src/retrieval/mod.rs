@@ -53,7 +53,7 @@ pub(crate) use self::judge::Failure;
 pub use self::judge::{Entry, Evidence, Gathered, Judgement};
 pub(crate) use self::legacy::LegacyBounds;
 pub(crate) use self::notices::Notices;
-pub(crate) use self::prefetched::{PREFETCH_BYTES, PREFETCH_TIME, Prefetched};
+pub(crate) use self::prefetched::Prefetched;
 pub(crate) use self::proofs::Proofs;
 pub(crate) use self::requests::{Check, Received, Requests};
 pub(crate) use self::restoring::Restoring;

@@ -8,12 +8,8 @@ use std::time::Duration;
 
 use tidelog_core::{Chunk, Digest, ValidatorId};
 
-use crate::wire::retrieval::BatchName;
+use crate::wire::retrieval::{BatchName, PREFETCH_BYTES, PREFETCH_TIME};
 
-/// The most that is held.
-pub const PREFETCH_BYTES: usize = 256 << 20;
-/// For how long a batch may wait for its slot.
-pub const PREFETCH_TIME: Duration = Duration::from_secs(10);
 /// What a chunk is charged beyond its bytes and its paths, which bounds their number too.
 const CHUNK_BYTES: usize = 256;
 

@@ -26,6 +26,10 @@ pub const OPEN_REQUESTS: usize = 16;
 pub const NAMES: usize = 128;
 /// For how long after a [`Message::WantNotices`] a mirror is sent notices.
 pub const NOTICE_LEASE: Duration = Duration::from_secs(3);
+/// The most that a mirror holds of batches that have no slot yet.
+pub const PREFETCH_BYTES: usize = 256 << 20;
+/// For how long it holds such a batch.
+pub const PREFETCH_TIME: Duration = Duration::from_secs(10);
 /// What the encoding of a [`Holding`] adds to its contents.
 const HOLDING_BYTES: usize = 9;
 /// Each validator gives one ack.

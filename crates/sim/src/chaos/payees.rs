@@ -204,3 +204,31 @@ impl Reader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidelog_core::{Account, Protocol};
+
+    use super::*;
+    use crate::lies::Lie;
+    use crate::payers::{self, FIRST_KEY};
+    use crate::{Cluster, Shape};
+
+    /// Amid the faults of a random history hardly any of a thief's batches count, so here nothing else fails.
+    #[test]
+    fn a_payee_convicts_a_thief_whose_false_topics_lying_mirrors_back() {
+        let lying_mirrors = vec![NodeId(4), NodeId(5)];
+        let mut shape = Shape { mirrors: 3, lying_mirrors, ..Shape::of(4).with_liar(0) };
+        (shape.rules.payers, shape.rules.protocol) = (payers::list(1), Protocol::SIGNED);
+        let mut cluster = Cluster::of(shape);
+        cluster.world.audit.chains.stolen.insert((Account(0), FIRST_KEY));
+        cluster.world.liars.steal(payers::signer(cluster.world.verifier(), Account(0), FIRST_KEY));
+        cluster.run_for_blocks(1, 2).lie(0, [Lie::ForgeBatches]).run_for(Duration::from_secs(20));
+        cluster.lie(0, []).run_until_mirrored();
+        (0..10).for_each(|_| read_every_topic(&mut cluster.world));
+        let seen = &cluster.world.audit.chains.seen;
+        assert!(seen.get("key-convicted") > Some(&5), "{seen:?}");
+    }
+}

@@ -153,5 +153,4 @@ fn histories_of_mirrors_that_fail_and_lie_keep_every_promise() {
     {
         assert!(tally.troubles.get(what) > Some(&50), "{what} is rare");
     }
-    assert!(tally.troubles.contains_key("key-convicted"), "no payer has lied");
 }

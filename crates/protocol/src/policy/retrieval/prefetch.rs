@@ -14,9 +14,10 @@ use tidelog_core::{Slot, Thresholds, ValidatorId, ValidatorSet};
 
 use super::sources::{Forecast, Sources};
 use crate::policy::parameters::retrieval::prefetch::*;
-use crate::retrieval::{PREFETCH_BYTES, PREFETCH_TIME};
 use crate::timer::Timer;
-use crate::wire::retrieval::{ANSWER_BYTES, BatchName, NAMES, Question};
+use crate::wire::retrieval::{
+    ANSWER_BYTES, BatchName, NAMES, PREFETCH_BYTES, PREFETCH_TIME, Question,
+};
 
 /// Of how many of the known batches one validator may have been the first to tell.
 const FIRST_NOTICES: usize = 4096;
