@@ -43,7 +43,7 @@ pub struct Probes {
     probed_at: Duration,
     /// How many validators have been probed in the present overload.
     tries: usize,
-    /// When the last move or takeover ended. The keys that waited for that are no sign of overload.
+    /// When the last move, takeover or stall ended. The keys that waited for that are no sign of overload.
     settled_at: Duration,
     moved_at: Option<Duration>,
     tried_home_at: Duration,
@@ -121,6 +121,10 @@ impl Probes {
         carrier: &Stream,
         unsigned: Option<Unsigned>,
     ) -> Option<ValidatorId> {
+        // In a stall a busy lane advises little, and an idle one much. A race tells whether it is one.
+        if carrier.waits_since().is_some_and(|since| since + LATE_ORDER <= now) {
+            self.settled_at = now;
+        }
         let overload = unsigned.filter(|it| self.is_overloaded(now, carrier, it));
         let (mean_bytes, is_link_full) =
             (unsigned.map(|it| it.mean_bytes), carrier.is_link_full(now));
@@ -160,12 +164,8 @@ impl Probes {
     /// Whether keys pile up through the fault of the carrier, or of the way there.
     fn is_overloaded(&self, now: Duration, carrier: &Stream, unsigned: &Unsigned) -> bool {
         let waited = now - unsigned.since.max(self.settled_at);
-        let admits_it = carrier.advised_rate(Some(unsigned.mean_bytes)) < Some(unsigned.load(now));
-        // In a stall a busy lane advises little, and an idle one much. A race tells whether it is one.
-        let is_late = carrier.waits_since().is_some_and(|since| since + LATE_ORDER <= now);
-        !is_late
-            && (waited >= SAVE_PATIENCE
-                || (admits_it && waited >= OVERLOAD_AFTER + carrier.interval()))
+        let admits_it = carrier.best_advised_rate(unsigned.mean_bytes) < unsigned.load(now);
+        waited >= SAVE_PATIENCE || (admits_it && waited >= OVERLOAD_AFTER + carrier.interval())
     }
 
     /// The times at which something may become due. The carrier's advice wakes it for the rest.
