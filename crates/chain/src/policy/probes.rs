@@ -164,7 +164,7 @@ impl Probes {
     /// Whether keys pile up through the fault of the carrier, or of the way there.
     fn is_overloaded(&self, now: Duration, carrier: &Stream, unsigned: &Unsigned) -> bool {
         let waited = now - unsigned.since.max(self.settled_at);
-        let admits_it = carrier.best_advised_rate(unsigned.mean_bytes) < unsigned.load(now);
+        let admits_it = carrier.advised_rate(Some(unsigned.mean_bytes)) < Some(unsigned.load(now));
         waited >= SAVE_PATIENCE || (admits_it && waited >= OVERLOAD_AFTER + carrier.interval())
     }
 

@@ -43,8 +43,6 @@ pub struct Stream {
     pub validator: ValidatorId,
     pub opened_at: Duration,
     pub advice: Option<Advice>,
-    /// The two before that.
-    earlier_advice: [Option<Advice>; 2],
     /// What connecting and the first advice took.
     pub latency: Duration,
     heard_at: Duration,
@@ -64,7 +62,6 @@ impl Stream {
             validator,
             opened_at: now,
             advice: None,
-            earlier_advice: [None; 2],
             latency: Duration::ZERO,
             heard_at: now,
             window: UploadWindow::default(),
@@ -99,7 +96,6 @@ impl Stream {
         self.heard_at = now;
         match event {
             CarryEvent::Advice(advice) => {
-                self.earlier_advice = [self.advice, self.earlier_advice[0]];
                 if self.advice.replace(*advice).is_none() {
                     self.latency = now - self.opened_at;
                     self.window.note_round_trip(self.latency);
@@ -231,28 +227,16 @@ impl Stream {
         Some((self.window.batch_bytes().min(bytes.min(largest_bytes) as usize), count as usize))
     }
 
-    /// The bytes a second that the carrier offers for payments of `mean_bytes`.
+    /// The bytes a second that the carrier offers for payments of `mean_bytes`. Its sizes must bear its rate out.
     pub fn advised_rate(&self, mean_bytes: Option<usize>) -> Option<f64> {
-        Some(rate(self.advice?, mean_bytes))
-    }
-
-    /// The same by the best of its recent advice. Just after a link has dropped, advice is far too low for a moment.
-    pub fn best_advised_rate(&self, mean_bytes: usize) -> f64 {
-        let recent = self.earlier_advice.into_iter().flatten().chain(self.advice);
-        recent.map(|it| rate(it, Some(mean_bytes))).fold(0.0, f64::max)
+        let Advice { bytes, count, largest_bytes, bytes_per_s, .. } = self.advice?;
+        let by_count = mean_bytes.map_or(f64::INFINITY, |each| each as f64 * f64::from(count));
+        let size = by_count.min(bytes.min(largest_bytes).into());
+        Some((size / self.interval().max(SHORTEST_INTERVAL).as_secs_f64()).min(bytes_per_s as f64))
     }
 
     /// The bytes a second that it has been sent, on average.
     pub fn sent_rate(&self, now: Duration) -> f64 {
         self.sent_bytes as f64 / (now - self.opened_at).max(LONGEST_INTERVAL).as_secs_f64()
     }
-}
-
-/// The rate that `advice` names, as far as its sizes bear that out.
-fn rate(advice: Advice, mean_bytes: Option<usize>) -> f64 {
-    let Advice { interval, bytes, count, largest_bytes, bytes_per_s, .. } = advice;
-    let by_count = mean_bytes.map_or(f64::INFINITY, |each| each as f64 * f64::from(count));
-    let size = by_count.min(bytes.min(largest_bytes).into());
-    let interval = interval.clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
-    (size / interval.as_secs_f64()).min(bytes_per_s as f64)
 }
