@@ -1,5 +1,7 @@
 # When a gateway moves, and how much it uploads
 
+[gateway-failover](gateway-failover.md) has since changed when a chain moves, and has newer figures.
+
 A chain uses one carrier at a time, and a move with more than four batches under way costs a takeover. The design called this
 its riskiest part. The first policy passed every test in the model, and fell apart on the first run over the kernel's TCP.
 
