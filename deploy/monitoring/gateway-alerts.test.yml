@@ -110,7 +110,7 @@ tests:
           - exp_labels: { instance: bad, severity: page }
             exp_annotations:
               summary: "Applications reject the certificate of bad"
-              description: "It has expired, or is not made for a server. The log says which. Replace it, and restart the gateway."
+              description: "It has expired, or is not made for a server. The log says which. Replace it, and reload the gateway."
 
   - name: a certificate that expires tomorrow, but not a later one or none
     interval: 1m
@@ -125,7 +125,7 @@ tests:
           - exp_labels: { instance: bad, severity: ticket }
             exp_annotations:
               summary: "The certificate of bad expires within two weeks"
-              description: "Renew it, and restart the gateway."
+              description: "Renew it, and reload the gateway."
 
   - name: lines that are being dropped, but not those of long ago
     interval: 1m

@@ -145,14 +145,21 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Applications reject the certificate of {{ $labels.instance }}"
-          description: It has expired, or is not made for a server. The log says which. Replace it, and restart the gateway.
+          description: It has expired, or is not made for a server. The log says which. Replace it, and reload the gateway.
 
       - alert: GatewayCertificateExpires
         expr: (tidelog_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: { severity: ticket }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks"
-          description: Renew it, and restart the gateway.
+          description: Renew it, and reload the gateway.
+
+      - alert: GatewayReloadRefused
+        expr: tidelog_gateway_reload_refused == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has refused to reload"
+          description: Its old credentials still hold, and it may not start again. Mend the file that its log names, and reload.
 
       - alert: GatewayDropsLogLines
         expr: increase(tidelog_gateway_log_dropped_lines_total[10m]) > 0

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{Options, Right};
-use tidelog_core::{Slot, read_text};
+use tidelog_core::Slot;
 use tidelog_daemon::log::STDOUT;
 use tidelog_gateway::folder::Limits;
 use tidelog_gateway::{Config, Gateway, Listen, Paying};
@@ -30,7 +30,7 @@ pub struct Args {
     access: Access,
     #[command(flatten)]
     mirrors: MirrorChoice,
-    /// Where applications reach it. Off loopback it needs --listen-identity and --listen-token-file
+    /// Where applications reach it. Off loopback it needs --listen-identity, and --applications or --listen-token-file
     #[arg(long, default_value = "127.0.0.1:7408", value_name = "ADDRESS", value_parser = resolve)]
     listen: SocketAddr,
     /// The key of the account from which it pays. Without one it only reads
@@ -51,7 +51,10 @@ pub struct Args {
     /// A PEM file that holds the certificate chain and the key with which it serves TLS
     #[arg(long, value_name = "FILE")]
     listen_identity: Option<PathBuf>,
-    /// A file that holds the token that applications must present
+    /// A TOML file that lists each application's credential and rights. SIGHUP reloads it, the certificate and the token
+    #[arg(long, value_name = "FILE")]
+    applications: Option<PathBuf>,
+    /// A file that holds one token with all rights
     #[arg(long, value_name = "FILE")]
     listen_token_file: Option<PathBuf>,
     /// The most that its folder takes. It then drops old batches, and after those old keys
@@ -90,8 +93,7 @@ pub async fn run(args: Args) -> Result<()> {
     let stop = tidelog_node::stop_signal()?;
     // A file that reaches the limit on its size is then an error of the disk, like any other.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-    // There is nothing to reload, and no reason to end.
-    let _hangups = signal(SignalKind::hangup())?;
+    let reloads = signal(SignalKind::hangup())?;
     let mut descriptors = getrlimit(Resource::Nofile);
     descriptors.current = descriptors.maximum;
     let _ = setrlimit(Resource::Nofile, descriptors);
@@ -104,11 +106,13 @@ pub async fn run(args: Args) -> Result<()> {
     let needs: &[Right] =
         if key.is_some() { &[Right::Submit, Right::Read] } else { &[Right::Read] };
     let client = args.access.client(&cluster, options, needs, true).await?;
-    let read =
-        |path: PathBuf| read_text(&path).with_context(|| format!("cannot read {}", path.display()));
-    let tls_pem = args.listen_identity.map(read).transpose()?;
-    let token = args.listen_token_file.map(read).transpose()?.map(|it| it.trim().to_owned());
-    let scheme = if tls_pem.is_some() { "https" } else { "http" };
+    let listen = Listen {
+        address: args.listen,
+        identity: args.listen_identity,
+        token_file: args.listen_token_file,
+        applications: args.applications,
+    };
+    let scheme = if listen.identity.is_some() { "https" } else { "http" };
     let paying = key.zip(args.dir).map(|(key, folder)| Paying {
         key,
         folder,
@@ -120,11 +124,10 @@ pub async fn run(args: Args) -> Result<()> {
         deadline: args.deadline,
         stolen_since: args.stolen_since.map(Slot),
     });
-    let config = Config { listen: Listen { address: args.listen, tls_pem, token }, paying };
-    let gateway = Gateway::open(cluster.committee, client, config).await?;
+    let gateway = Gateway::open(cluster.committee, client, Config { listen, paying }).await?;
     STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));
     tokio::select! {
         () = stop => Ok(()),
-        never = gateway.serve() => match never {},
+        never = gateway.serve(reloads) => match never {},
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use tidelog_core::{Account, Digest};
+use tidelog_core::{Account, Digest, FileError};
 
 /// Something that the operator has to see to.
 #[derive(Debug, thiserror::Error)]
@@ -11,7 +11,7 @@ use tidelog_core::{Account, Digest};
 pub enum Error {
     #[error(
         "others can reach {0}, and could pay in this firm's name\n\
-         remedy: listen on 127.0.0.1, or give both --listen-identity and --listen-token-file"
+         remedy: listen on 127.0.0.1, or give --listen-identity with --applications or --listen-token-file"
     )]
     Exposed(SocketAddr),
 
@@ -23,6 +23,17 @@ pub enum Error {
          remedy: put the certificate chain and its key in one PEM file"
     )]
     Tls(String),
+
+    #[error("applications would reject the new certificate of --listen-identity, which {0}")]
+    Certificate(&'static str),
+
+    #[error(transparent)]
+    File(#[from] FileError),
+
+    #[error(
+        "{0}\nremedy: list fewer applications, or raise a low limit on open files (`ulimit -n`)"
+    )]
+    Crowded(tidelog_listener::Error),
 
     #[error("cannot listen on {0}: {1}\nremedy: choose another --listen, or stop what uses it")]
     Listen(SocketAddr, io::Error),
@@ -75,8 +86,9 @@ impl From<tidelog_listener::Error> for Error {
         use tidelog_listener::Error::*;
         match error {
             Listen(address, error) => Self::Listen(address, error),
-            Certificate(problem) => Self::Tls(problem.into()),
-            Crowded { .. } | Descriptors { .. } => Self::Descriptors(error),
+            Certificate(problem) => Self::Certificate(problem),
+            Crowded { .. } => Self::Crowded(error),
+            Descriptors { .. } => Self::Descriptors(error),
         }
     }
 }

@@ -11,6 +11,7 @@ use tidelog_client::Client;
 use tidelog_core::{Committee, Counting, Digest, PayerKey, PayerSigner, Slot, Verifier};
 use tidelog_daemon::DiskWatch;
 use tidelog_store::FolderDisk;
+use tokio::signal::unix::Signal;
 use tokio::time::Instant;
 
 use crate::Error;
@@ -67,15 +68,15 @@ impl Gateway {
         config: Config,
     ) -> Result<Self, Error> {
         let Config { listen, paying } = config;
-        listen.check()?;
+        let access = listen.load()?;
         // Before the socket, which a gateway that was just killed may hold for as long.
         let disk = match &paying {
             Some(paying) => Some(lock(&paying.folder).await?),
             None => None,
         };
-        let listener = Listener::bind(&listen)?;
+        let listener = Listener::bind(listen, access)?;
         let metrics = Metrics::new(paying.is_some(), |registry| {
-            listener.metrics().register(registry);
+            listener.register(registry);
             registry.register_collector(Box::new(SignerMetrics(client.clone())));
             tidelog_daemon::log::register(registry);
             tidelog_daemon::release::register(registry);
@@ -90,15 +91,16 @@ impl Gateway {
         self.listener.address()
     }
 
-    /// Serves until it is dropped. To end it at any moment, in any way, is safe.
-    pub async fn serve(self) -> Infallible {
+    /// Serves until it is dropped. To end it at any moment, in any way, is safe. At each of `reloads` it reads
+    /// the files of [`Listen`] again.
+    pub async fn serve(self, reloads: Signal) -> Infallible {
         let payments = self.shared.payments().ok().cloned();
         let import = async {
             if let Some(payments) = payments {
                 payments.import().await;
             }
         };
-        tokio::join!(self.listener.serve(port::routes(self.shared)), import).0
+        tokio::join!(self.listener.serve(port::routes(self.shared), reloads), import).0
     }
 }
 

@@ -27,6 +27,7 @@ mod reads;
 mod receipts;
 mod refusal;
 pub mod request;
+mod rights;
 mod signer_metrics;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.
@@ -43,3 +44,4 @@ pub use error::Error;
 pub use gateway::{Config, Gateway, Paying};
 pub use port::Listen;
 pub use refusal::Refusal;
+pub use rights::Right;

@@ -6,6 +6,8 @@ use tidelog_core::{MAX_TRANSACTION_BYTES, Slot};
 use tidelog_listener::{Denial, problem};
 use tonic::Code;
 
+use crate::rights::Right;
+
 /// Why a request gets no answer. Each message says what to do.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
@@ -31,8 +33,16 @@ pub enum Refusal {
     UnknownPath,
     #[error("this path does not take that method")]
     Method,
-    #[error("this gateway needs the header `Authorization: Bearer TOKEN`, with its token")]
+    #[error(
+        "this gateway needs the header `Authorization: Bearer TOKEN` with a token that it knows, or a listed certificate"
+    )]
     NoToken,
+    #[error(
+        "this credential lacks the right to {}; use another, or add that to its `rights` in the gateway's \
+         --applications",
+        .0.name()
+    )]
+    NoRight(Right),
     #[error(
         "a gateway without a token serves no web page, and must be addressed as localhost or by its \
          IP address"
@@ -112,7 +122,7 @@ impl Refusal {
             Self::UnknownKey | Self::UnknownPath => (StatusCode::NOT_FOUND, Code::NotFound),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
-            Self::Foreign => (StatusCode::FORBIDDEN, Code::PermissionDenied),
+            Self::Foreign | Self::NoRight(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::OnlyReads => (StatusCode::FORBIDDEN, Code::FailedPrecondition),
             Self::Starting(_)

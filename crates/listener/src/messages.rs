@@ -51,7 +51,7 @@ impl Messages {
     }
 
     /// Reads a body that is refused, and keeps none of it.
-    pub(crate) async fn discard(mut self) -> Result<(), Denial> {
+    pub async fn discard(mut self) -> Result<(), Denial> {
         in_time(self.drain()).await
     }
 

@@ -22,7 +22,7 @@ use tonic_health::pb::health_server::HealthServer;
 
 use super::health::Health;
 use super::intake::{self, without_position};
-use super::listener::Permit;
+use super::listener::{Permit, require};
 use super::room::check_room_for_receipt;
 use super::shared::Shared;
 use crate::Refusal;
@@ -31,6 +31,7 @@ use crate::api::{self, DESCRIPTORS};
 use crate::driver::Sequence;
 use crate::payments::{Outcome, Status};
 use crate::reads::{self, Cursor, Page};
+use crate::rights::Right;
 
 /// The entries of one page. gRPC's libraries take messages of up to 4 MiB by default.
 const PAGE_BYTES: usize = (4 << 20) - 1024;
@@ -43,10 +44,10 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
     };
     let (method, built) = (|name| format!("/{SERVICE_NAME}/{name}"), "the schemas were compiled");
     let methods = axum::Router::new()
-        .route(&method("Submit"), post(|shared, body| submit(shared, body, None)))
+        .route(&method("Submit"), post(|shared, permit, body| submit(shared, permit, body, None)))
         .route(
             &method("SubmitInOrder"),
-            post(|shared, body| submit(shared, body, Some(Sequence::default()))),
+            post(|shared, permit, body| submit(shared, permit, body, Some(Sequence::default()))),
         )
         .route(&method("GetTransaction"), post(get_transaction))
         .route(&method("Read"), post(read))
@@ -62,9 +63,11 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
 
 async fn submit(
     State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
     body: Body,
     sequence: Option<Sequence>,
 ) -> Result<Response, Failed> {
+    require(&permit, Right::Pay)?;
     let place = shared.streams.clone().try_acquire_owned().map_err(|_| Refusal::Busy)?;
     Ok(respond(intake::respond_to(body, shared.payments()?.clone(), place, sequence)))
 }
@@ -74,6 +77,7 @@ async fn get_transaction(
     Extension(permit): Extension<Permit>,
     body: Body,
 ) -> Result<Response, Failed> {
+    require(&permit, Right::Pay)?;
     let api::TransactionRequest { key } = only_message(permit.messages(body)).await?;
     let (outcome, receipt) = match shared.payments()?.status(&key).await? {
         Status::Pending => (without_position(api::State::Pending, String::new()), String::new()),
@@ -92,6 +96,7 @@ async fn read(
     Extension(permit): Extension<Permit>,
     body: Body,
 ) -> Result<Response, Failed> {
+    require(&permit, Right::Read)?;
     let api::ReadRequest { from, limit, topic, follow, current, parts, from_index, unsigned } =
         only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());

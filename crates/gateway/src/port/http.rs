@@ -1,4 +1,4 @@
-//! The HTTP/JSON routes. docs/gateway.md describes them.
+//! The HTTP/JSON routes. docs/gateway.md describes them for people, and `openapi.json` for programs.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
-use axum::routing::{get, post};
+use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -18,30 +18,40 @@ use tidelog_client::Select;
 use tidelog_core::{Receipt, Slot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::listener::Permit;
+use super::listener::{Permit, require};
 use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::key_header::idempotency_key;
 use crate::payments::{Status, Wait};
 use crate::reads::{self, Page};
+use crate::rights::Right;
 
 /// How long a payment's request waits for its body, and then for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// After this, a read that has found little so far is answered with that, unless it has yet to become current.
 const SEARCH_TIME: Duration = Duration::from_secs(10);
 const DEFAULT_LIMIT: u64 = 1000;
+const OPENAPI: &str = include_str!("../../openapi.json");
+
+fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 7] {
+    [
+        ("/v1/transactions", post(submit)),
+        ("/v1/transactions/{*key}", get(transaction)),
+        ("/v1/log", get(read)),
+        ("/livez", get(async || "alive\n")),
+        ("/readyz", get(readyz)),
+        ("/metrics", get(metrics)),
+        ("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI))),
+    ]
+}
 
 pub fn routes(shared: Arc<Shared>) -> axum::Router {
-    axum::Router::new()
-        .route("/v1/transactions", post(submit))
-        .route("/v1/transactions/{*key}", get(transaction))
+    described_routes()
+        .into_iter()
+        .fold(axum::Router::new(), |all, (path, route)| all.route(path, route))
         .route("/v1/transactions/", get(lost_key))
         .route("/v1/", get(lost_key))
-        .route("/v1/log", get(read))
-        .route("/livez", get(async || "alive\n"))
-        .route("/readyz", get(readyz))
-        .route("/metrics", get(metrics))
         .method_not_allowed_fallback(async || Refusal::Method)
         .with_state(shared)
 }
@@ -94,6 +104,11 @@ async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Saved>, Refusal> {
+    if let Err(refusal) = require(&permit, Right::Pay) {
+        // A client that is still sending would see a broken connection, and not the refusal.
+        let _ = permit.messages(body).discard().await;
+        return Err(refusal);
+    }
     let too_slow = |_| Refusal::Interrupted("the body did not arrive in time".into());
     let (data, room) =
         timeout(TIMEOUT, receive(body, &shared.bodies)).await.map_err(too_slow)??;
@@ -126,6 +141,7 @@ async fn transaction(
     Extension(permit): Extension<Permit>,
     key: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Transaction>, Refusal> {
+    require(&permit, Right::Pay)?;
     let Path(key) = key.map_err(|error| Refusal::Invalid(error.body_text()))?;
     let status = timeout(TIMEOUT, shared.payments()?.status(&key)).await;
     let too_slow = |_| Refusal::Interrupted("the disk or the log has not answered in time".into());
@@ -150,6 +166,7 @@ async fn read(
     Extension(permit): Extension<Permit>,
     RawQuery(query): RawQuery,
 ) -> Result<Json<Entries>, Refusal> {
+    require(&permit, Right::Read)?;
     let query = Parameters::new(query, &["from", "limit", "topic", "current", "unsigned"])?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
@@ -198,9 +215,13 @@ async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refus
     shared.readiness().await.map(|()| "ready\n")
 }
 
-async fn metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    let text = shared.render_metrics();
-    ([(header::CONTENT_TYPE, prometheus_client::encoding::prometheus_text::CONTENT_TYPE)], text)
+async fn metrics(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+) -> Result<impl IntoResponse, Refusal> {
+    require(&permit, Right::Monitor)?;
+    let content_type = prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
+    Ok(([(header::CONTENT_TYPE, content_type)], shared.render_metrics()))
 }
 
 /// A query. Unknown names are refused, since a mistyped `topic` or `current` would change an answer.
@@ -232,5 +253,21 @@ impl Parameters {
             [value] => value.parse().map(Some).map_err(|error: T::Err| wrong(error.to_string())),
             _ => Err(wrong("give it only once".into())),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// No request can find a path that the description lacks. The tests of the real port check all else.
+    #[test]
+    fn the_openapi_description_has_every_path() {
+        let description: serde_json::Value = serde_json::from_str(OPENAPI).unwrap();
+        let described = description["paths"].as_object().unwrap().keys().cloned();
+        let served = described_routes().map(|(path, _)| path.replace('*', ""));
+        assert_eq!(BTreeSet::from_iter(described), BTreeSet::from(served));
     }
 }

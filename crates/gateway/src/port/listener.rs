@@ -1,7 +1,5 @@
-//! The listening socket, and who may use it.
+//! The listening socket, which is the same as a validator's, with each application as a client.
 //!
-//! Whoever reaches the port can pay in the firm's name. So it is either on loopback, or has both TLS
-//! and a token. It is the same listener as a validator's, with all applications as its one client.
 //! That keeps out web pages, and gives strangers a share in which they push out only each other.
 
 use std::convert::Infallible;
@@ -12,77 +10,44 @@ use axum::Router;
 use axum::extract::Request;
 use axum::middleware::map_request;
 use axum::response::{IntoResponse, Response};
-use tidelog_core::Digest;
-use tidelog_listener::{
-    Access, AccessList, Credential, Entry, PortMetrics, Role, Tls, connection_limit, grpc,
-};
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use tidelog_listener::{Access, AccessList, connection_limit, grpc};
+use tokio::signal::unix::Signal;
+use tokio::task::spawn_blocking;
 
+use super::access::Listen;
+use crate::rights::{Right, Rights};
 use crate::{Error, Refusal};
 
-/// Open requests and streams. An application that pays over HTTP/1 has a connection for each.
-const REQUESTS: usize = 4096;
 /// A new connection can be pushed out by others until its first request is read, so with fewer a flood
 /// would leave it too little time.
 const CONNECTIONS: usize = 8192;
 /// For the folder's files, and for the connections to validators.
 const OWN_DESCRIPTORS: usize = 768;
-/// The paths that need no token.
+/// The paths that need no credential.
 const PROBES: [&str; 3] = ["/livez", "/readyz", "/grpc.health.v1.Health/Check"];
 
-/// The port's one client, who may do everything.
-pub struct Applications;
-
-impl Role for Applications {
-    fn update(&self, _: &Self) -> bool {
-        true
-    }
-}
-
 /// Every request but a probe has one among its extensions.
-pub type Permit = tidelog_listener::Permit<Applications>;
+pub type Permit = tidelog_listener::Permit<Rights>;
 
-/// Where applications reach the gateway, and how they are known.
-pub struct Listen {
-    /// The address. With port 0 the kernel chooses one.
-    pub address: SocketAddr,
-    /// The certificate chain and its key, for TLS.
-    pub tls_pem: Option<String>,
-    /// What applications must present as `Authorization: Bearer TOKEN`.
-    pub token: Option<String>,
-}
-
-impl Listen {
-    pub(crate) fn check(&self) -> Result<(), Error> {
-        if !self.address.ip().is_loopback() && (self.tls_pem.is_none() || self.token.is_none()) {
-            return Err(Error::Exposed(self.address));
-        }
-        if self.token.as_ref().is_some_and(String::is_empty) {
-            return Err(Error::EmptyToken);
-        }
-        Ok(())
-    }
+/// Each handler that pays, reads or monitors begins with this.
+pub fn require(permit: &Permit, right: Right) -> Result<(), Refusal> {
+    permit.role().has(right).then_some(()).ok_or(Refusal::NoRight(right))
 }
 
 pub struct Listener {
-    socket: tidelog_listener::Listener<Applications>,
-    access: Arc<AccessList<Applications>>,
+    socket: tidelog_listener::Listener<Rights>,
+    reloader: Reloader,
 }
 
 impl Listener {
-    /// This needs a tokio runtime.
-    pub fn bind(listen: &Listen) -> Result<Self, Error> {
-        let token = listen.token.as_ref().map(|token| Digest::of(token.as_bytes()));
-        let credential = token.map_or(Credential::None, Credential::Token);
-        let name = "applications".into();
-        let clients = vec![Entry { name, credential, requests: REQUESTS, role: Applications }];
-        let pem = listen.tls_pem.as_ref().map(String::as_bytes);
-        let tls = pem.map(|pem| Tls::new(pem, pem, &clients)).transpose();
-        let tls = tls.map_err(|error| Error::Tls(error.to_string()))?;
-        let connections = connection_limit(OWN_DESCRIPTORS, CONNECTIONS)?;
-        let access = AccessList::new(Access { tls, clients }, connections)?;
+    /// Opens the port with the `access` that was loaded from `listen`. This needs a tokio runtime.
+    pub fn bind(listen: Listen, access: Access<Rights>) -> Result<Self, Error> {
+        let access = AccessList::new(access, connection_limit(OWN_DESCRIPTORS, CONNECTIONS)?)?;
         Ok(Self {
             socket: tidelog_listener::Listener::open(listen.address, access.clone())?,
-            access,
+            reloader: Reloader { listen: Arc::new(listen), access, refused: Gauge::default() },
         })
     }
 
@@ -90,22 +55,50 @@ impl Listener {
         self.socket.address
     }
 
-    pub fn metrics(&self) -> PortMetrics<Applications> {
-        self.socket.metrics()
+    pub fn register(&self, registry: &mut Registry) {
+        self.socket.metrics().register(registry);
+        let help = "1 if it has refused its last reload, and keeps the earlier credentials";
+        registry.register("reload_refused", help, self.reloader.refused.clone());
     }
 
-    pub async fn serve(self, routes: Router) -> Infallible {
+    pub async fn serve(self, routes: Router, reloads: Signal) -> Infallible {
         let report = |problem| match problem {
             Some(problem) => tracing::error!(
                 "applications will reject the certificate of --listen-identity, which {problem}, \
-                 and then restart the gateway"
+                 and then reload the gateway"
             ),
             None => tracing::info!("applications can accept its certificate again"),
         };
         tokio::select! {
-            never = self.access.watch_certificate(report) => never,
+            never = self.reloader.access.watch_certificate(report) => never,
+            never = self.reloader.run(reloads) => never,
             never = self.socket.serve(routes.layer(map_request(admit))) => never,
         }
+    }
+}
+
+struct Reloader {
+    listen: Arc<Listen>,
+    access: Arc<AccessList<Rights>>,
+    refused: Gauge,
+}
+
+impl Reloader {
+    /// Takes on all of the files at each of `requests`, or none.
+    async fn run(&self, mut requests: Signal) -> Infallible {
+        while requests.recv().await.is_some() {
+            let (listen, access) = (self.listen.clone(), self.access.clone());
+            let reload = spawn_blocking(move || Ok(access.replace(listen.load()?)?));
+            let outcome = reload.await.unwrap_or(Err(Error::Stopped));
+            self.refused.set(outcome.is_err().into());
+            match outcome {
+                Ok(()) => tracing::info!("reloaded the applications and the certificate"),
+                Err(error) => {
+                    tracing::error!("refused to reload, and keeps its old settings: {error}")
+                }
+            }
+        }
+        std::future::pending().await
     }
 }
 

@@ -1,5 +1,6 @@
 //! The port that applications use: HTTP and gRPC on one socket.
 
+mod access;
 mod grpc;
 mod health;
 mod http;
@@ -10,7 +11,7 @@ mod shared;
 
 use std::sync::Arc;
 
-pub use self::listener::Listen;
+pub use self::access::Listen;
 pub(crate) use self::listener::Listener;
 pub(crate) use self::shared::Shared;
 use crate::Refusal;

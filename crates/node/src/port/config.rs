@@ -1,11 +1,11 @@
 //! The `[port]` table of `node.toml`.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Quota};
+use tidelog_listener::Credentials;
 
 /// TLS and the list of clients. Without them, the port is open to all and must be on loopback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -92,25 +92,12 @@ impl PortConfig {
                  127.0.0.1",
             );
         }
-        let mut seen = BTreeSet::new();
+        let mut credentials =
+            Credentials::new((!tls).then_some("set `port.certificate` and `port.key`"));
         for client in &self.clients {
             let about = |what: &str| format!("`port.clients` entry \"{}\" {what}", client.name);
-            let mut proofs = client.token_sha256.iter().chain(&client.certificate_sha256);
-            if proofs.clone().count() != 1 {
-                let remedy = "give it either `token_sha256` or `certificate_sha256`";
-                return wrong(about("needs exactly one way to be recognised"), remedy);
-            }
-            if !proofs.all(|proof| seen.insert(proof)) {
-                return wrong(about("has the credential of an earlier one"), "give it its own");
-            }
-            // What `sha256sum` prints when the variable or the file before it was missing.
-            if seen.contains(&Digest::of(b"")) || seen.contains(&Digest::of(b"\n")) {
-                let remedy = "hash the token or certificate again, and check that it is there";
-                return wrong(about("has the hash of an empty credential"), remedy);
-            }
-            if client.certificate_sha256.is_some() && !tls {
-                let remedy = "set `port.certificate` and `port.key`";
-                return wrong(about("has a certificate, but the port has no TLS"), remedy);
+            if let Err(bad) = credentials.add(client.token_sha256, client.certificate_sha256) {
+                return wrong(about(bad.problem), bad.remedy);
             }
             let requests = client.requests.map(u64::from);
             let rates = [

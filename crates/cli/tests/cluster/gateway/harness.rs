@@ -87,6 +87,12 @@ pub fn run_hooked(cluster: &Cluster, node: usize, hooks: Hooks) -> oneshot::Send
     stop
 }
 
+/// An entry for `--applications`, whose token is its name.
+pub fn application(name: &str, rights: &[&str]) -> String {
+    let hash = tidelog_core::Digest::of(name.as_bytes());
+    format!("[[application]]\nname = {name:?}\ntoken_sha256 = \"{hash}\"\nrights = {rights:?}\n")
+}
+
 pub fn copy_folder(cluster: &Cluster, from: &str, to: &str) {
     let paths = [from, to].map(|name| cluster.path(name));
     assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());

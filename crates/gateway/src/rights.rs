@@ -1,0 +1,52 @@
+//! What an application may do.
+
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tidelog_listener::Role;
+
+/// Something that an application may be allowed to do. None implies another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Right {
+    /// Pay from the account, and get the state and the receipt of any of its keys.
+    Pay,
+    /// Read the log.
+    Read,
+    /// Get the metrics.
+    Monitor,
+}
+
+impl Right {
+    /// As the list of applications spells it.
+    pub(crate) fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+/// Those of one application.
+pub struct Rights(Mutex<Vec<Right>>);
+
+impl Rights {
+    pub fn new(rights: Vec<Right>) -> Self {
+        Self(Mutex::new(rights))
+    }
+
+    pub fn all() -> Self {
+        Self::new(vec![Right::Pay, Right::Read, Right::Monitor])
+    }
+
+    pub fn has(&self, right: Right) -> bool {
+        self.0.lock().contains(&right)
+    }
+}
+
+impl Role for Rights {
+    fn update(&self, new: &Self) -> bool {
+        let mut rights = self.0.lock();
+        let keeps_all = rights.iter().all(|right| new.has(*right));
+        if keeps_all {
+            rights.clone_from(&new.0.lock());
+        }
+        keeps_all
+    }
+}
