@@ -139,14 +139,13 @@ impl Epochs {
     /// A `peer` with a new connection may have an old disk, and be in any epoch.
     pub fn on_connected(&mut self, cx: &mut Context, peer: ValidatorId) {
         self.unheard.insert(peer);
-        if cx.epoch() > 0 {
-            cx.send(peer, HandoverMessage::Entered(cx.epoch()));
-        }
+        cx.send(peer, HandoverMessage::Entered(cx.epoch()));
     }
 
-    /// Names the epoch to the peers that may be in an earlier one.
+    /// Names the epoch to the peers that may be in another. That includes epoch 0: a failed commit can take a
+    /// validator back there on the same connections, after its peers have heard it in the next.
     pub fn drive(&mut self, cx: &mut Context) {
-        if cx.epoch() > 0 && !self.unheard.is_empty() && self.tell_again.due(&mut cx.env) {
+        if !self.unheard.is_empty() && self.tell_again.due(&mut cx.env) {
             cx.send_to(self.unheard.clone(), HandoverMessage::Entered(cx.epoch()));
         }
     }

@@ -56,8 +56,13 @@ impl Orderer {
                 let is_close = ending.charter().is_some_and(|it| epochs.charter(&it).is_some());
                 policy.on_later_epoch(&cx.env, from, is_close);
             }
-            HandoverMessage::Entered(epoch) => {
-                if epoch == cx.epoch() && cx.admits(from, 20) && self.has_seat() {
+            HandoverMessage::Entered(epoch) if epoch < cx.epoch() => {
+                if cx.admits(from, 1) {
+                    cx.send(from, HandoverMessage::Entered(cx.epoch()));
+                }
+            }
+            HandoverMessage::Entered(_) => {
+                if cx.admits(from, 20) && self.has_seat() {
                     self.resend_to(from);
                 }
             }

@@ -13,6 +13,7 @@ use tidelog_core::Slot;
 use tidelog_store::{
     Archive, BucketArchive, Disk, Found, Held, MemoryDisk, Retention, Settings, Store, fsck,
 };
+use tracing::{Dispatch, subscriber::NoSubscriber};
 
 use crate::{
     history::{History, settings},
@@ -34,6 +35,11 @@ fn an_archive_that_outlives_the_disk_serves_at_once() {
 #[test]
 fn a_dead_archive_is_asked_once_raises_the_alarm_and_is_not_taken_for_damage() {
     let (machine, history) = thinned(Retention::Whole);
+    // While a process has only one subscriber, a line that another test's thread logs first is turned off for good.
+    let _second = Dispatch::new(NoSubscriber::new());
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap());
+    let _logging = tracing::subscriber::set_default(logger.finish());
     machine.archive.set_down(true);
     let calls = machine.archive.calls();
     let store = machine.open();
@@ -45,13 +51,19 @@ fn a_dead_archive_is_asked_once_raises_the_alarm_and_is_not_taken_for_damage() {
     }
     assert_eq!(machine.archive.calls(), calls + 1);
     assert_eq!(store.log().first_damaged(), None);
-    tidy(&store).unwrap();
-    assert!(store.health().archive_alarm.is_some());
+    for _ in 0..200 {
+        tidy(&store).unwrap();
+        store.log().read(Slot(0)).unwrap();
+        assert!(store.health().archive_alarm.is_some());
+    }
 
     machine.archive.set_down(false);
     tidy(&store).unwrap();
     assert_eq!(store.health().archive_alarm, None);
     assert_eq!(store.log().read(Slot(0)).unwrap(), Some(Held::Whole(history.entry(0))));
+    let log = std::fs::read_to_string(log).unwrap();
+    let [alarm, all_clear] = log.lines().collect::<Vec<_>>()[..] else { panic!("{log}") };
+    assert!(alarm.contains("ERROR") && all_clear.ends_with("can be read again"), "{log}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tidelog_protocol::wire::{
     AgreementMessage, Cut, HandoverMessage, Proposal, RecoveryMessage, ViewMessage,
 };
 use tidelog_sim::{Cluster, Packet, Shape};
-use tidelog_store::MemoryDisk;
+use tidelog_store::{Disk, MemoryDisk};
 
 use super::{all_save, blocks, founded, order, renew};
 use crate::listening::Listen;
@@ -147,4 +147,61 @@ fn a_first_block_that_rots_under_a_running_validator_is_written_again_once() {
         !it.stores(3).store().health().damaged_files.is_empty()
     });
     assert!(!is_lost(cluster.run_for(30 * SECOND)) && cluster.is_restored(3));
+}
+
+/// Its pongs leave before the commit, and its connections outlast the failure.
+#[test]
+fn a_validator_whose_commit_of_entering_fails_is_told_of_the_epoch_again() {
+    for earlier in 0..2 {
+        let mut cluster = founded(Shape::of(4));
+        (0..earlier).for_each(|_| _ = all_save(renew(&mut cluster, 0), [3]));
+        cluster.hold(|it| it.to.0 == 3 && it.handover().is_some());
+        renew(&mut cluster, 0).run_for(SECOND).slow_disk(3, 20 * SECOND).release();
+        cluster.run_until("it to enter", |it| it.summary(3).epoch > earlier).overhear();
+        let mut unaware = vec![0, 1, 2];
+        cluster.run_until("all to hear it in the new epoch", |cluster| {
+            for sent in cluster.overhear().iter().filter(|it| it.from.0 == 3 && it.epoch > earlier)
+            {
+                unaware.retain(|peer| *peer != sent.to.0 || sent.handover().is_some());
+            }
+            unaware.is_empty()
+        });
+
+        cluster.disk(3).fail_writes(Some(""));
+        cluster.run_for(30 * SECOND).slow_disk(3, MOMENT / 20).disk(3).fail_writes(None);
+        all_save(cluster.run_for(10 * SECOND), [3]);
+    }
+}
+
+/// Its peers are still in the old epoch, and so have dropped its newer stamps.
+#[test]
+fn the_witness_shows_a_disk_from_just_before_entering_to_be_old() {
+    let mut cluster = founded(Shape { has_witnesses: true, ..Shape::of(4).with_liar(0) });
+    let terms = cluster.lose(leaves_others_behind).hold(|it| it.is_handover_signature()).draft();
+    let old = order(&mut cluster, 1, &terms).disk(3).snapshot();
+    assert!(votes_for(cluster.release().lose(leaves_others_behind).run_for(SECOND), 1));
+
+    cluster.run_for(2 * SECOND).roll_back(3, old).start(3).run_for(3 * SECOND);
+    assert_eq!(cluster.show_handover(3).run_for(MOMENT).summary(3).epoch, 1);
+    assert!(!votes_for(&mut cluster, 2));
+    all_save(cluster.release(), 1..4);
+}
+
+#[test]
+fn lost_chunks_are_noticed_by_a_validator_that_enters_before_it_has_its_lost_head_back() {
+    let vote_only = (0..4).map(ValidatorId).collect();
+    let mut cluster = founded(Shape { vote_only, ..Shape::of(4) });
+    let before = cluster.run_for_blocks(0, 3).run_for(SECOND).disk(3).snapshot();
+    cluster.lose(|it| it.to.0 == 3 && (it.agreement().is_some() || it.ledger().is_some()));
+    let request = cluster.lose(|it| it.to.0 == 2 && it.offer().is_some()).submit_any(0, 5000);
+    cluster.run_until("a receipt that rests on its vote", |it| it.is_saved(request));
+
+    let disk = cluster.corrupt(3, "blocks/0", 300).disk(3);
+    for (path, size) in before.files().into_iter().filter(|it| it.0.starts_with("chunks/")) {
+        disk.write(&path, 0, &before.read(&path, 0, usize::MAX).unwrap()).unwrap();
+        disk.truncate(&path, size).unwrap();
+    }
+    renew(cluster.release(), 0).run_for(SECOND).start(3);
+    all_save(&mut cluster, [3]).kill(0).set_vote_only(2, false).start(2).run_until_quiet();
+    assert_eq!(cluster.positions_of(request).len(), 1);
 }

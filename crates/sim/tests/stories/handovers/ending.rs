@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tidelog_core::{ApprovedCharter, Generation, Slot, Terms, ValidatorId};
-use tidelog_protocol::wire::{Decision, HandoverMessage, LedgerMessage};
+use tidelog_protocol::wire::{Decision, DispersalMessage, HandoverMessage, LedgerMessage};
 use tidelog_sim::lies::Lie;
-use tidelog_sim::{Shape, Signatures};
+use tidelog_sim::{Cluster, Shape, Signatures};
 
 use super::{all_save, blocks, founded, order, renew};
 use crate::listening::Listen;
@@ -99,6 +99,36 @@ fn nobody_votes_for_a_charter_that_it_has_not_stored() {
     let blocks = blocks(order(&mut cluster, 0, &terms), 0);
     assert!(blocks.iter().flat_map(|it| &it.headers).all(|it| it.charter().is_none()));
     cluster.release().run_until("the handover", |it| it.epoch().number() == 1);
+}
+
+/// Real validators are set up like these.
+#[test]
+fn validators_without_a_keychain_are_unmoved_by_a_true_charter_and_its_proof() {
+    let shape = Shape { signatures: Signatures::Real, ..Shape::of(4).with_liar(3) };
+    let mut rehearsal = founded(shape.clone());
+    rehearsal.overhear();
+    let sent = renew(&mut rehearsal, 3).run_for(SECOND).overhear();
+    let proof = HandoverMessage::Proof(rehearsal.epoch().handovers[0].clone());
+
+    let mut cluster = Cluster::of(shape);
+    cluster.kill(3).signer(3);
+    cluster.overhear();
+    for it in sent.iter().filter(|it| it.from.0 == 3) {
+        if it.handover().is_some() || it.offer().is_some() {
+            cluster.send_in(it.epoch, 3, it.to.0, it.message().unwrap().clone()).run_for(MOMENT);
+        }
+    }
+    cluster.send(3, 0, proof).send(3, 0, HandoverMessage::WantProof(0));
+    let answers = cluster.run_for(SECOND).overhear();
+    let has_a_vote = |height| {
+        let is_on_it = |it| matches!(it, &DispersalMessage::Vote(id, ..) if id.height == height);
+        answers.iter().filter_map(Listen::lane).any(is_on_it)
+    };
+    let mut offered = sent.iter().filter_map(|it| Some(it.offer()?.signed.header));
+    let charter = offered.find(|it| it.charter().is_some()).unwrap().height;
+    assert!(!has_a_vote(charter) && has_a_vote(charter.next()));
+    assert!(answers.iter().all(|it| it.from.0 == 3 || it.handover().is_none()));
+    assert_eq!(cluster.run_for_blocks(0, 10).summary(0).epoch, 0);
 }
 
 #[test]

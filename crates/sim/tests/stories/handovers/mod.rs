@@ -4,6 +4,7 @@
 
 mod disks;
 mod ending;
+mod leavers;
 mod members;
 mod pauses;
 mod payments;
