@@ -5,18 +5,21 @@
 //! late holds up the whole cut, and one whose chunks never come costs a view. So a lane must have
 //! been prompt with its last certificates. An owner can seem so to the leader alone, and therefore
 //! early tips are also given up for a while whenever a lane or the votes on a proposal are late.
+//! On real links that happens every few seconds, and is over at once. So only a relapse makes the pause long.
 
 use std::time::Duration;
 
 use tidelog_core::{BatchId, Tip, ValidatorSet};
 
 use super::ban::Ban;
-use super::parameters::ordering::views::{EARLY_PAUSE, PROMPT};
+use super::parameters::ordering::views::{EARLY_PAUSES, PROMPT, RELAPSE};
 use crate::env::Env;
 
 pub(super) struct EarlyTips {
     lanes: Vec<Lane>,
     paused_until: Duration,
+    /// The length of that pause.
+    pause: Duration,
     ban: Ban,
 }
 
@@ -36,12 +39,17 @@ fn prompt(timeout: Duration) -> Duration {
 impl EarlyTips {
     pub fn new(env: &Env) -> Self {
         let lanes = vec![Lane::default(); env.thresholds.n];
-        Self { lanes, paused_until: Duration::ZERO, ban: Ban::default() }
+        Self { lanes, paused_until: Duration::ZERO, pause: Duration::ZERO, ban: Ban::default() }
     }
 
     /// Votes are slow, for whatever reason.
     pub fn pause(&mut self, env: &Env) {
-        self.paused_until = env.now + EARLY_PAUSE;
+        let (shortest, longest) = EARLY_PAUSES;
+        if let Some(calm) = env.now.checked_sub(self.paused_until) {
+            self.pause =
+                if calm < RELAPSE { (self.pause * 4).clamp(shortest, longest) } else { shortest };
+        }
+        self.paused_until = env.now + self.pause;
     }
 
     /// Whether a proposal that has waited `since` then has lost all that early tips could gain it.
@@ -105,5 +113,18 @@ mod tests {
             env.now += delay;
             assert_eq!(policy.lanes(&env, &tips[1..], 3 * PROMPT).len(), early);
         }
+    }
+
+    #[test]
+    fn a_pause_grows_with_each_relapse_and_is_short_again_after_a_calm_time() {
+        let mut env =
+            Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
+        let (mut policy, soon) = (EarlyTips::new(&env), RELAPSE / 2);
+        let pauses = [RELAPSE, soon, soon, soon, RELAPSE].map(|calm| {
+            env.now = policy.paused_until + calm;
+            (0..2).for_each(|_| policy.pause(&env));
+            (policy.paused_until - env.now).as_millis()
+        });
+        assert_eq!(pauses, [320, 1280, 5000, 5000, 320]);
     }
 }

@@ -63,7 +63,7 @@ fn when_votes_are_late_it_sends_the_certificates_after_and_pauses() {
     let (mut solo, lane) = leader(INSTANT);
     offer(&mut solo, lane[2]);
     announce(&mut solo, lane[2]);
-    let answers = solo.wait(TIMEOUT);
+    let answers = solo.wait(TIMEOUT * 3 / 4);
     let message = Message::from(DispersalMessage::Certified(certificate(lane[2])));
     assert!(answers.sent().any(|it| it.message == message && it.to == set(&OTHERS)));
     assert!(!answers.has_view_change());

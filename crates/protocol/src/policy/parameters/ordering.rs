@@ -138,8 +138,10 @@ pub mod views {
     pub const LONGEST_BAN: Duration = ms(640_000);
     /// A certificate or a quorum of votes that takes longer than this is never prompt.
     pub const PROMPT: Duration = ms(500);
-    /// After slow votes, a leader proposes only certified batches for this long.
-    pub const EARLY_PAUSE: Duration = ms(5000);
+    /// After slow votes, a leader proposes only certified batches for at least and at most this long.
+    pub const EARLY_PAUSES: (Duration, Duration) = (ms(320), ms(5000));
+    /// A pause that begins this soon after the last is four times as long.
+    pub const RELAPSE: Duration = ms(2000);
     /// Round trips that differ by less than this and an eighth count as the same.
     pub const MARGIN: Duration = ms(10);
 }
