@@ -141,7 +141,7 @@ pub mod views {
     /// After slow votes, a leader proposes only certified batches for at least and at most this long.
     pub const EARLY_PAUSES: (Duration, Duration) = (ms(320), ms(5000));
     /// A pause that begins this soon after the last is four times as long.
-    pub const RELAPSE: Duration = ms(2000);
+    pub const RELAPSE: Duration = ms(5000);
     /// Round trips that differ by less than this and an eighth count as the same.
     pub const MARGIN: Duration = ms(10);
 }
