@@ -9,7 +9,7 @@ use cap::Cap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidelog_core::{Batch, codec};
-use tidelog_protocol::wire::{Decision, Message, retrieval};
+use tidelog_protocol::wire::{Decision, FeedAnswer, FeedRequest, Message, retrieval};
 
 #[global_allocator]
 static HEAP: Cap<System> = Cap::new(System, usize::MAX);
@@ -38,6 +38,8 @@ fn read_as_each(bytes: &[u8]) {
         assert!(message.spans_epochs() || codec::decode_start::<u64>(bytes).unwrap() == 1);
     }
     read_as::<Decision>(bytes);
+    read_as::<FeedRequest>(bytes);
+    read_as::<FeedAnswer>(bytes);
     read_as::<retrieval::Envelope>(bytes);
     read_as::<retrieval::Answer>(bytes);
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{BlockNumber, Signer, ValidatorId, View};
-use tidelog_protocol::retrieval;
-use tidelog_protocol::wire::Message;
+use tidelog_core::{BlockNumber, NodeId, Signer, ValidatorId, View};
 use tidelog_protocol::wire::retrieval::Envelope;
+use tidelog_protocol::wire::{FeedAnswer, FeedRequest, Message};
+use tidelog_protocol::{Input, retrieval};
 
 use super::Cluster;
 use crate::Packet;
@@ -45,6 +45,18 @@ impl Cluster {
         let from = ValidatorId(from);
         self.world
             .tell_retriever(to.into(), retrieval::Input::Message { from: from.into(), envelope });
+        self
+    }
+
+    /// Hands a validator's feed a request in a mirror's name, in the same way.
+    pub fn ask_feed(&mut self, from: u16, to: u16, request: FeedRequest) -> &mut Self {
+        self.world.tell_orderer(to.into(), Input::FromMirror { from: NodeId(from), request });
+        self
+    }
+
+    /// Hands a mirror an answer in the name of a validator's feed, in the same way.
+    pub fn feed(&mut self, from: u16, to: u16, answer: FeedAnswer) -> &mut Self {
+        self.world.tell_follower(NodeId(to), Input::FromFeed { from: ValidatorId(from), answer });
         self
     }
 
