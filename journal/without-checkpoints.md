@@ -33,6 +33,15 @@ The first two rows were a liar's to trigger. It can copy somebody's payment into
 The price is size, and that the holder sees the whole batch. In the published vectors, a mended batch of 801 bytes has a receipt of 3 KB of JSON at n = 4, and 55 KB at n = 128, which is mostly the paths
 of 44 chunks. The compact ones have 1 and 8 KB. The largest batch makes 11 MB. Only a liar's batch needs this kind, and a compact receipt is still there for the asking if enough validators download.
 
+### Built again, beside signed batches
+
+The rest of this page describes a first build, which was never released. Today's keeps the body with a checkpoint for the logs of earlier releases, and that changed three things.
+
+- **A receipt's body has a type of its own.** Judging a read's body leaves the acks of a checkpoint to the caller. With that type, a receipt could have carried an unsigned checkpoint, and proven any bytes. A published vector tries it.
+- **The compact receipt comes first.** It is small, and earlier releases verify it. We first gave it only if the node already held a checkpoint. The test of that never got one, since a node
+  collects checkpoints only while a client waits (C3). So the node now asks, and waits one second. That number was not tuned, and where nobody downloads, each such receipt pays it.
+- **A gateway counts the batch, and not the transaction,** when it asks whether a receipt needs room, and fetches four of these at once. Otherwise every key of a thief's batch could have drawn 8 MB at the same time.
+
 ## Rebuilding on demand
 
 Retrieval could already fetch an old slot out of turn, for a reader of a thinned log. A receipt uses the same for one slot, which may lie beyond what is retrieved. That also

@@ -1,4 +1,4 @@
-//! Both kinds of receipt, bent as JSON and as postcard. Whatever still verifies must be the very
+//! Every kind of receipt, bent as JSON and as postcard. Whatever still verifies must be the very
 //! receipt that it was made from: only its spelling may have changed.
 #![no_main]
 
@@ -12,9 +12,10 @@ use tidelog_fuzz::{Edit, bend, bend_value};
 
 static LOG: LazyLock<fixture::Log> = LazyLock::new(fixture::log);
 
-libfuzzer_sys::fuzz_target!(|input: (bool, bool, Vec<Edit>)| {
-    let (compact, json, edits) = input;
-    let receipt = if compact { &LOG.compact_receipt } else { &LOG.page_receipt };
+libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Edit>)| {
+    let (kind, json, edits) = input;
+    let [batch, chunks] = &LOG.whole_receipts;
+    let receipt = [&LOG.page_receipt, &LOG.compact_receipt, batch, chunks][usize::from(kind % 4)];
     let bent = match json {
         true => serde_json::from_slice(&bend(&serde_json::to_vec(receipt).unwrap(), &edits)).ok(),
         false => bend_value(receipt, &edits),

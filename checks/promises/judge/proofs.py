@@ -1,6 +1,6 @@
 """Verifies receipts, and finds the batches that count, by docs/protocol.md: F1 to F11 and X2 to X5.
 
-It uses no code of the product, so that it can disagree with it. Of a page receipt, the pages are left
+It uses no code of the product, so that it can disagree with it. A receipt's pages or whole batch are left
 to `tidelog verify` and to the final log.
 """
 
@@ -77,7 +77,7 @@ def _to_checkpoint(_, receipt):
 
 
 def _to_block(cluster, receipt):
-    proof = receipt["proof"]["pages"]["order"]
+    proof = (receipt["proof"].get("pages") or receipt["proof"]["whole"])["order"]
     block, header = proof["block"], proof["header"]
     of_header = _pick(header, "lane generation height parent length count root prints nonce")
     of_block = _pick(block, "number parent first_slot slot_count slots_root tips_root cut")

@@ -319,7 +319,7 @@ impl TryFrom<ChainProof> for core::ChainProof {
     }
 }
 
-fn write_chunks(chunks: &[(ValidatorId, core::Chunk)]) -> Vec<Chunk> {
+pub(crate) fn write_chunks(chunks: &[(ValidatorId, core::Chunk)]) -> Vec<Chunk> {
     let write = |(holder, chunk): &(ValidatorId, core::Chunk)| Chunk {
         holder: holder.0.into(),
         data: chunk.data.clone(),
@@ -329,7 +329,9 @@ fn write_chunks(chunks: &[(ValidatorId, core::Chunk)]) -> Vec<Chunk> {
     chunks.iter().map(write).collect()
 }
 
-fn read_chunks(chunks: Vec<Chunk>) -> Result<Vec<(ValidatorId, core::Chunk)>, Malformed> {
+pub(crate) fn read_chunks(
+    chunks: Vec<Chunk>,
+) -> Result<Vec<(ValidatorId, core::Chunk)>, Malformed> {
     let read = |Chunk { holder, data, path, row_path }| {
         let (path, row_path) = (digests(&path)?, digests(&row_path)?);
         Ok((validator(holder)?, core::Chunk { data, path, row_path }))

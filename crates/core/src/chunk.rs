@@ -13,6 +13,7 @@ use crate::{Digest, Header, Layout, Thresholds, ValidatorId};
 
 /// One validator's piece of a batch, as somebody claims it. That of an empty batch is empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Chunk {
     /// The coded bytes.
     #[serde(with = "blob")]

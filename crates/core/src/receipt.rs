@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    CheckpointProof, Digest, Invalid, Meaning, OrderProof, PageProof, Position, Slot, SlotKind,
-    ValidatorId, Verifier,
+    Body, CheckpointProof, Chunk, Digest, Invalid, Meaning, OrderProof, PageProof, Position, Slot,
+    SlotKind, ValidatorId, Verifier,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -24,8 +24,8 @@ pub struct Receipt {
     pub proof: Proof,
 }
 
-/// The two ways to prove a position. Order acks with a path to the transaction would not be a
-/// third: a liar can make such a path into a batch that later turns out invalid.
+/// The three ways to prove a position. Order acks with a path to the transaction would not be a
+/// fourth: a liar can make such a path into a batch that later turns out invalid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub enum Proof {
@@ -43,6 +43,33 @@ pub enum Proof {
         /// The transaction's path to the root of those contents.
         path: Vec<Digest>,
     },
+    /// The verifier judges the whole batch, as a reader does. This is for a liar's batch, which may
+    /// have no page proofs (rule P9).
+    Whole {
+        /// That the batch's header has the slot.
+        order: OrderProof,
+        /// What that header's batch holds.
+        body: WholeBatch,
+    },
+}
+
+/// A [`Body`] that is judged by its header alone, and so rests on no acks of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WholeBatch {
+    /// A clean batch, whose `prints` may be false.
+    Batch(#[serde(with = "blob")] Bytes),
+    /// k chunks of a mended batch with both paths, each with its holder.
+    Chunks(Vec<(ValidatorId, Chunk)>),
+}
+
+impl From<WholeBatch> for Body {
+    fn from(whole: WholeBatch) -> Self {
+        match whole {
+            WholeBatch::Batch(bytes) => Self::Batch(bytes),
+            WholeBatch::Chunks(chunks) => Self::Chunks(chunks),
+        }
+    }
 }
 
 /// Why a proof proves nothing.
@@ -102,7 +129,7 @@ impl Receipt {
     /// The acks that it rests on.
     pub fn acks(&self) -> &[crate::Ack] {
         match &self.proof {
-            Proof::Pages { order, .. } => &order.acks,
+            Proof::Pages { order, .. } | Proof::Whole { order, .. } => &order.acks,
             Proof::Compact { log, .. } => &log.acks,
         }
     }
@@ -110,7 +137,7 @@ impl Receipt {
     /// What it says of the transaction's batch. A payment's payer is the account of that.
     pub fn kind(&self) -> SlotKind {
         match &self.proof {
-            Proof::Pages { order, .. } => order.kind(),
+            Proof::Pages { order, .. } | Proof::Whole { order, .. } => order.kind(),
             Proof::Compact { log, .. } => log.leaf.kind,
         }
     }
@@ -130,6 +157,15 @@ impl Receipt {
                 let contents = log.leaf.contents.ok_or(ProofError::InvalidSlot)?;
                 contents.verify(self.index, &self.transaction, path)?;
                 log.leaf.slot == self.slot
+            }
+            Proof::Whole { order, body } => {
+                order.verify(verifier)?;
+                let batch = Body::from(body.clone())
+                    .judge(verifier.thresholds(), order.slot, &order.header)?
+                    .ok_or(ProofError::InvalidSlot)?;
+                let found = batch.transactions().nth(self.index as usize);
+                order.slot == self.slot
+                    && found.is_some_and(|it| !it.is_empty() && it == self.transaction)
             }
         };
         holds.then_some(()).ok_or(ProofError::Elsewhere)?;

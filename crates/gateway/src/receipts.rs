@@ -55,7 +55,8 @@ impl Receipts {
         let transaction = batch.transactions().nth(position.index as usize);
         let pages = pages.as_ref().and_then(|it| it.prove([position.index]));
         let Some((transaction, pages)) = transaction.zip(pages) else {
-            return Ok(self.client.receipt(position).await?);
+            // It may hold the whole batch (rule P9), so only a few are fetched at once.
+            return self.fetch(self.client.receipt(position)).await;
         };
         let (transaction, proof) =
             (batch.bytes().slice_ref(transaction), Proof::Pages { order: order.clone(), pages });

@@ -5,9 +5,11 @@ from collections.abc import Iterator
 from .cluster import Cluster
 from .erasure import GROUP_BYTES, encode
 from .hashing import ZERO, join, tree_root
+from .untrusted import Json, as_number, require
 
 LENGTH_BYTES = 3
 MAX_TRANSACTION_BYTES = 1_000_000
+MAX_BATCH_BYTES = 8_000_000
 
 
 def check_size(transaction: bytes) -> None:
@@ -16,6 +18,13 @@ def check_size(transaction: bytes) -> None:
         raise TypeError(f"a transaction is bytes, not {type(transaction).__name__}: encode it")
     if not 1 <= (size := len(transaction)) <= MAX_TRANSACTION_BYTES:
         raise ValueError(f"a transaction has 1 to {MAX_TRANSACTION_BYTES:,} bytes, not {size:,}")
+
+
+def length_and_count(header: Json) -> tuple[int, int]:
+    """Those of a header that is well formed."""
+    length, count = as_number(header["length"]), as_number(header["count"])
+    require(4 * count <= length <= MAX_BATCH_BYTES, "the header is not well formed")
+    return length, count
 
 
 def transactions(batch: bytes, count: int) -> Iterator[tuple[int, bytes]]:

@@ -4,13 +4,11 @@ from base64 import b64encode
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import groupby
 
-from .batch import LENGTH_BYTES, bodies, chunk_size, page_size, split
+from .batch import LENGTH_BYTES, bodies, chunk_size, length_and_count, page_size, split
 from .cluster import Cluster
 from .fingerprints import Fingerprinter, prints_of
 from .hashing import Branch, join, whole_branch
-from .untrusted import Json, as_base64, as_digest, as_number, as_object, as_path, require
-
-MAX_BATCH_BYTES = 8_000_000
+from .untrusted import Json, as_base64, as_digest, as_object, as_path, require
 
 
 class Pages:
@@ -22,8 +20,7 @@ class Pages:
 
     def __init__(self, cluster: Cluster, header: Json, claimed: Mapping[int, bytes], proof: Json):
         as_object(proof, ["bytes", "path", "fingerprints"])
-        length, count = as_number(header["length"]), as_number(header["count"])
-        require(4 * count <= length <= MAX_BATCH_BYTES, "the header is not well formed")
+        length, count = length_and_count(header)
         given, table = as_base64(proof["bytes"]), LENGTH_BYTES * (max(claimed) + 1)
         require(max(claimed) < count and table <= len(given), "the batch has no such index")
         found = {i: body for i, body in bodies(given[:table], count, length) if i in claimed}

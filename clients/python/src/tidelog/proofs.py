@@ -9,6 +9,7 @@ from copy import deepcopy
 from functools import partial
 from typing import Any, NamedTuple
 
+from .batch import transactions
 from .cluster import Cluster
 from .envelopes import Envelope, SignedPayment
 from .errors import Unproven
@@ -28,10 +29,11 @@ from .untrusted import (
     require,
     untrusted,
 )
+from .verdict import judge_whole
 
 CHECKPOINT_ACK = 2
 UNCOUNTED = "the transaction does not count there: its batch is stale, or is not one that can pay"
-PARTS = {"pages": ["order", "pages"], "compact": ["log", "path"]}
+PARTS = {"pages": ["order", "pages"], "compact": ["log", "path"], "whole": ["order", "body"]}
 
 
 class Entry(NamedTuple):
@@ -136,10 +138,20 @@ def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
     run = Run(as_number(receipt["index"]), [as_base64(receipt["transaction"])])
     if kind == "pages":
         [saved] = by_pages(cluster, proof["order"], proof["pages"], [run])
+    elif kind == "whole":
+        saved = _by_whole_batch(cluster, proof, run.first_index, run.transactions[0])
     else:
         [saved] = by_checkpoint(cluster, proof["log"], [run._replace(path=as_path(proof["path"]))])
     require(as_number(receipt["slot"]) == saved.slot, "the proof is about another slot")
     return saved
+
+
+def _by_whole_batch(cluster: Cluster, proof: Json, index: int, data: bytes) -> Saved:
+    slot, header, kind = ordered_header(cluster, proof["order"])
+    batch = judge_whole(cluster, slot, header, proof["body"])
+    holds = (index, data) in transactions(batch, header["count"])
+    require(holds, "the transaction is not at that index of its batch")
+    return Saved(slot, index, data, lambda _: {"whole": proof}, kind)
 
 
 def by_pages(cluster: Cluster, order: Json, proof: Json, runs: Sequence[Run]) -> list[Saved]:

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from .batch import root_of, transactions
+from .batch import transactions
 from .cluster import Cluster
 from .errors import Unproven
 from .hashing import tree_root
@@ -10,7 +10,7 @@ from .kinds import kind_of
 from .order import block_hash, check_order_acks, header_digest, marked_leaf
 from .proofs import Entry, Held, contents_of
 from .untrusted import Json, as_base64, as_digest, as_object, as_path, require
-from .verdict import judge
+from .verdict import judge_whole
 
 
 class Ordered(NamedTuple):
@@ -48,13 +48,7 @@ class Slots:
     def _judged(self, slot: int, header: Json, body: Json) -> list[Entry]:
         if "checkpoint" in body:
             return self._checkpointed(slot, header, as_object(body["checkpoint"], ["log", "batch"]))
-        if "chunks" in body:
-            batch = judge(self._cluster, header, body["chunks"]) or b""
-        else:
-            batch = as_base64(body["batch"])
-            fits = len(batch) == header["length"]
-            clean = fits and root_of(self._cluster, batch) == as_digest(header["root"])
-            require(clean, f"that is not the batch of slot {slot}")
+        batch = judge_whole(self._cluster, slot, header, body)
         return [Entry(slot, *it) for it in transactions(batch, header["count"])]
 
     def _checkpointed(self, slot: int, header: Json, body: Json) -> list[Entry]:

@@ -1,13 +1,24 @@
-"""Judging a batch from k of its chunks with both paths (rule F6)."""
+"""Judging a batch from its bytes, or from k of its chunks with both paths (rule F6)."""
 
 from typing import Any
 
-from .batch import chunk_leaf, chunk_size, root_of, split
+from .batch import chunk_leaf, chunk_size, length_and_count, root_of, split
 from .cluster import Cluster
 from .erasure import decode
 from .fingerprints import Fingerprinter, prints_of
 from .hashing import path_root
-from .untrusted import Json, as_base64, as_digest, as_number, as_path, require
+from .untrusted import Json, as_base64, as_digest, as_list, as_number, as_object, as_path, require
+
+
+def judge_whole(cluster: Cluster, slot: int, header: Json, body: Json) -> bytes:
+    """The batch that `body` shows for the `header` at `slot`. An invalid one has no bytes."""
+    length, _ = length_and_count(header)
+    if "chunks" in body:
+        return judge(cluster, header, as_list(as_object(body, ["chunks"])["chunks"])) or b""
+    batch = as_base64(as_object(body, ["batch"])["batch"])
+    clean = len(batch) == length and root_of(cluster, batch) == as_digest(header["root"])
+    require(clean, f"that is not the batch of slot {slot}")
+    return batch
 
 
 def judge(cluster: Cluster, header: Json, chunks: list[Any]) -> bytes | None:
@@ -15,6 +26,7 @@ def judge(cluster: Cluster, header: Json, chunks: list[Any]) -> bytes | None:
     length, root, prints = header["length"], as_digest(header["root"]), as_digest(header["prints"])
     row, size, held = Fingerprinter(cluster, length, root).row, chunk_size(cluster, length), {}
     for holder, chunk in chunks:
+        as_object(chunk, ["data", "path", "row_path"])
         data, place = as_base64(chunk["data"]), (as_number(holder), cluster.n)
         fits = (
             0 < len(data) == size

@@ -177,7 +177,10 @@ async fn a_receipt_that_is_asked_for_must_be_of_that_position() {
     let by_pages = ByPages { order: Some(log.order_proof(3)), pages: pages.map(Into::into) };
     let path = api::path(&batch(3).tree().path(1));
     let compact = ByCheckpoint { log: Some(log.checkpoint_proof(3, SLOTS.len())), path };
+    let body = Some(receipt::by_whole_batch::Body::Batch(batch(3).bytes().clone()));
+    let whole = receipt::ByWholeBatch { order: Some(log.order_proof(3)), body };
     let kinds = [
+        (receipt::Proof::Whole(whole), "another position"),
         (receipt::Proof::Pages(by_pages), "path of the pages"),
         (receipt::Proof::Compact(compact), "path of the transaction"),
     ];

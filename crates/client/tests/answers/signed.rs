@@ -211,6 +211,7 @@ async fn submitted(Receipt { index, transaction, proof, .. }: Receipt) -> Result
         Proof::Compact { log, path } => {
             Outcome::Compact(SavedCompact { log: Some((&log).into()), placements: placed(&path) })
         }
+        Proof::Whole { .. } => unreachable!("no submission is answered with one"),
     };
     let (mut sender, mut saves) = client_of(Script::Submit(1, vec![answer]), 2, false).pipeline();
     sender.send(vec![transaction]).await?;

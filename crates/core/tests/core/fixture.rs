@@ -1,4 +1,4 @@
-//! A small log, made by hand, with both kinds of receipt for one of its transactions.
+//! A small log, made by hand, with every kind of receipt for one of its transactions.
 
 use std::sync::Arc;
 
@@ -33,6 +33,8 @@ pub struct Log {
     pub block: FullBlock,
     pub page_receipt: Receipt,
     pub compact_receipt: Receipt,
+    /// With the batch, and with k chunks.
+    pub whole_receipts: [Receipt; 2],
 }
 
 pub fn log() -> Log {
@@ -69,7 +71,10 @@ pub fn log() -> Log {
     let checkpoint = Checkpoint { slots: Slot(2), root: tree.root() };
     let acks = acks(checkpoint.statement());
     let log = CheckpointProof { checkpoint, acks, leaf: leaves[1], path: tree.path(1) };
+    let chunks = [1, 3].map(ValidatorId).map(|id| (id, encoding.chunk(id)));
+    let bodies = [WholeBatch::Batch(batch.bytes().clone()), WholeBatch::Chunks(chunks.into())];
     Log {
+        whole_receipts: bodies.map(|body| receipt(Proof::Whole { order: order.clone(), body })),
         page_receipt: receipt(Proof::Pages {
             order,
             pages: Pages::of(thresholds, &batch).prove([1]).unwrap(),

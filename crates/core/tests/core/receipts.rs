@@ -7,7 +7,7 @@ use crate::fixture;
 #[test]
 fn no_single_changed_byte_of_a_receipt_still_verifies() {
     let log = fixture::log();
-    for receipt in [log.page_receipt, log.compact_receipt] {
+    for receipt in [log.page_receipt, log.compact_receipt].into_iter().chain(log.whole_receipts) {
         assert_eq!(receipt.verify(&*log.committee), Ok(()));
         assert_eq!((receipt.position().to_string(), receipt.acks().len()), ("1.1".into(), 2));
         let bytes = codec::encode(&receipt);

@@ -143,8 +143,8 @@ impl SignedLog {
         (checkpoint, self.acks(checkpoint.statement()), tree)
     }
 
-    /// The page receipt and the compact one of a position.
-    pub fn receipts(&self, slot: usize, index: u32) -> [Receipt; 2] {
+    /// Each kind of receipt of a position.
+    pub fn receipts(&self, slot: usize, index: u32) -> [Receipt; 3] {
         let (batch, (checkpoint, acks, tree)) = (&self.batches[slot], self.checkpoint());
         let (leaf, path) = (self.leaves()[slot], tree.path(slot));
         let log = CheckpointProof { checkpoint, acks, leaf, path };
@@ -154,6 +154,10 @@ impl SignedLog {
         let proofs = [
             Proof::Pages { order: self.order_proof(leaf.slot), pages },
             Proof::Compact { log, path: batch.tree().path(index as usize) },
+            Proof::Whole {
+                order: self.order_proof(leaf.slot),
+                body: WholeBatch::Batch(batch.bytes().clone()),
+            },
         ];
         proofs.map(|proof| Receipt {
             slot: leaf.slot,

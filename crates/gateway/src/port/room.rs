@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use futures::TryStreamExt;
-use tidelog_core::{MAX_TRANSACTION_BYTES, Receipt};
+use tidelog_core::{MAX_TRANSACTION_BYTES, Proof, Receipt};
 use tidelog_listener::{Budget, Charge};
 use tokio::time::timeout;
 
@@ -47,5 +47,9 @@ pub fn check_room(permit: &Permit) -> Result<(), Refusal> {
 }
 
 pub fn check_room_for_receipt(permit: &Permit, receipt: &Receipt) -> Result<(), Refusal> {
-    if receipt.transaction.len() <= SMALL_BYTES { Ok(()) } else { check_room(permit) }
+    let bytes = match &receipt.proof {
+        Proof::Whole { order, .. } => order.header.length as usize,
+        Proof::Pages { .. } | Proof::Compact { .. } => receipt.transaction.len(),
+    };
+    if bytes <= SMALL_BYTES { Ok(()) } else { check_room(permit) }
 }

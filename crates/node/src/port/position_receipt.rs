@@ -2,14 +2,17 @@
 //! that copy rebuilds the one batch from its peers' chunks (rule U7).
 //!
 //! That is a page receipt, which needs order acks and no other validator's download. Only a liar's
-//! batch can have none, and then it is a compact receipt (rule P9).
+//! batch can have none, and then the receipt is compact if a checkpoint comes soon, and otherwise holds the
+//! whole batch (rule P9).
 //!
 //! A validator cannot know that it is behind, so only a barrier shows that the log has no such slot (rule O8).
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{Batch, MAX_BATCH_BYTES, Meaning, Pages, Position, Proof, Receipt, Slot, codec};
+use tidelog_core::{
+    Batch, Body, MAX_BATCH_BYTES, Meaning, Pages, Position, Proof, Receipt, Slot, WholeBatch, codec,
+};
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::timeout;
 
@@ -25,6 +28,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// Another validator may have told the client of a slot that is about to reach this one. Waiting
 /// this long for it saves a barrier.
 const BEFORE_BARRIER: Duration = Duration::from_secs(1);
+/// A checkpoint takes a few round trips if f + 1 validators have the slot, and may otherwise never come.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(1);
 /// A batch with its chunks, or with the tree of its transactions unless those are tiny.
 const WORKING_COPIES: usize = 4;
 
@@ -83,13 +88,13 @@ async fn prove(
     let mut bill = permit.bill();
     let mut charge = bill.room(permit.answers(), WORKING_COPIES * MAX_BATCH_BYTES).await;
     bill.begin(PAGE_BYTES);
-    let Entry { header, batch, leaf, .. } =
-        services.log.fetch(slot, permit.payer(Right::Read)).await?;
+    let entry = services.log.fetch(slot, permit.payer(Right::Read)).await?;
+    let Entry { header, leaf, .. } = entry;
     charge.shrink_to(WORKING_COPIES * header.length as usize);
     // It is the disk and the coding that such a request costs, however little of the batch it gets.
     bill.add(header.length as usize);
     bill.pay().await;
-    let batch = batch.unwrap_or_default();
+    let batch = entry.batch.clone().unwrap_or_default();
     let transaction = transaction_at(&batch, slot, index)?;
     if Meaning::of(leaf.kind, &transaction).is_none() {
         let why = tidelog_core::ProofError::Uncounted;
@@ -97,17 +102,39 @@ async fn prove(
     }
 
     let thresholds = services.order.store.thresholds();
-    let pages_or_path = move || {
-        let _charge = charge;
+    // Work on another thread goes on if the client hangs up, and so takes the charge along.
+    let code = move || {
         let pages = Pages::under(thresholds, &header, &batch).and_then(|it| it.prove([index]));
-        pages.ok_or_else(|| batch.tree().path(index as usize))
+        (pages, batch, charge)
     };
-    let proof = match off_runtime(pages_or_path).await? {
-        Ok(pages) => Proof::Pages { order: services.order.slot(slot, permit).await?, pages },
-        Err(path) => Proof::Compact { log: services.log.prove(slot).await?, path },
+    let (pages, batch, charge) = off_runtime(code).await?;
+    let order = services.order.slot(slot, permit);
+    let proof = match pages {
+        Some(pages) => Proof::Pages { order: order.await?, pages },
+        None => match smallest_body(services, permit, &entry).await? {
+            Body::Batch(it) => Proof::Whole { order: order.await?, body: WholeBatch::Batch(it) },
+            Body::Chunks(it) => Proof::Whole { order: order.await?, body: WholeBatch::Chunks(it) },
+            Body::Checkpoint { log, .. } => {
+                let path = move || (batch.tree().path(index as usize), charge).0;
+                Proof::Compact { log, path: off_runtime(path).await? }
+            }
+        },
     };
     permit.charge_proof(Right::Read, codec::encode(&proof).len());
     Ok(Receipt { slot, index, transaction, proof })
+}
+
+/// What proves `entry` to a reader, but a checkpoint if one comes soon: its receipt need not hold the batch.
+async fn smallest_body(
+    services: &Services,
+    permit: &Permit,
+    entry: &Entry,
+) -> Result<Body, Rejection> {
+    let batch = entry.batch.clone().unwrap_or_default().bytes().clone();
+    Ok(match timeout(CHECKPOINT_PATIENCE, services.log.prove(entry.slot())).await {
+        Ok(log) => Body::Checkpoint { log: log?, batch },
+        Err(_) => services.log.body(entry, permit.payer(Right::Read)).await?,
+    })
 }
 
 fn transaction_at(batch: &Batch, slot: Slot, index: u32) -> Result<Bytes, Rejection> {

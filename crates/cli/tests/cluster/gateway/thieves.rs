@@ -103,9 +103,20 @@ async fn until_newest_has(cluster: &Cluster, count: u32) -> CountedBatch {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_spare_finds_the_keys_of_a_mended_batch_paid_and_pays_those_of_an_invalid_one() {
+    pay_after_miscoded_batches(Cluster::created(4)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_in_a_mended_batch_has_a_receipt_though_validators_only_vote_and_no_mirror_runs() {
+    let receipts = pay_after_miscoded_batches(Cluster::created_with_mirrors(4, 1)).await;
+    assert!(receipts.iter().all(|it| it["proof"]["whole"]["body"]["chunks"].is_array()));
+}
+
+/// Returns the receipts of the key in the mended batch. It starts none of the cluster's mirrors.
+async fn pay_after_miscoded_batches(cluster: Cluster) -> Vec<serde_json::Value> {
     // No honest validator carries such batches, so the thief has an accomplice.
     let accomplice = Misbehaviour::new(0);
-    let (cluster, _liar) = hooked(Cluster::created(4), accomplice.hooks());
+    let (cluster, _liar) = hooked(cluster, accomplice.hooks());
     let (committee, signer) = (committee(&cluster), stolen_key(&cluster));
     let counting = Counting::of(&*committee);
     let (gateway, app) = start(&cluster, &["--node", "1"]);
@@ -132,14 +143,25 @@ async fn the_spare_finds_the_keys_of_a_mended_batch_paid_and_pays_those_of_an_in
     }
     accomplice.set_lies(Vec::new());
 
+    let mut receipts = Vec::new();
     for folder in ["outbox", "empty"] {
         let (_gateway, app) = start_in(&cluster, folder, 0, &[SPARE[0], SPARE[1], "--node", "1"]);
         let answer = app.pay("mended", "?topic=bob", "2").await;
         assert_eq!(position(&answer), Position { slot: slots[0], index: 0 });
         assert_eq!(proven(&committee, &answer).data(), "2");
+        cluster.piped(&["verify", "-"], answer["receipt"].to_string().as_bytes());
+        receipts.push(answer["receipt"].clone());
         assert_eq!(insist(app.post("other", "", "9")).await.0, 422);
         assert!(position(&app.pay("invalid", "?topic=bob", "5").await).slot > slots[1]);
-        let read = app.log(0, "&topic=bob").await.into_iter().map(|(_, data)| data);
-        assert_eq!(Vec::from_iter(read), ["1", "2", "3", "5"]);
+        if !cluster.has_metric(1, "tidelog_vote_only 1") {
+            let read = app.log(0, "&topic=bob").await.into_iter().map(|(_, data)| data);
+            assert_eq!(Vec::from_iter(read), ["1", "2", "3", "5"]);
+        }
     }
+    for node in 1..4 {
+        let (_, receipt) = cluster.get(node, &format!("/v1/receipts/{}/0", slots[0]));
+        cluster.piped(&["verify", "-"], receipt.as_bytes());
+        receipts.push(serde_json::from_str(&receipt).unwrap());
+    }
+    receipts
 }

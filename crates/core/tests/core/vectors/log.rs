@@ -129,6 +129,12 @@ impl Log {
         Pages::of(self.thresholds(), &self.slots[slot].batch).prove(indices).unwrap()
     }
 
+    /// k chunks of a miscoded batch: data and parity both, and not the first, which is the false one.
+    pub fn chunks(&self, slot: usize) -> Vec<(ValidatorId, Chunk)> {
+        let held = self.slots[slot].chunks.iter().skip(1).step_by(2);
+        held.take(self.thresholds().k).cloned().collect()
+    }
+
     pub fn transaction(&self, slot: usize, index: u32) -> &[u8] {
         self.slots[slot].batch.transactions().nth(index as usize).unwrap()
     }

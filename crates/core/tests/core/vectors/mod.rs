@@ -125,6 +125,7 @@ fn the_proofs_at_every_size_of_cluster_are_the_published_ones() {
         let (log, mut cases) = (Log::new(n), Cases::default());
         receipts::by_pages(&log, &mut cases);
         receipts::compact(&log, &mut cases);
+        receipts::whole(&log, &mut cases);
         runs::all(&log, &mut cases);
         reads::all(&log, &mut cases);
         payments::receipts(&log, &mut cases);

@@ -17,11 +17,7 @@ pub fn all(log: &Log, cases: &mut Cases) {
     };
     let bytes = |slot: usize| log.slots[slot].batch.bytes().clone();
     let whole = |slot| read(slot, Body::Batch(bytes(slot)));
-    // Data and parity chunks both, and not the first, which is the false one.
-    let chunks = |slot: usize| {
-        let held = log.slots[slot].chunks.iter().skip(1).step_by(2).take(log.thresholds().k);
-        read(slot, Body::Chunks(held.cloned().collect()))
-    };
+    let chunks = |slot| read(slot, Body::Chunks(log.chunks(slot)));
     let checkpointed =
         |slot, batch| read(slot, Body::Checkpoint { log: log.checkpointed(slot), batch });
     let every = |slot: usize| log.entries(slot, 0..log.slots[slot].batch.count());

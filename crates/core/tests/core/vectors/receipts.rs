@@ -1,11 +1,11 @@
-//! Receipts of both kinds (rule F11).
+//! Receipts of all three kinds (rule F11).
 
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tidelog_core::*;
 
 use super::log::*;
-use super::{Base, Cases, base64, flip_hex, increment, list, pop, repeat_first};
+use super::{Base, Cases, base64, flip_base64, flip_hex, increment, list, pop, repeat_first};
 
 /// A transaction of 295 bytes, far from both ends of the large batch.
 const INDEX: u32 = 61;
@@ -143,6 +143,79 @@ pub fn compact(log: &Log, cases: &mut Cases) {
         (it["transaction"], it["index"]) = (base64(&children.concat()), json!(INDEX / 2));
         list(&mut it["proof"]["compact"]["path"]).remove(0);
     });
+}
+
+pub fn whole(log: &Log, cases: &mut Cases) {
+    let bytes = |slot: usize| WholeBatch::Batch(log.slots[slot].batch.bytes().clone());
+    let chunks = |slot| WholeBatch::Chunks(log.chunks(slot));
+    let claiming = |slot, index, transaction: &[u8], body| {
+        receipt(slot, index, transaction, Proof::Whole { order: log.order(slot), body })
+    };
+    let of = |slot, index, body| claiming(slot, index, log.transaction(slot, index), body);
+    let at = |part: &str| format!("/proof/whole/{part}");
+
+    let (name, value) = ("a whole-batch receipt after an empty index", of(GAPS, 2, bytes(GAPS)));
+    let mut base = cases.valid("receipt", name, value, log.entries(GAPS, [2]));
+    let ill_formed = WholeBatch::Batch(ILL_FORMED_BYTES.into());
+    for (why, forged) in [
+        ("no bytes claimed for the empty index", of(GAPS, 1, bytes(GAPS))),
+        ("a transaction that ends beyond the batch", claiming(GAPS, 3, b"carol", bytes(GAPS))),
+        ("an index beyond the count", claiming(UNCOUNTED, 1, b"x", bytes(UNCOUNTED))),
+        ("a header that is not well formed", claiming(ILL_FORMED, 0, b"x", ill_formed)),
+        ("the bytes of an invalid batch", of(INVALID, 1, bytes(INVALID))),
+        ("the batch of another slot", claiming(GAPS, 0, b"x", bytes(ONE_BYTE))),
+    ] {
+        base.forged(why, "", |it| *it = forged);
+    }
+
+    let name = "a whole-batch receipt in a batch with false prints";
+    let value = of(FALSE_PRINTS, 1, bytes(FALSE_PRINTS));
+    let mut base = cases.valid("receipt", name, value, log.entries(FALSE_PRINTS, [1]));
+    base.harmless("its chunks instead", &at("body"), |it| *it = json!(chunks(FALSE_PRINTS)));
+    base.forged_bytes("its batch", &at("body/batch"));
+    base.forged("two bodies", &at("body"), |it| it["chunks"] = json!([]));
+
+    let (name, value) = ("a whole-batch receipt in a mended batch", of(MENDED, 0, chunks(MENDED)));
+    let mut base = cases.valid("receipt", name, value, log.entries(MENDED, [0]));
+    base.forged("another slot", "/slot", increment);
+    base.forged("another index", "/index", increment);
+    base.forged_bytes("its transaction", "/transaction");
+    base.forged("another slot in its order proof", &at("order/slot"), increment);
+    base.forged_path("its header", &at("order/path"));
+    let order = log.order(MENDED);
+    forge_acks(log, &mut base, &at("order/acks"), &order.block.statement());
+    for (part, fields) in [("block", json!(order.block)), ("header", json!(order.header))] {
+        for (field, value) in fields.as_object().unwrap() {
+            let change = if value.is_number() { increment } else { flip_hex };
+            let why = format!("another `{field}` in its {part}");
+            base.forged(&why, &at(&format!("order/{part}/{field}")), change);
+        }
+    }
+    base.forged("k - 1 chunks", &at("body/chunks"), pop);
+    base.forged("one chunk twice", &at("body/chunks"), |it| it[1] = it[0].clone());
+    base.forged("a chunk under another index", &at("body/chunks/0/0"), increment);
+    base.forged("2¹⁶ added to a chunk's index", &at("body/chunks/0/0"), |it| {
+        *it = json!(65_537)
+    });
+    base.forged("a third item beside a chunk", &at("body/chunks/0"), repeat_first);
+    base.forged("a false byte in a chunk", &at("body/chunks/0/1/data"), flip_base64);
+    base.forged_path("a chunk", &at("body/chunks/0/1/path"));
+    base.forged_path("a row", &at("body/chunks/0/1/row_path"));
+    base.forged("no path of a row", &at("body/chunks/0/1/row_path"), |it| *it = json!([]));
+    let unvoted = json!(log.slots[MENDED].chunks[0]);
+    base.forged("a chunk that is only under root", &at("body/chunks/0"), |it| *it = unvoted);
+    for (part, pointer) in
+        [("its proof", ""), ("its body", "/body"), ("a chunk", "/body/chunks/0/1")]
+    {
+        let why = format!("a field that has no meaning in {part}");
+        base.forged(&why, &format!("/proof/whole{pointer}"), |it| it["amount"] = json!(10));
+    }
+    base.forged("its bytes, as if it were clean", &at("body"), |it| *it = json!(bytes(MENDED)));
+    // A read may have such a body, but there its acks are verified too.
+    let unsigned = CheckpointProof { acks: Vec::new(), ..log.checkpointed(MENDED) };
+    let body = Body::Checkpoint { log: unsigned, batch: log.slots[MENDED].batch.bytes().clone() };
+    base.forged("a checkpoint for its body", &at("body"), |it| *it = json!(body));
+    base.forged("an invalid batch", "", |it| *it = of(INVALID, 1, chunks(INVALID)));
 }
 
 fn forge_claims(log: &Log, base: &mut Base) {

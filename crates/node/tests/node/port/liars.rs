@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tidelog_client::{Error, Read, Status};
 use tidelog_core::{
     Batch, BlockNumber, Chunk, Commitment, Digest, Encoding, Fingerprinter, Generation, Header,
-    Layout, OrderProof, Position, Proof, Slot, Thresholds, ValidatorId, Verifier, Vote, chunk_tree,
-    row_tree,
+    Layout, OrderProof, Position, Proof, Receipt, Slot, Thresholds, ValidatorId, Verifier, Vote,
+    WholeBatch, chunk_tree, row_tree,
 };
 use tidelog_node::Hooks;
 use tidelog_protocol::wire::{
@@ -17,6 +17,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Event, Input, Ordering, Outgoing, Setup, Step, Summary};
 
+use super::http::get;
 use super::raw::soon;
 use crate::cluster::{Cluster, eventually, read, save};
 
@@ -141,25 +142,44 @@ async fn add_miscoded(
 }
 
 #[tokio::test]
-async fn a_valid_batch_that_has_no_page_proof_has_a_compact_receipt() {
+async fn a_valid_batch_that_has_no_page_proof_has_a_compact_receipt_once_there_is_a_checkpoint() {
     for (false_chunk, false_row) in [(false, true), (true, false)] {
         let (cluster, slot, is_valid) = with_miscoded(false_chunk, false_row).await;
         let (client, position) = (cluster.pinned(0), Position { slot, index: 2 });
         assert!(is_valid);
         assert_eq!(read(&client, Read::default()).await.unwrap(), [(position, PAYMENT)]);
-        let receipt = client.receipt(position).await.unwrap();
-        assert!(receipt.transaction == PAYMENT && matches!(receipt.proof, Proof::Compact { .. }));
+        eventually(async || {
+            let receipt = client.receipt(position).await.unwrap();
+            assert_eq!(receipt.transaction, PAYMENT);
+            matches!(receipt.proof, Proof::Compact { .. }).then_some(())
+        })
+        .await;
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_batch_without_page_proofs_has_a_receipt_though_validators_only_vote() {
-    let mut cluster = Cluster::start();
-    (1..4).for_each(|id| cluster.restart_as(id, true));
-    let (cluster, slot, _) = add_miscoded(cluster, false, true).await;
-    let receipt = cluster.pinned(0).receipt(Position { slot, index: 2 }).await;
-    assert!(receipt.is_ok(), "known issue: {receipt:?}");
+    for is_mended in [false, true] {
+        let mut cluster = Cluster::start();
+        (1..4).for_each(|id| cluster.restart_as(id, true));
+        let (mut cluster, slot, _) = add_miscoded(cluster, is_mended, !is_mended).await;
+        cluster.stop(LIAR.index());
+        let assert_whole = |receipt: Receipt| {
+            let Proof::Whole { body, .. } = receipt.proof else { panic!("{receipt:?}") };
+            assert_eq!(receipt.transaction, PAYMENT);
+            assert_eq!(matches!(body, WholeBatch::Chunks(_)), is_mended);
+        };
+        // Validator 0 has downloaded the batch, and the others must rebuild it.
+        for id in 0..3 {
+            assert_whole(cluster.pinned(id).receipt(Position { slot, index: 2 }).await.unwrap());
+            let empty = cluster.pinned(id).receipt(Position { slot, index: 1 }).await;
+            assert!(matches!(empty, Err(Error::NotFound { .. })), "{empty:?}");
+        }
+        let answer = get(&cluster, &format!("/v1/receipts/{slot}/2")).await;
+        let receipt: Receipt = serde_json::from_slice(&answer.bytes().await.unwrap()).unwrap();
+        assert_eq!(receipt.verify(&*cluster.committee), Ok(()));
+        assert_whole(receipt);
+    }
 }
 
 #[tokio::test]
