@@ -7,6 +7,7 @@ from promises.wire import field, fields
 
 SUBMIT = "/tidelog.v1.Tidelog/Submit"
 PAY = "/tidelog.gateway.v1.Gateway/Submit"
+PAY_IN_ORDER = "/tidelog.gateway.v1.Gateway/SubmitInOrder"
 READ = "/tidelog.gateway.v1.Gateway/Read"
 
 # The kinds of a validator's `SubmitResponse`, and of receipt.

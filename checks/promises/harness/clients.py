@@ -72,7 +72,7 @@ def submitter(world, dice, node, prefix, size=200, pause=0.2, lane=None):
     """Now and then it repeats what is saved, or sends something only once."""
     for number in turns(world, pause):
         name = f"{prefix}{node}-{number}"
-        is_compact = not lane and dice.random() < 0.2
+        is_compact = not lane and not world.mirrors and dice.random() < 0.2
         if insist(world, node, name, size, lane, 600, compact=is_compact) and dice.random() < 0.2:
             submit(world, node, name, size)
         elif not lane and dice.random() < 0.2:
@@ -213,7 +213,7 @@ def commands_reader(world, dice):
     for turn in turns(world, 1.5):
         back, topic = dice.randrange(400), dice.choice(["a", "b", None])
         if status := world.status(turn % 4):
-            read_by_command(world, max(0, status["retrieved"] - back), topic)
+            read_by_command(world, max(0, status["ordered"] - back), topic)
 
 
 def follower(world, dice, gateways, topic):
@@ -221,7 +221,7 @@ def follower(world, dice, gateways, topic):
     start, end = 0, None
     while not world.is_over() and (end is None or start < end):
         if end is None and world.stopping.is_set():
-            end = max(world.status(node).get("retrieved", 0) for node in world.honest)
+            end = max(world.status(node).get("ordered", 0) for node in world.honest)
         gateway, leave = dice.choice(gateways), world.now() + dice.uniform(0, 5)
         time.sleep(0.1)
         with suppress(OSError, queue.Empty), closing(Stream(world.ports[gateway], READ)) as stream:
@@ -258,8 +258,8 @@ def read_rows(world, node, end) -> list:
     return log.rows
 
 
-def finish(world):
-    """Ends the load, and reads the whole log from every honest validator that serves it."""
+def finish(world) -> Log:
+    """Ends the load, and reads the whole log from every honest node that serves it."""
     world.join()
     world.kill(*[name for name in world.ports if name in world.processes])
     world.settle("the end")
@@ -267,6 +267,7 @@ def finish(world):
     last = [insist(world, node, f"last-{node}", 20, patience=30) for node in world.honest]
     end = 1 + max(it.get("slot", 0) for it in last)
     servers = [node for node in world.honest if not world.status(node).get("vote_only")]
+    servers += [it for it in world.mirrors if not world.status(it).get("first_slot")]
     longest, reached = Log([], {}, {}), 0
     for node in servers:
         log = Log([], {}, {}) if reached < end else None
@@ -279,7 +280,8 @@ def finish(world):
     for has_key in False, True:
         rows = [it for it in longest.rows if (it.key is not None) == has_key]
         for saved in world.random.sample(rows, min(5, len(rows))):
-            _try_receipt(world, world.random.choice(servers), saved)
+            try_receipt(world, world.random.choice(servers), saved.slot, saved.index)
+    return longest
 
 
 def verify(world, receipt: dict) -> dict | None:
@@ -289,14 +291,15 @@ def verify(world, receipt: dict) -> dict | None:
     return json.loads(done.stdout) if done.returncode == 0 else None
 
 
-def _try_receipt(world, node, saved):
+def try_receipt(world, node, slot, index) -> bool:
     """The judge knows whether that position must have a receipt, or must have none."""
-    receipt = get(PORT + node, f"/v1/receipts/{saved.slot}/{saved.index}", headers=world.auth)
+    receipt = get(PORT + node, f"/v1/receipts/{slot}/{index}", headers=world.auth)
     said = receipt and verify(world, receipt)
-    where = {"slot": saved.slot, "index": saved.index}
+    where = {"slot": slot, "index": index}
     world.note("verified", passes=bool(said), payer=said and said.get("payer"), **where)
     if said:
         account = int(said["payer"].removeprefix("payer-")) if "payer" in said else None
         world.note("receipt", receipt=receipt, account=account, **where)
-        moved = verify(world, receipt | {"index": saved.index + 1})
+        moved = verify(world, receipt | {"index": index + 1})
         world.expect("N18", "`verify` passes a receipt with another index", bool(moved), False)
+    return bool(said)

@@ -13,7 +13,7 @@ from promises.wire import call, get
 def forger(world, dice, nodes):
     """Validators may refuse it all. Whatever they save, the judge sees whether readers count it."""
     for number in clients.turns(world, 0.3):
-        node = dice.choice(nodes)
+        node = dice.choice(world.mirrors or nodes)
         start = max(0, world.status(node).get("retrieved", 0) - dice.choice([20, 500]))
         page = get(PORT + node, f"/v1/log?from={start}&limit=200", headers=world.auth, timeout=2)
         if not page or not (seen := [it for it in page["entries"] if it.get("payer")]):

@@ -25,8 +25,9 @@ SILENCE_SECONDS = 120
 
 
 class LyingProxy:
-    def __init__(self, port: int, real_port: int, seed: str, is_honest: bool):
+    def __init__(self, port: int, real_port: int, seed: str, is_honest: bool, ways=WAYS):
         self.port, self.real_port, self.is_honest = port, real_port, is_honest
+        self.ways = ways
         self.dice, self.told, self.earlier = random.Random(seed), Counter(), defaultdict(list)
         # Clients hang up on a liar all the time, which is not worth a message.
         for name in "asyncio", "grpclib":
@@ -37,11 +38,13 @@ class LyingProxy:
 
     def has_told_every_lie(self) -> bool:
         """Silence is too rare to count on."""
-        ways = WAYS.keys() - {"silence"}
+        ways = self.ways.keys() - {"silence"}
         return all(self.told[way] for way in ways)
 
     async def _falsify(self, kind: str, answer: bytes) -> bytes:
-        [way] = ["truth"] if self.is_honest else self.dice.choices(list(WAYS), WAYS.values())
+        [way] = (
+            ["truth"] if self.is_honest else self.dice.choices(list(self.ways), self.ways.values())
+        )
         self.told[way] += 1
         self.earlier[kind] = [*self.earlier[kind][-50:], answer]
         if way == "bend":

@@ -4,11 +4,12 @@ An attempt is `under` the promises that are at stake beside those of every payme
 """
 
 import json
+import queue
 import re
 import threading
 import time
 from collections import deque
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import cycle
 from urllib.parse import quote
 from zlib import crc32
@@ -16,7 +17,7 @@ from zlib import crc32
 from promises.harness.clients import OUTCOMES, position, sample_receipt, turns
 from promises.harness.credentials import bearer
 from promises.harness.record import body
-from promises.messages import PAY, outcomes, payment
+from promises.messages import PAY, PAY_IN_ORDER, outcomes, payment
 from promises.wire import Stream, call
 
 DATA_BYTES, BULK_DATA_BYTES = 100, 250
@@ -134,6 +135,46 @@ def racer(world, dice, gateways, prefix):
         for it in [world.go(send, *pair, key) for pair in zip(gateways, names, strict=True)]:
             it.join()
         pay_up(world, gateways, dice.choice(names), patience=600, key=key, timeout=3)
+
+
+def doubter(world, dice, gateways, prefix):
+    """Asks a copy about a key before it is paid, and again the moment that another has paid it."""
+    for number in turns(world, 0.3):
+        order, name = dice.sample(gateways, len(gateways)), f"{prefix}-{number}"
+        ask(world, order[-1], name)
+        pay_up(world, order, name, patience=600, timeout=3)
+        ask(world, order[-1], name)
+
+
+def lister(world, dice, gateways, prefix):
+    """Pays two versions of a list at once, under the same keys. One of them lacks an entry."""
+    for number in turns(world, 0.5):
+        keys = [f"{prefix}-{number}-place-{it}" for it in range(8)]
+        names = [f"{prefix}-{number}-entry-{it}" for it in range(8)]
+        at = dice.randrange(6)
+        versions = [names, names[:at] + names[at + 1 :]]
+        world.note("list", account=world.accounts[gateways[0]], keys=keys, versions=versions)
+        # The second round meets what the first has paid, or has left pending.
+        for _ in range(2):
+            senders = [world.go(_pay_in_order, dice.choice(gateways), keys, it) for it in versions]
+            for it in senders:
+                it.join()
+
+
+def _pay_in_order(world, dice, gateway, keys, names):
+    sent, told, each = world.now(), [], dice.choice([1, 3, len(names)])
+    payments = [payment(key.encode(), body(it, DATA_BYTES), b"a") for key, it in zip(keys, names)]
+    port = world.ports[gateway]
+    with suppress(OSError, queue.Empty), closing(Stream(port, PAY_IN_ORDER)) as stream:
+        for first in range(0, len(payments), each):
+            stream.send(b"".join(payments[first : first + each]))
+            time.sleep(dice.choice([0, 0, 0.05]))
+        stream.end()
+        while (message := stream.answers.get(timeout=3)) is not None:
+            told += outcomes(message)
+    told += [(None, None, None)] * (len(names) - len(told))
+    for key, name, (outcome, slot, index) in zip(keys, names, told):
+        note_payment(world, gateway, name, sent, "", outcome, key=key, slot=slot, index=index)
 
 
 def quitter(world, dice, gateway, prefix):

@@ -1,6 +1,6 @@
-"""Validators and gateways, a process each, and what can be done to them.
+"""Validators, mirrors and gateways, a process each, and what can be done to them.
 
-Validators' processes are called by their numbers, and gateways have names. The world needs network
+Validators and mirrors are called by their numbers, and gateways have names. The world needs network
 and mount namespaces of its own.
 """
 
@@ -23,6 +23,8 @@ from promises.wire import CERTIFICATES, call, get
 
 # The validators of most scenarios. What serves other sizes too goes by `World.nodes`.
 NODES = range(4)
+# With these ids, the mirrors' ports follow those of four validators.
+MIRRORS, SPARE_MIRROR, AGREE = [8, 9, 10], 11, 2
 PAYERS = 4
 # Each is the first of a range. The peers' ports follow those of the clients.
 PORT, GATEWAY_PORT, RELAY_PORT = 20000, 20020, 20100
@@ -37,7 +39,6 @@ CONFIG = """\
 cluster = "../cluster.toml"
 key = "node.key"
 data = "data"
-vote_only = {vote_only}
 [listen]
 peers = "0.0.0.0:{peer_port}"
 clients = "127.0.0.1:{port}"
@@ -67,7 +68,9 @@ class World(Processes):
         self.ports, self.accounts = {}, {}
         # The token that validators want, and the words that come before their command.
         self.token, self.launcher = None, []
-        self.nodes, self.liars = NODES, set()
+        self.nodes, self.mirrors, self.liars = NODES, [], set()
+        # For each link's address, how many cuts it is in.
+        self._cuts, self._cutting = Counter(), threading.Lock()
         # The validators whose bits were flipped since they were last wiped. They need not pass fsck.
         self.flipped = set()
         run("ip", "link", "set", "lo", "up")
@@ -82,6 +85,11 @@ class World(Processes):
     @property
     def honest(self) -> list[int]:
         return [node for node in self.nodes if node not in self.liars]
+
+    @property
+    def servers(self) -> list[int]:
+        """Where the log is read."""
+        return list(self.mirrors or self.nodes)
 
     @property
     def f(self) -> int:
@@ -117,7 +125,7 @@ class World(Processes):
         return settings + "".join(map(listed_client, [self.token, *tokens]))
 
     def found(self, settings="", quota=(), vote_only=(), port_mb=OPEN_PORT_MB, before_start=None):
-        """Starts a new cluster. `settings` go into each configuration."""
+        """Starts a new cluster's validators. `settings` go into each configuration."""
         flags = "--nodes", len(self.nodes), "--payers", PAYERS, "--base-port", PORT
         run(self.tidelog, "dev", "--no-run", "--dir", self.cluster.parent, *flags)
         text, quota, is_small = self.cluster.read_text(), dict(quota), SMALL in settings
@@ -144,10 +152,11 @@ class World(Processes):
             threading.Thread(target=self._watch, args=[node], daemon=True).start()
         assert self.settle("the founding")
 
-    def configure(self, node: int, vote_only: bool):
-        ports = {"port": PORT + node, "peer_port": self.peer_port(node)}
-        text = CONFIG.format(vote_only=json.dumps(vote_only), **ports)
-        for peer in self.nodes[node + 1 :]:
+    def configure(self, node: int, vote_only: bool | None):
+        """With None, the cluster file decides who downloads."""
+        text = "" if vote_only is None else f"vote_only = {json.dumps(vote_only)}\n"
+        text += CONFIG.format(port=PORT + node, peer_port=self.peer_port(node))
+        for peer in [it for it in (*self.nodes, *self.mirrors) if it > node]:
             text += f'{peer} = "{_address(node, peer)}:{self.peer_port(peer)}"\n'
         self.config(node).write_text(text + self.settings)
 
@@ -165,10 +174,14 @@ class World(Processes):
     def data(self, node: int) -> Path:
         return self.config(node).with_name("data")
 
-    def start(self, *nodes: int):
+    def start(self, *nodes: int, flags=()):
         for node in nodes:
             self.liars.discard(node)
-            self.spawn(node, *self.launcher, self.tidelog, "node", "--config", self.config(node))
+            self.note("start", node=node)
+            kind = "node" if node in self.nodes else "mirror"
+            self.spawn(
+                node, *self.launcher, self.tidelog, kind, "--config", self.config(node), *flags
+            )
 
     def restart(self, *nodes: int):
         self.kill(*nodes)
@@ -180,6 +193,7 @@ class World(Processes):
         self.kill(node)
         self.spoil(node)
         words = ["misbehave", "--seed", self.random.getrandbits(32), "--config", self.config(node)]
+        words += ["--mirror"] * (node in self.mirrors)
         self.spawn(node, self.programs / "tidelog-lab", *words, stdin=subprocess.PIPE, text=True)
         self.settle("a liar's start")
         self.liars.add(node)
@@ -187,7 +201,8 @@ class World(Processes):
     def tell_lies(self, node: int, *lies: str | dict):
         """From now on the liar tells only these of the lies in crates/sim/src/lies."""
         self.fault(f"{node} tells the lies {lies}")
-        orders = {"lies": [] if self.calm else lies, "accomplices": sorted(self.liars)}
+        accomplices = sorted(self.liars.intersection(self.nodes))
+        orders = {"lies": [] if self.calm else lies, "accomplices": accomplices}
         orders["is_disk_full"] = False
         print(json.dumps(orders), file=self.processes[node].stdin, flush=True)
 
@@ -235,17 +250,31 @@ class World(Processes):
 
     def _links(self, nodes) -> list[str]:
         """The addresses over which these reach all others."""
-        others = [it for it in self.nodes if it not in nodes]
+        others = [it for it in (*self.nodes, *self.mirrors) if it not in nodes]
         return [_address(*pair) for pair in itertools.product(nodes, others)]
+
+    def connect_mirror(self, mirror: int):
+        """Gives it a disk and links, and rewrites every configuration for the mirrors of now."""
+        self.mirrors.append(mirror)
+        mount(self.data(mirror))
+        for it in self._links([mirror]):
+            run("ip", "address", "add", f"{it}/32", "dev", "lo")
+        for node in *self.nodes, *self.mirrors:
+            self.configure(node, None)
 
     @contextmanager
     def cut_off(self, *nodes: int):
         """All packets between these and the others are lost in silence."""
-        for it in self._links(nodes):
-            run("ip", "address", "delete", f"{it}/32", "dev", "lo")
+        links = Counter(self._links(nodes))
+        with self._cutting:
+            for it in links.keys() - self._cuts.keys():
+                run("ip", "address", "delete", f"{it}/32", "dev", "lo")
+            self._cuts += links
         yield
-        for it in self._links(nodes):
-            run("ip", "address", "add", f"{it}/32", "dev", "lo")
+        with self._cutting:
+            self._cuts -= links
+            for it in links.keys() - self._cuts.keys():
+                run("ip", "address", "add", f"{it}/32", "dev", "lo")
 
     @contextmanager
     def throttled(self, node: int, mbps: int):
@@ -262,11 +291,16 @@ class World(Processes):
 
     def give_relay(self, name: str) -> Path:
         """Starts the process `relay-NAME`. Returns a cluster file whose addresses lead through it."""
-        first, text = RELAY_PORT + 10 * len(self.ports), self.cluster.read_text()
-        for node in self.nodes:
-            text = text.replace(f':{PORT + node}"', f':{first + node}"')
+        first, nodes = RELAY_PORT + 20 * len(self.ports), [*self.nodes, *self.mirrors]
         program = sys.executable, "-m", "promises.harness.relay"
-        self.spawn(f"relay-{name}", *program, first, PORT, len(self.nodes))
+        self.spawn(f"relay-{name}", *program, first, PORT, max(nodes) + 1)
+        return self.cluster_with_ports(name, {node: first + node for node in nodes})
+
+    def cluster_with_ports(self, name: str, ports: dict[int, int]) -> Path:
+        """Writes a cluster file in which these nodes have these client ports."""
+        text = self.cluster.read_text()
+        for node, port in ports.items():
+            text = text.replace(f':{PORT + node}"', f':{port}"')
         (path := self.root / f"{name}.toml").write_text(text)
         return path
 

@@ -38,6 +38,17 @@ def statuses_are_true(history):
             yield "G3 C3", it["invalid_batches"] and f"{node} calls an honest batch invalid"
 
 
+def mirrors_are_ready_only_with_the_log(history):
+    for it in history.of["mirror"]:
+        starts = [one["t"] for one in history.of["start"] if one["node"] == it["node"]]
+        started = max(time for time in starts if time <= it["t"])
+        # Otherwise it may have been ready in one life, and short in the next.
+        if it["is_ready"] and started < it["sent"]:
+            got, needed = it["retrieved"], history.slots_saved_before(started)
+            story = f"mirror {it['node']} is ready at {it['t']:.0f} s with {got} slots"
+            yield "N41", got < needed and f"{story}, and {needed} were saved before its start"
+
+
 def waits_end(history):
     for it in history.of["insisted"]:
         yield it["promises"], not it["done"] and f"{it['name']} had no outcome at {it['t']:.0f} s"
@@ -45,8 +56,14 @@ def waits_end(history):
         is_late = it["seconds"] is None or it["seconds"] > it["limit"]
         yield it["promises"], is_late and f"over {it['limit']} s for {it['what']}"
     for it in history.of["served"]:
-        got, end = it["got"], it["end"]
-        yield "G10", got < end and f"validator {it['node']} serves only {got} of {end} slots"
+        got, end, promise = it["got"], it["end"], _promise_to_recover(history, it["node"])
+        yield promise, got < end and f"node {it['node']} serves only {got} of {end} slots"
+
+
+def _promise_to_recover(history, who: int | str) -> str:
+    if isinstance(who, str):
+        return PROMISE_TO_RUN.get(who.split("-")[0], "N24")
+    return "N41" if history.is_mirror(who) else "G10"
 
 
 def calls_return(history):
@@ -57,8 +74,7 @@ def calls_return(history):
 
 def nothing_ends_by_itself(history):
     for it in history.of["ended"]:
-        who = it["who"]
-        promise = "G10" if isinstance(who, int) else PROMISE_TO_RUN.get(who.split("-")[0], "N24")
+        who, promise = it["who"], _promise_to_recover(history, it["who"])
         yield promise, f"{who} ended by itself with {it['code']}: {it['said']}"
 
 
@@ -76,6 +92,7 @@ def chunks_keep_to_their_budget(history):
 
 RULES = [
     statuses_are_true,
+    mirrors_are_ready_only_with_the_log,
     waits_end,
     calls_return,
     nothing_ends_by_itself,

@@ -73,6 +73,10 @@ def answers_are_true(history):
         elif outcome == "conflict":
             is_true = len(sendings[key]) > 1 and all(row.name != it["name"] for row in rows[:1])
             yield "N25", not is_true and f"{story}, with its own data"
+        elif outcome == "absent":
+            # No scenario lasts for `--keep-hours`, so no key may be forgotten.
+            was_used = rows and rows[0].slot < history.slots_saved_before(it["sent"])
+            yield "N25", was_used and f"{story}, when its slot {rows[0].slot} was saved"
         elif outcome is None and it.get("status") not in (None, 0, 504):
             yield "P3", f"{it['gateway']} answered {key} with {it['status']}"
 
@@ -101,4 +105,19 @@ def a_spare_cuts_off(history):
                 yield "P6", is_stolen and f"slot {slot} counts under the key that was cut off"
 
 
-RULES = [a_key_counts_once, answers_are_true, payers_sent_what_counts, a_spare_cuts_off]
+def one_version_of_a_list_is_paid(history):
+    for it in history.of["list"]:
+        rows = [history.records.get((it["account"], key), []) for key in it["keys"]]
+        paid = {(at, row.name) for at, used in enumerate(rows) for row in used if not row.cancels}
+        if paid:
+            is_mixed = not any(paid <= set(enumerate(names)) for names in it["versions"])
+            yield "P8", is_mixed and f"two versions of a list are paid: {sorted(paid)}"
+
+
+RULES = [
+    a_key_counts_once,
+    answers_are_true,
+    payers_sent_what_counts,
+    a_spare_cuts_off,
+    one_version_of_a_list_is_paid,
+]

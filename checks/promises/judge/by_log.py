@@ -3,7 +3,6 @@
 from base64 import b64decode
 from bisect import bisect_left
 from collections import defaultdict
-from itertools import accumulate
 from operator import attrgetter
 from zlib import crc32
 
@@ -88,17 +87,18 @@ def plain_answers_are_true(history):
 
 
 def reads_are_the_log(history):
-    saves = sorted((it["t"], it["slot"]) for it in history.saved())
-    times = [time for time, _ in saves]
-    highest = [-1, *accumulate((slot for _, slot in saves), max)]
     for it in history.of["page"]:
         view, topic, start, end = it["view"], it["topic"], it["start"], it["next"]
         # A current read must reach beyond all that anybody had saved when it was sent.
-        needed = highest[bisect_left(times, it["sent"])] + 1 if it["current"] else 0
+        needed = history.slots_saved_before(it["sent"]) if it["current"] else 0
         if end is None:
             end = max(needed, it["slots"][-1][0] + 1 if it["slots"] else 0)
         what = f"read of {it['source']} at {it['t']:.0f} s, from {start} to {end}"
         promises, by_topic, shows = VIEWS[view]
+        of_mirror = " N40" * history.is_mirror(it["source"])
+        promises += of_mirror
+        if by_topic and history.of["mirror"]:
+            promises += " N43"
         if topic:
             what, promises = f"{what} of topic {topic}", f"{promises} {by_topic}"
 
@@ -112,7 +112,7 @@ def reads_are_the_log(history):
             yield promises, f"a {what} differs from the log {where}"
 
         if (retrieved := it["retrieved"]) is not None:
-            promises = "G4 C4" if view in ("validator", "batches") else promises
+            promises = f"G4 C4{of_mirror}" if view in ("validator", "batches") else promises
             yield promises, end > max(retrieved, start) and f"a {what} goes beyond {retrieved}"
             if it["current"]:
                 yield promises, retrieved < needed and f"a current {what} lacks slot {needed - 1}"

@@ -12,6 +12,8 @@ from promises.judge.history import names_in
 # Later than any event, and further than any index.
 LATE = 10**6
 _NEVER = {"key": "unused", "outcome": "cancelled"}
+_STALE = {"retrieved": 1, "start": 0, "next": 0, "slots": []}
+_ENDED = {"kind": "ended", "t": 0, "who": 0, "code": -6, "said": ""}
 # Each forged record with its promise and its story. The workers inherit this list.
 _FORGED = []
 
@@ -95,14 +97,12 @@ def about_validators(forge: Forger):
     current = forge.last("page", view="validator", current=True)
     plain = forge.last("page", view="validator", current=False)
     receipt = forge.last("receipt")
-    stale = {"retrieved": 1, "start": 0, "next": 0, "slots": []}
     later = status | {"t": LATE, "sent": LATE}
     insisted, waited = (
         forge.last("insisted", promises="G5 C5"),
         forge.last("waited", promises="G10"),
     )
     short = {"retrieved": 1, "vote_only": False}
-    ended = {"kind": "ended", "t": 0, "who": 0, "code": -6, "said": ""}
     spoilt = {"kind": "spoilt", "t": 0, "node": status["node"]}
     probe = {"kind": "probe", "t": 0, "promises": "N11", "what": "", "got": 1, "wanted": [0]}
 
@@ -111,7 +111,7 @@ def about_validators(forge: Forger):
     yield "C1", "a receipt has one true signature", forge.bend_receipt(_leave_one_signer, receipt)
     yield "G2", "a validator leaves out a slot", forge.thin_page("validator")
     yield "G3", "a batch is called invalid", forge.change(status, invalid_batches=1)
-    yield "G4", "a current read is stale", forge.change(current, **stale)
+    yield "G4", "a current read is stale", forge.change(current, **_STALE)
     yield "G4", "a read goes beyond the prefix", forge.change(plain, retrieved=0)
     yield "G4", "a prefix shrinks", forge.add(later, later | {"retrieved": 1})
     yield "G5", "a client gets no receipt", forge.change(insisted, done=False)
@@ -119,7 +119,7 @@ def about_validators(forge: Forger):
     yield "G7", "a refused transaction is in the log", forge.change(saved, outcome="refused")
     yield "G8", "a transaction is in the log twice", forge.repeat_row(saved)
     yield "G9", "bytes are changed", forge.repeat_row(saved, data=1)
-    yield "G10", "a validator ends by itself", forge.add(ended)
+    yield "G10", "a validator ends by itself", forge.add(_ENDED)
     yield "G10", "a validator does not serve all", forge.change(forge.last("served"), got=1)
     yield "G10", "no cue comes", forge.change(waited, seconds=None)
     yield "G11", "the chunks are over budget", forge.change(forge.last("chunks"), bytes=10**10)
@@ -167,10 +167,40 @@ def about_payments(forge: Forger):
         yield "N32", "a table has a row twice", forge.repeat_in_page("export")
 
 
-def try_forgeries(events, log, verdict):
+def about_mirrors(forge: Forger):
+    current = forge.last("page", view="validator", current=True)
+    ready = forge.last("mirror", is_ready=True)
+    start = {"kind": "start", "t": LATE, "node": ready["node"]}
+    too_soon = ready | {"t": LATE + 1, "sent": LATE + 1, "retrieved": 1}
+
+    yield "N40", "a mirror leaves out a slot", forge.thin_page("validator")
+    yield "N40", "a mirror's current read is stale", forge.change(current, **_STALE)
+    yield "N41", "a mirror is ready before it has caught up", forge.add(start, too_soon)
+    yield "N41", "a mirror ends by itself", forge.add(_ENDED | {"who": ready["node"]})
+    yield "N41", "a mirror does not serve all", forge.change(forge.last("served"), got=1)
+    yield "N43", "mirrors hide a payment from a payee", forge.thin_page("library", topic="a")
+
+
+def about_lookups_and_lists(forge: Forger):
+    paid = forge.last("pay", outcome="saved", gateway="g0", status=200)
+    copy = forge.last("gateway", gateway="g0") | {"gateway": "copy"}
+    absent = paid | {"kind": "asked", "gateway": "copy", "name": None, "outcome": "absent"}
+    # The versions of each list differ at its seventh place, and only the longer has an eighth.
+    eighth = next(it for it in forge.log.rows if it.slot in forge.log.marks and _is_eighth(it))
+    seventh = {"key": eighth.key[:-1] + b"6"}
+
+    yield "N25", "a copy denies a saved key", forge.add(copy, absent | {"sent": LATE, "t": LATE})
+    yield "P8", "an entry is paid in two places", forge.repeat_row(eighth._asdict(), **seventh)
+
+
+def _is_eighth(row) -> bool:
+    return row.key is not None and row.key.endswith(b"-place-7") and not row.cancels
+
+
+def try_forgeries(events, log, verdict, subjects):
     """Adds a mishap to the true record's `verdict` for each forgery that the judge lets pass."""
     forge = Forger(events, log)
-    _FORGED[:] = [*about_validators(forge), *about_payments(forge)]
+    _FORGED[:] = [it for about in subjects for it in about(forge)]
     with multiprocessing.get_context("fork").Pool(3) as pool:
         counts = pool.map(_breaches, range(len(_FORGED)))
     missed = [

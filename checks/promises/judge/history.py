@@ -1,8 +1,9 @@
 """A record, sorted for the rules."""
 
 import tomllib
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from itertools import accumulate
 
 from promises.harness.record import Log, shown
 from promises.judge.proofs import follow_chains
@@ -42,6 +43,9 @@ class History:
         self._unfold_streams()
         self.sizes |= {it["name"]: it["size"] for it in self.of["submit"] + self.of["pay"]}
         self.paid.sort(key=lambda it: it["t"])
+        saves = sorted((it["t"], it["slot"] + 1) for it in self.saved())
+        self._save_times = [time for time, _ in saves]
+        self._saved_ends = [0, *accumulate((end for _, end in saves), max)]
 
     def _sort_rows(self):
         # The plain transactions by their names, and what has used up each account's keys.
@@ -98,6 +102,13 @@ class History:
 
     def saved(self) -> list[dict]:
         return [it for it in self.plain + self.paid if it["outcome"] == "saved"]
+
+    def slots_saved_before(self, time: float) -> int:
+        """How far the log must reach by then, given all that clients had been told."""
+        return self._saved_ends[bisect_left(self._save_times, time)]
+
+    def is_mirror(self, who: int | str) -> bool:
+        return isinstance(who, int) and who >= len(self.cluster["validator"])
 
     def was_spoilt(self, node: int, after=0, before=1e9) -> bool:
         """Whether its disk was emptied, damaged or put back between those times."""

@@ -29,7 +29,7 @@ def follow_chains(cluster: dict, headers: dict[int, dict]) -> dict[int, dict]:
         extends = term == newest and part["previous"] == before
         takes_over = header["length"] == header["count"] == 0 and (not newest or term > newest)
         if (extends or takes_over) and (digest := _signed_digest(cluster, header)):
-            terms[account], chains[account] = term, _digest(b"tidelog/chain/", before, digest)
+            terms[account], chains[account] = term, digest_of(b"tidelog/chain/", before, digest)
             marks[slot] = _mark(part, before)
     return marks
 
@@ -38,9 +38,9 @@ def kind_proven(cluster: dict, receipt: dict) -> int | None:
     """The kind of its slot, if its paths lead up to a statement that f + 1 validators have signed."""
     follow = _to_checkpoint if receipt["proof"].get("compact") else _to_block
     kind, signed, acks = follow(cluster, receipt)
-    statement = _digest(b"tidelog/statement/", cluster["fingerprint"], cluster["epoch"], *signed)
+    statement = statement_hash(cluster, *signed)
     members = cluster["validator"]
-    messages = [_digest(b"tidelog/with-payers/", statement, _payers_fingerprint(cluster))]
+    messages = [digest_of(b"tidelog/with-payers/", statement, _payers_fingerprint(cluster))]
     # An ack from before the cluster had payers covers no slot that counts.
     if kind is None or kind < COUNTED:
         messages.append(statement)
@@ -53,25 +53,35 @@ def kind_proven(cluster: dict, receipt: dict) -> int | None:
     return kind if len(signers) > (len(members) - 1) // 3 else None
 
 
+def statement_hash(cluster: dict, kind: int, *fields) -> str:
+    return digest_of(b"tidelog/statement/", cluster["fingerprint"], cluster["epoch"], kind, *fields)
+
+
+def block_hash(block: dict) -> str:
+    names = "number parent first_slot slot_count slots_root tips_root cut"
+    names += " accounts_root" * ("accounts_root" in block)
+    return digest_of(b"tidelog/block/", *_pick(block, names))
+
+
 def _payers_fingerprint(cluster):
     payers, fields = sorted(cluster.get("payer", []), key=lambda it: it["account"]), []
     for payer in payers:
-        fields += [payer["account"], _digest(payer["name"].encode()), len(payer["key"])]
+        fields += [payer["account"], digest_of(payer["name"].encode()), len(payer["key"])]
         fields += [field for key in payer["key"] for field in _pick(key, "number public")]
-    return _digest(b"tidelog/payers/", len(payers), *fields)
+    return digest_of(b"tidelog/payers/", len(payers), *fields)
 
 
 def _to_checkpoint(_, receipt):
     compact, slot = receipt["proof"]["compact"], receipt["slot"]
     proof = compact["log"]
     contents, (slots, root) = proof["leaf"]["contents"], _pick(proof["checkpoint"], "slots root")
-    transaction = _digest(LEAF, b64decode(receipt["transaction"]))
+    transaction = digest_of(LEAF, b64decode(receipt["transaction"]))
     batch_root = _climb(transaction, receipt["index"], contents["count"], compact["path"])
     kind = proof["leaf"].get("kind")
     kind = COUNTED + kind["counted"] if isinstance(kind, dict) else KINDS[kind]
     label = [b"tidelog/slot/", kind] if kind else []
     of_slot = slot, proof["leaf"]["header"], 1, *_pick(contents, "count root topics")
-    leaf = _digest(LEAF, *label, *of_slot)
+    leaf = digest_of(LEAF, *label, *of_slot)
     leads_up = batch_root == contents["root"] and _climb(leaf, slot, slots, proof["path"]) == root
     return kind if leads_up else None, [CHECKPOINT, slots, root], proof["acks"]
 
@@ -80,20 +90,17 @@ def _to_block(cluster, receipt):
     proof = (receipt["proof"].get("pages") or receipt["proof"]["whole"])["order"]
     block, header = proof["block"], proof["header"]
     of_header = _pick(header, "lane generation height parent length count root prints nonce")
-    of_block = _pick(block, "number parent first_slot slot_count slots_root tips_root cut")
-    kind = KINDS[None]
-    if "accounts_root" in block:
-        of_block, kind = [*of_block, block["accounts_root"]], KINDS["plain"]
+    kind = KINDS["plain" if "accounts_root" in block else None]
     if part := header.get("part", {}).get("payer"):
         of_header, kind = [*of_header, 1, *_of_part(part), part["signature"]], KINDS["stale"]
-    held = [_digest(b"tidelog/header/", *of_header)]
+    held = [digest_of(b"tidelog/header/", *of_header)]
     if "before" in proof:
-        counted = _digest(b"tidelog/counted/", *held, proof["before"])
+        counted = digest_of(b"tidelog/counted/", *held, proof["before"])
         held = [counted, *_pick(_mark(part, proof["before"]), "account key topics")]
         kind = COUNTED + part["account"] if _signed_digest(cluster, header) else None
     place = receipt["slot"] - block["first_slot"]
-    root = _climb(_digest(LEAF, *held), place, block["slot_count"], proof["path"])
-    signed = [BLOCK, _digest(b"tidelog/block/", *of_block)]
+    root = _climb(digest_of(LEAF, *held), place, block["slot_count"], proof["path"])
+    signed = [BLOCK, block_hash(block)]
     return kind if root == block["slots_root"] else None, signed, proof["acks"]
 
 
@@ -111,7 +118,7 @@ def _signed_digest(cluster: dict, header: dict) -> str | None:
     """The digest of a signed batch, if the key that the cluster file lists for it has signed that."""
     part, n = header["part"]["payer"], len(cluster["validator"])
     of_batch = _pick(header, "length count root prints")
-    digest = _digest(b"tidelog/signed/", cluster["fingerprint"], n, 1, *_of_part(part), *of_batch)
+    digest = digest_of(b"tidelog/signed/", cluster["fingerprint"], n, 1, *_of_part(part), *of_batch)
     keys = [key for it in cluster["payer"] if it["account"] == part["account"] for key in it["key"]]
     listed = [it["public"] for it in keys if it["number"] == part["term"]["key"]]
     return digest if any(_verifies(it, digest, part["signature"]) for it in listed) else None
@@ -121,7 +128,7 @@ def _pick(record: dict, names: str) -> list:
     return [record[name] for name in names.split()]
 
 
-def _digest(*parts: int | str | bytes) -> str:
+def digest_of(*parts: int | str | bytes) -> str:
     """SHA-256, in hex. A number takes eight bytes, and text is hex."""
     hashed = hashlib.sha256()
     for it in parts:
@@ -136,7 +143,7 @@ def _climb(node: str, index: int, size: int, path: list[str]) -> str | None:
     while size > 1:
         if index % 2 or index + 1 < size:
             sibling = path.pop(0) if path else ""
-            node = _digest(INNER, sibling, node) if index % 2 else _digest(INNER, node, sibling)
+            node = digest_of(INNER, sibling, node) if index % 2 else digest_of(INNER, node, sibling)
         index, size = index // 2, (size + 1) // 2
     return None if path else node
 

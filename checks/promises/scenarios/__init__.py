@@ -10,6 +10,7 @@ import tempfile
 from functools import partial
 
 from promises import APART
+from promises.judge import forgeries
 from promises.scenarios import (
     archives,
     copies,
@@ -21,6 +22,8 @@ from promises.scenarios import (
     founding,
     keys,
     liars,
+    lying_mirrors,
+    mirrors,
     mixed,
     moments,
     operators,
@@ -47,18 +50,27 @@ _HEAVY = _named(failover.hung_home, failover.dead_home, failover.restart, folder
 _OTHERS = _named(
     *(mixed.mixed, files.harm_in_turn, files.harm_running, turns.wipe_in_turn, operators.alerts),
     *(copies.copies, copies.deadlines, copies.short, copies.stolen_key, copies.no_downloads),
+    *(mirrors.mirrors, lying_mirrors.lying_mirrors, mirrors.dead_mirrors, mirrors.new_mirrors),
     *(archives.harmed_packs, archives.ailing_bucket, archives.lost_archive, archives.kept_bucket),
     *(liars.unclean, liars.quotas, liars.lying_port, founding.ceremony, export.exporter),
     *(moments.stalls, moments.pause_all, moments.clock_steps, archives.witness),
     *(damage.spilled, damage.evict, damage.cutback, damage.unreadable, operators.reload),
     *(copies.standby, folders.folders, folders.lost_folder, failover.resent, ordeals.too_much),
-    *(copies.deadline_in_a_stall, turns.at_the_cue),
+    *(
+        copies.deadline_in_a_stall,
+        turns.at_the_cue,
+        lying_mirrors.hiding_mirrors,
+        liars.renamed_payers,
+    ),
+    liars.stale_answers,
     *(keys.keys, keys.python_restarts, strangers.strangers, strangers.rude, strangers.doors),
 )
 BY_NAME = _ORDEALS | _HEAVY | _OTHERS
 QUEUES = [list(_HEAVY), *([name] for name in _ORDEALS | _OTHERS)]
 # The judge must notice forgeries of these records, and must find that row broken in this one.
-FORGED, MUST_BREAK = {"mixed", "short"}, {"too-much": "G1"}
+FORGED = dict.fromkeys(["mixed", "short"], [forgeries.about_validators, forgeries.about_payments])
+FORGED["mirrors"] = [forgeries.about_mirrors, forgeries.about_lookups_and_lists]
+MUST_BREAK = {"too-much": "G1"}
 # What still runs after so many seconds is ended, and judged as far as it got.
 ENDS_WITHIN, ORDEAL_ENDS_WITHIN = 660, 1200
 

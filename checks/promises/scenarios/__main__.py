@@ -35,7 +35,7 @@ def write_verdict(options):
         verdict.mishaps.append("it ran out of time")
     is_whole = any(it["kind"] == "final" and it["is_whole"] for it in events)
     if options.folder.name in FORGED and is_whole and not verdict.mishaps:
-        try_forgeries(events, log, verdict)
+        try_forgeries(events, log, verdict, FORGED[options.folder.name])
     if row := MUST_BREAK.get(options.folder.name):
         unseen = [f"the judge does not find {row} broken"] * (row not in verdict.broken)
         verdict = Verdict(mishaps=verdict.mishaps + unseen)

@@ -22,22 +22,25 @@ STANDBY_PAYS_WITHIN, ENDS_WITHIN = 3, 7
 
 def copies(world):
     """Applications retry at any of three copies, while those and the validators fail (N35)."""
-    _race(world, VALIDATORS_FAULTS * 2, rate=2000)
+    world.found(SMALL)
+    race(world, VALIDATORS_FAULTS * 2, rate=2000)
 
 
 def deadlines(world):
     """The same, and two copies cancel what has waited for a second. The third would pay it (P5)."""
-    _race(world, VALIDATORS_FAULTS * 2, rate=2000, deadlines=2)
+    world.found(SMALL)
+    race(world, VALIDATORS_FAULTS * 2, rate=2000, deadlines=2)
 
 
 def short(world):
     """A minute of that, for continuous integration."""
     plan = [faults.kill_one, faults.cut_off, faults.wipe, faults.stall]
-    _race(world, plan, rate=200, deadlines=1)
-
-
-def _race(world, plan, rate: int, deadlines=0):
     world.found(SMALL)
+    race(world, plan, rate=200, deadlines=1)
+
+
+def race(world, plan, rate: int, deadlines=0, applications=()):
+    """`plan` has the validators' faults. `applications` use the copies beside the usual ones."""
     for at, name in enumerate(COPIES):
         flags = ["--deadline", "1s"] * (at >= len(COPIES) - deadlines)
         homes = [(at + it) % 4 for it in NODES]
@@ -56,7 +59,9 @@ def _race(world, plan, rate: int, deadlines=0):
     for node in NODES:
         world.go(clients.submitter, node, "h")
         world.go(clients.streamer, node, f"s{node}")
-        world.go(clients.reader, [node])
+        world.go(clients.reader, world.mirrors or [node])
+    for it in applications:
+        world.go(it, COPIES, it.__name__)
 
     time.sleep(3)
     faults.in_turn(world, world.random.sample(plan, len(plan)))
@@ -75,10 +80,12 @@ def _race(world, plan, rate: int, deadlines=0):
 
 def _read_in_every_way(world, gateway, answer):
     """So the record has one of each kind of read for the forgeries, however busy the machine is."""
-    slot = answer["slot"]
+    slot, server = answer["slot"], world.servers[0]
     world.note("receipt", receipt=answer["receipt"], account=0, **clients.position(answer))
     reads = {
-        "G4": lambda: clients.read(world, 0, slot, current=True) and clients.read(world, 0, slot),
+        "G4": lambda: (
+            clients.read(world, server, slot, current=True) and clients.read(world, server, slot)
+        ),
         "P4": lambda: clients.read(world, gateway, slot, current=True),
         "G14": lambda: clients.read_by_command(world, slot, "a", timeout=60),
     }

@@ -88,13 +88,14 @@ def wipe(world, node):
 
 
 def put_back(world, node):
+    backup = world.root / f"backup-{node}"
     with world.paused(node):
         time.sleep(0.2)
-        copy(world.data(node), world.root / "backup")
+        copy(world.data(node), backup)
     time.sleep(5)
     world.kill(node)
     world.spoil(node)
-    copy(world.root / "backup", world.data(node))
+    copy(backup, world.data(node))
 
 
 def restore_by_runbook(world, node):

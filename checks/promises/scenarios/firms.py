@@ -9,7 +9,20 @@ from promises.harness.forger import forger
 from promises.harness.processes import until
 
 
-class Gateway:
+class Service:
+    """A process with a `name`, whose methods are its faults."""
+
+    def upset(self, world, dice, faults, gap=(1, 15)):
+        """A client's work: has each of `faults` in turn, until the load ends."""
+        faults = dice.sample(faults, len(faults))
+        while not world.stopping.wait(dice.uniform(*gap)):
+            if not world.calm:
+                world.fault(f"{faults[0].__name__} {self.name}")
+                faults[0](self, dice)
+                faults.append(faults.pop(0))
+
+
+class Gateway(Service):
     """One on a disk and a link of its own. Each start is at the next of its `homes`."""
 
     def __init__(self, world, name, *flags, homes, has_relay=False, **options):
@@ -28,15 +41,6 @@ class Gateway:
             return self.world.launch_gateway(self.name, *self.flags, **options)
         refusal = self.world.gateway(self.name, *self.flags, **options)
         self.world.expect("N24", f"a start of {self.name}", refusal, None)
-
-    def upset(self, world, dice, faults, gap=(1, 15)):
-        """A client's work: has each of `faults` in turn, until the load ends."""
-        faults = dice.sample(faults, len(faults))
-        while not world.stopping.wait(dice.uniform(*gap)):
-            if not world.calm:
-                world.fault(f"{faults[0].__name__} {self.name}")
-                faults[0](self, dice)
-                faults.append(faults.pop(0))
 
     def kill(self, dice, how=signal.SIGKILL):
         self.world.kill(self.name, how=how)

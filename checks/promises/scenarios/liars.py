@@ -1,10 +1,14 @@
-"""Validator 0 lies: to its clients (N20, N22), by filling its lane (N15), or by miscoding (G3)."""
+"""Validator 0 lies: to its clients (N20, N22, N25), by filling its lane (N15), or by miscoding (G3).
+
+Or a reader's cluster file lies about the payers (N46).
+"""
 
 import json
 import re
 import threading
 import time
 from contextlib import contextmanager, suppress
+from itertools import product
 from zlib import crc32
 
 import tidelog
@@ -36,8 +40,7 @@ def lying_port(world):
     world.make_liar(LIAR)
     world.tell_lies(LIAR, "CheatClients")
     proxy = LyingProxy(PROXY_PORT, PORT + LIAR, world.seed, world.calm)
-    lied = world.root / "lied.toml"
-    lied.write_text(world.cluster.read_text().replace(f':{PORT}"', f':{PROXY_PORT}"'))
+    lied = world.cluster_with_ports("lied", {LIAR: PROXY_PORT})
     cluster = tidelog.Cluster.load(lied)
 
     world.gateway("g", "--via", node=1)
@@ -166,22 +169,72 @@ def _take_from_liar(entries, end) -> list:
 
 def rust_reader(world, dice, cluster_file, has_only_liar):
     """Reads from random slots. With only the liar it may fail, but prints nothing false."""
-    source = "read --via" if has_only_liar else "read"
     for _ in clients.turns(world, 0.2):
         topic, is_current = dice.choice(["a", "b", None]), dice.random() < 0.5
         start = max(0, world.status(1).get("retrieved", 0) - dice.randrange(300))
-        words = ["read", "--cluster", cluster_file, "--json", "--from", start]
-        words += ["--topic", topic] * bool(topic) + ["--current"] * is_current
-        sent = world.now()
+        terms = cluster_file, start, topic, is_current
         if has_only_liar:
-            done = world.command(*words, "--via", LIAR, timeout=3)
+            read_beside_liars(world, *terms, "--via", LIAR, timeout=3)
         else:
-            done = world.command(*words, timeout=CALL_ENDS_WITHIN)
+            done = read_beside_liars(world, *terms)
             what = f"a read beside a liar ({done.stderr[-200:]!r}) exits with"
             world.expect("N20", what, done.returncode, 0)
-        slots = clients.checksums(map(json.loads, done.stdout.splitlines()))
-        current_at = sent if is_current and done.returncode == 0 else None
-        clients.note_read(world, "library beside a liar", source, start, slots, topic, current_at)
+
+
+def read_beside_liars(
+    world, cluster_file, start, topic, is_current, *flags, timeout=CALL_ENDS_WITHIN
+):
+    """Runs `tidelog read`. What that prints is judged even if it fails."""
+    words = ["read", "--cluster", cluster_file, "--json", "--from", start, *flags]
+    words += ["--topic", topic] * bool(topic) + ["--current"] * is_current
+    sent, done = world.now(), world.command(*words, timeout=timeout)
+    slots = clients.checksums(map(json.loads, done.stdout.splitlines()))
+    current_at = sent if is_current and done.returncode == 0 else None
+    source = " ".join(map(str, [cluster_file.name, *flags]))
+    clients.note_read(world, "library beside a liar", source, start, slots, topic, current_at)
+    return done
+
+
+def stale_answers(world):
+    """A copy's only validator repeats old answers while another copy pays. It must not say 404 (N25)."""
+    world.found()
+    proxy = LyingProxy(PROXY_PORT, PORT + LIAR, world.seed, True, {"replay": 1})
+    lied = world.cluster_with_ports("lied", {LIAR: PROXY_PORT})
+    world.gateway("g", node=1)
+    world.gateway("copy", "--via", account=0, cluster=lied)
+
+    def await_state(key, state):
+        what = f"the copy to call {key} {state} once it hears the truth"
+        world.wait("N25", what, lambda: payers.ask(world, "copy", key) == state, CALL_ENDS_WITHIN)
+
+    for turn in range(10):
+        await_state(key := f"invoice-{turn}", "absent")
+        proxy.is_honest = world.calm
+        payers.pay_up(world, "g", key)
+        payers.ask(world, "copy", key)
+        proxy.is_honest = True
+        await_state(key, "saved")
+    clients.finish(world)
+    assert world.calm or proxy.told["replay"]
+
+
+def renamed_payers(world):
+    """A reader's cluster file gives a payer another's name. It must prove no payment (N46)."""
+    world.found()
+    world.gateway("g")
+    _, answer = payers.pay_up(world, "g", "invoice")
+    swapped = world.root / "swapped.toml"
+    names = {'"payer-0"': '"payer-1"', '"payer-1"': '"payer-0"'}
+    swapped.write_text(re.sub("|".join(names), lambda it: names[it[0]], world.cluster.read_text()))
+    commands = [["verify", "-"], ["read", "--current"], ["read", "--current", "--topic", "a"]]
+    for words, file in product(commands, [world.cluster, swapped]):
+        done = world.command(
+            *words, "--cluster", file, "--json", input=json.dumps(answer["receipt"])
+        )
+        got = [done.returncode, re.findall(r'"payer":\s*"(.*?)"', done.stdout)]
+        wanted = [1, []] if file == swapped else [0, ["payer-0"]]
+        world.expect("N46", f"{words} with {file.name} exits with and names", got, wanted)
+    clients.finish(world)
 
 
 QUOTA = {"batches_per_s": 20, "transactions_per_s": 400, "bytes_per_s": 200_000}
