@@ -114,6 +114,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [an-independent-review](an-independent-review.md) | What a reader who played the liar found, and how each hole was closed. |
 | [a-lost-log](a-lost-log.md) | A validator that lost only its log called itself restored. The journal now knows how long the log was. |
 | [one-check-of-the-promises](one-check-of-the-promises.md) | Two black-box checks became one, whose judge works out for itself which batches count. |
+| [checking-mirrors](checking-mirrors.md) | The check of the promises has mirrors that fail, and mirrors that lie with their own keys. |
 | [reads-that-never-ended](reads-that-never-ended.md) | A gateway asked a home that was cut off for ever, and began each look back anew. The outside check found both. |
 | [shaping-links](shaping-links.md) | A model of TCP in user space shapes links with no root, and the kernel confirms it. |
 | [a-delay-line](a-delay-line.md) | The kernel's own packets get distance and loss without netem, for about a core a Gbps. |
