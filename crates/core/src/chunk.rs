@@ -108,7 +108,8 @@ impl VerifiedChunk {
     /// Takes its fingerprints, and accepts it only if they are at its index under `prints`.
     pub fn verify_row(self, thresholds: Thresholds, header: &Header) -> Option<FingerprintedChunk> {
         let layout = Layout::new(thresholds, header.length);
-        let leaf = || merkle::leaf(&Fingerprinter::new(&layout, &self.root).row(&self.chunk.data));
+        let fingerprinter = || Fingerprinter::for_bytes(&layout, &self.root, layout.chunk_bytes);
+        let leaf = || merkle::leaf(&fingerprinter().row(&self.chunk.data));
         let fits = self.is_under(&layout, header)
             && leads_to(&layout, self.holder, leaf, &self.chunk.row_path, header.prints);
         fits.then_some(FingerprintedChunk { prints: header.prints, verified: self })

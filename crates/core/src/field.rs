@@ -35,34 +35,55 @@ pub(crate) fn group(elements: &[Element]) -> [u8; GROUP_BYTES] {
 }
 
 /// Multiplies by one element. That is linear in the bits of the other, so it is a sum of one table
-/// entry for each of its bytes.
-pub(crate) struct Multiplier(Vec<[Element; 256]>);
+/// entry for each of its digits in base `BASE`. Base 16 takes 8 KB of tables. Base 256 takes 64 KB, and
+/// half as many look-ups.
+pub(crate) struct Multiplier<const BASE: usize>(Vec<[Element; BASE]>);
 
-impl Multiplier {
+impl<const BASE: usize> Multiplier<BASE> {
+    const DIGIT_BITS: usize = BASE.ilog2() as usize;
+    const DIGITS: usize = Element::BITS as usize / Self::DIGIT_BITS;
+
     pub fn new(factor: Element) -> Self {
-        let ExpLog { exp, log } = tables::get_exp_log();
-        let times = |symbol, other: u16| tables::mul(symbol, log[usize::from(other)], exp, log);
-        let mut tables = vec![[0; 256]; ELEMENT_BYTES];
-        let mut shifted = symbols(factor);
-        for power in 0..DEGREE {
-            for bit in 0..16 {
-                let product = element(shifted.map(|symbol| times(symbol, 1 << bit)));
-                let (without, with) = tables[power + bit / 8 * DEGREE].split_at_mut(1 << (bit % 8));
-                with.iter_mut().zip(without).for_each(|(with, without)| *with = *without ^ product);
+        let mut tables = vec![[0; BASE]; Self::DIGITS];
+        let products = times_each_bit(factor);
+        for (table, products) in tables.iter_mut().zip(products.chunks_exact(Self::DIGIT_BITS)) {
+            for (bit, product) in products.iter().enumerate() {
+                let (without, with) = table.split_at_mut(1 << bit);
+                with.iter_mut().zip(without).for_each(|(with, it)| *with = *it ^ product);
             }
-            shifted.rotate_right(1);
-            let overflow = shifted[0];
-            shifted[0] = times(overflow, CONSTANT_TERM);
-            shifted[1] ^= overflow;
-            shifted[3] ^= overflow;
         }
         Self(tables)
     }
 
+    #[inline(always)]
     pub fn times(&self, other: Element) -> Element {
-        let entries = other.to_le_bytes().into_iter().zip(&self.0[..ELEMENT_BYTES]);
-        entries.fold(0, |sum, (byte, table)| sum ^ table[usize::from(byte)])
+        let tables = self.0[..Self::DIGITS].chunks_exact(Self::DIGITS / ELEMENT_BYTES);
+        let mut sum = 0;
+        for (byte, tables) in other.to_le_bytes().into_iter().zip(tables) {
+            let mut digits = usize::from(byte);
+            for table in tables {
+                sum ^= table[digits % BASE];
+                digits /= BASE;
+            }
+        }
+        sum
     }
+}
+
+/// The products of `factor` with each element that has a single bit.
+fn times_each_bit(factor: Element) -> [Element; Element::BITS as usize] {
+    let ExpLog { exp, log } = tables::get_exp_log();
+    let times = |symbol, other: u16| tables::mul(symbol, log[usize::from(other)], exp, log);
+    let mut products = [0; Element::BITS as usize];
+    for bit in 0..16 {
+        let mut product = symbols(factor).map(|symbol| times(symbol, 1 << bit));
+        for power in 0..DEGREE {
+            products[8 * (power + bit / 8 * DEGREE) + bit % 8] = element(product);
+            let [a, b, c, d, e, f, g, overflow] = product;
+            product = [times(overflow, CONSTANT_TERM), a ^ overflow, b, c ^ overflow, d, e, f, g];
+        }
+    }
+    products
 }
 
 fn symbols(element: Element) -> [u16; DEGREE] {
@@ -84,7 +105,7 @@ mod tests {
     #[test]
     fn the_modulus_is_irreducible() {
         let y = element([0, 1, 0, 0, 0, 0, 0, 0]);
-        let square = |it: Element, _| Multiplier::new(it).times(it);
+        let square = |it: Element, _| Multiplier::<16>::new(it).times(it);
         let frobenius = |times: usize| (0..16 * times).fold(y, square);
         assert_eq!(frobenius(8), y);
         assert_ne!(frobenius(4), y);

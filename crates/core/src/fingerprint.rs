@@ -22,16 +22,24 @@ pub(crate) fn fingerprint_bytes(thresholds: Thresholds) -> usize {
     (1 + thresholds.n.div_ceil(128)) * ELEMENT_BYTES
 }
 
+/// From this many bytes on, large tables save more time than they take to build (journal/cheaper-fingerprints.md).
+const LARGE_TABLES_FROM_BYTES: usize = 6 << 10;
+
 /// Takes the fingerprints of one batch.
 pub struct Fingerprinter {
     page_bytes: usize,
-    points: Vec<Multiplier>,
+    points: Vec<Point>,
 }
 
 impl Fingerprinter {
     /// For the batch whose chunks have `root`.
     pub fn new(layout: &Layout, root: &Digest) -> Self {
-        let point = |index| Multiplier::new(point(layout, root, index));
+        Self::for_bytes(layout, root, layout.length as usize)
+    }
+
+    /// The same, but quickest if it is given about so many `bytes` in all.
+    pub(crate) fn for_bytes(layout: &Layout, root: &Digest, bytes: usize) -> Self {
+        let point = |index| Point::new(point(layout, root, index), bytes);
         let count = fingerprint_bytes(layout.thresholds) / ELEMENT_BYTES;
         Self { page_bytes: layout.page_bytes, points: (0..count).map(point).collect() }
     }
@@ -41,12 +49,41 @@ impl Fingerprinter {
         let mut row = Row::new();
         for page in chunk.chunks(self.page_bytes) {
             for point in &self.points {
-                let elements = page.as_chunks().0.iter().flat_map(field::elements);
-                let value = elements.fold(0, |value, element| point.times(value) ^ element);
-                row.extend(value.to_le_bytes());
+                row.extend(point.value_of(page).to_le_bytes());
             }
         }
         row
+    }
+}
+
+/// Evaluates pages at one point.
+struct Point {
+    once: Multiplier<16>,
+    /// By the point's fourth power, if that is worth its tables.
+    four_times: Option<Multiplier<256>>,
+}
+
+impl Point {
+    fn new(point: Element, bytes: usize) -> Self {
+        let once = Multiplier::new(point);
+        let four_times = (bytes >= LARGE_TABLES_FROM_BYTES)
+            .then(|| Multiplier::new((1..4).fold(point, |power, _| once.times(power))));
+        Self { once, four_times }
+    }
+
+    /// Each step of Horner's rule waits for the one before. So a long page is read as four polynomials in
+    /// the fourth power, one for each place in a group, whose steps the processor can overlap.
+    fn value_of(&self, page: &[u8]) -> Element {
+        let step = |value, element: Element| self.once.times(value) ^ element;
+        let groups = page.as_chunks().0.iter().map(field::elements);
+        let Some(four_times) = &self.four_times else { return groups.flatten().fold(0, step) };
+        let mut values = [0; 4];
+        for group in groups {
+            for (value, element) in values.iter_mut().zip(group) {
+                *value = four_times.times(*value) ^ element;
+            }
+        }
+        values[1..].iter().copied().fold(values[0], step)
     }
 }
 
@@ -83,4 +120,25 @@ pub fn code_rows(thresholds: Thresholds, mut rows: Vec<Row>) -> Vec<Row> {
 /// The tree over n rows, whose root is a header's `prints` (rule P4).
 pub fn row_tree(rows: &[Row]) -> Tree {
     Tree::new(rows.iter().map(|row| merkle::leaf(row)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn large_tables_give_the_rows_of_horner_s_plain_rule() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for n in [4, 129] {
+            let (layout, root) = (Layout::new(Thresholds::of(n), 100_000), Digest(rng.random()));
+            let [small, large] =
+                [0, usize::MAX].map(|it| Fingerprinter::for_bytes(&layout, &root, it));
+            let bytes = Vec::from_iter((0..3 * layout.page_bytes).map(|_| rng.random::<u8>()));
+            for chunk in (0..=bytes.len()).step_by(GROUP_BYTES).map(|end| &bytes[..end]) {
+                assert_eq!(small.row(chunk), large.row(chunk));
+            }
+        }
+    }
 }

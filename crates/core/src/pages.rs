@@ -204,7 +204,8 @@ impl PageProof {
         for (number, claimed) in shape.unopened().zip(self.fingerprints.chunks(size)) {
             rows[number * size..][..size].copy_from_slice(claimed);
         }
-        let fingerprinter = Fingerprinter::new(&layout, &header.root);
+        let opened_bytes = shape.runs.iter().map(Range::len).sum();
+        let fingerprinter = Fingerprinter::for_bytes(&layout, &header.root, opened_bytes);
         for &number in &shape.opened {
             rows[number * size..][..size].copy_from_slice(&fingerprinter.row(page(number)));
         }
