@@ -134,7 +134,7 @@ impl Access {
                 self.connect(
                     cluster,
                     addresses_of_all(cluster),
-                    Options { home: id, ..Options::default() },
+                    Options { home: id, failover: false, ..Options::default() },
                 )?;
             }
             let mirror = cluster.mirrors.iter().find(|it| it.node.id.0 == id.0);
@@ -391,6 +391,9 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::Denied { .. } => "ask its operator for a token, and name it with --token-file",
         Error::Timeout { trouble: Some(ref why), .. } if matches!(**why, Error::Denied { .. }) => {
             "ask its operator for a token, and see with `read` what is saved before sending it again"
+        }
+        Error::Timeout { trouble: Some(ref why), .. } if matches!(**why, Error::Refused { .. }) => {
+            "leave --compact out"
         }
         Error::Unavailable { ref reason, .. } if reason.contains(UNTRUSTED) => {
             "the port's certificate must name its host, be no authority's, and be trusted by --ca"

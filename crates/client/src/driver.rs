@@ -20,7 +20,7 @@ use crate::error::Lie;
 use crate::routing::{Command, Router, Run};
 use crate::unsent::Unsent;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
-use crate::{Error, Receipts, Saved};
+use crate::{Error, Receipts, Saved, text};
 
 /// Answers that may wait for the driver, over all streams. Beyond that, streams are not read.
 const ANSWERS: usize = 16;
@@ -48,6 +48,8 @@ pub struct Driver {
     serial: u64,
     tasks: JoinSet<()>,
     denied_by: BTreeSet<ValidatorId>,
+    /// Those that have refused its kind of receipt since anything was last saved.
+    refused_by: BTreeSet<ValidatorId>,
     /// Those that have not lied.
     hopeful: BTreeSet<ValidatorId>,
     /// See [`Saves::dead_end`](crate::Saves::dead_end).
@@ -82,6 +84,7 @@ impl Driver {
             serial: 0,
             tasks: JoinSet::new(),
             denied_by: BTreeSet::new(),
+            refused_by: BTreeSet::new(),
             sent: RangeSet::new(),
             resent: RangeSet::new(),
             in_doubt: RangeSet::new(),
@@ -193,6 +196,12 @@ impl Driver {
             News::Ended(error) => {
                 self.streams.remove(&validator);
                 self.router.broken(now, validator);
+                if matches!(error, Error::Refused { .. }) {
+                    self.refused_by.insert(validator);
+                    if self.refused_by.len() >= self.validators.tries() {
+                        return Err(error);
+                    }
+                }
                 if matches!(error, Error::Denied { .. }) {
                     self.denied_by.insert(validator);
                     // Other firms' validators may admit only their own gateways, so give up only if
@@ -281,6 +290,7 @@ impl Driver {
     fn deliver(&mut self, now: Instant, validator: ValidatorId, claims: &[Claim], proven: Proven) {
         let (slot, evidence) = proven;
         *self.trouble.lock() = None;
+        self.refused_by.clear();
         self.waiting_since = now;
         let numbers = claims.iter().map(|claim| claim.numbers.clone());
         for run in self.router.saved(now, validator, numbers) {
@@ -318,6 +328,9 @@ async fn relay(
                     // A later version may have other things to say.
                     Ok(Some(None)) => {}
                     Ok(None) => break Error::unavailable(validator, "it ended the stream"),
+                    Err(status) if status.code() == tonic::Code::InvalidArgument => {
+                        break Error::Refused { validator, reason: text::reason(status.message()) };
+                    }
                     Err(status) => break Error::from_status(validator, &status),
                 }
             }

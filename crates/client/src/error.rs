@@ -32,6 +32,15 @@ pub enum Error {
         /// What it said.
         reason: String,
     },
+    /// The validator gives no receipts of the kind that a pipeline wants. It was sent transactions before it
+    /// said so, and may lie, so this is only ever the `trouble` of a `Timeout`.
+    #[error("validator {validator} refuses: {reason}")]
+    Refused {
+        /// Who said so.
+        validator: ValidatorId,
+        /// What it said.
+        reason: String,
+    },
     /// The validator cannot be reached, or cannot answer now.
     #[error("validator {validator} is unavailable: {reason}")]
     Unavailable {

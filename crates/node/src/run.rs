@@ -202,7 +202,7 @@ async fn serve(
         config.check_first_slot(&store)?;
         tokio::spawn(warnings::watch_payers(mesh.clone(), committee.thresholds(), board.clone()));
         let (port, board) = (port.clone(), board.clone());
-        clients.spawn(async move { port.catch_up().map(|()| board.note_caught_up()).await });
+        clients.spawn(async move { board.watch_catching_up(|| port.catch_up()).await });
     } else {
         let opened = store.clone();
         let pin =

@@ -13,6 +13,7 @@ use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::Store;
+use tokio::sync::Notify;
 
 use crate::halts::Halts;
 use crate::quota_use::QuotaUse;
@@ -57,6 +58,8 @@ pub(crate) struct StatusBoard {
     /// Who runs the validators, and the mirrors, as of the last reload.
     listed: Mutex<(Vec<Operator>, Mirrors)>,
     notes: Mutex<Notes>,
+    /// Told when a mirror hears enough validators again after a [`SILENCE`].
+    back_in_touch: Notify,
 }
 
 #[derive(Clone)]
@@ -78,7 +81,7 @@ struct Notes {
     key_used_twice: bool,
     /// When it last began to recover although its disk had seemed whole.
     disk_was_old: Option<Instant>,
-    /// Whether it is a mirror that has yet to retrieve all that was saved before its start.
+    /// Whether it is a mirror that has yet to retrieve all that was saved before its start, or while it was out of touch.
     is_catching_up: bool,
     up_bits_per_s: u64,
     down_bits_per_s: u64,
@@ -113,6 +116,7 @@ impl StatusBoard {
             stores: OnceLock::new(),
             listed: Mutex::new((cluster.operators.clone(), cluster.mirrors.clone())),
             notes: Mutex::new(notes),
+            back_in_touch: Notify::new(),
         }
     }
 
@@ -132,9 +136,17 @@ impl StatusBoard {
         self.notes.lock().disk_was_old = Some(Instant::now());
     }
 
-    pub fn note_caught_up(&self) {
-        self.notes.lock().is_catching_up = false;
-        tracing::info!("caught up");
+    /// Has a mirror `catch_up` now, and again whenever it has been out of touch, for ever.
+    pub async fn watch_catching_up<F: Future<Output = ()>>(&self, catch_up: impl Fn() -> F) {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.back_in_touch.notified() => continue,
+                () = catch_up() => self.notes.lock().is_catching_up = false,
+            }
+            tracing::info!("caught up");
+            self.back_in_touch.notified().await;
+        }
     }
 
     pub fn set_cluster(&self, cluster: &Cluster) {
@@ -205,7 +217,13 @@ impl StatusBoard {
                 tracing::warn!("its disk works again");
             }
             notes.key_used_twice = reports > self.thresholds.f;
-            notes.quorum_heard = heard[heard.len() - self.peers_needed()].0;
+            let quorum_heard = heard[heard.len() - self.peers_needed()].0;
+            // Its lag counts only from when it learns of a slot, so that does not show what it has missed.
+            if self.seat.is_none() && quorum_heard >= notes.quorum_heard + SILENCE {
+                notes.is_catching_up = true;
+                self.back_in_touch.notify_one();
+            }
+            notes.quorum_heard = quorum_heard;
             notes.voters_heard =
                 voters_heard.map_or(notes.voters_heard, |at| at.max(notes.voters_heard));
             notes.up_bits_per_s = rate(traffic.bytes_sent - before.0.bytes_sent);

@@ -33,7 +33,7 @@ pub fn exception(error: Error) -> PyErr {
 /// The status that the HTTP port has for `error`, if that is a refusal.
 fn refusal_status(error: &Error) -> Option<u16> {
     match error {
-        Error::Envelope => Some(400),
+        Error::Envelope | Error::Refused { .. } => Some(400),
         Error::Denied { known: false, .. } => Some(401),
         Error::Denied { known: true, .. } => Some(403),
         Error::NotFound { .. } => Some(404),

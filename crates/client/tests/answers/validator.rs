@@ -28,6 +28,8 @@ pub enum Script {
     Stream(Box<dyn Fn(ReadRequest) -> BoxStream<'static, Result<Page>> + Send + Sync>),
     /// Reads as that does, but denies the head until it has been asked for it that often.
     Headless(Box<Script>, AtomicI32),
+    /// Gives this for any challenge.
+    Head(Box<BarrierProof>),
     /// Answers `GetBatch` in this way.
     Batch(Box<dyn Fn(BatchRequest) -> OrderedBatch + Send + Sync>),
     /// Gives this for any position.
@@ -124,6 +126,9 @@ impl Tidelog for Script {
     }
 
     async fn get_head(&self, request: Request<HeadRequest>) -> Result<Response<BarrierProof>> {
+        if let Self::Head(proof) = self {
+            return Ok(Response::new(BarrierProof::clone(proof)));
+        }
         if matches!(self, Self::Headless(_, denials) if denials.fetch_sub(1, Relaxed) > 0) {
             return Err(tonic::Status::unauthenticated("not now"));
         }

@@ -1,8 +1,10 @@
 //! Mirrors that are dead, wiped or cut off.
 
 use std::fs;
+use std::time::Duration;
 
 use futures::future::join_all;
+use rustix::process::Signal;
 
 use super::{json, log_at};
 use crate::gateway::harness::{committee, position, proven, start, start_in};
@@ -54,8 +56,9 @@ fn no_submission_waits_for_a_checkpoint_that_cannot_come() {
     (0..4).for_each(|node| cluster.until_voting(node));
     cluster.piped(&["submit", "--lines", "-", "--receipt", "receipts"], b"pay alice\npay bob\n");
     cluster.ok(&["verify", "receipts"]);
-    let refusal = cluster.refusal(&["submit", "pay carol", "--compact", "--timeout", "5"]);
+    let refusal = cluster.refusal(&["submit", "pay carol", "--compact", "--timeout", "100"]);
     assert!(refusal.contains("ask for page receipts"), "{refusal}");
+    assert!(refusal.contains("leave --compact out") && !refusal.contains("100s"), "{refusal}");
 
     cluster.start(4);
     cluster.until_ready(4);
@@ -84,4 +87,17 @@ fn a_mirror_that_is_cut_off_or_wiped_is_not_ready_and_passes_off_no_short_log() 
     (1..4).for_each(|node| cluster.start(node));
     cluster.until_ready(4);
     assert_eq!(json(&cluster, 4, "/v1/log").1["entries"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_mirror_that_wakes_is_ready_only_with_all_that_was_saved_meanwhile() {
+    let cluster = Cluster::mirrored(1);
+    cluster.signal(4, Signal::STOP);
+    (0..20).for_each(|_| drop(cluster.submit(0, &"pay".repeat(10_000))));
+    std::thread::sleep(Duration::from_secs(8));
+    let ordered = cluster.status(0)["ordered"].as_u64().unwrap();
+    cluster.signal(4, Signal::CONT);
+    cluster.until_ready(4);
+    // Its new barrier is a slot too.
+    assert!(json(&cluster, 4, "/v1/status").1["retrieved"].as_u64().unwrap() > ordered);
 }

@@ -125,3 +125,26 @@ fn a_refused_change_of_the_list_leaves_the_cluster_file_as_it_was() {
     assert_ne!(cluster.ok(&set("--remove", "new")), fingerprint);
     assert_eq!(text(), before);
 }
+
+#[test]
+fn a_command_keeps_to_a_locked_mirror_only_with_its_token() {
+    let mut cluster = Cluster::created_with_mirrors(4, 1);
+    let port = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let ca = ".tidelog/mirror-4/port.pem";
+    fs::write(cluster.path(ca), port.cert.pem()).unwrap();
+    fs::write(cluster.path(".tidelog/mirror-4/port.key"), port.signing_key.serialize_pem())
+        .unwrap();
+    fs::write(cluster.path("token"), "secret").unwrap();
+    let lock = "[port]\ncertificate = 'port.pem'\nkey = 'port.key'\n\
+        [[port.clients]]\nname = 'payee'\nrights = ['read']\n\
+        token_sha256 = '2bb80d537b1da3e38bd30361aa855686bde0eacd7162fef6a25fe97bf527a25b'\n[listen]";
+    cluster.edit(MIRROR, "[listen]", lock);
+    let address = format!("://127.0.0.1:{}", cluster.client_port(4));
+    cluster.edit(CLUSTER, &format!("http{address}"), &format!("https{address}"));
+    (0..5).for_each(|node| cluster.start(node));
+    let read = ["read", "--via", "mirror-4", "--current", "--ca", ca];
+    let said = || String::from_utf8(cluster.run(&read, b"").stderr).unwrap();
+    until("it denies a stranger", || said().contains("needs a client certificate"));
+    let read = [&read[..], &["--token-file", "token"]].concat();
+    until("it serves the payee", || cluster.run(&read, b"").status.success());
+}
