@@ -44,6 +44,17 @@ twice as many blocks to store and to attest. We did not run the drop with it. A 
 In both of those runs, no batch was proposed early from second 10 to 15, and hardly any in the first five. One late proposal paused early tips for 5 s, and a batch then took 555 ms to its block instead of
 368 to 418. A first pause now lasts 0.32 s, and only relapses bring it back to 5 s (V5). We do not know why a proposal is late on a good day. BBR's probing of the round trip is a guess.
 
+With that, and with other work on offers and mirrors in between, whole runs on kernel links and a quiet machine gave this, in ms. Over 95% of the good day's batches were proposed early.
+
+| | p50 | p99 | the worst firm's p99 |
+| --- | --- | --- | --- |
+| `good-day-32`, two runs | 501 and 501 | 791 and 779 | 903 and 927 |
+| with W = 8, one run | 481 | 811 | 1,023 |
+| the scenario's limits | 520 | 750 | 900 |
+
+**Both tails miss.** `drop-32` had a p99 of 1,167 and a longest wait of 2,006 before the shorter pause, and 1,743 and 4,507 after it, which misses the limit of 3,500. Those are single runs, and we do not know
+whether the pause is the cause. Once the drop had settled, about a tenth of the batches were early in both.
+
 ## What is left at 128
 
 In a trace of `firms-128` on 131 machines, from before these changes, early tips gained almost nothing. A batch reached a proposal in about 170 ms instead of 325, but the lock votes then took about 260 ms instead of 130.
@@ -51,4 +62,4 @@ In a trace of `firms-128` on 131 machines, from before these changes, early tips
 - *Our first guess was that voters are not offered the chunks.* That was wrong: the median batch went to all 127 peers.
 - A cut waits for the slowest of its batches. South America's voters waited 75 ms on average for chunks, against 20 to 25 in Europe and North America. An owner in Asia sent the leader's chunk first, and the last ones up to 60 ms later.
 
-So the next things to try are the order of offers, and a leader that holds each lane's early tip back by as long as its certificates have been later than its round trip explains.
+The order of offers is one remedy. Another, which we have not tried, is a leader that holds each lane's early tip back by as long as its certificates have been later than its round trip explains.

@@ -20,6 +20,9 @@ links or processors. The *stall* is the longest time in which nothing is saved. 
 
 *Before* is `--roll-calls false`, which already has the two small rules below.
 
+On kernel links and a quiet machine, `lost-region-32` first had a stall of 0.99 s and a longest wait of 3.19 s, which misses. With shorter pauses of early tips, and other work on gateways and offers,
+two runs passed: stalls of 0.58 and 0.59 s, and longest waits of 2.74 and 2.48 s.
+
 ## The options
 
 - **Heartbeats from the leader,** with a complaint after 400 ms without one. We dropped this on paper, for three reasons. An idle leader must be allowed to be quiet, so a liar could depose it
@@ -36,3 +39,6 @@ shared the lead for those 5 s. And a cut that the dead leader had locked names i
 
 In one run of `lost-region-32` on a machine that was saturated throughout, with a load average of up to 270 on 32 cores, two leaders were deposed in 100 s that no fault had struck.
 One was logged as silent, and the other may have been silent or overdue. No stall in that run exceeded 1.33 s. We have no such run without roll calls.
+On a quiet machine, the validator whose log we read saw no needless deposition in 480 s of six runs.
+
+A roll call does not find a leader whose link has collapsed, since that one is still heard from.
