@@ -23,6 +23,8 @@ use crate::state;
 const MB: u64 = 1_000_000;
 /// The most that a read takes to remember one payment.
 const REMEMBERED_BYTES: u64 = 40;
+/// More would only wait for the one thread that writes the chain.
+const MOST_WORKERS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -86,6 +88,11 @@ fn deadline(text: &str) -> Result<Duration> {
     let deadline = humantime::parse_duration(text)?;
     ensure!(!deadline.is_zero(), "no payment could meet it");
     Ok(deadline)
+}
+
+/// The threads that serve applications: one for each core that the process may use.
+pub fn workers() -> usize {
+    std::thread::available_parallelism().map_or(0, usize::from).clamp(2, MOST_WORKERS)
 }
 
 pub async fn run(args: Args) -> Result<()> {

@@ -99,7 +99,7 @@ fn run(command: Command) -> Result<()> {
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Node(args) => node::run(args),
         Command::Mirror(args) => mirror::run(args),
-        Command::Gateway(args) => block_on(gateway::run(args)),
+        Command::Gateway(args) => block_on_threads(gateway::workers(), gateway::run(args)),
         Command::Submit(args) => block_on(submit::run(args)),
         Command::Verify(args) => verify::run(args),
         Command::Read(args) => unless_output_closed(block_on(read::run(args))),
@@ -116,8 +116,12 @@ fn run(command: Command) -> Result<()> {
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    block_on_threads(2, command)
+}
+
+fn block_on_threads(workers: usize, command: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     let result = runtime.block_on(command);
     // A thread may be stuck reading standard input, and nothing is lost by leaving it.
     runtime.shutdown_background();
