@@ -237,14 +237,14 @@ impl Session {
     fn end_round(&mut self) -> Result<(), Error> {
         let now = self.now();
         self.payer.handle_timeout(now);
-        let (mut actions, mut links_are_own) = (Vec::new(), None);
+        let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
         while let Some(output) = self.payer.poll_output() {
             match output {
                 Output::Begin(tip) => self.folder.begin(tip)?,
                 Output::Link(link) => {
                     *links_are_own.get_or_insert(true) &= link.tip.is_own;
                     self.count(&link);
-                    self.folder.push(now, *link)?;
+                    records.extend(self.folder.push(now, *link)?);
                 }
                 Output::Signed(signing) => self.folder.sign(*signing),
                 Output::Act(action) => actions.push(action),
@@ -255,8 +255,8 @@ impl Session {
         if std::mem::take(&mut self.has_shown_pending) {
             self.folder.sync_pending()?;
         }
-        if let Some(in_order) = links_are_own {
-            self.waiting.settle(self.payer.pending(), &self.folder, in_order)?;
+        if let Some(are_own) = links_are_own {
+            self.waiting.settle(self.payer.pending(), &self.folder, are_own.then_some(records))?;
             self.folder.make_room(now)?;
         }
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {

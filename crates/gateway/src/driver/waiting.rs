@@ -1,12 +1,12 @@
 //! Groups of requests that wait for their pending keys. A group is woken once, however many keys it has.
 
-use tidelog_chain::{Number, Pending, Request};
+use tidelog_chain::{KeyHash, Number, Pending, Request};
 use tokio::sync::oneshot;
 
 use super::messages::{Fit, Settled};
 use super::sequence::Sequence;
 use crate::Error;
-use crate::folder::Folder;
+use crate::folder::{Folder, Record};
 
 /// A request's place in its group, and what is pending under its key.
 pub struct Waiter {
@@ -42,17 +42,22 @@ impl Waiting {
         receiver
     }
 
-    /// Answers the groups whose keys are all settled. Own batches settle keys `in_order`, and others' need not.
+    /// Answers the groups whose keys are all settled. If all new batches are this copy's, `own` has their records.
+    /// Those come in the order in which the keys were taken, so few keys have to be looked up.
     pub fn settle(
         &mut self,
         pending: &Pending,
         folder: &Folder,
-        in_order: bool,
+        own: Option<Vec<(KeyHash, Record)>>,
     ) -> Result<(), Error> {
+        let (in_order, mut own) = (own.is_some(), own.into_iter().flatten().peekable());
         for group in self.0.iter_mut().filter(|it| !in_order || pending.get(it.first).is_none()) {
             let ended = group.open.extract_if(.., |it| pending.get(it.number).is_none());
             for Waiter { place, pending: request, fit, .. } in ended {
-                let record = folder.get(request.key())?;
+                let record = match own.next_if(|(key, _)| *key == request.key()) {
+                    Some((_, record)) => Some(record),
+                    None => folder.get(request.key())?,
+                };
                 let differs = record.is_none_or(|it| request.differs_from(it.content));
                 group.sequence.iter().filter(|_| differs).for_each(Sequence::stop);
                 group.settled.push(Settled {

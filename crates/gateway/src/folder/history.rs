@@ -20,7 +20,7 @@ use tidelog_core::{Ack, OrderProof, Position, Slot};
 use super::frames::{Appender, Files, numbered};
 use super::index::Index;
 use super::label::{self, Owner};
-use super::run::{Record, Run, Span};
+use super::run::{Entry, Record, Run, Span};
 use crate::Error;
 
 const LINKS: &str = "links";
@@ -130,7 +130,12 @@ impl History {
     }
 
     /// Adds the next batch. A segment ends once it has `segment_bytes`.
-    pub fn push(&mut self, clock: Duration, link: Link, segment_bytes: u64) -> Result<(), Error> {
+    pub fn push(
+        &mut self,
+        clock: Duration,
+        link: Link,
+        segment_bytes: u64,
+    ) -> Result<Vec<Entry>, Error> {
         let is_full = self.links.size() + self.batches.size() >= segment_bytes;
         if is_full || self.index.open_keys() >= SEGMENT_KEYS {
             self.roll()?;
@@ -144,7 +149,7 @@ impl History {
         let open = self.segments.back_mut().expect("one is open");
         (open.link_bytes, open.batch_bytes) = (self.links.size(), self.batches.size());
         stored.add_to(&mut self.index, open.number, offset);
-        Ok(())
+        Ok(stored.entries(open.number, offset).collect())
     }
 
     pub fn sync(&mut self) -> Result<(), Error> {
@@ -303,10 +308,14 @@ impl End {
 
 impl StoredLink {
     fn add_to(&self, index: &mut Index, segment: u32, offset: u64) {
-        for &KeyRecord { key, index: at, content } in &self.keys {
-            let position = Position { slot: self.proof.slot, index: at };
-            index.insert(key, Record { position, content, place: (segment, offset as u32) });
-        }
+        self.entries(segment, offset).for_each(|(key, record)| index.insert(key, record));
+    }
+
+    fn entries(&self, segment: u32, offset: u64) -> impl Iterator<Item = Entry> {
+        self.keys.iter().map(move |&KeyRecord { key, index, content }| {
+            let position = Position { slot: self.proof.slot, index };
+            (key, Record { position, content, place: (segment, offset as u32) })
+        })
     }
 }
 

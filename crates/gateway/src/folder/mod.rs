@@ -187,8 +187,9 @@ impl Folder {
         Ok(())
     }
 
-    /// Adds the next batch of the chain.
-    pub fn push(&mut self, now: Duration, link: Link) -> Result<(), Error> {
+    /// Adds the next batch of the chain, and returns its keys with their records. If a thief has repeated a key,
+    /// the earlier record holds instead.
+    pub fn push(&mut self, now: Duration, link: Link) -> Result<Vec<(KeyHash, Record)>, Error> {
         let segment_bytes = self.segment_bytes();
         self.history.as_mut().expect("a history begins before its links").push(
             now,

@@ -207,7 +207,7 @@ impl Gateway {
         while let Some(output) = self.payer.poll_output() {
             match output {
                 Output::Begin(tip) => self.folder.begin(tip)?,
-                Output::Link(link) => self.folder.push(self.now, *link)?,
+                Output::Link(link) => drop(self.folder.push(self.now, *link)?),
                 Output::Signed(signing) => self.folder.sign(*signing),
                 Output::Act(action) => self.actions.push_back(action),
             }
