@@ -44,7 +44,8 @@ pub struct Payments {
 /// What has become of a key, for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    Saved(Position),
+    /// A key of an earlier release's outbox has no record.
+    Saved(Position, Option<Record>),
     Cancelled,
 }
 
@@ -126,7 +127,9 @@ impl Payments {
             match known.map(|known| known.map(answers)) {
                 Ok(None) => offered.push(request),
                 Ok(Some(Some(Fate::Signed(envelope)))) => offered.push(Request::new(envelope)),
-                Ok(Some(Some(Fate::Saved(at)))) => earlier.push((place, Ok(Outcome::Saved(at)))),
+                Ok(Some(Some(Fate::Saved(at)))) => {
+                    earlier.push((place, Ok(Outcome::Saved(at, None))))
+                }
                 Ok(Some(Some(Fate::Expired))) => earlier.push((place, Ok(Outcome::Cancelled))),
                 Ok(Some(Some(Fate::Undecided))) => unreachable!("it has waited for the search"),
                 Ok(Some(None)) => earlier.push((place, Err(Refusal::Conflict.into()))),
@@ -213,6 +216,15 @@ impl Payments {
         Ok(all)
     }
 
+    /// The status of a `key` that has just got this `outcome`, without another round of the driver. The first
+    /// receipt too is made from the disk, so that all later ones are the same.
+    pub async fn status_after(&self, key: &str, outcome: Outcome) -> Result<Status, Refusal> {
+        match outcome {
+            Outcome::Saved(_, Some(record)) => self.status_of(Known::Settled(record)).await,
+            Outcome::Saved(_, None) | Outcome::Cancelled => self.status(key).await,
+        }
+    }
+
     pub async fn status(&self, key: &str) -> Result<Status, Refusal> {
         // Text outside the alphabet is never called unknown, since HTTP may have paid it trimmed.
         self.check_key(key)?;
@@ -235,7 +247,11 @@ impl Payments {
     }
 
     async fn status_in_chain(&self, key: &[u8]) -> Result<Status, Refusal> {
-        Ok(match self.look_up(KeyHash::of(key)).await? {
+        self.status_of(self.look_up(KeyHash::of(key)).await?).await
+    }
+
+    async fn status_of(&self, known: Known) -> Result<Status, Refusal> {
+        Ok(match known {
             Known::Pending => Status::Pending,
             Known::Settled(Record { content: None, .. }) => Status::Cancelled,
             Known::Settled(record) => Status::Saved(Box::new(self.receipts.of(record).await?)),
@@ -362,6 +378,6 @@ impl Payments {
 
 impl From<Record> for Outcome {
     fn from(record: Record) -> Self {
-        record.content.map_or(Self::Cancelled, |_| Self::Saved(record.position))
+        record.content.map_or(Self::Cancelled, |_| Self::Saved(record.position, Some(record)))
     }
 }

@@ -85,7 +85,7 @@ async fn get_transaction(
         Status::Saved(receipt) => {
             check_room_for_receipt(&permit, &receipt)?;
             let json = serde_json::to_string(&receipt).expect("a receipt can be JSON");
-            (Outcome::Saved(receipt.position()).into(), json)
+            (Outcome::Saved(receipt.position(), None).into(), json)
         }
     };
     Ok(respond_with(api::Transaction { outcome: Some(outcome), receipt }))

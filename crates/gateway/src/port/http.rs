@@ -121,9 +121,8 @@ async fn submit(
     let pay = async {
         let accepted = payments.accept(vec![draft], Wait::Briefly, None).await?;
         drop(room);
-        payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
-        // The first answer too is made from the disk, so that all later ones are the same.
-        match payments.status(&key).await? {
+        let outcome = payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
+        match payments.status_after(&key, outcome).await? {
             Status::Saved(receipt) => {
                 // It is paid, so the refusal must not say that nothing was done.
                 check_room_for_receipt(&permit, &receipt).map_err(|_| Refusal::Timeout)?;

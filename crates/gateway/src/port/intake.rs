@@ -205,7 +205,7 @@ impl From<Outcome> for api::Outcome {
             Outcome::Cancelled => {
                 without_position(State::Cancelled, Refusal::Cancelled.to_string())
             }
-            Outcome::Saved(position) => {
+            Outcome::Saved(position, _) => {
                 let (slot, index) = (position.slot.0, position.index);
                 Self { state: State::Saved.into(), slot, index, detail: String::new() }
             }
