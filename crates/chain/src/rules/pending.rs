@@ -1,9 +1,10 @@
 //! The keys that have been taken and have no outcome yet, oldest first.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use ahash::HashMap;
 use tidelog_core::Slot;
 
 use crate::data::{KeyHash, KeyRecord, Number, Request, Signing};

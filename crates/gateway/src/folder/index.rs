@@ -4,9 +4,9 @@
 //! size are merged, on any thread. The index is derived from the history, so a run that is missing or
 //! damaged is made again when the folder is opened.
 
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use ahash::HashMap;
 use itertools::Itertools;
 use tidelog_chain::KeyHash;
 
@@ -44,7 +44,7 @@ pub struct Merged {
 
 impl Index {
     pub fn new(files: &Files, floor: u32) -> Self {
-        Self { files: files.clone(), runs: Vec::new(), open: HashMap::new(), floor }
+        Self { files: files.clone(), runs: Vec::new(), open: HashMap::default(), floor }
     }
 
     /// The runs on the disk that `fit` the history. The others are deleted.
