@@ -68,7 +68,9 @@ async fn each_right_opens_only_its_own_routes_and_the_token_file_opens_all() {
             assert_eq!(failure.map(|it| it.code()), expected, "{token} wants to {right}");
         }
     }
-    assert!(counted(&cluster, 1).await.keys().eq(["all", "pay"]));
+    let (_, page) = insist(app.get("/v1/log?current=true").bearer_auth("all")).await;
+    let keys = page["entries"].as_array().unwrap().iter().map(|entry| &entry["key"]);
+    assert_eq!(Vec::from_iter(keys), ["all", "pay"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
