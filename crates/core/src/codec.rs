@@ -87,7 +87,11 @@ pub mod fixed {
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
-            return serializer.serialize_str(&hex::encode(bytes));
+            // A receipt has dozens of these, and `hex::encode` allocates and goes by characters.
+            let mut pairs = [[0; 2]; N];
+            let digits = pairs.as_flattened_mut();
+            hex::encode_to_slice(bytes, digits).expect("there are two digits for each byte");
+            return serializer.serialize_str(str::from_utf8(digits).expect("digits are ASCII"));
         }
         let mut tuple = serializer.serialize_tuple(N)?;
         bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
