@@ -96,6 +96,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
 | [gateway-chain](gateway-chain.md) | A gateway signs a chain of batches, and its folder is only a cache of the log, with 104 bytes a key. |
 | [gateway-pacing](gateway-pacing.md) | Gateways that moved whenever a save was late kept the log slow. A late batch now races through a second validator, and uploads go by the link. |
+| [gateway-speed](gateway-speed.md) | A payment takes 5.6 µs over gRPC and 92 µs over HTTP, and the chain's one thread is the limit. Half of the delay at 128 validators was one firm's backlog. |
+| [applications-of-a-gateway](applications-of-a-gateway.md) | Each application has a credential and rights on the listener's access list, and all share the account's keys. |
 | [gateway-failover](gateway-failover.md) | A gateway leaves a hung region in 0.7 s and resends its batches, in place of a takeover. The order's own stall is now most of the wait. |
 | [outbox](outbox.md) | Superseded by the page above. The gateway kept payments in two logs and only their keys in an LSM tree, and carried 50,000 a second on one core of its two. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
