@@ -58,7 +58,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-crowded-machine](a-crowded-machine.md) | Lanes slow down when the order is late, yet 128 validators still need all of 32 cores, and disks in memory. |
 | [receipts](receipts.md) | Batch receipts keep saving while nobody can download. Compact ones serve crowds, and are small to keep. |
 | [page-receipts](page-receipts.md) | A few pages and the fingerprints of the rest replace the batch, so a crowd on thin links is saved at the speed of ordering. |
-| [cheaper-fingerprints](cheaper-fingerprints.md) | Small tables halve the check of a small offer, and eight pages at once gave an owner nothing. A voter's time is elsewhere. |
+| [cheaper-fingerprints](cheaper-fingerprints.md) | Small tables helped a voter only once they were built without large ones, and eight pages at once gave an owner nothing. A voter's time is elsewhere. |
 | [failover](failover.md) | A gateway stays at home within a window, moves only what it has not sent, and repeats only what is lost. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
 

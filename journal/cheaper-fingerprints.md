@@ -1,6 +1,6 @@
 # Cheaper fingerprints
 
-**A short chunk is fingerprinted with tables of 8 KB, and a long page as four polynomials at once. That halves the check of a small offer, and takes about a tenth off a large one. It hardly changes what a voter pays for a batch.**
+**A short chunk is fingerprinted with tables of 8 KB, and a long page as four polynomials at once. A running voter builds its tables in about a third of the time, and a large offer is checked about a tenth sooner. It hardly changes what a voter pays for a batch.**
 
 ## The problem
 
@@ -41,13 +41,26 @@ That takes 0.34 ns for any page, and less code. Its large tables take 3.3 µs, s
 - Summing a certificate's keys with blst's batched addition changed nothing that we could see: 1.17 to 1.21 ms to verify one, against 1.13 to 1.26.
 - Coding and fingerprinting 2 MB took 12 to 17 ms with every option. The machine was too busy to tell them apart.
 
-## Where a voter's time goes
+## In a running voter
 
-`perf` sampled eight voters for 10 s of `scenarios/main-job/good-day-32.toml`, cut to 25 s, before this change. Other work saturated the cores, so batches were few and large, and the kernel's share is too high. That is one run.
+`perf` sampled eight voters for 10 s of `scenarios/main-job/good-day-32.toml`, cut to 25 s, once for each build. Other work saturated the cores, and the runs ordered from 23 to 109 batches a second.
+So their totals cannot be compared. We divide by the samples in Ed25519, which roughly follow the number of batches.
 
-| kernel | BLS | tokio | protocol | mesh | allocator | Ed25519 | fingerprints | the rest |
+| | samples in building tables | in Ed25519 | ratio |
+| --- | --- | --- | --- |
+| before | 86 | 269 | 0.32 |
+| small tables, as above | 295 | 675 | 0.44 |
+| **the same, built from 512 bytes** | 168 | 1,705 | 0.10 |
+
+**The benchmark had misled us.** It runs with warm caches. The products of symbols came from the erasure code's tables of 256 KB, and the samples lay in the function that reads those, most likely because
+they have left the cache by the next offer. Now the products come from those of the 16 single bits. In the benchmark that is slower: 7.1 to 7.6 µs for 2 KB against 4.3 to 4.9, and 14 to 16 for 150 KB against 11 to 12.
+We chose by the running voter. One with a machine of its own has warmer caches, and we did not measure that.
+
+The last of those runs spent its time like this:
+
+| kernel | BLS | tokio | allocator | Ed25519 | protocol | mesh | fingerprints | the rest |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 33% | 17% | 11% | 6% | 6% | 5% | 0.6% | 0.3% | 22% |
+| 26% | 24% | 8% | 7% | 6% | 5% | 3% | 1.3% | 20% |
 
-So the 5 µs that a small offer saves are half a percent of a batch, and **the aim of 0.5 ms is missed.** None of our own functions has more than 1.1%. What is left is a vote of 0.15 ms, messages, and the waking of threads.
+Fingerprints were 2.1% before, so **the aim of 0.5 ms is missed.** None of our own functions has more than 0.6%. What is left is signatures, messages, and the waking of threads.
 Only fewer votes and fewer messages can halve that, such as one vote for all offers of a tick, which needs new certificates.

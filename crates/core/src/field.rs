@@ -4,6 +4,9 @@
 //! coefficients is the same as multiplying each of its eight symbols. That is what lets fingerprints
 //! be coded like chunks. Another representation of GF(2¹²⁸), such as GHASH's, would not.
 
+use std::array::from_fn;
+use std::sync::LazyLock;
+
 use reed_solomon_simd::engine::tables::{self, ExpLog};
 
 use crate::layout::GROUP_BYTES;
@@ -11,6 +14,7 @@ use crate::layout::GROUP_BYTES;
 /// The bytes of an element: the low bytes of its symbols, constant term first, and then the high.
 pub(crate) const ELEMENT_BYTES: usize = 16;
 const DEGREE: usize = 8;
+const SYMBOL_BITS: usize = 16;
 /// y⁸ = y³ + y + this symbol.
 const CONSTANT_TERM: u16 = 0x010C;
 
@@ -20,7 +24,7 @@ pub(crate) type Element = u128;
 /// The four elements in a group of the code's layout, which has 32 low bytes and then 32 high.
 pub(crate) fn elements(group: &[u8; GROUP_BYTES]) -> [Element; 4] {
     let half = |at: usize| u128::from(u64::from_le_bytes(group.as_chunks().0[at]));
-    std::array::from_fn(|at| half(at) | half(4 + at) << 64)
+    from_fn(|at| half(at) | half(4 + at) << 64)
 }
 
 /// The inverse of [`elements`]. Elements that are missing from the end are zero.
@@ -72,28 +76,46 @@ impl<const BASE: usize> Multiplier<BASE> {
 
 /// The products of `factor` with each element that has a single bit.
 fn times_each_bit(factor: Element) -> [Element; Element::BITS as usize] {
-    let ExpLog { exp, log } = tables::get_exp_log();
-    let times = |symbol, other: u16| tables::mul(symbol, log[usize::from(other)], exp, log);
     let mut products = [0; Element::BITS as usize];
-    for bit in 0..16 {
-        let mut product = symbols(factor).map(|symbol| times(symbol, 1 << bit));
-        for power in 0..DEGREE {
-            products[8 * (power + bit / 8 * DEGREE) + bit % 8] = element(product);
-            let [a, b, c, d, e, f, g, overflow] = product;
-            product = [times(overflow, CONSTANT_TERM), a ^ overflow, b, c ^ overflow, d, e, f, g];
+    let mut shifted = symbols(factor).map(multiples);
+    for power in 0..DEGREE {
+        for bit in 0..SYMBOL_BITS {
+            let product = element(shifted.each_ref().map(|multiples| multiples[bit]));
+            products[8 * (power + bit / 8 * DEGREE) + bit % 8] = product;
         }
+        let [a, b, c, d, e, f, g, overflow] = shifted;
+        let bits = (0..SYMBOL_BITS).filter(|bit| CONSTANT_TERM >> bit & 1 == 1);
+        let constant = bits.fold(0, |sum, bit| sum ^ overflow[bit]);
+        shifted = [multiples(constant), plus(a, overflow), b, plus(c, overflow), d, e, f, g];
     }
     products
 }
 
+/// The products of a symbol with each symbol that has a single bit.
+type Multiples = [u16; SYMBOL_BITS];
+
+/// This reads 512 bytes. The code's own tables take 256 KB, and have left the cache by a voter's next offer.
+fn multiples(symbol: u16) -> Multiples {
+    static OF_BITS: LazyLock<[Multiples; SYMBOL_BITS]> = LazyLock::new(|| {
+        let ExpLog { exp, log } = tables::get_exp_log();
+        from_fn(|one| from_fn(|other| tables::mul(1 << one, log[1 << other], exp, log)))
+    });
+    let terms = OF_BITS.iter().enumerate().map(|(bit, row)| row.map(|it| it * (symbol >> bit & 1)));
+    terms.fold(Multiples::default(), plus)
+}
+
+fn plus(one: Multiples, other: Multiples) -> Multiples {
+    from_fn(|at| one[at] ^ other[at])
+}
+
 fn symbols(element: Element) -> [u16; DEGREE] {
     let bytes = element.to_le_bytes();
-    std::array::from_fn(|at| u16::from_le_bytes([bytes[at], bytes[DEGREE + at]]))
+    from_fn(|at| u16::from_le_bytes([bytes[at], bytes[DEGREE + at]]))
 }
 
 fn element(symbols: [u16; DEGREE]) -> Element {
     let byte = |at: usize| symbols[at % DEGREE].to_le_bytes()[at / DEGREE];
-    Element::from_le_bytes(std::array::from_fn(byte))
+    Element::from_le_bytes(from_fn(byte))
 }
 
 #[cfg(test)]
