@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use divan::Bencher;
-use divan::counter::ItemsCount;
+use divan::counter::{BytesCount, ItemsCount};
 use rand::seq::IndexedRandom;
 use tidelog_core::*;
 
@@ -62,6 +62,34 @@ fn verify_page_proof(bencher: Bencher, count: u32) {
 fn hash_transactions(bencher: Bencher, bytes: usize) {
     let (_, batch, _) = batch(bytes);
     bencher.bench(|| Contents::of(&batch, SlotKind::Legacy));
+}
+
+/// All that a mirror computes for a batch of payments of uneven sizes: verify any k chunks, decode them, check
+/// the bytes, and index them. 2.4 Gbps are 300 MB a second.
+#[divan::bench(args = [250_000, 2_000_000], sample_count = 200)]
+fn download(bencher: Bencher, bytes: usize) {
+    let payment = |_| {
+        let (key, topic) =
+            (rand::random::<[u8; 16]>(), format!("firm-{}", rand::random_range(0..40)));
+        let data = &rand::random::<[u8; 270]>()[..rand::random_range(230..270)];
+        Envelope::payment(&key, [topic], data).unwrap().bytes().clone()
+    };
+    let (batch, thresholds) =
+        (Batch::of((0..bytes / 280).map(payment)).unwrap(), Thresholds::of(N));
+    let encoding = Encoding::of(thresholds, batch.bytes());
+    let parent = Header::opening(ValidatorId(0), Generation(1)).tip();
+    let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
+    let all =
+        Vec::from_iter(thresholds.validators().map(|id| (id, encoding.chunk_without_row_path(id))));
+    let choose = || all.sample(&mut rand::rng(), thresholds.k).cloned().collect::<Vec<_>>();
+    bencher.counter(BytesCount::new(header.length)).with_inputs(choose).bench_values(|chosen| {
+        let verify = |(id, chunk): (_, Chunk)| chunk.verify(thresholds, &header, id).unwrap();
+        let verified: Vec<_> = chosen.into_iter().map(verify).collect();
+        let verdict = rebuild(thresholds, &header, &verified).unwrap();
+        let (leaf, index) =
+            Leaf::with_index(Slot(0), &header, SlotKind::Counted(Account(0)), &verdict);
+        (leaf, TopicOutline::encode(&index.unwrap()))
+    });
 }
 
 /// All that a validator does with a liar's batch: verify k chunks, a new choice each time, decode

@@ -89,7 +89,7 @@ impl Batch {
     }
 
     pub(crate) fn leaves(&self) -> Vec<Digest> {
-        self.transactions().map(merkle::leaf).collect()
+        merkle::leaves(self.transactions())
     }
 }
 

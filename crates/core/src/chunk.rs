@@ -40,14 +40,19 @@ impl Chunk {
         holder: ValidatorId,
     ) -> Option<VerifiedChunk> {
         let layout = Layout::new(thresholds, header.length);
-        let leaf = || {
-            let pages = Tree::new(merkle::leaves(self.data.chunks(layout.page_bytes)));
-            layout.chunk_leaf(&pages.root())
-        };
-        let fits = header.is_well_formed()
-            && self.data.len() == layout.chunk_bytes
-            && leads_to(&layout, holder, leaf, &self.path, header.root);
-        fits.then_some(VerifiedChunk { holder, root: header.root, chunk: self })
+        if !header.is_well_formed() || self.data.len() != layout.chunk_bytes {
+            return None;
+        }
+        let pages = Tree::new(merkle::leaves(self.data.chunks(layout.page_bytes)));
+        let leaf = layout.chunk_leaf(&pages.root());
+        let fits = leads_to(&layout, holder, || leaf, &self.path, header.root);
+        fits.then_some(VerifiedChunk {
+            holder,
+            root: header.root,
+            length: header.length,
+            leaf,
+            chunk: self,
+        })
     }
 
     /// Whether it passes both checks, as a voter's chunk must.
@@ -81,6 +86,9 @@ fn leads_to(
 pub struct VerifiedChunk {
     holder: ValidatorId,
     root: Digest,
+    length: u32,
+    /// The hash of its bytes under that root.
+    pub(crate) leaf: Digest,
     chunk: Chunk,
 }
 
@@ -100,9 +108,10 @@ impl VerifiedChunk {
         self.chunk
     }
 
-    /// Whether it was verified against the root of `header`, which fixes the length too.
+    /// Whether it was verified against the root and the length of `header`.
     pub(crate) fn is_under(&self, layout: &Layout, header: &Header) -> bool {
-        self.root == header.root && self.chunk.data.len() == layout.chunk_bytes
+        (self.root, self.length) == (header.root, header.length)
+            && self.chunk.data.len() == layout.chunk_bytes
     }
 
     /// Takes its fingerprints, and accepts it only if they are at its index under `prints`.

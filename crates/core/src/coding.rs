@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::erasure::parity;
 use crate::fingerprint::{Fingerprinter, Row, code_rows, row_tree};
 use crate::merkle::{self, Tree};
-use crate::{Chunk, Commitment, Digest, Layout, Thresholds, ValidatorId};
+use crate::{Chunk, Commitment, Digest, Layout, Thresholds, ValidatorId, VerifiedChunk};
 
 /// All n chunks of a batch, with their trees. Fingerprints are taken only once they are asked for, so
 /// that checking a batch against its root does not pay for them.
@@ -92,6 +92,36 @@ impl Encoding {
             (rows, tree)
         })
     }
+}
+
+/// The same as [`Encoding::root`] for `bytes`, with less work: it keeps no chunks, and does not hash those
+/// that turn out equal to one of the `known`. Those must have been verified for a batch of the same length.
+pub(crate) fn coded_root(thresholds: Thresholds, bytes: &[u8], known: &[&VerifiedChunk]) -> Digest {
+    let (layout, Thresholds { n, k, .. }) =
+        (Layout::new(thresholds, bytes.len() as u32), thresholds);
+    let size @ 1.. = layout.chunk_bytes else { return Digest::ZERO };
+    let (full, rest) = bytes.split_at(bytes.len() / size * size);
+    let mut padded = rest.to_vec();
+    padded.resize(k * size - full.len(), 0);
+    let (data, mut coded) =
+        (full.chunks(size).chain(padded.chunks(size)), Vec::with_capacity((n - k) * size));
+    parity(thresholds, size, data.clone(), |chunk| coded.extend_from_slice(chunk));
+    let chunks = Vec::from_iter(data.chain(coded.chunks(size)));
+
+    let mut leaves = vec![None; n];
+    for verified in known {
+        let at = verified.holder().index();
+        if chunks.get(at) == Some(&&verified.chunk().data[..]) {
+            leaves[at] = Some(verified.leaf);
+        }
+    }
+    let others = Vec::from_iter((0..n).filter(|at| leaves[*at].is_none()));
+    let trees = page_trees(&layout, &Vec::from_iter(others.iter().map(|at| chunks[*at])));
+    others
+        .into_iter()
+        .zip(trees)
+        .for_each(|(at, pages)| leaves[at] = Some(layout.chunk_leaf(&pages.root())));
+    Tree::new(leaves.into_iter().flatten().collect()).root()
 }
 
 /// The n rows of the codeword whose k data chunks, padding included, are at the start of `data`.

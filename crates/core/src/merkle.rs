@@ -10,33 +10,43 @@ pub fn leaf(data: &[u8]) -> Digest {
     Hasher::new(&[0]).bytes(data).finish()
 }
 
-/// [`leaf`] of each item. On a validator, neighbours of one size are hashed side by side.
+/// [`leaf`] of each item.
+pub(crate) fn leaves<'a>(items: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
+    hash_all(0, items)
+}
+
+/// The hash of each item with the byte `mark` before it. Items of one length are hashed 16 at a time.
 #[cfg(feature = "validator")]
-pub(crate) fn leaves<'a>(mut items: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
+fn hash_all<'a>(mark: u8, items: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
     use commonware_cryptography::{Hasher as _, Sha256};
     const LANES: usize = 16;
 
-    let (mut hashes, mut marked) = (Vec::new(), [const { Vec::new() }; LANES]);
-    loop {
-        let mark = |(copy, item): (&mut Vec<u8>, &[u8])| {
-            copy.clear();
-            copy.reserve(1 + item.len());
-            copy.push(0);
-            copy.extend_from_slice(item);
-        };
-        let filled = marked.iter_mut().zip(&mut items).map(mark).count();
-        let more = Sha256::hash_many(&marked[..filled], &commonware_parallel::Sequential);
-        hashes.extend(more.into_iter().map(|hash| Digest(hash.0)));
-        if filled < LANES {
-            return hashes;
+    let mut items = Vec::from_iter(items.enumerate());
+    items.sort_by_key(|(_, item)| item.len());
+    let (mut hashes, mut marked) = (vec![Digest::ZERO; items.len()], Vec::new());
+    let alike = items.chunk_by(|one, other| one.1.len() == other.1.len());
+    for group in alike.flat_map(|it| it.chunks(LANES)) {
+        // Idle lanes cost as much as busy ones, so a few items are not worth copying.
+        if group.len() < LANES / 2 {
+            group.iter().for_each(|(at, it)| hashes[*at] = Hasher::new(&[mark]).bytes(it).finish());
+            continue;
         }
+        marked.clear();
+        for (_, item) in group {
+            marked.push(mark);
+            marked.extend_from_slice(item);
+        }
+        let messages = Vec::from_iter(marked.chunks(marked.len() / group.len()));
+        let made = Sha256::hash_many(&messages, &commonware_parallel::Sequential);
+        group.iter().zip(made).for_each(|((at, _), hash)| hashes[*at] = Digest(hash.0));
     }
+    hashes
 }
 
-/// [`leaf`] of each item.
+/// The hash of each item with the byte `mark` before it.
 #[cfg(not(feature = "validator"))]
-pub(crate) fn leaves<'a>(items: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
-    items.map(leaf).collect()
+fn hash_all<'a>(mark: u8, items: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
+    items.map(|it| Hasher::new(&[mark]).bytes(it).finish()).collect()
 }
 
 /// The hash of an inner node.
@@ -171,8 +181,12 @@ impl From<&Tree> for Branch {
 }
 
 fn parents(level: &[Digest]) -> Vec<Digest> {
-    let parent = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
-    level.chunks(2).map(parent).collect()
+    let (pairs, odd) = level.as_chunks();
+    let pairs = Vec::from_iter(pairs.iter().map(|[left, right]| [left.0, right.0]));
+    let mut parents = hash_all(1, pairs.iter().map(|pair| pair.as_flattened()));
+    parents.reserve_exact(odd.len());
+    parents.extend(odd);
+    parents
 }
 
 /// The root of a tree of `size` leaves that has `leaf` at `index`, if `path` has the one length

@@ -2,10 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::coding::codeword_rows;
+use crate::coding::{coded_root, codeword_rows};
 use crate::{
-    Batch, Encoding, FingerprintedChunk, Header, Layout, Thresholds, VerifiedChunk, erasure,
-    row_tree,
+    Batch, FingerprintedChunk, Header, Layout, Thresholds, VerifiedChunk, erasure, row_tree,
 };
 
 /// Why bytes are not the batch that a header names.
@@ -33,8 +32,18 @@ pub type Verdict = Result<Batch, Invalid>;
 /// At most one string of bytes passes for a header. A failure proves the *header* unclean only if
 /// the bytes were decoded from its chunks, which is what [`rebuild`] does.
 pub fn check(thresholds: Thresholds, header: &Header, bytes: Bytes) -> Verdict {
+    check_knowing(thresholds, header, bytes, &[])
+}
+
+/// The same, given some chunks that are `known` to be under the header's root.
+fn check_knowing(
+    thresholds: Thresholds,
+    header: &Header,
+    bytes: Bytes,
+    known: &[&VerifiedChunk],
+) -> Verdict {
     let batch = Batch::framed(header, bytes)?;
-    let is_clean = Encoding::of(thresholds, batch.bytes()).root() == header.root;
+    let is_clean = coded_root(thresholds, batch.bytes(), known) == header.root;
     is_clean.then_some(batch).ok_or(Invalid::Root)
 }
 
@@ -45,9 +54,11 @@ pub fn rebuild<'a>(
     header: &Header,
     chunks: impl IntoIterator<Item = &'a VerifiedChunk>,
 ) -> Option<Verdict> {
-    let mut bytes = decode(&Layout::new(thresholds, header.length), header, chunks)?;
+    let layout = Layout::new(thresholds, header.length);
+    let chunks = Vec::from_iter(chunks.into_iter().filter(|it| it.is_under(&layout, header)));
+    let mut bytes = decode(&layout, header, chunks.iter().copied())?;
     bytes.truncate(header.length as usize);
-    Some(check(thresholds, header, bytes.into()))
+    Some(check_knowing(thresholds, header, bytes.into(), &chunks))
 }
 
 /// The verdict on a `header` that [`rebuild`] has found unclean, whichever k of its chunks are given:

@@ -13,8 +13,9 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::bucket_turns::BucketTurns;
 use super::log_stores::LogStores;
 
-/// One may wait for a sync while two judge.
-const KEEPING_THREADS: usize = 3;
+/// At a validator, one may wait for a sync while two judge. A mirror has no votes to leave cores to, so it has
+/// one for every two cores, up to the second number.
+const KEEPING_THREADS: (usize, usize) = (3, 16);
 /// They answer peers from the disk. A peer occupies one at most.
 const SERVING_THREADS: usize = 4;
 /// They take over the requests that wait for the archive, so that those stop nobody else.
@@ -51,7 +52,9 @@ impl Workers {
             }
             io::Result::Ok(queue)
         };
-        let keeping = pool("keeping", KEEPING_THREADS, None)?;
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let spare = if stores.store().me().is_mirror() { cores / 2 } else { 0 };
+        let keeping = pool("keeping", spare.clamp(KEEPING_THREADS.0, KEEPING_THREADS.1), None)?;
         let archive = pool("serving-archive", ARCHIVE_THREADS, None)?;
         let serving = pool("serving", SERVING_THREADS, Some(archive))?;
         let looking = pool("looking-up", LOOKING_THREADS, None)?;

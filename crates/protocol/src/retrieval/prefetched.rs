@@ -59,3 +59,25 @@ impl Prefetched {
         self.bytes -= expired.map(|(_, it)| it.bytes).sum::<usize>();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_that_are_never_ordered_take_bounded_room_for_a_bounded_time() {
+        let chunk = Chunk { data: vec![0; 1 << 20].into(), ..Chunk::default() };
+        let name = |length| BatchName { header: Digest::ZERO, length };
+        let fill = |held: &mut Prefetched| {
+            (0..1000)
+                .filter(|it| held.keep(Duration::ZERO, name(*it), ValidatorId(0), chunk.clone()))
+                .count()
+        };
+        let mut held = Prefetched::default();
+        assert_eq!(fill(&mut held), 255);
+        held.expire(PREFETCH_TIME / 2);
+        assert_eq!((held.take(&name(3)).len(), fill(&mut held)), (1, 1));
+        held.expire(PREFETCH_TIME);
+        assert_eq!((held.take(&name(4)).len(), fill(&mut held)), (0, 255));
+    }
+}

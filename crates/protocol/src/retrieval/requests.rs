@@ -133,6 +133,9 @@ impl Requests {
             self.close(from, part.id);
             return Some(Received::Malformed);
         }
+        if part.offset == 0 && !part.last {
+            open.received.reserve_exact(open.question.bytes() + FRAMING_BYTES);
+        }
         open.received.extend_from_slice(&part.bytes);
         if !part.last {
             let is_new = part.offset as usize >= open.broken_off;

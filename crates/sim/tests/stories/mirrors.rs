@@ -94,6 +94,23 @@ fn owners_that_are_late_with_their_own_batches_delay_few_others_at_a_mirror() {
 }
 
 #[test]
+fn a_mirror_downloads_a_batch_once_and_before_it_has_the_block() {
+    let mut cluster = Cluster::of(shape(7, 1, 0));
+    fill(&mut cluster, 10, 30_000);
+    cluster.run_until_mirrored().run_for(2 * SECOND).take_mirror_traffic();
+    let (mirror, mut before, mut after) = (Peer::Mirror(NodeId(7)), 0, 0);
+    for _ in 0..50 {
+        let end = cluster.ordered();
+        cluster.submit_any(0, 30_000);
+        cluster.run_until("its block", |it| it.mirror_summary(7).ordered > end);
+        before += downloaded(&mut cluster, mirror)[0];
+        cluster.run_until_mirrored();
+        after += downloaded(&mut cluster, mirror)[0];
+    }
+    assert!(before > 3 * after && before + after < 50 * 36_000, "{before} bytes, and then {after}");
+}
+
+#[test]
 fn mirrors_that_boast_and_answer_late_delay_no_fresh_batch_at_another() {
     let mut cluster = Cluster::of(shape(4, 8, 7));
     (4..11).for_each(|liar| _ = cluster.mirror_lies(liar, [Lie::Tarpit]));

@@ -262,3 +262,32 @@ impl Prefetch {
         drafts.iter_mut().for_each(|draft| draft.send(now, sources));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use tidelog_core::{Digest, NodeId, Peer};
+
+    use super::super::{Action, RetrievalPolicy};
+    use super::*;
+
+    /// How many requests leave at this time, once the `holders` have named one batch. There are 16 validators, so k is 6.
+    fn requests(policy: &mut RetrievalPolicy, millis: u64, holders: Range<u16>) -> usize {
+        let (now, name) =
+            (Duration::from_millis(millis), BatchName { header: Digest::ZERO, length: 60_000 });
+        holders.for_each(|it| policy.handle_notice(now, ValidatorId(it), &[name, name]));
+        policy.fetch_batches(Slot(0), &mut Timer { now, next: None });
+        policy.take_actions().iter().filter(|it| matches!(it, Action::Request(..))).count()
+    }
+
+    #[test]
+    fn it_takes_k_notices_to_begin_and_at_most_half_as_many_stand_in_for_slow_holders() {
+        let policy = &mut RetrievalPolicy::new(Peer::Mirror(NodeId(16)), Thresholds::of(16));
+        assert_eq!(requests(policy, 0, 0..5), 0);
+        assert_eq!(requests(policy, 100, 5..16), 6);
+        assert_eq!(requests(policy, 140, 0..0), 0);
+        assert_eq!(requests(policy, 300, 0..0), 3);
+        assert_eq!(requests(policy, 900, 0..0), 0);
+    }
+}
