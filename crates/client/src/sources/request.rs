@@ -77,7 +77,7 @@ impl Request {
 
     pub fn on_answer(&mut self, now: Duration, reach: Slot, claim: Slot) {
         let answered =
-            self.answered.get_or_insert(Answered { first: now, claim, last: now, reach });
+            self.answered.get_or_insert(Answered { first: now, claim: claim.max(reach), last: now, reach });
         (answered.last, answered.reach, self.heard) = (now, reach, now);
         self.behind.take_if(|(_, slot)| reach >= *slot);
     }
@@ -92,10 +92,12 @@ impl Request {
             && self.download.is_some_and(is_slower)
     }
 
-    /// Whether the `older` request has all that this one offers, or has kept up with it for a while.
+    /// Whether the `older` request has all that this one offers, or has kept up with it for a while. While the log grows,
+    /// it is enough that it soon has what this one offered at first: until then, every page comes twice.
     pub fn is_redundant(&self, now: Duration, older: &Self) -> bool {
         self.answered.is_some_and(|it| {
             older.has_reached(it.reach.max(it.claim))
+                || (now < it.first + LAG && older.has_reached(it.claim))
                 || (now >= it.first + WINDOW && older.behind.is_none())
         })
     }

@@ -27,17 +27,6 @@ fn a_follower_stays_with_a_good_mirror_and_hardly_troubles_the_validators() {
     assert!(outcome.bytes < world.slots * world.page_bytes * 105 / 100);
 }
 
-/// The other mirrors are always a little ahead, and the topic takes half of the link.
-#[test]
-fn comparing_mirrors_that_are_about_as_prompt_downloads_little_twice() {
-    let mirrors = [Lags(Duration::from_millis(150)), Honest, Honest];
-    let world = World { page_bytes: 120_000, ..payee(&mirrors) };
-    let outcome = world.read();
-    let percent = outcome.bytes * 100 / (world.slots * world.page_bytes);
-    let worst = outcome.slots.iter().map(|(_, delay)| *delay).max().unwrap();
-    println!("XX {percent}% {worst:?} {:?}", outcome.asked);
-}
-
 #[test]
 fn a_follower_soon_leaves_two_mirrors_that_lag_or_withhold() {
     let slow = JustInTime(Duration::from_millis(300));
