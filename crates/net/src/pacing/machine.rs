@@ -147,6 +147,11 @@ impl Pacing {
         (self.up.peers, self.down.peers) = (peers, peers);
     }
 
+    /// For a node that starts without a seat. It is there to download, and has no votes that a queue could delay.
+    pub(crate) fn expect_fast_downlink(&mut self) {
+        self.down.capacity.rate = SEATLESS_DOWNLINK;
+    }
+
     fn forget(&mut self, peer: NodeId) {
         self.paths.remove(peer);
         self.up.forget(peer);

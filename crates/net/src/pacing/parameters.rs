@@ -42,6 +42,8 @@ pub const CAUTION: f64 = 2.0;
 pub const USED_UP: f64 = 0.8;
 /// The estimate at the start, and of a link that nothing has tested for long.
 pub const UNTESTED: f64 = 200.0 * MBPS;
+/// That of the downlink of a node without a seat. From `UNTESTED`, a mirror began 4 s behind a log of 360 Mbps.
+pub const SEATLESS_DOWNLINK: f64 = 1000.0 * MBPS;
 /// The limits of the estimate.
 pub const CAPACITIES: (f64, f64) = (1.0 * MBPS, 100_000.0 * MBPS);
 
