@@ -143,6 +143,7 @@ the code, flags and documents that they name may not exist in this one. Of its w
 | [mirrors](mirrors.md) | Nodes with fast links and no vote download and serve the log, because mailboxes would double every owner's upload. |
 | [following-without-a-seat](following-without-a-seat.md) | Types keep a mirror out of every count, its log may begin at any block, and for a fresh batch it believes nobody's claim to have it. |
 | [running-mirrors](running-mirrors.md) | A mirror is added by a signed file and a reload, and orders one barrier at each start to learn whether it has caught up. Turning downloads off broke three kinds of receipt. |
+| [fetching-ahead-of-the-order](fetching-ahead-of-the-order.md) | Voters give notice of their chunks and a mirror asks at once, because pushing cannot know who holds a chunk or leave a slow source. |
 | [without-checkpoints](without-checkpoints.md) | A receipt in a liar's batch holds that whole batch, and a validator that only votes rebuilds one batch on demand, so neither waits for f + 1 downloads. |
 | [slack](slack.md) | Probing a full link cost more than downloading did. Links now keep 15% free, and are probed slowly. |
 | [loops-that-stay](loops-that-stay.md) | The simulator runs the real pacing. Each doubtful loop was switched off, and each had a case that got worse. |
