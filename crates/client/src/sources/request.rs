@@ -76,8 +76,12 @@ impl Request {
     }
 
     pub fn on_answer(&mut self, now: Duration, reach: Slot, claim: Slot) {
-        let answered =
-            self.answered.get_or_insert(Answered { first: now, claim: claim.max(reach), last: now, reach });
+        let answered = self.answered.get_or_insert(Answered {
+            first: now,
+            claim: claim.max(reach),
+            last: now,
+            reach,
+        });
         (answered.last, answered.reach, self.heard) = (now, reach, now);
         self.behind.take_if(|(_, slot)| reach >= *slot);
     }
