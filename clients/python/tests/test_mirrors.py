@@ -36,3 +36,13 @@ def test_a_choice_that_cannot_work_is_refused_at_once(created):
     ]:
         with pytest.raises(ValueError, match=why):
             Client(created.cluster, **choice)
+
+
+def test_a_refusal_of_compact_receipts_does_not_wait_for_the_timeout(created):
+    for node in range(4):
+        created.start(node)
+    client = Client(created.cluster, timeout=100)
+    client.submit(b"pages")
+    with pytest.raises(TimeoutError, match="refusal 400.*ask for page receipts") as refusal:
+        client.submit(b"compact", compact=True)
+    assert "100s" not in str(refusal.value)
