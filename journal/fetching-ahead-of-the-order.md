@@ -39,6 +39,9 @@ The floor that remains is the feed, judging and one sync, the way from the secon
 
 Two changes were not measured by themselves. A source's queue counts four times as much as its distance, so that mirrors leave thin uplinks alone. A mirror's estimate of its downlink begins at 1 Gbps, and not at 200 Mbps.
 
+`drop-32`, cut to 40 s, ran twice with each version on a machine that was 85 to 99% busy. The new one lacked only the 1 Gbps start, and also had changes to agreement. The payee's gap at p99 was 2,544 and 1,856 ms before, and 144 and 488 ms after.
+Saving's p99 late in the drop was 1,391 and 4,159 ms before, and 1,839 and 1,327 ms after. That is too noisy to show whether prefetching slows saving.
+
 **The shorter comparison is not shown to help on real processes.** One overloaded run of `good-day-32` still had 1.34 times the payments, against 1.30 and 1.32. A reader with a backlog still downloads pages twice while it compares.
 
 ## The cost of a byte
@@ -64,4 +67,4 @@ That is about 4.9 to 4.1 ns a byte. We had hoped to halve the whole cost. But co
 - A lying owner can have batches voted on that are never ordered. Mirrors download those, within that lane's quota. If they fill the 256 MB, mirrors fetch after the order as before.
 - A false chunk is found out only when its batch is ordered. That costs a round trip, and its sender then rests for 64 s.
 - **2.4 Gbps is not shown.** `scenarios/mirrors/million-16.toml` has run only at 40% of its load, on a shared machine. With prefetching alone and the cores 93% busy, the mirror was 0.4 s behind.
-  With the cheaper hashing and the larger pool, and the cores 99% busy, it was 10 and 16 s behind in two runs. We blame the machine, but have not shown that.
+  With the cheaper hashing and the larger pool, and the cores 99% busy, it was 10 and 16 s behind in two runs. We blame the machine, but have not shown that. Once the load had ended, it caught up at about 3 Gbps in both.
