@@ -93,6 +93,8 @@ pub enum Input {
     Bandwidth {
         /// What the own uplink carries. It is above zero.
         uplink: f64,
+        /// What the own downlink carries.
+        downlink: f64,
         /// What each validator says that its downlink carries.
         downlinks: Vec<Option<f64>>,
     },

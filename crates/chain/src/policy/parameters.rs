@@ -25,6 +25,8 @@ pub const MOST_TAKEOVER_CARRIERS: usize = 6;
 /// After how long the chain tries its home validator again. That doubles whenever it soon had to leave.
 pub const HOME_AFTER: Duration = Duration::from_secs(20);
 pub const LONGEST_AWAY: Duration = Duration::from_secs(640);
+/// How many times the load home must then offer. An idle validator overrates its link, and going back too soon costs seconds.
+pub const WORTH_GOING_HOME: f64 = 8.0;
 /// How often a chain whose carrier cannot take its load asks another for advice, and how much more that must offer.
 pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
 pub const WORTH_MOVING: f64 = 2.0;

@@ -125,20 +125,25 @@ impl Probes {
         if carrier.waits_since().is_some_and(|since| since + LATE_ORDER <= now) {
             self.settled_at = now;
         }
-        let overload = unsigned.filter(|it| self.is_overloaded(now, carrier, it));
+        let is_too_thin = unsigned.is_some_and(|it| carrier.capacity() < it.load(now));
+        let overload = unsigned.filter(|it| is_too_thin || self.is_overloaded(now, carrier, it));
         let (mean_bytes, is_link_full) =
-            (unsigned.map(|it| it.mean_bytes), carrier.is_link_full(now));
+            (unsigned.map(|it| it.mean_bytes), carrier.is_link_full(now) && !is_too_thin);
         if overload.is_none() || is_link_full {
             self.tries = 0;
         }
         let (advised, sent) = (carrier.advised_rate(mean_bytes)?, carrier.sent_rate(now));
         let good_enough = (WORTH_MOVING * sent).min(advised / WORTH_MOVING);
         if carrier.validator != network.home() && self.tried_home_at + self.home_after <= now {
-            self.wanted = Wanted { bytes_per_s: good_enough, mean_bytes, is_other_way: false };
+            let bytes_per_s = (WORTH_GOING_HOME * sent).min(advised / WORTH_MOVING);
+            self.wanted = Wanted { bytes_per_s, mean_bytes, is_other_way: false };
             self.tried_home_at = now;
             return Some(network.home());
         }
-        let unsigned = overload.filter(|_| self.probed_at + OVERLOAD_PROBE_EVERY <= now)?;
+        // Neighbours' links often fail together, so the first few are tried without a pause.
+        let is_due =
+            (1..CANDIDATES).contains(&self.tries) || self.probed_at + OVERLOAD_PROBE_EVERY <= now;
+        let unsigned = overload.filter(|_| is_due)?;
         let waited = now - unsigned.since.max(self.settled_at);
         // A carrier can feign a full link, or advise more than it takes.
         let distrusts =

@@ -43,6 +43,8 @@ pub struct Stream {
     pub validator: ValidatorId,
     pub opened_at: Duration,
     pub advice: Option<Advice>,
+    /// The rate that the advice before that named.
+    earlier_bytes_per_s: u64,
     /// What connecting and the first advice took.
     pub latency: Duration,
     heard_at: Duration,
@@ -62,6 +64,7 @@ impl Stream {
             validator,
             opened_at: now,
             advice: None,
+            earlier_bytes_per_s: u64::MAX,
             latency: Duration::ZERO,
             heard_at: now,
             window: UploadWindow::default(),
@@ -96,6 +99,7 @@ impl Stream {
         self.heard_at = now;
         match event {
             CarryEvent::Advice(advice) => {
+                self.earlier_bytes_per_s = self.advice.map_or(u64::MAX, |it| it.bytes_per_s);
                 if self.advice.replace(*advice).is_none() {
                     self.latency = now - self.opened_at;
                     self.window.note_round_trip(self.latency);
@@ -233,6 +237,11 @@ impl Stream {
         let by_count = mean_bytes.map_or(f64::INFINITY, |each| each as f64 * f64::from(count));
         let size = by_count.min(bytes.min(largest_bytes).into());
         Some((size / self.interval().max(SHORTEST_INTERVAL).as_secs_f64()).min(bytes_per_s as f64))
+    }
+
+    /// What the carrier's link and quota allow, by the better of its last two words. A stall does not lower it.
+    pub fn capacity(&self) -> f64 {
+        self.advice.map_or(0, |it| it.bytes_per_s).max(self.earlier_bytes_per_s) as f64
     }
 
     /// The bytes a second that it has been sent, on average.

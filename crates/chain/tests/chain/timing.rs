@@ -259,6 +259,17 @@ fn a_chain_stays_with_a_lane_whose_advice_has_fallen_in_a_stall() {
 }
 
 #[test]
+fn a_chain_leaves_a_collapsed_link_also_while_the_order_is_late_and_passes_over_thin_neighbours() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    world.save = seconds(10);
+    stream(&mut world, &mut copy, seconds(3));
+    world.advice[..3].iter_mut().for_each(|it| it.bytes_per_s = 1);
+    stream(&mut world, &mut copy, seconds(2));
+    assert_eq!((copy.payer.moves(), copy.payer.carrier()), (1, Some(ValidatorId(3))));
+}
+
+#[test]
 fn a_chain_leaves_a_carrier_that_advises_more_than_it_takes() {
     let mut world = World::new();
     world.boasting.insert(ValidatorId(0));

@@ -172,8 +172,8 @@ impl Driver {
         {
             return self.next_summary;
         }
-        let Bandwidth { uplink, downlinks, .. } = self.mesh.bandwidth();
-        self.handle(Input::Bandwidth { uplink, downlinks });
+        let Bandwidth { uplink, downlink, downlinks, .. } = self.mesh.bandwidth();
+        self.handle(Input::Bandwidth { uplink, downlink, downlinks });
         let summary = self.orderer.summary();
         if summary.state == VotingState::Voting && self.state != VotingState::Voting {
             tracing::info!(block = summary.block.0, "voting");

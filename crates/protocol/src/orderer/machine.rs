@@ -386,8 +386,8 @@ impl Ordering for Orderer {
             Input::Witness(testimony) => {
                 self.recovery.on_witness(cx, self.ledger.head().block.number, testimony)
             }
-            Input::Bandwidth { uplink, downlinks } => {
-                self.policy.on_bandwidth(&cx.env, uplink, &downlinks)
+            Input::Bandwidth { uplink, downlink, downlinks } => {
+                self.policy.on_bandwidth(&cx.env, [uplink, downlink], &downlinks)
             }
             Input::Submit { ticket, client, session, transactions } => self.admit(ticket, |it| {
                 it.policy.on_submitted(&transactions);

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::Batch;
+use tidelog_core::{Batch, Thresholds};
 
 use super::links::Links;
 use super::parameters::ordering::batch_limit::*;
@@ -53,13 +53,6 @@ impl BatchLimit {
         (bytes.min(allowed(quota.bytes_per_s) as usize), allowed(quota.transactions_per_s))
     }
 
-    /// What the lane can carry, as far as its uplink and its quota go.
-    pub fn bytes_per_s(&self, env: &Env, uplink: &RateLimiter) -> f64 {
-        let dispersed =
-            uplink.amount_in(Duration::from_secs(1)) * env.thresholds.k / env.thresholds.q;
-        (dispersed as f64).min(QUOTA_SHARE * env.own_quota().bytes_per_s as f64)
-    }
-
     /// How many submitted bytes may wait for a batch: about half a second's worth.
     pub fn queue_bytes(&self, env: &Env, uplink: &RateLimiter) -> usize {
         (2 * uplink_takes(env, uplink).min(self.quota_takes(env))).min(4 * self.voters_take)
@@ -96,6 +89,15 @@ impl BatchLimit {
         let least = SMALL_CHUNK_BYTES * env.thresholds.k;
         self.voters_take = self.voters_take.max(least).min(LARGEST_BATCH_BYTES);
     }
+}
+
+/// The bytes a second that the quota and a `link` of that rate let the lane carry, with a batch in each `interval`.
+pub(super) fn lane_rate(env: &Env, link: f64, interval: Duration) -> f64 {
+    let Thresholds { k, q, .. } = env.thresholds;
+    // Batches of a lane that is short of room are at least this far apart.
+    let offers_per_s = q as f64 / interval.max(BATCH_TIME).as_secs_f64();
+    let for_chunks = (link - offers_per_s * OFFER_FRAME_BYTES).max(LEAST_CHUNK_SHARE * link);
+    (for_chunks * k as f64 / q as f64).min(QUOTA_SHARE * env.own_quota().bytes_per_s as f64)
 }
 
 /// For how long one batch may use up the lane's quota.

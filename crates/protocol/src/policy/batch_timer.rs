@@ -92,7 +92,7 @@ impl BatchTimer {
     /// than the validator would.
     pub fn advised(&self, env: &Env, links: &Links, one_in: u32) -> Duration {
         let alone = self.slowed(env, links, self.usual()).max(spread(links));
-        alone.max(self.shared_interval(env, links) * one_in)
+        alone.max(self.shared_interval(env, links).mul_f64(ADVICE_SLACK) * one_in)
     }
 
     /// How long a submission may wait before it is better off at another validator (rule D5).

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidelog_core::{BatchId, BlockNumber, FullBlock, Header, Tip, ValidatorId, ValidatorSet, View};
 
 use super::ack_schedule::AckSchedule;
-use super::batch_limit::BatchLimit;
+use super::batch_limit::{BatchLimit, lane_rate};
 use super::batch_timer::BatchTimer;
 use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
@@ -32,6 +32,8 @@ pub(crate) struct Policy {
     batch_limit: BatchLimit,
     turns: Turns,
     offers: Offers,
+    /// The own downlink, in bytes a second.
+    downlink: f64,
     view_timer: ViewTimer,
     unordered: Unordered,
     complaints: Complaints,
@@ -62,6 +64,7 @@ impl Policy {
             batch_limit: BatchLimit::default(),
             turns: Turns::default(),
             offers: Offers::new(env),
+            downlink: f64::INFINITY,
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env),
             complaints: Complaints::new(env),
@@ -98,8 +101,14 @@ impl Policy {
 
 /// Measuring the links.
 impl Policy {
-    /// The mesh's estimates of the own `uplink` and the peers' `downlinks`, in bytes a second.
-    pub fn on_bandwidth(&mut self, env: &Env, uplink: f64, downlinks: &[Option<f64>]) {
+    /// The mesh's estimates of the own link and the peers' `downlinks`, in bytes a second.
+    pub fn on_bandwidth(
+        &mut self,
+        env: &Env,
+        [uplink, downlink]: [f64; 2],
+        downlinks: &[Option<f64>],
+    ) {
+        self.downlink = downlink;
         self.links.on_uplink_rate(env, uplink);
         self.offers.uplink.set_rate(uplink);
         self.offers.peers.on_downlinks(downlinks);
@@ -190,12 +199,14 @@ impl Policy {
         self.batch_limit.advised(env, &self.offers.uplink)
     }
 
-    /// The bytes a second that are the share of `stream` in what the lane can carry.
+    /// The bytes a second that are the share of `stream` in what the lane can carry. A stall does not lower them.
     pub fn advised_rate(&self, env: &Env, stream: StreamId) -> u64 {
-        let lane = self.batch_limit.bytes_per_s(env, &self.offers.uplink);
-        let by_turns =
-            self.advised_size(env).0 as f64 / self.advised_interval(env, stream).as_secs_f64();
-        by_turns.min(lane / f64::from(self.turns.one_in(Some(stream)))) as u64
+        let uplink = self.offers.uplink.amount_in(Duration::from_secs(1)) as f64;
+        // Nothing tests the uplink of an idle lane, while others' chunks do test its downlink.
+        let link = if self.turns.busy() == 0 { uplink.min(self.downlink) } else { uplink };
+        let one_in = self.turns.one_in(Some(stream));
+        (lane_rate(env, link, self.advised_interval(env, stream) / one_in) / f64::from(one_in))
+            as u64
     }
 
     /// The time from one turn of `stream` to its next.

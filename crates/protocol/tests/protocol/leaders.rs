@@ -134,7 +134,7 @@ fn the_view_change_of_its_leader_ends_a_view_and_that_of_another_does_not() {
 fn a_leader_that_says_its_link_is_thin_is_complained_of_by_those_with_better_ones() {
     for (uplink, expected) in [(1e8, Some([8, 0, 0])), (1e4, None)] {
         let mut solo = follower();
-        solo.input(Input::Bandwidth { uplink, downlinks: Vec::new() });
+        solo.input(Input::Bandwidth { uplink, downlink: uplink, downlinks: Vec::new() });
         assert_eq!(complaint(&report_thin(&mut solo, 1)), expected);
     }
 }
@@ -143,7 +143,7 @@ fn a_leader_that_says_its_link_is_thin_is_complained_of_by_those_with_better_one
 fn a_validator_whose_uplink_collapses_says_so_before_its_next_ping_is_due() {
     let mut solo = follower();
     while !any!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(..)) {}
-    solo.input(Input::Bandwidth { uplink: 2e4, downlinks: Vec::new() });
+    solo.input(Input::Bandwidth { uplink: 2e4, downlink: 2e4, downlinks: Vec::new() });
     let report = find!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(_, it) => it.clone());
     assert_eq!(report.unwrap().get(ValidatorId(0)), Some(8 * MOMENT));
 }

@@ -141,7 +141,7 @@ impl World {
         for host in 0..self.hosts.len() {
             self.tell_orderer(
                 host,
-                Input::Bandwidth { uplink: 25e6, downlinks: downlinks.clone() },
+                Input::Bandwidth { uplink: 25e6, downlink: 25e6, downlinks: downlinks.clone() },
             );
         }
     }

@@ -60,6 +60,8 @@ pub mod batch_timer {
     pub const LONGEST_INTERVAL: Duration = ms(4000);
     /// Signed batches are paced as if the interval were at least this, which may be set to zero.
     pub const SHORTEST_PACE: Duration = ms(1);
+    /// Senders are advised intervals this much longer than the lane needs, or a queue of their batches would never drain.
+    pub const ADVICE_SLACK: f64 = 1.15;
     /// The owner uses this fraction of its quota, with this burst, so that voters never delay it.
     pub const QUOTA_SHARE: f64 = 0.9;
     pub const QUOTA_BURST: Duration = ms(500);
@@ -81,6 +83,10 @@ pub mod batch_limit {
     pub const LATE: Duration = ms(300);
     /// A batch takes the uplink at most this long, and the pending queue at most twice as long.
     pub const BATCH_TIME: Duration = ms(220);
+    /// About what an offer costs the link besides its chunk: header, signatures, paths and packets.
+    pub const OFFER_FRAME_BYTES: f64 = 1000.0;
+    /// However thin the link, batches grow until their chunks are this share of what is sent.
+    pub const LEAST_CHUNK_SHARE: f64 = 0.25;
 }
 
 pub mod offers {
