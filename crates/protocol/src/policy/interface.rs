@@ -312,6 +312,9 @@ impl Policy {
         certified: &[Tip],
     ) -> Complaint {
         self.leaders = Some(leaders);
+        if let Some(newest) = views.last().filter(|_| self.tuning.leader_last != Some(false)) {
+            self.offers.leader = Some(newest.leaders[0]);
+        }
         for it in views.iter().filter(|it| it.view > View(0)) {
             // A leader that withdraws in time is not at fault.
             if self.complaints.covers(env, 0, it.instance) {

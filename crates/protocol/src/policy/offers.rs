@@ -4,6 +4,7 @@
 //! the others. What is unsent when the certificate is made stays unsent. While the votes do not
 //! come, it is offered to more peers, and in the end to everybody, again and again.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ pub(super) struct Offers {
     pub peers: PeerSelection,
     /// Offers leave at the rate of the uplink, or the own votes would queue behind them (rule D1).
     pub uplink: RateLimiter,
+    /// Who is to lead the newest instance, if its chunk should go last.
+    pub leader: Option<ValidatorId>,
     /// How often each peer's new connections may bring it its offers again.
     reconnects: Vec<RateLimiter>,
 }
@@ -71,6 +74,7 @@ impl Offers {
             batches: VecDeque::new(),
             peers: PeerSelection::new(env),
             uplink: RateLimiter::new(FIRST_RATE, BURST),
+            leader: None,
             reconnects: vec![RateLimiter::new(RECONNECTS_PER_S, RECONNECT_BURST); env.thresholds.n],
         }
     }
@@ -95,6 +99,12 @@ impl Offers {
         if all_chunks > self.uplink.amount_in(BATCH_TIME) {
             plan.optional.append(&mut plan.reserve);
             plan.reserve = std::mem::take(&mut plan.optional);
+        } else if let Some(leader) = self.leader {
+            // The leader may propose the batch once it has its chunk (rule V5). Its voters are not the owner's
+            // nearest, and the whole block waits until they have theirs.
+            plan.needed.append(&mut plan.optional);
+            let place = |id: &ValidatorId| (*id == leader, Reverse(links.round_trip(*id)));
+            plan.needed.make_contiguous().sort_by_key(place);
         }
         self.batches.push_back(Schedule {
             id: header.id(),

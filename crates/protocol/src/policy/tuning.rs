@@ -11,6 +11,9 @@ pub struct Tuning {
     /// The usual time between two batches of this validator's lane. Heavy ones go in a third of it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batch_interval_ms: Option<u32>,
+    /// Whether it sends all chunks farthest first, and the leader's last. It does unless this is `false`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leader_last: Option<bool>,
     /// The least time between two agreement instances that it starts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block_interval_ms: Option<u32>,
