@@ -63,6 +63,9 @@ pub struct Options {
     /// Overrides how many views have one known proposer; 0 leaves the asynchronous ones alone.
     #[arg(long, value_name = "N", help_heading = "Experiments")]
     leader_views: Option<u8>,
+    /// A line for every validator's `[ordering]` table, such as `leader_last=false`. It may be repeated.
+    #[arg(long, value_name = "KEY=VALUE", help_heading = "Experiments")]
+    ordering: Vec<String>,
     /// All machines of the run, in the same order on each: HOST or HOST:PORT, separated by commas.
     #[arg(long, value_delimiter = ',', requires = "index", help_heading = "Many machines")]
     hosts: Vec<String>,
@@ -144,8 +147,11 @@ impl Run<'_> {
         let payers = gateways::payers(scenario)?;
         let rules = Rules { protocol: Protocol::SIGNED, payers: payers.list(), ..self.rules() };
         let authority = authority.as_ref();
+        let tuning = toml::from_str(&options.ordering.join("\n")).context("in --ordering")?;
+        let remarks = options.ordering.iter().map(|line| format!("run with --ordering {line}"));
+        self.outside.lock().remarks.extend(remarks);
         let (cluster, validators) =
-            validators::found(rules, &local, &links, authority, scratch.path(), &logs)?;
+            validators::found(rules, tuning, &local, &links, authority, scratch.path(), &logs)?;
         let accesses = Accesses::new(&cluster, &links, authority)?;
         let gateways = gateways::install(scenario, &payers, &accesses, scratch.path(), &logs)?;
         let stage = Stage { scenario: scenario.clone(), start: Instant::now(), accesses, local };

@@ -46,7 +46,7 @@ impl World {
             interval: TICK,
             bytes: 100_000,
             count: 3,
-            bytes_per_s: 2_000_000,
+            bytes_per_s: u64::MAX,
             largest_bytes: 8_000_000,
             block: Default::default(),
         };
@@ -135,10 +135,9 @@ impl World {
             }
             let advice = self.advice[validator.index()];
             let arrives_at = now + self.latency[validator.index()];
-            let bytes_per_s = (f64::from(advice.bytes) / advice.interval.as_secs_f64()) as u64;
             let told = match self.boasting.contains(&validator) {
-                true => Advice { bytes_per_s: u64::MAX, interval: Duration::ZERO, ..advice },
-                false => Advice { bytes_per_s, ..advice },
+                true => Advice { interval: Duration::ZERO, ..advice },
+                false => advice,
             };
             stream.news.push((arrives_at, CarryEvent::Advice(told)));
             for batch in stream.batches.drain(..) {

@@ -6,6 +6,7 @@ use rand::RngExt;
 use tidelog_core::{Addresses, Cluster, NodeId, Rules, ValidatorId};
 use tidelog_node::config::NodeFile;
 use tidelog_node::found::Dealt;
+use tidelog_protocol::Tuning;
 
 use super::Authority;
 use crate::links::{Dialer, Links, Route};
@@ -30,6 +31,7 @@ pub struct Validator {
 /// ports are open.
 pub fn found(
     rules: Rules,
+    tuning: Tuning,
     local: &[Node],
     links: &Links,
     authority: Option<&Authority>,
@@ -58,7 +60,11 @@ pub fn found(
         let is_mirror = scenario.is_mirror(node);
         let config = match is_mirror {
             true => dealt.create_mirror(NodeId(node), &own, &file)?,
-            false => dealt.create_node(ValidatorId(node), &own, &file)?,
+            false => dealt.create_node(
+                ValidatorId(node),
+                &own,
+                &NodeFile { ordering: tuning, ..file },
+            )?,
         };
         Ok(Validator {
             is_mirror,
