@@ -13,6 +13,7 @@ use super::batch_timer::BatchTimer;
 use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
 use super::early_tips::EarlyTips;
+use super::idle_link::IdleLink;
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
@@ -32,8 +33,7 @@ pub(crate) struct Policy {
     batch_limit: BatchLimit,
     turns: Turns,
     offers: Offers,
-    /// The own downlink, in bytes a second.
-    downlink: f64,
+    idle_link: IdleLink,
     view_timer: ViewTimer,
     unordered: Unordered,
     complaints: Complaints,
@@ -64,7 +64,7 @@ impl Policy {
             batch_limit: BatchLimit::default(),
             turns: Turns::default(),
             offers: Offers::new(env),
-            downlink: f64::INFINITY,
+            idle_link: IdleLink::default(),
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env),
             complaints: Complaints::new(env),
@@ -83,7 +83,7 @@ impl Policy {
         let old = std::mem::replace(self, Self::new(env, self.tuning));
         (self.links, self.turns) = (old.links, old.turns);
         (self.batch_timer, self.batch_limit) = (old.batch_timer, old.batch_limit);
-        self.offers.uplink = old.offers.uplink;
+        (self.offers.uplink, self.idle_link) = (old.offers.uplink, old.idle_link);
     }
 
     /// There is a new head.
@@ -108,7 +108,7 @@ impl Policy {
         [uplink, downlink]: [f64; 2],
         downlinks: &[Option<f64>],
     ) {
-        self.downlink = downlink;
+        self.idle_link.on_estimate(env.now, uplink.min(downlink));
         self.links.on_uplink_rate(env, uplink);
         self.offers.uplink.set_rate(uplink);
         self.offers.peers.on_downlinks(downlinks);
@@ -202,8 +202,7 @@ impl Policy {
     /// The bytes a second that are the share of `stream` in what the lane can carry. A stall does not lower them.
     pub fn advised_rate(&self, env: &Env, stream: StreamId) -> u64 {
         let uplink = self.offers.uplink.amount_in(Duration::from_secs(1)) as f64;
-        // Nothing tests the uplink of an idle lane, while others' chunks do test its downlink.
-        let link = if self.turns.busy() == 0 { uplink.min(self.downlink) } else { uplink };
+        let link = if self.turns.busy() == 0 { uplink.min(self.idle_link.rate) } else { uplink };
         let one_in = self.turns.one_in(Some(stream));
         (lane_rate(env, link, self.advised_interval(env, stream) / one_in) / f64::from(one_in))
             as u64

@@ -31,6 +31,7 @@ mod batch_timer;
 mod catch_up;
 mod complaints;
 mod early_tips;
+mod idle_link;
 mod interface;
 mod leader_election;
 mod links;

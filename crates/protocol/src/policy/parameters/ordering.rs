@@ -87,6 +87,8 @@ pub mod batch_limit {
     pub const OFFER_FRAME_BYTES: f64 = 1000.0;
     /// However thin the link, batches grow until their chunks are this share of what is sent.
     pub const LEAST_CHUNK_SHARE: f64 = 0.25;
+    /// By what share a second an idle lane comes to trust a link that was thin.
+    pub const IDLE_LINK_GROWTH: f64 = 0.03;
 }
 
 pub mod offers {
