@@ -109,7 +109,8 @@ impl Policy {
         downlinks: &[Option<f64>],
     ) {
         self.idle_link.on_estimate(env.now, uplink.min(downlink));
-        self.links.on_uplink_rate(env, uplink);
+        // Whoever does not lead yet has not tested its uplink either.
+        self.links.on_uplink_rate(env, self.idle_link.rate);
         self.offers.uplink.set_rate(uplink);
         self.offers.peers.on_downlinks(downlinks);
     }
