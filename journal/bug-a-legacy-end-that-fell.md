@@ -24,6 +24,14 @@ The simulator could not find this, since none of its liars names false bounds. A
 | Keep the end at least as high as the release. | That saves the clean batches. But the signers of one unclean batch could split into some with verdicts and some with chunks, and too few of either. |
 | **Name a third number, which k ends have confirmed and which never falls, and count only that.** | Chosen. It replaces the rule that raised an end. It also covers the release, so a validator never forgives itself shares that it would not retrieve. |
 
+## A guess that was not needed
+
+A story later found a validator that only votes, and had downloaded 63 slots on a new disk. We suspected a change to the order of offers, which had only changed the history.
+The retriever weighed its peers' ends once a second. This validator voted 0.69 s after its start, and so guessed an end of 63, though all six peers had 0. It lowered that at 1.05 s. Nothing was lost but the download.
+
+A peer's first end is now weighed at once. Weighing every claim would cost a pass over all validators for each message, and a first end comes only once from each peer.
+A new disk that votes before n − k + 1 peers have named an end still guesses, as it must.
+
 ## What is left
 
 A validator with a new disk counts among the f. If f others lie at that time, they can give it any end, and then confirm that for all. Nothing is lost by it, but new disks then download the log up to that end, even if they only vote.

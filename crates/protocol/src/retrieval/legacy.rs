@@ -16,6 +16,9 @@ pub struct LegacyBounds {
     verifier: Arc<dyn Verifier>,
     /// What each validator has said last, with the length of its retrieved prefix.
     claims: BTreeMap<ValidatorId, (Legacy, Slot)>,
+    /// Who has ever named an end.
+    has_named_end: ValidatorSet,
+    is_due: bool,
     /// Who has been sent this validator's acks of a release, on its present connection.
     told: ValidatorSet,
     /// Who has sent its own. Checking them is dear, so a connection buys one check.
@@ -25,8 +28,8 @@ pub struct LegacyBounds {
 
 impl LegacyBounds {
     pub fn new(me: ValidatorId, verifier: Arc<dyn Verifier>) -> Self {
-        let (claims, told, has_told, unchecked) = Default::default();
-        Self { me, verifier, claims, told, has_told, unchecked }
+        let (claims, has_named_end, is_due, told, has_told, unchecked) = Default::default();
+        Self { me, verifier, claims, has_named_end, is_due, told, has_told, unchecked }
     }
 
     pub fn handle_connected(&mut self, peer: ValidatorId) {
@@ -36,6 +39,13 @@ impl LegacyBounds {
 
     pub fn handle_claim(&mut self, from: ValidatorId, legacy: Legacy, retrieved: Slot) {
         self.claims.insert(from, (legacy, retrieved));
+        self.is_due |= legacy.end.is_some() && self.has_named_end.insert(from);
+    }
+
+    /// Whether a peer has named its first end since the last poll. That cannot wait for the next inspection,
+    /// since a new disk that votes without an end takes all that it has lost for legacy slots.
+    pub fn is_due(&self) -> bool {
+        self.is_due
     }
 
     pub fn handle_release(&mut self, from: ValidatorId, release: Certified) {
@@ -48,6 +58,7 @@ impl LegacyBounds {
     pub fn poll(&mut self, retrieved: Slot, storage: &dyn Storage, step: &mut Step) {
         let known = storage.legacy();
         self.handle_claim(self.me, known, retrieved);
+        self.is_due = false;
         let shown = self.shown(known, storage);
         if shown != known {
             step.events.push(Event::Legacy(shown));

@@ -24,6 +24,7 @@ impl Retriever {
             }
         }
         self.poll_recalls(now, storage);
+        self.poll_first_legacy_ends(storage);
         self.poll_shares(now, storage);
         self.poll_backfill(storage, timer);
         self.poll_downloads(storage, timer);
@@ -156,6 +157,14 @@ impl Retriever {
         let unwanted = restoring.want(storage.wanted_shares());
         self.policy.want_shares(restoring.wanted());
         unwanted.into_iter().for_each(|slot| self.cancel_share(now, slot));
+    }
+
+    fn poll_first_legacy_ends(&mut self, storage: &dyn Storage) {
+        if let Some(Duties { legacy, .. }) = &mut self.duties
+            && legacy.is_due()
+        {
+            legacy.poll(self.buffer.retrieved(), storage, &mut self.step);
+        }
     }
 
     /// Between inspections it only moves forward, so a repair that fails or is undone cannot spin.

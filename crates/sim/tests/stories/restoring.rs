@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tidelog_core::{Slot, ValidatorId};
+use tidelog_protocol::retrieval::Storage;
 use tidelog_protocol::wire::retrieval::Message;
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape};
@@ -88,6 +89,22 @@ fn if_every_helper_lies_it_rebuilds() {
     let mut cluster = with_helpers(4, 4);
     (12..16).for_each(|liar| _ = cluster.lie(liar, [Lie::BadChunks]));
     assert!(fetched_and_kept(&mut cluster).1 < 0.19);
+}
+
+/// Rule H11. If it voted first, it would take all that it has lost for legacy slots, and download them.
+#[test]
+fn a_new_disk_takes_its_legacy_end_from_its_peers_however_soon_it_votes() {
+    let vote_only = (0..7).map(ValidatorId).collect();
+    let mut cluster = Cluster::of(Shape { vote_only, ..Shape::of(7) });
+    fill(cluster.set_regions([[1]]), 8, 5000);
+    cluster.wipe(6).start(6);
+    // Blocks follow each other so fast that it votes before its retriever's next inspection.
+    for _ in 0..BATCHES {
+        fill(&mut cluster, 1, 5000);
+        assert_eq!(cluster.stores(6).download_end(), Slot(0));
+    }
+    cluster.run_until("it to be restored", |cluster| cluster.is_restored(6));
+    assert_eq!(cluster.retrieved(6), Slot(0));
 }
 
 /// Some of the liar's batches are unclean, and some are clean under false fingerprints.
