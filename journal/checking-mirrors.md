@@ -36,6 +36,7 @@ release builds with rules taken out. Those were three builds, with the first fiv
 | a late mirror refuses earlier slots | N45 | `new-mirrors` |
 | a voter gives receipts | N42 15 times | `dead-mirrors` |
 
+`miscoded-for-mirrors` breaks N42 at 24 of 40 positions on 4060da6b, which had no receipts of whole batches. `applications` breaks N47 if its list grants every right to all.
 N40 has failed only on forgeries, and `stale-answers` has not been seen to break N25.
 
 ## What failed

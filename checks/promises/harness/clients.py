@@ -291,8 +291,8 @@ def verify(world, receipt: dict) -> dict | None:
     return json.loads(done.stdout) if done.returncode == 0 else None
 
 
-def try_receipt(world, node, slot, index) -> bool:
-    """The judge knows whether that position must have a receipt, or must have none."""
+def try_receipt(world, node, slot, index) -> dict | None:
+    """Returns it if it verifies. The judge knows whether that position must have one, or none."""
     receipt = get(PORT + node, f"/v1/receipts/{slot}/{index}", headers=world.auth)
     said = receipt and verify(world, receipt)
     where = {"slot": slot, "index": index}
@@ -302,4 +302,4 @@ def try_receipt(world, node, slot, index) -> bool:
         world.note("receipt", receipt=receipt, account=account, **where)
         moved = verify(world, receipt | {"index": index + 1})
         world.expect("N18", "`verify` passes a receipt with another index", bool(moved), False)
-    return bool(said)
+    return receipt if said else None

@@ -12,6 +12,7 @@ from functools import partial
 from promises import APART
 from promises.judge import forgeries
 from promises.scenarios import (
+    applications,
     archives,
     copies,
     damage,
@@ -62,7 +63,7 @@ _OTHERS = _named(
         lying_mirrors.hiding_mirrors,
         liars.renamed_payers,
     ),
-    liars.stale_answers,
+    *(lying_mirrors.miscoded_for_mirrors, liars.stale_answers, applications.applications),
     *(keys.keys, keys.python_restarts, strangers.strangers, strangers.rude, strangers.doors),
 )
 BY_NAME = _ORDEALS | _HEAVY | _OTHERS

@@ -100,3 +100,27 @@ def hiding_mirrors(world):
         found = world.metric(f"payee-{len(MIRRORS)}", "faulty_mirrors")
         world.expect("N43", "a gateway among liars has found some out", bool(found), True)
     clients.finish(world)
+
+
+def miscoded_for_mirrors(world):
+    """Mirrors must agree on a liar's miscoded batches, and voters give their receipts with no mirror."""
+    mirroring.found(world)
+    for node in HONEST:
+        world.go(clients.submitter, node, "h")
+    world.go(clients.reader, MIRRORS)
+    world.make_liar(LIAR)
+    world.note("miscoding")
+    for lie in "Miscode", "BadEncoding":
+        world.tell_lies(LIAR, {lie: {"batches_per_s": 500, "batch_bytes": 16_000}})
+        time.sleep(5)
+    world.restart(LIAR)
+    log = clients.finish(world)
+
+    world.kill(*MIRRORS, LIAR)
+    rows = list({it.slot: it for it in log.rows if log.headers[it.slot]["lane"] == LIAR}.values())
+    kinds = set()
+    for it in world.random.sample(rows, min(40, len(rows))):
+        receipt = clients.try_receipt(world, world.random.choice(HONEST), it.slot, it.index)
+        if world.expect("N42", f"a receipt in the liar's slot {it.slot}", bool(receipt), True):
+            kinds |= receipt["proof"].keys()
+    assert world.calm or "whole" in kinds, kinds

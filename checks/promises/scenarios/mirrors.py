@@ -150,7 +150,7 @@ def dead_mirrors(world):
     world.kill(dead := world.random.choice(NODES))
     for node in set(NODES) - {dead}:
         for it in saved:
-            is_given = clients.try_receipt(world, node, it["slot"], it["index"])
+            is_given = bool(clients.try_receipt(world, node, it["slot"], it["index"]))
             world.expect("N42", f"{node} gives a receipt in slot {it['slot']}", is_given, True)
     world.gateway("new", account=0)
     for name in "first", "at-the-standby", "at-an-empty-folder":
