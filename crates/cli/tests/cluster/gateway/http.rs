@@ -7,6 +7,17 @@ use tidelog_core::{CarryEvent, SignedBatch, ValidatorId};
 use super::harness::*;
 use crate::harness::Cluster;
 
+/// The first answer to `request` that is not a 504, which only says that its key is still pending.
+async fn outwait(request: reqwest::RequestBuilder) -> (u16, serde_json::Value) {
+    let start = std::time::Instant::now();
+    loop {
+        match send(request.try_clone().unwrap()).await {
+            (504, why) => assert!(start.elapsed() < crate::harness::TIMEOUT, "gave up: {why}"),
+            answer => return answer,
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_has_one_answer_also_after_a_restart_and_other_bytes_are_refused() {
     let cluster = Cluster::running(4);
@@ -42,7 +53,7 @@ async fn a_retry_may_name_fewer_topics_while_its_key_is_pending_and_once_it_is_s
     let (mut cluster, _gateway, app) = start_alone(&[]).await;
     tokio::spawn(send(app.post("k", "?topic=alice&topic=bob", "10")));
     app.state("k").await;
-    let other = tokio::spawn(insist(app.post("k", "?topic=carol", "10")));
+    let other = tokio::spawn(outwait(app.post("k", "?topic=carol", "10")));
     app.until_counted("conflict", 1).await;
     let (early, ()) = tokio::join!(app.pay("k", "?topic=bob", "10"), async { cluster.start_all() });
     assert_eq!(other.await.unwrap().0, 422);
@@ -152,7 +163,7 @@ async fn with_no_validator_payments_stay_pending_up_to_a_limit_and_are_saved_lat
     assert_eq!(send(app.get("/readyz")).await.0, 503);
     assert_eq!(send(app.get("/v1/log?current=true")).await.0, 503);
     assert_eq!(app.state("2").await, json!({"state": "pending"}));
-    let other = tokio::spawn(insist(app.post("2", "", "x")));
+    let other = tokio::spawn(outwait(app.post("2", "", "x")));
     app.until_counted("conflict", 1).await;
     cluster.start_all();
     assert_eq!(other.await.unwrap().0, 422);
