@@ -78,3 +78,9 @@ called keys saved that it had never paid**: its account's number was the other p
 
 The witness's thread renames an empty folder once a second, with no sync. A name is made only from a stamp that is durable, so it can never be ahead of a true journal, whatever happens to times, owners or the power.
 A tool that also deletes newer names escapes it, as a snapshot of the device does.
+
+## A trail that could not be read
+
+The promise check took a starting validator's descriptors away, and it exited: the trail was the one read of a start that was not tried again. That broke G10 in `ordeal-4a` and `ordeal-7a` with seed 850741570.
+Looking for a test, we found the opposite fault too. A failed `stat` counted as "no trail", so a read error could have let an old disk vote. Now only a missing folder means that, and the orderer waits
+for an unreadable trail as it does for a witness (`a_start_waits_for_a_trail_that_cannot_be_read_just_now`).

@@ -2,6 +2,7 @@
 //!
 //! A backup that is copied over the folder replaces what files hold, and leaves newer names where they are.
 
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -43,9 +44,10 @@ impl Trail {
     }
 
     fn stamps(&self) -> io::Result<Vec<WitnessStamp>> {
-        if !self.folder.is_dir() {
-            return Ok(Vec::new());
-        }
+        let entries = match fs::read_dir(&self.folder) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(Vec::new()),
+            entries => entries?,
+        };
         let parse = |entry: fs::DirEntry| {
             let name = entry.file_name().into_string().ok()?;
             let mut numbers = name.strip_suffix(&self.suffix)?.split('-');
@@ -54,6 +56,6 @@ impl Trail {
             Some(WitnessStamp { incarnation, counter, block })
                 .filter(|it| self.path(*it) == entry.path())
         };
-        fs::read_dir(&self.folder)?.filter_map(|entry| entry.map(parse).transpose()).collect()
+        entries.filter_map(|entry| entry.map(parse).transpose()).collect()
     }
 }

@@ -37,7 +37,7 @@ pub(crate) struct Witnessing {
 
 impl Witnessing {
     /// The witness is the folder that `config` names, or else the archive's `bucket`. With neither, the
-    /// orderer goes ahead at once, and the stamps are kept in a [`Trail`].
+    /// stamps are kept in a [`Trail`], and the orderer waits only while that cannot be read.
     pub fn start(
         config: &Config,
         bucket: Option<Arc<dyn Archive>>,
@@ -56,13 +56,17 @@ impl Witnessing {
         let trail = Trail::new(config.data(), owner.cluster);
         let (testify, testimony) = watch::channel(match witness {
             Some(_) => (!config.file.witness.wait).then_some(Testimony::Waived),
-            None => Some(Testimony::Trail(trail.newest()?)),
+            None => trail.newest().ok().map(Testimony::Trail),
         });
         let (stamps, newest) = watch::channel(None);
         let (stop, stopped) = mpsc::channel();
         let keeper = Keeper { board, stopped };
         let thread = thread::Builder::new().name("witness".into()).spawn(move || {
             let Some(witness) = witness else {
+                if testify.borrow().is_none() {
+                    let Some(stamp) = keeper.repeat("read", || trail.newest()) else { return };
+                    testify.send_replace(Some(Testimony::Trail(stamp)));
+                }
                 // The store raises its own alarms about a disk that fails.
                 return keeper.keep(newest, |stamp| trail.write(stamp).ok());
             };

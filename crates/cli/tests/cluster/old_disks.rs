@@ -156,6 +156,20 @@ fn backups_that_are_copied_over_the_files_are_exposed_with_no_witness_and_no_pee
 }
 
 #[test]
+fn a_start_waits_for_a_trail_that_cannot_be_read_just_now() {
+    let mut cluster = running(false);
+    cluster.kill(3);
+    let trail = cluster.data(3).join("trail");
+    std::fs::remove_dir_all(&trail).ok();
+    std::os::unix::fs::symlink("trail", &trail).unwrap();
+    cluster.start(3);
+    until("it says why it waits", || cluster.logged(3).contains("symbolic links"));
+    assert_ne!(cluster.get(3, "/readyz").0, 200);
+    std::fs::remove_file(trail).unwrap();
+    cluster.until_voting(3);
+}
+
+#[test]
 fn kills_and_changed_times_and_modes_of_all_files_begin_no_recovery() {
     let mut cluster = running(false);
     let log = ALL.map(|node| cluster.submit(node, &format!("before {node}")));
