@@ -68,3 +68,5 @@ Its price is that a gateway stays away from home for a minute or two after the l
 - The old carrier disperses its last batches for about 3 s, over the same link on which its gateway sends them again.
 - A leader's estimate needs 0.8 s to show that its link has collapsed.
 - The payee's 12 s in the last run is not traced.
+- **`thin-link-16` now misses a bound that it used to keep.** The firm that must move is in time in all three runs. But from 10 s after the links return, the p99 was 0.8, 2.9 and 4.1 s, against a bound of 2.
+  We suspect the slower way home: the firm whose load overfilled its link may now work off its backlog as a guest. That is not traced.
