@@ -24,6 +24,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .type_attribute(".tidelog.v1.Overview", "#[derive(serde::Serialize)]")
         .type_attribute(".tidelog.v1.Member", "#[derive(serde::Serialize)]")
         .field_attribute(".tidelog.v1.Status.state", "#[serde(serialize_with = \"crate::named\")]")
+        .field_attribute(
+            ".tidelog.v1.Status.membership",
+            "#[serde(serialize_with = \"crate::handovers::named\")]",
+        )
         .compile_fds(compiler.file_descriptor_set())?;
     Ok(())
 }

@@ -5,6 +5,7 @@ mod attested;
 mod carrying;
 mod convert;
 mod footprint;
+mod handovers;
 mod health;
 mod receipts;
 mod topics;
@@ -20,6 +21,9 @@ pub use generated::*;
 
 /// The schema in protobuf's own encoding, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+
+/// The HTTP header, and so the gRPC metadata, in which every answer names the node's epoch.
+pub const EPOCH_HEADER: &str = "tidelog-epoch";
 
 /// The largest request, which has room for the largest transaction.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;

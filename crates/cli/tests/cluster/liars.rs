@@ -74,6 +74,20 @@ impl Tidelog for Liar {
         Ok(Response::new(Overview { members: vec![member; 4], ..Overview::default() }))
     }
 
+    async fn get_handovers(
+        &self,
+        _: Request<tidelog_api::HandoversRequest>,
+    ) -> Result<Response<tidelog_api::Handovers>> {
+        Ok(Response::new(tidelog_api::Handovers::default()))
+    }
+
+    async fn propose_charter(
+        &self,
+        _: Request<tidelog_api::ApprovedCharter>,
+    ) -> Result<Response<tidelog_api::Proposed>> {
+        Err(tonic::Status::unimplemented(""))
+    }
+
     async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<Status>> {
         Ok(Response::new(well()))
     }

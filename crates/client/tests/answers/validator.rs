@@ -146,6 +146,20 @@ impl Tidelog for Script {
         Err(unscripted())
     }
 
+    async fn get_handovers(
+        &self,
+        _: Request<tidelog_api::HandoversRequest>,
+    ) -> Result<Response<tidelog_api::Handovers>> {
+        Ok(Response::new(tidelog_api::Handovers::default()))
+    }
+
+    async fn propose_charter(
+        &self,
+        _: Request<tidelog_api::ApprovedCharter>,
+    ) -> Result<Response<tidelog_api::Proposed>> {
+        Err(unscripted())
+    }
+
     async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<Status>> {
         Ok(Response::new(Status { retrieved: LONG, ..Status::default() }))
     }
