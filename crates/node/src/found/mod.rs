@@ -1,10 +1,14 @@
 //! Making a node's folder, from keys that were dealt here or come from `tidelog-ceremony`.
 
+mod armor;
+mod charter_file;
 mod dealt;
 mod folder;
 mod mirrors;
 mod payers;
 
+pub use armor::Armored;
+pub use charter_file::CharterFile;
 pub use dealt::Dealt;
 pub use folder::{NODE_FILE, cannot_write, create_validator, write_file};
 pub use mirrors::create_mirror;
