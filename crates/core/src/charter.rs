@@ -164,6 +164,11 @@ impl Charter {
         &self.terms
     }
 
+    /// Its validators, for checking their signatures, even if this release does not speak its protocol.
+    pub fn signers(&self) -> &Arc<Committee> {
+        &self.signers
+    }
+
     /// Its one encoding.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes

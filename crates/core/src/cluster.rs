@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{blob, fixed};
 use crate::file::{parse_toml, require_text};
+use crate::lineage::{AddressTable, HandoverTable, Lineage};
 use crate::{
     Committee, CommitteeError, Digest, FileError, LaneRates, Member, Membership, Mirror, Mirrors,
     Node, NodeId, Payer, Payers, Protocol, Quota, Rules, ValidatorId,
@@ -93,7 +94,7 @@ impl Operator {
     }
 }
 
-/// A checked cluster file.
+/// A checked cluster file. Its fields are those of epoch 0, and [`Self::charter`] is what holds now.
 #[derive(Clone, Debug)]
 pub struct Cluster {
     /// Who the validators are.
@@ -104,6 +105,7 @@ pub struct Cluster {
     pub operators: Vec<Operator>,
     /// The nodes that serve reads and have no seat, and how many of them must agree (rule U2).
     pub mirrors: Mirrors,
+    pub(crate) lineage: Lineage,
 }
 
 #[derive(Deserialize)]
@@ -127,6 +129,10 @@ struct ClusterFile {
     payer: Vec<Payer>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     mirror: Vec<MirrorTable>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    address: Vec<AddressTable>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    handover: Vec<HandoverTable>,
 }
 
 /// The rules, without the rates that the file lists with each validator.
@@ -209,6 +215,8 @@ impl Cluster {
             validator,
             payer,
             mirror,
+            address,
+            handover,
             ..
         } = parse_toml(path, text)?;
 
@@ -269,6 +277,7 @@ impl Cluster {
         let mirrors = mirror.into_iter().map(Mirror::from).collect();
         Self::new(Arc::new(committee), addresses, operators)
             .with_mirrors(mirrors, agree.unwrap_or(0))
+            .and_then(|cluster| cluster.with_tables(handover, address))
             .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))
     }
 
@@ -278,7 +287,13 @@ impl Cluster {
         addresses: Vec<Addresses>,
         operators: Vec<Operator>,
     ) -> Self {
-        Self { committee, addresses, operators, mirrors: Mirrors::default() }
+        Self {
+            committee,
+            addresses,
+            operators,
+            mirrors: Mirrors::default(),
+            lineage: Lineage::default(),
+        }
     }
 
     /// The same validators with these `mirrors`, or else what is wrong with the list and the remedy. An
@@ -324,7 +339,7 @@ impl Cluster {
         Ok(Self { mirrors, ..self })
     }
 
-    /// Where the validator or mirror `id` is reached, for whoever takes another way to it.
+    /// Where the validator or mirror `id` is reached in epoch 0.
     pub fn addresses_mut(&mut self, id: NodeId) -> Option<&mut Addresses> {
         self.addresses.get_mut(usize::from(id.0)).or_else(|| self.mirrors.addresses_mut(id))
     }
@@ -356,6 +371,8 @@ impl Cluster {
             validator,
             payer,
             mirror,
+            address: self.lineage.address_tables(),
+            handover: self.lineage.handover_tables(),
         };
         format!(
             "# A Tidelog cluster. It holds no secret. Only validators' names, contacts, addresses and quotas, and the mirrors, may be edited.\n\n{}",

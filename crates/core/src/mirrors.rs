@@ -73,6 +73,10 @@ impl Mirrors {
         self.0.iter_mut().find(|it| it.node.id == id).map(|it| &mut it.node.addresses)
     }
 
+    pub(crate) fn map_nodes(&self, change: impl Fn(&Node) -> Node) -> Self {
+        Self(self.iter().map(|it| Mirror { node: change(&it.node), ..*it }).collect(), self.1)
+    }
+
     /// How many must attest to a block, if readers rely on mirrors at all.
     pub fn agree(&self) -> Option<usize> {
         (self.1 > 0).then_some(self.1.into())

@@ -6,6 +6,7 @@
 mod check;
 mod file;
 mod identity;
+mod key_file;
 mod secret;
 
 use std::collections::BTreeSet;
@@ -15,8 +16,11 @@ use std::sync::Arc;
 
 pub use file::{Archive, Limits, Listen, NodeFile, Witness};
 pub use identity::Identity;
+pub use key_file::KeyFile;
 pub use secret::{MirrorKey, read_secret, write_secret};
-use tidelog_core::{Cluster, FileError, NodeId, Slot, Verifier, is_host_and_port, read_toml};
+use tidelog_core::{
+    Cluster, FileError, Member, NodeId, Slot, Verifier, is_host_and_port, read_toml,
+};
 use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings, Store};
 
 /// All that a validator or a mirror needs to start, checked.
@@ -149,6 +153,21 @@ impl Config {
     /// The cluster, with each peer at the address that this validator dials.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
+    }
+
+    /// The key file.
+    pub fn key_path(&self) -> &Path {
+        &self.file.key
+    }
+
+    /// Adds new keys to a validator's key file, and returns their public half for a charter. Until they are
+    /// in force, it returns the same ones again. A running validator finds them there when it needs them.
+    pub fn rotate_key(&self) -> Result<Member, FileError> {
+        if self.me.is_mirror() {
+            let remedy = "enrol a new mirror, and have a charter list it in place of this one";
+            return Err(self.refuse("a mirror keeps its key for good", remedy));
+        }
+        KeyFile::rotate(&self.file.key, &self.cluster)
     }
 
     /// The data folder.

@@ -59,12 +59,20 @@ pub fn write_secret<T: Serialize>(path: &Path, secrets: &T) -> Result<(), FileEr
         if path.try_exists()? {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
-        let keys = toml::to_string(secrets).map_err(io::Error::other)?;
-        let text = format!("# Secret. Back it up, and give it to nobody.\n{keys}");
-        durable::write_file(path, text.as_bytes(), 0o600)
+        durable::write_file(path, text_of(secrets)?.as_bytes(), 0o600)
     };
     write().map_err(|error| {
         let remedy = "use a writable folder that holds no keys yet";
         FileError::new(path, format!("cannot create it: {error}"), remedy)
     })
+}
+
+/// Puts `secrets` in the place of those at `path`, whole and durably.
+pub(super) fn replace_secret<T: Serialize>(path: &Path, secrets: &T) -> io::Result<()> {
+    durable::replace_file(path, text_of(secrets)?.as_bytes())
+}
+
+fn text_of<T: Serialize>(secrets: &T) -> io::Result<String> {
+    let keys = toml::to_string(secrets).map_err(io::Error::other)?;
+    Ok(format!("# Secret. Back it up, and give it to nobody.\n{keys}"))
 }

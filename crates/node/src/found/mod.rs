@@ -5,6 +5,7 @@ mod charter_file;
 mod dealt;
 mod folder;
 mod mirrors;
+mod newcomers;
 mod payers;
 
 pub use armor::Armored;
@@ -12,4 +13,5 @@ pub use charter_file::CharterFile;
 pub use dealt::Dealt;
 pub use folder::{NODE_FILE, cannot_write, create_validator, write_file};
 pub use mirrors::create_mirror;
+pub use newcomers::create_newcomer;
 pub use payers::{AccountKeys, DealtPayers, PAYER_KEY_FILE, add_payers};

@@ -8,7 +8,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
     path::Path,
 };
 
@@ -31,12 +31,31 @@ pub fn create_folders(folder: &Path) -> io::Result<()> {
 /// Puts `bytes` in the place of the file at `path`, durably and with the permissions `mode`. A crash
 /// leaves the old file or the new one. Missing folders are made.
 pub fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    put_in_place(path, bytes, mode, |_| Ok(()))
+}
+
+/// The same for a file that exists, which keeps its permissions and its owner, also if root writes it.
+pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let old = fs::metadata(path)?;
+    put_in_place(path, bytes, 0o600, |draft| {
+        fchown(draft, Some(old.uid()), Some(old.gid()))?;
+        draft.set_permissions(old.permissions())
+    })
+}
+
+fn put_in_place(
+    path: &Path,
+    bytes: &[u8],
+    mode: u32,
+    prepare: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<()> {
     let (folder, name) = path.parent().zip(path.file_name()).ok_or(ErrorKind::InvalidFilename)?;
     create_folders(folder)?;
     let draft = folder.join(OsString::from_iter([".".as_ref(), name, ".draft".as_ref()]));
     // A draft that a crash left behind may have other permissions.
     if_present(fs::remove_file(&draft))?;
     let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    prepare(&file)?;
     file.write_all(bytes)?;
     file.sync_all()?;
     fs::rename(&draft, path)?;

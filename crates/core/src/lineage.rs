@@ -1,0 +1,185 @@
+//! The epochs that a copy of the cluster file knows of, and where their nodes are (rules H1 and H5).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, blob};
+use crate::{Addresses, Charter, Cluster, Handover, HandoverError, Mirrors, Node, NodeId};
+
+/// What has happened since the founding, checked.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Lineage {
+    handovers: Vec<Arc<Handover>>,
+    /// The charter of each of those.
+    charters: Vec<Arc<Charter>>,
+    overrides: BTreeMap<NodeId, Addresses>,
+}
+
+/// One `[[handover]]` table: what has begun `epoch`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct HandoverTable {
+    epoch: u64,
+    #[serde(with = "blob")]
+    proof: Bytes,
+}
+
+/// One `[[address]]` table: where this copy reaches a node, whatever any charter says.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AddressTable {
+    id: NodeId,
+    peer: String,
+    client: String,
+}
+
+impl Cluster {
+    /// The newest epoch that it knows.
+    pub fn epoch(&self) -> u64 {
+        self.lineage.handovers.len() as u64
+    }
+
+    /// What has ended each earlier epoch, from epoch 0 on.
+    pub fn handovers(&self) -> &[Arc<Handover>] {
+        &self.lineage.handovers
+    }
+
+    /// The newest charter.
+    pub fn charter(&self) -> Arc<Charter> {
+        self.lineage.charters.last().cloned().unwrap_or_else(|| Arc::new(Charter::founding(self)))
+    }
+
+    /// The charter of every epoch, from epoch 0 on.
+    pub fn charters(&self) -> Vec<Arc<Charter>> {
+        [&[Arc::new(Charter::founding(self))], &self.lineage.charters[..]].concat()
+    }
+
+    /// Goes on to the next epoch, if `handover` ends the newest.
+    pub fn follow(&mut self, handover: Arc<Handover>) -> Result<(), HandoverError> {
+        if !handover.has_its_table() {
+            return Err(HandoverError::Accounts);
+        }
+        let charter = handover.proof.verify(&self.charter())?;
+        self.lineage.charters.push(Arc::new(charter));
+        self.lineage.handovers.push(handover);
+        Ok(())
+    }
+
+    /// Takes the epochs of `other`, if that is a copy of the same cluster's file and knows more of them.
+    pub fn catch_up_with(&mut self, other: &Self) {
+        if other.committee.id() == self.committee.id() && other.epoch() > self.epoch() {
+            self.lineage.handovers.clone_from(&other.lineage.handovers);
+            self.lineage.charters.clone_from(&other.lineage.charters);
+        }
+    }
+
+    /// The holders of the seats in the newest epoch.
+    pub fn validators(&self) -> Vec<Node> {
+        self.charter().terms().seats.iter().map(|seat| self.locate(&seat.node)).collect()
+    }
+
+    /// The mirrors of the newest epoch. Only in epoch 0 are they those of the `[[mirror]]` tables.
+    pub fn present_mirrors(&self) -> Mirrors {
+        let listed = self.lineage.charters.last().map_or(&self.mirrors, |it| &it.terms().mirrors);
+        listed.map_nodes(|node| self.locate(node))
+    }
+
+    /// A charter's `node`, at the addresses by which this copy reaches it.
+    ///
+    /// An `[[address]]` table always holds. So does an address in the node's own table, which may differ
+    /// between copies, until a charter has another than the first charter had.
+    pub fn locate(&self, node: &Node) -> Node {
+        let mut located = node.clone();
+        if let Some(addresses) = self.lineage.overrides.get(&node.id) {
+            located.addresses.clone_from(addresses);
+        } else if let Some(own) = self.own_table(node.id) {
+            let first = self.lineage.charters.first().and_then(|it| listing(it, node.id));
+            let first = &first.unwrap_or(node).addresses;
+            if node.addresses.peer == first.peer {
+                located.addresses.peer.clone_from(&own.peer);
+            }
+            if node.addresses.client == first.client {
+                located.addresses.client.clone_from(&own.client);
+            }
+        }
+        located
+    }
+
+    /// Has `change` edit where the validator or mirror `id` is reached, in this epoch and all later ones, for
+    /// whoever takes another way to it. Returns whether any epoch so far has had such a node.
+    pub fn redirect(&mut self, id: NodeId, change: impl FnOnce(&mut Addresses)) -> bool {
+        let listed = self.lineage.charters.iter().rev().find_map(|it| listing(it, id));
+        let unlisted = || self.lineage.overrides.get(&id).or(self.own_table(id)).cloned();
+        let Some(mut addresses) = listed.map(|it| self.locate(it).addresses).or_else(unlisted)
+        else {
+            return false;
+        };
+        change(&mut addresses);
+        self.addresses_mut(id).into_iter().for_each(|own| own.clone_from(&addresses));
+        self.lineage.overrides.insert(id, addresses);
+        true
+    }
+
+    fn own_table(&self, id: NodeId) -> Option<&Addresses> {
+        let mirror = || self.mirrors.iter().find(|it| it.node.id == id);
+        self.addresses.get(usize::from(id.0)).or_else(|| Some(&mirror()?.node.addresses))
+    }
+
+    /// The text to append to a copy of the file that knows the epochs up to `epoch`.
+    pub fn handover_tables(&self, epoch: u64) -> String {
+        let later = self.lineage.handover_tables().into_iter().filter(|it| it.epoch > epoch);
+        let text = |table| toml::to_string(&table).expect("it is a number and a string");
+        later.map(|table| format!("\n[[handover]]\n{}", text(table))).collect()
+    }
+
+    /// The same cluster with these tables, or else what is wrong with them and the remedy.
+    pub(crate) fn with_tables(
+        mut self,
+        handovers: Vec<HandoverTable>,
+        overrides: Vec<AddressTable>,
+    ) -> Result<Self, (String, String)> {
+        for HandoverTable { epoch, proof } in handovers {
+            let next = self.epoch() + 1;
+            let followed = match codec::decode(&proof) {
+                _ if epoch != next => Err(format!("that of epoch {next} must come here")),
+                Ok(handover) => self.follow(Arc::new(handover)).map_err(|why| why.to_string()),
+                Err(_) => Err("its `proof` is damaged".into()),
+            };
+            followed.map_err(|why| {
+                let remedy =
+                    "delete that table and the later ones, and run `tidelog charter update`";
+                (format!("the `[[handover]]` of epoch {epoch} is refused: {why}"), remedy.into())
+            })?;
+        }
+        for AddressTable { id, peer, client } in overrides {
+            let addresses = Addresses { peer, client };
+            addresses.check().map_err(|(key, remedy)| {
+                (format!("`{key}` in the `[[address]]` of node {id} is no address"), remedy.into())
+            })?;
+            self.addresses_mut(id).into_iter().for_each(|own| own.clone_from(&addresses));
+            if self.lineage.overrides.insert(id, addresses).is_some() {
+                return Err((format!("node {id} has two `[[address]]` tables"), "keep one".into()));
+            }
+        }
+        Ok(self)
+    }
+}
+
+fn listing(charter: &Charter, id: NodeId) -> Option<&Node> {
+    charter.terms().nodes().map(|(node, _)| node).find(|node| node.id == id)
+}
+
+impl Lineage {
+    pub fn handover_tables(&self) -> Vec<HandoverTable> {
+        let table = |(epoch, handover)| HandoverTable { epoch, proof: codec::encode(handover) };
+        (1..).zip(self.handovers.iter().map(|it| &**it)).map(table).collect()
+    }
+
+    pub fn address_tables(&self) -> Vec<AddressTable> {
+        let table = |(id, Addresses { peer, client })| AddressTable { id, peer, client };
+        self.overrides.clone().into_iter().map(table).collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! A validator's key file: its present secrets, and those that a coming charter may call for (rules H7 and H8).
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{
+    Charter, Cluster, Committee, FileError, Keyring, Member, NodeId, SecretKeys, ValidatorId,
+};
+
+use super::secret::{read_secret, replace_secret};
+
+/// The contents of a validator's key file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyFile {
+    #[serde(flatten)]
+    present: SecretKeys,
+    /// Whose the keys are, once they are no founding keys. An empty disk and an old cluster file cannot tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) holder: Option<Holder>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    next: Vec<SecretKeys>,
+}
+
+/// What a validator keeps through all its keys (rule J2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Holder {
+    pub node: NodeId,
+    pub seat: ValidatorId,
+}
+
+impl KeyFile {
+    /// Reads the file at `path`.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        read_secret(path)
+    }
+
+    /// The keys that were last in force, or a newcomer's first.
+    pub fn present(&self) -> &SecretKeys {
+        &self.present
+    }
+
+    /// Its present share of the coin's key, which a leaver hands to its successor.
+    pub fn coin_share(&self) -> Option<[u8; 32]> {
+        Some(self.present.coin).filter(|share| *share != SecretKeys::NO_COIN)
+    }
+
+    /// What it signs with under `charter`, if that lists any of its keys.
+    pub fn keyring(&self, charter: &Charter) -> Option<Keyring> {
+        Keyring::new(charter.signers().clone(), &self.secrets_in(charter.signers())?).ok()
+    }
+
+    /// Adds a share of the coin's key to the file at `path`: a leaver's, or one of a new ceremony.
+    pub fn add_coin_share(path: &Path, coin: [u8; 32]) -> Result<(), FileError> {
+        Self::edit(path, |file| {
+            if file.coin_share().is_none() {
+                file.present.coin = coin;
+            } else if file.all().all(|it| it.coin != coin) {
+                file.next.push(SecretKeys { coin, ..file.present.clone() });
+            }
+        })
+    }
+
+    /// Adds new keys to the file at `path`, unless it has some that `cluster` has never listed. Returns their public half.
+    pub(crate) fn rotate(path: &Path, cluster: &Cluster) -> Result<Member, FileError> {
+        Self::edit(path, |file| {
+            let is_unused = |it: &&SecretKeys| {
+                it.signing != file.present.signing && !has_ever_listed(cluster, &it.member())
+            };
+            file.next.iter().find(is_unused).map(SecretKeys::member).unwrap_or_else(|| {
+                let next = file.present.rotated(cluster.committee.id(), &mut rand::rng());
+                file.next.push(next.clone());
+                next.member()
+            })
+        })
+    }
+
+    /// The keys that `committee` lists, with the share that fits its coin, or else with none (rule H8).
+    pub(crate) fn secrets_in(&self, committee: &Arc<Committee>) -> Option<SecretKeys> {
+        let keys = self.all().find(|it| committee.membership().members.contains(&it.member()))?;
+        let shares = self.all().map(|it| it.coin).chain([SecretKeys::NO_COIN]);
+        shares
+            .map(|coin| SecretKeys { coin, ..keys.clone() })
+            .find(|secrets| Keyring::new(committee.clone(), secrets).is_ok())
+    }
+
+    fn all(&self) -> impl Iterator<Item = &SecretKeys> {
+        std::iter::once(&self.present).chain(&self.next)
+    }
+
+    /// The validator and its operator's commands both write the file, so they take turns by a lock on its folder.
+    fn edit<T>(path: &Path, change: impl FnOnce(&mut Self) -> T) -> Result<T, FileError> {
+        let lock = || {
+            let file = path.canonicalize()?;
+            let folder = File::open(file.parent().unwrap_or(&file))?;
+            folder.lock().map(|()| (file, folder))
+        };
+        let failed = |error| {
+            let remedy = "let this user write to the file and its folder";
+            FileError::new(path, format!("cannot change it: {error}"), remedy)
+        };
+        let locked = lock();
+        let mut keys = Self::read(path)?;
+        let before = toml::to_string(&keys);
+        let result = change(&mut keys);
+        if toml::to_string(&keys) != before {
+            locked.and_then(|(file, _lock)| replace_secret(&file, &keys)).map_err(failed)?;
+        }
+        Ok(result)
+    }
+}
+
+fn has_ever_listed(cluster: &Cluster, keys: &Member) -> bool {
+    cluster.charters().iter().any(|charter| charter.terms().seats.iter().any(|it| it.keys == *keys))
+}

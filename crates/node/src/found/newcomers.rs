@@ -1,0 +1,30 @@
+//! The folder of a validator that is to take over a seat (rule H7).
+//!
+//! A newcomer's stores cannot be made with its keys, since only a charter gives it a node id and a seat. So its
+//! data folder gets a *mark* instead, which says that these keys have never signed. The mark is exchanged for the
+//! genesis record when the newcomer's epoch has begun, and before it signs anything.
+
+use std::path::{Path, PathBuf};
+
+use tidelog_core::{FileError, Member, SecretKeys};
+
+use super::folder::{cannot_write, complete_folder, write_file};
+use crate::config::{KeyFile, NodeFile, write_secret};
+
+const MARK: &str = "newcomer";
+
+/// Makes `folder` a newcomer with new keys. Returns the path of its `node.toml`, and the keys' public half.
+///
+/// It goes on from wherever a crash has stopped it, and replaces no key. The mark comes before the key file and
+/// never after it, so a validator that lost its disk cannot get a second.
+pub fn create_newcomer(folder: &Path, file: &NodeFile) -> Result<(PathBuf, Member), FileError> {
+    let key = folder.join(&file.key);
+    if !key.try_exists().map_err(|error| cannot_write(&key, error))? {
+        let (signing, voting) = rand::random();
+        let secrets = SecretKeys { signing, voting, coin: SecretKeys::NO_COIN, archive: None };
+        write_file(&folder.join(&file.data).join(MARK), secrets.member().signing_key)?;
+        write_secret(&key, &secrets)?;
+    }
+    let keys = KeyFile::read(&key)?.present().member();
+    Ok((complete_folder(folder, file)?, keys))
+}
