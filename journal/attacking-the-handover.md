@@ -1,6 +1,6 @@
 # Attacking the handover
 
-**An independent review found no fork, no double vote and no discarded decision. It found a validator that stayed in the old epoch and a chunk that was deleted, which are both mended. Three faults are open, and none can strike before real validators hand over.**
+**An independent review found no fork, no double vote and no discarded decision. It found a validator that stayed in the old epoch and a chunk that was deleted, which are both mended. Three more faults were [mended later](what-a-leaver-owes.md).**
 
 The review read the rules, Lemmas 29 to 32 and the orderer, and wrote a test for each suspicion that reading left standing. The 4,000 seeds of [the first build](entering-an-epoch-in-place.md) had shown none of these faults.
 After the two mends, seeds 4,000 to 4,499 of `--handovers` passed, with 2,552 handovers and 206 newcomers.
@@ -25,7 +25,7 @@ the old block's tip seemed to have passed the new batch. Its chunk was deleted a
 
 A block now voids no batch of a later epoch that has begun. Sparing all later epochs would have been simpler, but a liar's void chunks with huge generations would then stay for good.
 
-## Open
+## Left open at the time
 
 - **A leaver's accepted batches are lost,** though its disk is whole, which G6 does not allow. The simulator's audit excuses a validator once its disk is destroyed, which is how leavers end there.
 - **A leaver that misses the handover never learns of it,** because its peers admit no former key. A minute later it still accepted a transaction. Refusing from the moment a charter is ordered would mend neither of these two:

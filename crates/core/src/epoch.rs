@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::{
-    ApprovedCharter, Charter, CharterError, FullBlock, Handover, HandoverError, Signer, Terms,
-    ValidatorSet, Verifier, codec,
+    ApprovedCharter, Charter, CharterError, Digest, FullBlock, Handover, HandoverError, Signer,
+    Terms, ValidatorSet, Verifier, codec,
 };
 
 /// A node's keys in every epoch. It is a trait for the same reason as [`Signer`] is.
@@ -71,6 +71,12 @@ impl Epoch {
     /// Its number.
     pub fn number(&self) -> u64 {
         self.charter.terms().epoch
+    }
+
+    /// The hash of the block that ended the epoch before, or ZERO. Every header that this epoch orders descends from
+    /// an opening that holds it, and so cannot have been made earlier (rule L8).
+    pub fn origin(&self) -> Digest {
+        self.first_block.block.parent
     }
 
     /// The charter of `approved`, if it may be ordered in this epoch.

@@ -89,8 +89,14 @@ pub struct Header {
 }
 
 impl Header {
-    /// The first header of a generation. It is empty, and anybody can derive it (rule L8).
+    /// The first header of a generation of epoch 0.
     pub fn opening(lane: ValidatorId, generation: Generation) -> Self {
+        Self::opening_after(Digest::ZERO, lane, generation)
+    }
+
+    /// The first header of a generation of the epoch with this [origin](crate::Epoch::origin). It is empty, and
+    /// anybody can derive it (rule L8).
+    pub fn opening_after(origin: Digest, lane: ValidatorId, generation: Generation) -> Self {
         Self {
             lane,
             generation,
@@ -100,7 +106,7 @@ impl Header {
             count: 0,
             root: Digest::ZERO,
             prints: Digest::ZERO,
-            nonce: Digest::ZERO,
+            nonce: origin,
             part: None,
         }
     }

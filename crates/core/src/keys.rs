@@ -187,8 +187,9 @@ impl Keychain for OwnKeys {
 
     fn signer(&self, charter: &Charter) -> Option<Arc<dyn Signer>> {
         let committee = self.committee(charter)?;
-        let keyring = self.secrets.iter().find_map(|it| Keyring::new(committee.clone(), it).ok());
-        Some(Arc::new(keyring?))
+        let listed = self.secrets.iter().filter_map(|it| Keyring::new(committee.clone(), it).ok());
+        // The same keys may be here both without a share of the coin, and with one of a later key.
+        Some(Arc::new(listed.max_by_key(|it| it.coin.is_some())?))
     }
 }
 

@@ -7,7 +7,9 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Epoch, Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier, codec};
+use tidelog_core::{
+    Digest, Epoch, Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier, codec,
+};
 
 use crate::answer_budget::AnswerBudget;
 use crate::check_budget::CheckBudget;
@@ -26,6 +28,8 @@ pub(crate) struct Context {
     pub env: Env,
     pub verifier: Arc<dyn Verifier>,
     pub signer: Arc<dyn Signer>,
+    /// The epoch's [origin](Epoch::origin).
+    pub origin: Digest,
     step: Step,
     /// Whether `step` has a record that peers will rely on.
     promised: bool,
@@ -53,6 +57,7 @@ impl Context {
             env,
             verifier,
             signer,
+            origin: Digest::ZERO,
             step: Step::default(),
             promised: false,
             loopback: VecDeque::new(),
@@ -63,6 +68,7 @@ impl Context {
     pub fn enter(&mut self, epoch: &Epoch) {
         self.verifier = epoch.verifier.clone();
         self.signer = epoch.signer.clone().unwrap_or_else(|| self.signer.clone());
+        self.origin = epoch.origin();
         self.env.rules = epoch.verifier.rules().clone();
         self.env.first_block = epoch.first_block.block.number;
         self.env.first_leader = epoch.charter.terms().first_leader;

@@ -134,6 +134,8 @@ pub enum Input {
     Propose(Arc<ApprovedCharter>),
     /// What has ended an epoch, for a validator that no peer can tell (rule H5). Only that of its own epoch counts.
     Handover(Arc<Handover>),
+    /// Every transaction of the [left-over](Summary::left_over) batch with this root has a receipt (rule H14).
+    HandedOn(Digest),
 }
 
 /// What is known of the validator's witness: a place off its disk that keeps its newest stamp.
@@ -297,6 +299,9 @@ pub enum Refusal {
     /// The submission is empty or too large, or holds a transaction that is.
     #[error("a submission holds 1 byte to 2 MB, in transactions of 1 byte to 1 MB")]
     Malformed,
+    /// It has no seat, or a charter is about to take that away (rule H14).
+    #[error("this validator has no seat, or is giving it up: submit to another")]
+    Unseated,
     /// It has no lane.
     #[error("this is a mirror, which only serves reads: submit to a validator")]
     Mirror,
@@ -323,6 +328,11 @@ pub enum VotingState {
 pub struct Summary {
     /// The epoch that it is in.
     pub epoch: u64,
+    /// That epoch's [origin](Epoch::origin).
+    pub origin: Digest,
+    /// The roots of the batches that it has accepted, and cannot seal again for lack of a seat. A leaver's driver
+    /// submits them elsewhere, and its disk is needed until none is left (rule H14).
+    pub left_over: Vec<Digest>,
     /// Whether it votes.
     pub state: VotingState,
     /// How often since its start a peer or its witness has shown it a promise that its disk does not

@@ -19,8 +19,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BlockNumber, Digest, DropReason, FullBlock, Leaf, OrderProof, Position, Slot, ValidatorId,
-    ValidatorSet, Verifier,
+    Batch, BlockNumber, Digest, DropReason, FullBlock, Leaf, OrderProof, Position, Slot,
+    ValidatorId, ValidatorSet, Verifier,
 };
 use tidelog_protocol::retrieval::Entry;
 use tidelog_protocol::wire::SharedBarrier;
@@ -53,6 +53,12 @@ pub struct Outcome {
     floor: Slot,
     /// Its validator has since lost a disk, which may have held the only copy.
     excused: bool,
+    /// Its validator has left, and has said that its disk is no longer needed.
+    is_released: bool,
+    /// Its validator has left, and has submitted it elsewhere. It may be in the log twice (rule H14).
+    is_handed_on: bool,
+    /// It is such a second submission, whose transactions are checked under their first.
+    is_second: bool,
 }
 
 pub(crate) struct Audit {
@@ -141,13 +147,28 @@ impl Audit {
     pub fn owed(&self) -> impl Iterator<Item = &Outcome> {
         self.outcomes.iter().filter(|it| {
             let promised = it.accepted.is_some() && (!it.excused || it.saved.is_some());
-            promised && it.positions.is_empty()
+            promised && !it.is_second && it.positions.is_empty()
         })
     }
 
     pub fn excuse(&mut self, validator: ValidatorId) {
         let own = self.outcomes.iter_mut().filter(|outcome| outcome.validator == validator);
-        own.for_each(|outcome| outcome.excused = true);
+        own.for_each(|outcome| outcome.excused |= !outcome.is_released);
+    }
+
+    /// A leaver says that its disk may go, so that excuses nothing.
+    pub fn release(&mut self, leaver: ValidatorId) {
+        let own = self.outcomes.iter_mut().filter(|outcome| outcome.validator == leaver);
+        own.for_each(|outcome| outcome.is_released = true);
+    }
+
+    /// Notes that a `leaver` submits a `batch` that it has accepted `to` another validator.
+    pub fn hand_on(&mut self, leaver: ValidatorId, to: ValidatorId, batch: &Batch) -> Request {
+        for number in batch.transactions().filter_map(|it| self.by_bytes.get(it)?.get(&leaver)) {
+            self.outcomes[*number].is_handed_on = true;
+        }
+        self.outcomes.push(Outcome { validator: to, is_second: true, ..Outcome::default() });
+        Request(Ticket(self.outcomes.len() as u64 - 1))
     }
 
     pub fn on_event(&mut self, epochs: &Epochs, who: ValidatorId, event: &Event) {
@@ -240,6 +261,12 @@ impl Audit {
         for (index, bytes) in (0..).zip(entry.batch.iter().flat_map(|batch| batch.transactions())) {
             let Some(handed) = self.by_bytes.get(bytes) else { continue };
             let Some(number) = handed.get(&lane).or(handed.values().next()) else { continue };
+            if handed.values().any(|it| self.outcomes[*it].is_handed_on) {
+                for number in handed.values() {
+                    self.outcomes[*number].positions.push(Position { slot, index });
+                }
+                continue;
+            }
             let outcome = &mut self.outcomes[*number];
             outcome.positions.push(Position { slot, index });
             let is_own = outcome.validator == lane;
@@ -267,7 +294,7 @@ impl Audit {
 
     /// Checks every saved transaction against what readers found at its position.
     pub fn check_saved(&self) {
-        for outcome in self.outcomes.iter().filter(|outcome| outcome.accepted.is_some()) {
+        for outcome in self.outcomes.iter().filter(|it| it.accepted.is_some() && !it.is_second) {
             let read = outcome.saved.filter(|saved| self.leaves.contains_key(&saved.slot));
             let stayed = read.is_none_or(|saved| outcome.positions.contains(&saved));
             assert!(stayed, "saved stays: {outcome:?}");

@@ -6,6 +6,7 @@
 //! spoils an aggregate without saying whose it was. None of this is cryptography: it need only
 //! hold against the liars of this crate.
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -58,7 +59,11 @@ impl Keys {
     }
 
     /// Those of the epoch of `charter`. `made` has all secrets so far, the founders' first.
-    pub fn of_charter(shape: &Shape, charter: &Charter, made: &[(Member, SecretKeys)]) -> Self {
+    pub fn of_charter<'a>(
+        shape: &Shape,
+        charter: &'a Charter,
+        made: &[(Member, SecretKeys)],
+    ) -> Self {
         let terms = charter.terms();
         let place =
             |seat: &Seat| made.iter().position(|it| it.0 == seat.keys).expect("a key made here");
@@ -73,7 +78,8 @@ impl Keys {
             }),
             Signatures::Real => {
                 let committee = charter.committee(&shape.rules).expect("a known protocol");
-                Self::real(committee, places.map(|it| &made[it].1))
+                let held = |seat: &'a Seat| made.iter().filter(|it| it.0 == seat.keys);
+                Self::real(committee, terms.seats.iter().flat_map(held).map(|it| &it.1))
             }
         }
     }
@@ -88,11 +94,10 @@ impl Keys {
 
     fn real<'a>(committee: Committee, secrets: impl IntoIterator<Item = &'a SecretKeys>) -> Self {
         let committee = Arc::new(committee);
-        let signer = |secrets| {
-            let keyring = Keyring::new(committee.clone(), secrets).expect("a member");
-            Arc::new(keyring) as Arc<dyn Signer>
-        };
-        Self { signers: secrets.into_iter().map(signer).collect(), verifier: committee }
+        let fitting = secrets.into_iter().filter_map(|it| Keyring::new(committee.clone(), it).ok());
+        let by_seat =
+            BTreeMap::from_iter(fitting.map(|it| (it.id(), Arc::new(it) as Arc<dyn Signer>)));
+        Self { signers: by_seat.into_values().collect(), verifier: committee }
     }
 
     pub fn signer(&self, id: ValidatorId) -> Arc<dyn Signer> {

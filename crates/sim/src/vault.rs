@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
     Addresses, Charter, Cluster, Digest, Keychain, Member, Operator, OwnKeys, Protocol, Quota,
-    SecretKeys, Signer, ValidatorId, Verifier, deal,
+    Rules, SecretKeys, Signer, Terms, ValidatorId, Verifier, deal,
 };
 
 use crate::keys::Keys;
@@ -20,6 +21,7 @@ use crate::{Shape, Signatures};
 pub(crate) struct Vault {
     shape: Shape,
     pub founding: Arc<Charter>,
+    /// A member's secrets are here once for each key of the coin of which it has a share.
     made: Mutex<Vec<(Member, SecretKeys)>>,
     by_charter: Mutex<BTreeMap<Digest, Keys>>,
 }
@@ -52,16 +54,31 @@ impl Vault {
         })
     }
 
-    /// New keys for `seat`, with its share of the coin unless that is lost (rule H8). Only real keys can lack one.
-    pub fn make_keys(&self, seat: ValidatorId, has_share: bool, rng: &mut ChaCha8Rng) -> Member {
+    /// New keys in place of the `former`, with their shares of the coin unless those are lost (rule H8). Only real
+    /// keys can lack one.
+    pub fn replace_keys(&self, former: &Member, has_share: bool, rng: &mut ChaCha8Rng) -> Member {
         let mut made = self.made.lock();
-        let mut secrets = made[seat.index()].1.rotated(self.founding.hash(), rng);
-        if !has_share {
-            secrets.coin = SecretKeys::NO_COIN;
-        }
+        let held = Vec::from_iter(made.iter().filter(|it| it.0 == *former).map(|it| it.1.clone()));
+        let secrets = held[0].rotated(self.founding.hash(), rng);
         let member = secrets.member();
-        made.push((member.clone(), secrets));
+        for coin in held.iter().map(|it| if has_share { it.coin } else { SecretKeys::NO_COIN }) {
+            made.push((member.clone(), SecretKeys { coin, ..secrets.clone() }));
+        }
         member
+    }
+
+    /// Gives `terms` a new key for the coin, and the holder of each seat a share beside its present one.
+    pub fn deal_coin(&self, terms: &mut Terms, rng: &mut ChaCha8Rng) {
+        let n = self.shape.n;
+        let (dealt, shares) = deal(n, Rules::for_size(n), rng).expect("a supported size");
+        terms.coin_key = dealt.membership().coin_key.clone();
+        let (mut shares, mut made) = (Vec::from_iter((0..).zip(shares)), self.made.lock());
+        shares.shuffle(rng);
+        for (seat, (number, SecretKeys { coin, .. })) in terms.seats.iter_mut().zip(shares) {
+            let held = made.iter().find(|it| it.0 == seat.keys).expect("a key made here").1.clone();
+            made.push((seat.keys.clone(), SecretKeys { coin, ..held }));
+            seat.coin_share = number;
+        }
     }
 
     /// All keys of the epoch of `charter`.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_core::{BatchId, Fences, Header, Thresholds, Tip};
+use tidelog_core::{BatchId, Digest, Fences, Header, Thresholds, Tip};
 
 use crate::context::Context;
 use crate::wire::AvailabilityCertificate;
@@ -18,6 +18,7 @@ pub(super) struct Certificates {
     allowance: usize,
     /// The highest tip that has a certificate for itself and for all that is unordered before it.
     end: Option<Tip>,
+    origin: Digest,
 }
 
 pub(super) struct Held {
@@ -26,19 +27,23 @@ pub(super) struct Held {
     pub verified: bool,
 }
 
-/// The batch before `header`, if a block that takes `header` may have to take that too. An opening
-/// batch has nothing in it that anybody need hold.
-pub(super) fn unordered_parent(header: &Header, ordered: BatchId) -> Option<Tip> {
-    let parent = header.parent_tip();
-    let is_opening =
-        || parent.height.0 == 1 && parent == Header::opening(parent.lane, parent.generation).tip();
-    (parent.height.0 > 0 && parent.id() > ordered && !is_opening()).then_some(parent)
-}
-
 impl Certificates {
     pub fn new(cx: &Context, ordered: BatchId) -> Self {
         let allowance = cx.rules().largest_quota().unordered_batches() + 1;
-        Self { held: BTreeMap::new(), ordered, allowance, end: None }
+        Self { held: BTreeMap::new(), ordered, allowance, end: None, origin: cx.origin }
+    }
+
+    /// The header of `tip`, if that is an opening of this epoch.
+    pub fn opening(&self, tip: &Tip) -> Option<Header> {
+        let opening = Header::opening_after(self.origin, tip.lane, tip.generation);
+        (tip.height.0 == 1 && opening.tip() == *tip).then_some(opening)
+    }
+
+    /// The batch before `header`, if a block that takes `header` may have to take that too. An opening
+    /// batch has nothing in it that anybody need hold.
+    pub fn unordered_parent(&self, header: &Header) -> Option<Tip> {
+        Some(header.parent_tip())
+            .filter(|it| it.height.0 > 0 && it.id() > self.ordered && self.opening(it).is_none())
     }
 
     /// Returns whether this one is new. Claims never displace a verified certificate, and there is
@@ -77,7 +82,7 @@ impl Certificates {
     fn find_end(&mut self) {
         let (mut end, mut length) = (None, 0);
         for Held { certificate, tip, .. } in self.held.values() {
-            match unordered_parent(&certificate.header, self.ordered) {
+            match self.unordered_parent(&certificate.header) {
                 None => (end, length) = (Some(*tip), 1),
                 parent if parent == end && length < self.allowance => {
                     (end, length) = (Some(*tip), length + 1);
@@ -94,8 +99,7 @@ impl Certificates {
 
     /// The certificates that a cut with the end as its tip rests on, highest first.
     pub fn chain(&self) -> impl Iterator<Item = &Held> {
-        let parent =
-            |held: &&Held| self.of(&unordered_parent(&held.certificate.header, self.ordered)?);
+        let parent = |held: &&Held| self.of(&self.unordered_parent(&held.certificate.header)?);
         std::iter::successors(self.end.and_then(|end| self.of(&end)), parent)
     }
 

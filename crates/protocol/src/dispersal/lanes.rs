@@ -7,7 +7,7 @@ use tidelog_core::{
     BatchId, BlockNumber, Digest, Fences, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet,
 };
 
-use super::certificates::{Certificates, unordered_parent};
+use super::certificates::Certificates;
 use super::voter::Voter;
 use crate::context::Context;
 use crate::wire::{AvailabilityCertificate, DispersalMessage, Key, Offer, Record, SignedHeader};
@@ -300,7 +300,7 @@ impl Lanes {
         tip: &Tip,
         certified: impl Fn(&Tip) -> Option<Header>,
     ) -> (Vec<Tip>, bool) {
-        let voter = &self.lanes[tip.lane.index()].voter;
+        let Lane { voter, certificates, .. } = &self.lanes[tip.lane.index()];
         let (ordered, mut links) = (voter.ordered.id(), Vec::new());
         let mut next = Some(*tip).filter(|tip| tip.id() > ordered);
         while let Some(tip) = next {
@@ -309,7 +309,7 @@ impl Lanes {
             else {
                 return (links, false);
             };
-            next = unordered_parent(&header, ordered);
+            next = certificates.unordered_parent(&header);
         }
         (links, true)
     }
@@ -350,10 +350,10 @@ impl Lanes {
 
     /// The header of an unordered tip. Its digest proves it, whoever sent it.
     pub fn header(&self, tip: &Tip) -> Option<Header> {
-        if tip.height == Height(1) {
-            return Some(Header::opening(tip.lane, tip.generation)).filter(|it| it.tip() == *tip);
-        }
         let Lane { voter, certificates, .. } = &self.lanes[tip.lane.index()];
+        if tip.height == Height(1) {
+            return certificates.opening(tip);
+        }
         let certified = certificates.at(tip.id()).map(|it| (&it.tip, &it.certificate.header));
         voter.voted(tip.id()).into_iter().chain(certified).find(|it| it.0 == tip).map(|it| *it.1)
     }

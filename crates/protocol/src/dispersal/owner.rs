@@ -338,6 +338,18 @@ impl Owner {
         }
     }
 
+    /// The roots of the accepted batches that it has not seen ordered, oldest first.
+    pub fn accepted(&self) -> impl Iterator<Item = Digest> {
+        let own = self.unordered.values().filter(|it| it.is_own()).map(|it| it.signed.header);
+        own.filter(|it| it.length > 0).map(|it| it.root)
+    }
+
+    /// Forgets the accepted batch with this `root`, whose transactions another lane has saved (rule H14).
+    pub fn forget(&mut self, cx: &mut Context, root: Digest) {
+        let saved = |_: &_, it: &mut Sealed| it.is_own() && it.signed.header.root == root;
+        self.unordered.extract_if(.., saved).for_each(|(id, _)| cx.delete(Key::OwnBatch(id)));
+    }
+
     /// A quorum has been sent its chunks of a batch. If that is a signed one, its client is told once.
     pub fn on_dispersed(&mut self, cx: &mut Context, id: BatchId) {
         if let Some(Sealed { origin: Origin::Carried(Some(it)), .. }) = self.unordered.get_mut(&id)
@@ -511,7 +523,7 @@ impl Owner {
         let last = self.generation.max(head.tips[cx.me().index()].generation);
         self.generation = Some(last.next()).filter(|it| it.is_of(cx.epoch()))?;
         cx.promise(&Record::Generation(self.generation));
-        let header = Header::opening(cx.me(), self.generation);
+        let header = Header::opening_after(cx.origin, cx.me(), self.generation);
         self.seal_empty(cx, head, header);
         Some(header)
     }

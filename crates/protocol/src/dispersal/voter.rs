@@ -163,7 +163,7 @@ impl Voter {
             && header.generation.is_of(cx.epoch())
             && match header.height.0 {
                 0 => false,
-                1 => header == Header::opening(lane, header.generation),
+                1 => header == Header::opening_after(cx.origin, lane, header.generation),
                 _ => header.length as usize <= cx.rules().quota(lane).largest_batch(),
             };
         let chunk = (well_formed && signed.verify(&*cx.verifier))

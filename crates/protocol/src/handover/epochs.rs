@@ -15,6 +15,8 @@ use crate::context::Context;
 use crate::wire::{HandoverMessage, Key, Record};
 
 const TELL_AGAIN: Duration = Duration::from_millis(500);
+/// How long a validator expects a charter to be ordered after it has stored it. This affects only speed.
+const EXPECT_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct Epochs {
     keys: Arc<dyn Keychain>,
@@ -25,6 +27,8 @@ pub(crate) struct Epochs {
     /// approved. Each has the approval of k honest operators in this epoch, so liars can add none.
     charters: BTreeMap<Digest, (Arc<ApprovedCharter>, Arc<Charter>)>,
     refused: BTreeSet<Digest>,
+    /// When it last stored a charter that gives its seat to another node.
+    given_notice: Option<Duration>,
     /// The peers that have sent nothing of this epoch on their present connections.
     unheard: ValidatorSet,
     tell_again: Backoff,
@@ -52,10 +56,10 @@ impl Epochs {
 
     fn begin(cx: &mut Context, keys: Arc<dyn Keychain>, present: Epoch) -> Self {
         cx.enter(&present);
-        let (next, charters, refused) = Default::default();
+        let (next, charters, refused, given_notice) = Default::default();
         let unheard = cx.thresholds().validators().filter(|peer| *peer != cx.me()).collect();
         let tell_again = Backoff::at_once(cx.now(), TELL_AGAIN);
-        Self { keys, present, next, charters, refused, unheard, tell_again }
+        Self { keys, present, next, charters, refused, given_notice, unheard, tell_again }
     }
 
     pub fn present(&self) -> &Epoch {
@@ -65,6 +69,11 @@ impl Epochs {
     /// Whether it has the proof that the present epoch has ended.
     pub fn has_ended(&self) -> bool {
         self.next.is_some()
+    }
+
+    /// Whether it will probably lose its seat before a new batch could be ordered (rule H14).
+    pub fn expects_to_leave(&self, now: Duration) -> bool {
+        self.given_notice.is_some_and(|at| now < at + EXPECT_FOR)
     }
 
     /// The charter with this `hash`, if that is stored and may be ordered.
@@ -88,6 +97,10 @@ impl Epochs {
                 self.refused.insert(hash);
             }
         })?;
+        let holder = |it: &Charter| it.terms().seats[cx.me().index()].node.id;
+        if holder(&charter) != holder(&self.present.charter) {
+            self.given_notice = Some(cx.now());
+        }
         cx.store(&Record::Charter(approved.clone()));
         self.charters.insert(hash, (approved, Arc::new(charter)));
         Ok(())

@@ -205,6 +205,8 @@ impl Ordering for Follower {
     fn summary(&self) -> Summary {
         let head = self.head().block;
         Summary {
+            origin: tidelog_core::Digest::ZERO,
+            left_over: Vec::new(),
             epoch: self.epoch,
             state: VotingState::Mirroring,
             disk_was_old: 0,

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{ApprovedCharter, Epoch, Handover, HandoverError, ValidatorId};
+use tidelog_core::{ApprovedCharter, Digest, Epoch, Handover, HandoverError, ValidatorId};
 
 use super::machine::Orderer;
 use crate::handover::Epochs;
@@ -87,9 +87,14 @@ impl Orderer {
         }
     }
 
-    /// Without a seat, it seals nothing that still waits.
-    pub(super) fn stand_by(&mut self) {
-        self.owner.refuse_waiting(&mut self.cx);
+    /// Whether it has a seat, and expects to keep it. Otherwise it seals nothing new (rule H14).
+    pub(super) fn keeps_seat(&self) -> bool {
+        self.has_seat()
+            && !self.epochs.as_ref().is_some_and(|it| it.expects_to_leave(self.cx.now()))
+    }
+
+    pub(super) fn left_over(&self) -> Vec<Digest> {
+        if self.has_seat() { Vec::new() } else { self.owner.accepted().collect() }
     }
 
     /// Enters the next epoch if that is proven. All of this is in one step, and so in one commit.

@@ -243,14 +243,15 @@ impl Orderer {
     /// Whether this validator takes anything for its lane.
     fn is_taking(&self) -> bool {
         // Checking usually takes one round trip, and what is queued meanwhile is not lost by it.
-        self.has_seat()
+        self.keeps_seat()
             && (self.recovery.knows_the_order(&self.cx, self.head())
                 || self.recovery.state(self.head()) == VotingState::Checking)
     }
 
     /// Has `queue` take a submission or barrier, if this validator takes any.
     fn admit(&mut self, ticket: Ticket, queue: impl FnOnce(&mut Self) -> Result<(), Refusal>) {
-        if let Err(why) = if self.is_taking() { queue(self) } else { Err(Refusal::Recovering) } {
+        let refusal = if self.keeps_seat() { Refusal::Recovering } else { Refusal::Unseated };
+        if let Err(why) = if self.is_taking() { queue(self) } else { Err(refusal) } {
             self.cx.emit(Event::Refused { ticket, why });
         }
     }
@@ -283,8 +284,11 @@ impl Orderer {
 
     fn drive(&mut self) {
         self.follow_epochs();
+        if !self.keeps_seat() {
+            self.owner.refuse_waiting(&mut self.cx);
+        }
         if !self.has_seat() {
-            return self.stand_by();
+            return;
         }
         self.fetch_lost_head();
         self.recovery.drive(&mut self.cx, &mut self.lanes, &self.ledger);
@@ -403,6 +407,7 @@ impl Ordering for Orderer {
             Input::FromMirror { .. } | Input::FromFeed { .. } => {}
             Input::Propose(approved) => self.propose_charter(approved),
             Input::Handover(handover) => self.take_handover(handover),
+            Input::HandedOn(root) => self.owner.forget(cx, root),
             Input::Prove { slot, block } => {
                 if let Some(block) = self.ledger.block(block).filter(|it| it.block.contains(slot)) {
                     self.ledger.prove(cx, &block, slot);
@@ -445,6 +450,8 @@ impl Ordering for Orderer {
         let (env, head) = (&self.cx.env, self.ledger.head());
         Summary {
             epoch: self.cx.epoch(),
+            origin: self.cx.origin,
+            left_over: self.left_over(),
             state: match self.has_seat() {
                 true => self.recovery.state(self.head()),
                 false => VotingState::Checking,

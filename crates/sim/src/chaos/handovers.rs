@@ -1,9 +1,9 @@
 //! What operators do in a history with handovers, amid the ordinary faults.
 //!
 //! They approve charters at any moment, also rivals and also during a handover. A charter may change the window, the
-//! leader views, the protocol, the payers' keys, and the keys or holders of up to f seats. A seat goes to a newcomer only
+//! leader views, the protocol, the coin, the payers' keys, and the keys or holders of up to f seats. A seat goes to a newcomer only
 //! if its disk may be harmed in this phase, since it then counts among the f. The leaver's machine is destroyed
-//! some time after the handover.
+//! some time after the handover. Once the faults have ended, that waits until it has handed on what it accepted.
 
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use tidelog_core::{Account, Protocol, Terms, ValidatorId};
 use super::draw::one_of;
 use super::nemesis::Nemesis;
 use super::payers::ACCOUNTS;
+use crate::world::Host;
 use crate::{Cluster, payers};
 
 /// One moment's deeds.
@@ -30,7 +31,7 @@ pub(super) fn act(nemesis: &mut Nemesis) {
         }
     }
     if nemesis.rng.random_ratio(1, 10) {
-        seat_newcomers(nemesis.cluster);
+        seat_newcomers(nemesis.cluster, |_| true);
     }
 }
 
@@ -54,6 +55,9 @@ fn draft(nemesis: &mut Nemesis) -> Terms {
             cluster.rotate(seat, &mut terms);
         }
     }
+    if rng.random_ratio(1, 4) {
+        cluster.deal_coin(&mut terms);
+    }
     terms
 }
 
@@ -67,11 +71,11 @@ fn change_payers(terms: &mut Terms, rng: &mut ChaCha8Rng) {
 }
 
 fn has_left(cluster: &Cluster, host: u16) -> bool {
-    !cluster.world.hosts[usize::from(host)].held_keys().is_listed_in(&cluster.epoch().charter)
+    cluster.world.has_left(host.into())
 }
 
 /// Leavers may go once f + 1 other honest validators have the new epoch's first block on their disks.
-fn seat_newcomers(cluster: &mut Cluster) {
+fn seat_newcomers(cluster: &mut Cluster, may_go: fn(&Host) -> bool) {
     let (epoch, f) = (cluster.epoch().clone(), cluster.world.shape.thresholds().f);
     let has_entered = |id| cluster.world.truth.reached(id) >= epoch.first_block.block.number;
     let stayers =
@@ -80,7 +84,7 @@ fn seat_newcomers(cluster: &mut Cluster) {
         return;
     }
     for host in 0..cluster.world.hosts.len() as u16 {
-        if has_left(cluster, host) {
+        if has_left(cluster, host) && may_go(&cluster.world.hosts[usize::from(host)]) {
             tracing::info!(at = ?cluster.now(), "host {host} is replaced by a newcomer");
             cluster.seat_newcomer(host, epoch.charter.terms()).start(host);
             cluster.world.audit.chains.note("newcomer");
@@ -92,7 +96,7 @@ fn seat_newcomers(cluster: &mut Cluster) {
 /// can connect to nobody who is ahead of it.
 pub(super) fn finish(cluster: &mut Cluster) {
     cluster.operators = Some(|cluster| {
-        seat_newcomers(cluster);
+        seat_newcomers(cluster, |it| it.misbehaviour.is_some() || it.has_handed_on());
         let world = &cluster.world;
         let stranded = world.honest().filter(|host| {
             let mut others = world.honest().filter(|it| it.id != host.id);

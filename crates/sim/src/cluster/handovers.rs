@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
-use tidelog_core::{Ack, ApprovedCharter, Charter, Epoch, Protocol, Statement, Terms, ValidatorId};
+use tidelog_core::{Ack, ApprovedCharter, Charter, Epoch, Protocol, Statement, Terms};
 use tidelog_node::ordering;
 use tidelog_protocol::Input;
 
@@ -45,14 +45,29 @@ impl Cluster {
 
     fn list_new_keys(&mut self, seat: u16, has_share: bool, terms: &mut Terms) {
         let vault = self.host(seat).held_keys().vault.clone();
-        terms.seats[usize::from(seat)].keys =
-            vault.make_keys(ValidatorId(seat), has_share, &mut self.world.rng);
+        let keys = &mut terms.seats[usize::from(seat)].keys;
+        *keys = vault.replace_keys(keys, has_share, &mut self.world.rng);
+    }
+
+    /// Whether a leaver knows that it has left, and has seen all that it accepted into the log.
+    pub fn has_handed_on(&self, seat: u16) -> bool {
+        self.host(seat).has_handed_on()
+    }
+
+    /// Deals a new key for the coin to the seats of `terms`, whose keys must be final. It numbers the shares at random,
+    /// as a ceremony does.
+    pub fn deal_coin(&mut self, terms: &mut Terms) -> &mut Self {
+        self.host(0).held_keys().vault.clone().deal_coin(terms, &mut self.world.rng);
+        self
     }
 
     /// Destroys the machine of `seat` with its disk and keys. The next start is that of a newcomer, which has the
     /// founders' cluster file, a first record, and the keys in `terms`.
     pub fn seat_newcomer(&mut self, seat: u16, terms: &Terms) -> &mut Self {
         let settings = self.world.shape.settings(self.host(seat).id);
+        if self.has_handed_on(seat) {
+            self.world.audit.release(self.host(seat).id);
+        }
         let host = self.wipe(seat).host_mut(seat);
         ordering::create(host.disk.clone(), &settings).expect("a new disk takes writes");
         *host.held_keys().keys.lock() = vec![terms.seats[host.id.index()].keys.clone()];

@@ -54,8 +54,11 @@ impl Strategy for RaceCharters {
         }
         let mut unapproved = ApprovedCharter::clone(&approved);
         unapproved.approvals.pop();
-        let opening =
-            Header::opening(cx.me, Generation::start_of(cx.setup.verifier.epoch()).next());
+        let opening = Header::opening_after(
+            cx.origin,
+            cx.me,
+            Generation::start_of(cx.setup.verifier.epoch()).next(),
+        );
         let empty =
             Header::after(&opening.tip(), &Batch::default(), Commitment::EMPTY, Digest::ZERO);
         let hash = if cx.rng.random() { approved.hash() } else { Digest(cx.rng.random()) };
@@ -181,7 +184,8 @@ impl Strategy for FormerKeys {
             1 => (epoch - 1, present),
             _ => (epoch + 1, present),
         };
-        let header = Header::opening(cx.me, Generation::start_of(of_epoch).plus(1000));
+        let header =
+            Header::opening_after(cx.origin, cx.me, Generation::start_of(of_epoch).plus(1000));
         let victim = cx.honest_peers().choose(&mut cx.rng).copied();
         cx.send(victim, offer(cx, header, &*signer));
     }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Accounts, BlockNumber, Epoch, Fences, FullBlock, Handover, Signer, Thresholds, Tip,
+    Accounts, BlockNumber, Digest, Epoch, Fences, FullBlock, Handover, Signer, Thresholds, Tip,
     ValidatorId, ValidatorSet,
 };
 use tidelog_protocol::wire::{Decision, Message};
@@ -56,6 +56,8 @@ pub(super) struct Context {
     pub thresholds: Thresholds,
     pub now: Duration,
     pub head: BlockNumber,
+    /// That of its epoch.
+    pub origin: Digest,
     /// Those of the newest block that it has seen.
     pub fences: Fences,
     /// Each lane's ordered tip, once it has seen a block.
@@ -127,6 +129,7 @@ impl Liar {
             thresholds: setup.verifier.thresholds(),
             now: Duration::ZERO,
             head: orderer.summary().block,
+            origin: orderer.summary().origin,
             rng: ChaCha8Rng::seed_from_u64(misbehaviour.seed() ^ setup.seed),
             fences: Fences::none(setup.verifier.thresholds()),
             pool: misbehaviour.pool.clone(),
@@ -224,6 +227,7 @@ impl Liar {
     fn enter(&mut self, epoch: &Epoch) {
         self.cx.former = Some(self.cx.setup.signer.clone());
         self.cx.setup.enter(epoch);
+        self.cx.origin = epoch.origin();
         self.cx.handovers.clone_from(&epoch.handovers);
         self.cx.pool.lock().signers.insert(self.cx.me, self.cx.setup.signer.clone());
         self.cx.sends.clear();

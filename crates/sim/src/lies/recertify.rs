@@ -38,7 +38,7 @@ impl Recertify {
         let after =
             |it: Header| Header::after(&it.tip(), &batch, coding.commitment(), Digest::ZERO);
         // The silenced orderer may open the next generation for itself.
-        let header = after(after(Header::opening(cx.me, generation.plus(2))));
+        let header = after(after(Header::opening_after(cx.origin, cx.me, generation.plus(2))));
         let (as_of, signer) = (cx.fences.newest(), &*cx.setup.signer);
         let votes = [(cx.me, signer.vote(&Statement::Batch { tip: header.tip(), as_of }))].into();
         let (offer, certificates) = (SignedHeader::new(header, signer), VecDeque::new());

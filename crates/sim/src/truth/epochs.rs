@@ -55,6 +55,12 @@ impl Epochs {
         &*keys.verifier
     }
 
+    /// The opening of the generation of `header`.
+    pub(super) fn opening(&self, header: &Header) -> Header {
+        let first = &self.begun[header.generation.epoch() as usize].first;
+        Header::opening_after(first.block.parent, header.lane, header.generation)
+    }
+
     pub(super) fn is_first(&self, full: &FullBlock) -> bool {
         self.begun.iter().any(|it| it.first == *full)
     }

@@ -258,7 +258,7 @@ impl Truth {
         }
         self.newest = (full.block.number, full.tips.clone());
         for (slot, header) in full.slots() {
-            let is_held = *header == Header::opening(header.lane, header.generation)
+            let is_held = *header == self.epochs.opening(header)
                 || self.signed.answerable_for(&header.tip()).len() >= self.thresholds.q;
             assert!(is_held, "slot {slot} has a batch that too few hold: {header:?}");
             self.slots.insert(header.digest(), slot);

@@ -202,6 +202,9 @@ impl World {
         self.give_turn(self.now, host, Turn::PollRetriever);
         self.give_turn(self.now, host, Turn::Maintenance);
         self.begin_witnessing(host);
+        if self.shape.hands_over {
+            self.give_turn(self.now, host, Turn::Leave(None));
+        }
         (0..self.hosts.len()).for_each(|peer| self.reconnect(host, peer));
         let me = self.hosts[host].id.into();
         self.shape.mirror_ids().for_each(|mirror| self.reconnect_mirror(mirror, me));

@@ -8,6 +8,7 @@ mod gateways;
 mod holding;
 mod host;
 mod late_answers;
+mod leavers;
 mod mirror_wires;
 mod mirrors;
 mod miscoded;
@@ -33,6 +34,7 @@ pub(crate) use self::gateways::GatewayId;
 use self::gateways::{Gateway, Reply};
 pub(crate) use self::host::Host;
 pub(crate) use self::late_answers::LateAnswers;
+use self::leavers::HandingOn;
 use self::mirror_wires::MirrorPacket;
 pub use self::mirror_wires::MirrorTraffic;
 use self::mirrors::MirrorTurn;
@@ -78,6 +80,8 @@ enum Turn {
     Done(Box<Input>),
     Maintenance,
     Witness,
+    /// A leaver calls a client port, unless it still waits for what it has handed on there.
+    Leave(Option<HandingOn>),
 }
 
 pub(crate) struct World {
@@ -232,6 +236,7 @@ impl World {
             Turn::Job { job, reported } => self.perform(host, job, reported),
             Turn::Done(done) => self.tell_retriever(host, *done),
             Turn::Maintenance => self.maintain(host),
+            Turn::Leave(handing_on) => self.leave(host, handing_on),
             Turn::Witness => self.visit_witness(host),
         }
     }

@@ -1,34 +1,77 @@
-//! What goes with an honest validator that gives up its seat (rules H5, H6 and H10).
+//! What goes with an honest validator that gives up its seat (rules H5, H6, H10 and H14).
 
 use tidelog_core::ValidatorId;
-use tidelog_sim::Shape;
+use tidelog_protocol::Refusal;
+use tidelog_protocol::wire::HandoverMessage;
+use tidelog_sim::{Cluster, Request, Shape};
 
-use super::founded;
+use super::{all_save, founded, renew};
 use crate::SECOND;
+use crate::delays::REGIONS;
 use crate::listening::Listen;
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn what_a_leaver_has_accepted_gets_into_the_log() {
-    let mut cluster = founded(Shape::of(4));
+/// Validator 3 has accepted a transaction that gets no certificate, and then loses its seat.
+fn leave_with_a_batch(cluster: &mut Cluster) -> Request {
     let mut terms = cluster.lose(|it| it.to.0 == 3 && it.is_lane_vote()).draft();
     let request = cluster.submit_any(3, 100);
     assert!(cluster.run_for(SECOND).outcome(request).accepted.is_some());
-
-    cluster.enrol(3, &mut terms).hand_over(0, &terms).release().run_for(60 * SECOND);
-    assert!(!cluster.positions_of(request).is_empty(), "known issue: nobody seals it again");
+    cluster.enrol(3, &mut terms).hand_over(0, &terms);
+    request
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn what_a_leaver_has_accepted_gets_into_the_log() {
+    let mut cluster = founded(Shape::of(4));
+    let request = leave_with_a_batch(&mut cluster);
+    assert_eq!(cluster.release().run_for(60 * SECOND).positions_of(request).len(), 1);
+    assert!(cluster.has_handed_on(3) && cluster.restart(3).has_handed_on(3));
+}
+
+#[test]
+fn a_leaver_that_reaches_nobody_keeps_what_it_has_accepted_through_a_power_cut() {
+    let mut cluster = founded(Shape::of(4));
+    let request = leave_with_a_batch(&mut cluster);
+    cluster.run_until("it to leave", |it| it.summary(3).epoch == 1).cut_off(3).run_for(SECOND);
+    assert!(!cluster.cut_power(3).start(3).run_for(60 * SECOND).has_handed_on(3));
+
+    cluster.release().run_until("it to hand on", |it| it.has_handed_on(3));
+    assert_eq!(cluster.kill(3).run_until_quiet().positions_of(request).len(), 1);
+}
+
+#[test]
 fn a_leaver_that_has_missed_the_handover_accepts_nothing() {
     let mut cluster = founded(Shape::of(4));
     let mut terms = cluster.cut_off(3).draft();
-    cluster.enrol(3, &mut terms).hand_over(0, &terms).run_for(SECOND).release();
+    let unaware = cluster.enrol(3, &mut terms).hand_over(0, &terms).submit_any(3, 100);
+    assert!(renew(&mut cluster, 0).run_for(SECOND).outcome(unaware).accepted.is_some());
 
-    let request = cluster.run_for(60 * SECOND).submit_any(3, 100);
-    let outcome = cluster.run_for(SECOND).outcome(request);
-    assert!(outcome.accepted.is_none(), "known issue: no peer tells a former key anything");
+    let request = cluster.release().run_for(60 * SECOND).submit_any(3, 100);
+    assert_eq!(cluster.run_for(SECOND).outcome(request).refused, Some(Refusal::Unseated));
+    assert_eq!(cluster.positions_of(unaware).len(), 1);
+}
+
+#[test]
+fn a_busy_leaver_stops_accepting_in_time_to_have_nothing_left_over() {
+    let mut cluster = founded(Shape::of(4));
+    let mut terms = cluster.set_regions(REGIONS).draft();
+    let approved = cluster.enrol(3, &mut terms).approve(&terms);
+    for tick in 0..1000 {
+        cluster.submit_any(3, 100);
+        if tick == 300 {
+            cluster.propose(0, &approved);
+        }
+        assert_eq!(cluster.run_for(SECOND / 100).summary(3).left_over, []);
+    }
+    assert!(cluster.has_handed_on(3));
+}
+
+#[test]
+fn a_charter_that_is_shown_only_to_its_leaver_closes_that_lane_only_for_a_while() {
+    let mut cluster = founded(Shape::of(4).with_liar(0));
+    let mut terms = cluster.draft();
+    let charter = HandoverMessage::Charter(cluster.enrol(3, &mut terms).approve(&terms));
+    (0..15).for_each(|_| _ = cluster.send(0, 3, charter.clone()).run_for(SECOND));
+    all_save(&mut cluster, [3]);
 }
 
 /// The leaver counts among the f, so with one more away this is beyond what the cluster must survive.

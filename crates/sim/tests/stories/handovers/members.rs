@@ -98,3 +98,17 @@ fn a_newcomer_without_a_share_of_the_coin_votes_and_only_asynchronous_views_need
 
     all_save(cluster.hand_over(0, &with_leaders).run_for(SECOND).kill(2), [3]);
 }
+
+/// With one validator away, every coin needs the share of the seat that had none before.
+#[test]
+fn a_new_key_for_the_coin_gives_a_seat_without_a_share_one_again() {
+    let mut cluster = founded(Shape { signatures: Signatures::Real, ..asynchronous(4) });
+    let mut terms = cluster.draft();
+    cluster.expel(3, &mut terms).seat_newcomer(3, &terms).start(3).hand_over(0, &terms);
+
+    let mut next = all_save(&mut cluster, [3]).draft();
+    cluster.rotate(1, &mut next).deal_coin(&mut next);
+    assert!((0..).zip(&next.seats).any(|(seat, it)| it.coin_share != seat));
+    all_save(cluster.hand_over(0, &next).run_for(SECOND).kill(2).restart(3), [0, 1, 3]);
+    assert_eq!(cluster.run_for_blocks(3, 10).summary(0).ignored, []);
+}

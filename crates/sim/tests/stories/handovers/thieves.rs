@@ -1,6 +1,8 @@
 //! What a thief can do with a validator's key, and that a new key undoes it (rules H6, H7 and H10).
 
-use tidelog_core::{BlockNumber, Chunk, Generation, Statement, ValidatorId};
+use tidelog_core::{
+    Batch, BlockNumber, Chunk, Commitment, Digest, Generation, Header, Statement, ValidatorId,
+};
 use tidelog_protocol::wire::{
     AvailabilityCertificate, DispersalMessage, Offer, RecoveryMessage, SignedHeader, Stamp,
 };
@@ -15,7 +17,12 @@ const HIGHEST: u64 = (1 << 32) - 1;
 
 /// Opens a `generation` of the victim's lane, and says whether that got a certificate.
 fn open(cluster: &mut Cluster, generation: u64) -> bool {
-    let (header, as_of) = (opening(VICTIM, generation), cluster.newest_block());
+    let origin = cluster.epoch().origin();
+    certify(cluster, Header::opening_after(origin, ValidatorId(VICTIM), Generation(generation)))
+}
+
+fn certify(cluster: &mut Cluster, header: Header) -> bool {
+    let as_of = cluster.newest_block();
     let signed = SignedHeader::new(header, &*cluster.signer(VICTIM));
     let offer = DispersalMessage::Offer(Box::new(Offer { signed, chunk: Chunk::default(), as_of }));
     cluster.overhear();
@@ -63,6 +70,23 @@ fn a_lane_that_a_thief_has_ended_works_again_under_a_new_key() {
 fn nobody_votes_for_a_generation_of_another_epoch() {
     assert!(!open(founded(Shape::of(4)).kill(VICTIM), HIGHEST + 2));
     assert!(!open(renew(&mut founded(Shape::of(4)), VICTIM).run_for(SECOND).kill(VICTIM), HIGHEST));
+}
+
+/// Earlier releases ordered any generation, but only on top of an opening of epoch 0.
+#[test]
+fn no_header_that_an_earlier_release_may_have_ordered_is_ordered_in_a_later_epoch() {
+    let mut cluster = founded(Shape::of(4));
+    let origin = renew(&mut cluster, 0).run_for(SECOND).kill(VICTIM).epoch().origin();
+    let mut orders_a_child = |opening: Header| {
+        let child =
+            Header::after(&opening.tip(), &Batch::default(), Commitment::EMPTY, Digest::ZERO);
+        assert!(certify(&mut cluster, child));
+        blocks(cluster.run_for_blocks(0, 5), 0).iter().any(|it| it.headers.contains(&child))
+    };
+    let earlier = opening(VICTIM, HIGHEST + 10);
+    assert!(!orders_a_child(earlier));
+    assert!(orders_a_child(Header { nonce: origin, ..opening(VICTIM, HIGHEST + 11) }));
+    assert!(!certify(&mut cluster, opening(VICTIM, HIGHEST + 12)));
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! What a leaver's driver does outside the mesh, which admits no former key (rule H14).
+//!
+//! It asks one member after another for the handover that it lacks, and submits there what it has accepted.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_core::{Batch, Digest};
+use tidelog_protocol::Input;
+use tidelog_protocol::wire::HandoverMessage;
+
+use super::{Host, Turn, World};
+use crate::Request;
+use crate::network::{HostId, Packet, Payload};
+
+const CALL_EVERY: Duration = Duration::from_secs(1);
+/// How long it waits for receipts before it submits a batch again.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A left-over batch that another validator has been given.
+#[derive(Debug)]
+pub(super) struct HandingOn {
+    root: Digest,
+    request: Request,
+    until: Duration,
+}
+
+impl Host {
+    /// Whether it knows that it has lost its seat, and holds nothing that it has yet to hand on.
+    pub fn has_handed_on(&self) -> bool {
+        self.epoch.as_ref().is_some_and(|it| !self.held_keys().is_listed_in(&it.charter))
+            && self.summary().is_some_and(|it| it.left_over.is_empty())
+    }
+}
+
+impl World {
+    /// Whether the newest charter gives the seat of `host` to another machine.
+    pub fn has_left(&self, host: HostId) -> bool {
+        let keys = self.hosts[host].held_keys();
+        self.epoch.as_ref().is_some_and(|it| !keys.is_listed_in(&it.charter))
+    }
+
+    pub(super) fn leave(&mut self, host: HostId, mut handing_on: Option<HandingOn>) {
+        if let Some(done) = handing_on.take_if(|it| self.audit.outcome(it.request).saved.is_some())
+        {
+            self.tell_orderer(host, Input::HandedOn(done.root));
+        }
+        handing_on
+            .take_if(|it| it.until <= self.now || self.audit.outcome(it.request).refused.is_some());
+        let member = self.now.as_secs() as usize % self.shape.n;
+        if self.has_left(host) && !self.has_left(member) && self.reaches(host, member) {
+            let lacked = self.hosts[host].epoch_number() as usize;
+            let known = self.hosts[member].epoch.as_ref();
+            if let Some(handover) = known.and_then(|it| it.handovers.get(lacked).cloned()) {
+                self.tell_orderer(host, Input::Handover(handover));
+            }
+            handing_on = handing_on.or_else(|| self.hand_on(host, member));
+        }
+        self.give_turn(self.now + CALL_EVERY, host, Turn::Leave(handing_on));
+    }
+
+    fn reaches(&mut self, host: HostId, member: HostId) -> bool {
+        let (from, to, hosts) = (self.hosts[host].id, self.hosts[member].id, (host, member));
+        let (epoch, connection) = (self.hosts[host].epoch_number(), self.network.connection(hosts));
+        let payload = Payload::Order(Rc::new(HandoverMessage::WantProof(epoch).into()));
+        self.hosts[member].is_running()
+            && self.network.pass(Packet { from, to, payload, epoch, hosts, connection }).is_some()
+    }
+
+    fn hand_on(&mut self, host: HostId, member: HostId) -> Option<HandingOn> {
+        let leaver = &self.hosts[host];
+        let root = *leaver.summary()?.left_over.first()?;
+        let batch = Batch::parse(leaver.stores()?.store().own_batch(&root).ok()??)?;
+        let request = self.audit.hand_on(leaver.id, self.hosts[member].id, &batch);
+        let transactions = batch.transactions().map(Bytes::copy_from_slice).collect();
+        self.audit.chains.note("handed-on");
+        let submission = Input::Submit { ticket: request.0, client: 0, session: 0, transactions };
+        self.tell_orderer(member, submission);
+        Some(HandingOn { root, request, until: self.now + PATIENCE })
+    }
+}
