@@ -10,10 +10,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tidelog_client::{Client, Credentials, Error, Identity, Options, Right};
-use tidelog_core::{Cluster, Mirrors, NodeId, ValidatorId, Verifier, read_text};
+use tidelog_client::{
+    Client, Credentials, Error, Identity, Options, ProofStore, Right, STALE_FILE_ADVICE, Via,
+};
+use tidelog_core::{Cluster, ValidatorId, Verifier, read_text};
 use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep};
+
+use crate::state;
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
 /// The pause between two searches for a validator that admits this client.
@@ -51,13 +55,35 @@ pub struct Access {
 }
 
 impl Access {
+    /// The cluster file, with the later handovers that commands have stored.
     pub fn load(&self) -> Result<Cluster> {
-        Ok(Cluster::load(&self.cluster)?)
+        self.load_with(state::proofs(None).as_ref())
+    }
+
+    /// The same, for a command that keeps its `proofs` elsewhere.
+    pub fn load_with(&self, proofs: Option<&ProofStore>) -> Result<Cluster> {
+        let mut cluster = Cluster::load(&self.cluster)?;
+        proofs.inspect(|it| _ = it.load(&mut cluster));
+        Ok(cluster)
     }
 
     /// A client with `options`, but for its home and its credentials. It `needs` rights, the first of them most.
     /// A command that `stays` running gets one though no validator answers.
     pub async fn client(
+        &self,
+        cluster: &Cluster,
+        options: Options,
+        needs: &'static [Right],
+        stays: bool,
+    ) -> Result<Client> {
+        let client = self.choose_client(cluster, options, needs, stays).await?;
+        if stays {
+            client.keep_up();
+        }
+        Ok(client)
+    }
+
+    async fn choose_client(
         &self,
         cluster: &Cluster,
         options: Options,
@@ -94,26 +120,23 @@ impl Access {
         options: Options,
         stays: bool,
     ) -> Result<Option<(ValidatorId, Client)>> {
-        let mirror =
-            self.node.filter(|node| cluster.mirrors.iter().any(|it| it.node.id.0 == *node));
+        let mirror = self
+            .node
+            .filter(|node| cluster.present_mirrors().iter().any(|it| it.node.id.0 == *node));
         let Some(via) = &self.via.clone().or(mirror.map(|it| it.to_string())) else {
             return Ok(None);
         };
-        let only = |address: &String, options: Options| {
-            let mut cluster = cluster.clone();
-            cluster
-                .addresses_mut(NodeId(options.home.0))
-                .into_iter()
-                .for_each(|it| it.client.clone_from(address));
-            self.connect(&cluster, vec![address.clone(); cluster.addresses.len()], options)
-        };
-        let (home, address) = if via.contains("://") {
+        let (home, via, cluster) = if via.contains("://") {
             ensure!(
                 !self.ca.as_deref().is_some_and(Path::is_dir),
                 "a URL in --via does not say which file of the folder in --ca is for it\n\
                  remedy: give --ca that file, or give --via the validator's id"
             );
-            let id = match only(via, Options::default())?.status(ValidatorId(0)).await {
+            let url = Some(Via::Url(via.clone()));
+            let proofs = options.proofs.clone();
+            let scout =
+                self.connect(cluster, Options { via: url.clone(), proofs, ..Options::default() })?;
+            let id = match scout.status(ValidatorId(0)).await {
                 Ok(status) => ValidatorId(status.validator.try_into()?),
                 Err(Error::Unavailable { reason, .. }) if stays && !reason.contains(UNTRUSTED) => {
                     STDERR.line(format_args!(
@@ -121,39 +144,31 @@ impl Access {
                          remedy: if that validator runs, check the URL; a port with TLS takes https"
                     ));
                     // All requests go to the URL, so the id only says what messages call it.
-                    let listed = cluster.addresses.iter().position(|it| it.client == *via);
+                    let listed =
+                        cluster.validators().iter().position(|it| it.addresses.client == *via);
                     ValidatorId(self.node.unwrap_or(listed.unwrap_or(0).try_into()?))
                 }
                 Err(error) => return Err(with_remedy(error).context(format!("cannot use {via}"))),
             };
-            (id, via)
+            // It may be a mirror that only a later charter lists.
+            (id, url, &*scout.cluster())
         } else {
             let id = self.named(cluster, via)?;
             if self.ca.is_some() {
                 // Only beside the others' hosts does it show that a certificate names two validators.
-                self.connect(
-                    cluster,
-                    addresses_of_all(cluster),
-                    Options { home: id, failover: false, ..Options::default() },
-                )?;
+                self.connect(cluster, Options { home: id, failover: false, ..Options::default() })?;
             }
-            let mirror = cluster.mirrors.iter().find(|it| it.node.id.0 == id.0);
-            (
-                id,
-                &mirror
-                    .map_or_else(|| &cluster.addresses[id.index()], |it| &it.node.addresses)
-                    .client,
-            )
+            (id, Some(Via::Home), cluster)
         };
-        Ok(Some((home, only(address, Options { home, failover: false, ..options })?)))
+        Ok(Some((home, self.connect(cluster, Options { home, via, failover: false, ..options })?)))
     }
 
     /// The only node that has `via` as its id or its name. Other firms choose their own names, so where
     /// it fits two, a guess could hand one the token of the other.
     fn named(&self, cluster: &Cluster, via: &str) -> Result<ValidatorId> {
-        let validators = cluster.committee.thresholds().validators().zip(&cluster.operators);
-        let mirrors =
-            cluster.mirrors.iter().map(|it| (ValidatorId(it.node.id.0), &it.node.operator));
+        let (validators, mirrors) = (cluster.validators(), cluster.present_mirrors());
+        let validators = (0..).map(ValidatorId).zip(validators.iter().map(|it| &it.operator));
+        let mirrors = mirrors.iter().map(|it| (ValidatorId(it.node.id.0), &it.node.operator));
         let fitting =
             validators.chain(mirrors).filter(|(id, it)| id.to_string() == via || it.name == via);
         let file = self.cluster.display();
@@ -176,7 +191,7 @@ impl Access {
             "nothing says which validator the token is for, and any other could misuse it\n\
              remedy: name that validator with --via or --node"
         );
-        self.connect(cluster, addresses_of_all(cluster), options)
+        self.connect(cluster, options)
     }
 
     /// Its home is the first validator that gives it all it `needs`. If none does yet, a short command waits for
@@ -217,14 +232,10 @@ impl Access {
         Ok(client)
     }
 
-    fn connect(
-        &self,
-        cluster: &Cluster,
-        addresses: Vec<String>,
-        options: Options,
-    ) -> Result<Client> {
+    fn connect(&self, cluster: &Cluster, options: Options) -> Result<Client> {
         ensure!(
-            self.ca.is_some() || !addresses.iter().any(|it| it.starts_with("https:")),
+            self.ca.is_some()
+                || !needed_addresses(cluster, &options).iter().any(|it| it.starts_with("https:")),
             "the validators' addresses are https, and no certificate is trusted\n\
              remedy: name the ports' certificates, or their authorities, with --ca; or give a port on \
              loopback that is not yet locked, as in --via http://127.0.0.1:7400"
@@ -237,28 +248,11 @@ impl Access {
             ..Credentials::default()
         };
         match self.ca.as_deref() {
-            Some(folder) if folder.is_dir() => {
-                let mirrors = cluster.mirrors.iter().map(|it| ValidatorId(it.node.id.0));
-                for validator in cluster.committee.thresholds().validators().chain(mirrors) {
-                    // Nothing vouches for a validator without a file.
-                    let file = folder.join(format!("{}.pem", validator.0));
-                    let pem = if file.exists() { read(&file)? } else { String::new() };
-                    credentials.ca_pem_by_validator.insert(validator, pem.into_bytes());
-                }
-            }
+            Some(folder) if folder.is_dir() => credentials.ca_folder = Some(folder.into()),
             file => credentials.ca_pem = file.map(read).transpose()?.map(String::into_bytes),
         }
-        // `--via` promises to contact nobody else, unless other nodes are named too.
-        let takes_mirrors =
-            self.via.is_none() || options.mirror.is_some() || options.signers.is_some();
-        let mirrors = if takes_mirrors {
-            cluster.mirrors.clone()
-        } else {
-            let home = cluster.mirrors.iter().filter(|it| it.node.id.0 == options.home.0);
-            Mirrors::new(home.cloned().collect(), 0)?
-        };
-        let options = Options { credentials, mirrors, ..options };
-        Ok(Client::new(cluster.committee.clone(), addresses, options)?)
+        let proofs = options.proofs.or_else(|| state::proofs(None));
+        Ok(Client::of(cluster.clone(), Options { credentials, proofs, ..options })?)
     }
 }
 
@@ -377,8 +371,18 @@ impl Welcomes {
     }
 }
 
-fn addresses_of_all(cluster: &Cluster) -> Vec<String> {
-    cluster.addresses.iter().map(|addresses| addresses.client.clone()).collect()
+/// The addresses to which a client with `options` sends what is for validators.
+fn needed_addresses(cluster: &Cluster, options: &Options) -> Vec<String> {
+    let (mut nodes, mirrors) = (cluster.validators(), cluster.present_mirrors());
+    match &options.via {
+        Some(Via::Url(url)) => return vec![url.clone()],
+        Some(Via::Home) => {
+            let mirror = mirrors.iter().map(|it| &it.node).find(|it| it.id.0 == options.home.0);
+            nodes = Vec::from_iter(nodes.get(options.home.index()).or(mirror).cloned());
+        }
+        None => {}
+    }
+    nodes.into_iter().map(|it| it.addresses.client).collect()
 }
 
 fn read(path: &Path) -> Result<String> {
@@ -398,9 +402,10 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::Unavailable { ref reason, .. } if reason.contains(UNTRUSTED) => {
             "the port's certificate must name its host, be no authority's, and be trusted by --ca"
         }
-        Error::Unavailable { .. } | Error::Timeout { .. } => {
-            "make sure that enough validators run; `tidelog dev` starts a local cluster"
-        }
+        Error::Unavailable { .. } | Error::Timeout { .. } | Error::LostProof(_) => &format!(
+            "make sure that enough validators run; `tidelog dev` starts a local cluster; {STALE_FILE_ADVICE}"
+        ),
+        Error::OtherEpoch { .. } => "try again, or at another --node",
         Error::FalseAnswer { .. } => {
             "check that --cluster is this cluster's file, or try another --node"
         }

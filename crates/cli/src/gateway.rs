@@ -105,11 +105,12 @@ pub async fn run(args: Args) -> Result<()> {
     descriptors.current = descriptors.maximum;
     let _ = setrlimit(Resource::Nofile, descriptors);
 
-    let cluster = args.access.load()?;
+    let proofs = state::proofs(args.dir.clone());
+    let cluster = args.access.load_with(proofs.as_ref())?;
     let remembered_payments = (u64::from(args.read_mb) * MB / REMEMBERED_BYTES) as usize;
     let key = args.payer_key.as_deref().map(read_secret).transpose()?;
     let memos = args.dir.as_ref().map(|dir| dir.join(state::MEMOS));
-    let options = Options { remembered_payments, memos, ..args.mirrors.options(&cluster)? };
+    let options = Options { remembered_payments, memos, proofs, ..args.mirrors.options(&cluster)? };
     let needs: &[Right] =
         if key.is_some() { &[Right::Submit, Right::Read] } else { &[Right::Read] };
     let client = args.access.client(&cluster, options, needs, true).await?;

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use tidelog_client::ProofStore;
+
 /// `chosen`, or else the user's usual folder, if there is one.
 pub fn folder(chosen: Option<PathBuf>) -> Option<PathBuf> {
     let set = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
@@ -9,9 +11,14 @@ pub fn folder(chosen: Option<PathBuf>) -> Option<PathBuf> {
     chosen.or(usual.map(|it| it.join("tidelog")))
 }
 
-/// That of `submit`, which has no flag for it.
-pub fn of_submit() -> Option<PathBuf> {
+/// That of the commands which have no flag for it.
+pub fn usual() -> Option<PathBuf> {
     folder(std::env::var_os("TIDELOG_STATE").filter(|it| !it.is_empty()).map(PathBuf::from))
+}
+
+/// The handover proofs in the `chosen` folder, which may be a gateway's, or else in the usual one.
+pub fn proofs(chosen: Option<PathBuf>) -> Option<ProofStore> {
+    chosen.or_else(usual).map(|folder| ProofStore(folder.join("handovers")))
 }
 
 /// The folder in there, or in a gateway's, for the progress of long looks back.

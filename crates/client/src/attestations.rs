@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::error::Lie;
-use crate::validators::{Validators, numbered};
+use crate::members::numbered;
+use crate::validators::Validators;
 
 /// How many blocks the first request is for, which is all that a short read pays for. Later ones double up to the most.
 const FIRST_BLOCKS: usize = 64;
@@ -97,6 +98,8 @@ pub(crate) struct Subscription {
     pub signer: NodeId,
     /// Its place among the signers.
     pub rank: usize,
+    /// The epoch in which its attestations must be signed.
+    pub epoch: u64,
 }
 
 impl Subscription {
@@ -136,6 +139,14 @@ impl Subscription {
         let (mut pages, mut is_first) =
             (stub.read(request).await.map_err(failed)?.into_inner(), true);
         while let Some(page) = pages.message().await.map_err(failed)? {
+            if page.epoch != self.epoch {
+                // The answer to the next request says so too, and a later epoch is then followed.
+                return Err(Error::OtherEpoch {
+                    validator: signer,
+                    named: page.epoch,
+                    known: self.epoch,
+                });
+            }
             let sent = page.attestations.into_iter().map(Attestation::try_from);
             let sent =
                 sent.collect::<Result<Vec<_>, _>>().map_err(|it| Lie::from(it).by(signer))?;

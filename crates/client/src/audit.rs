@@ -59,6 +59,18 @@ impl Auditor {
         Self { committee, verified: VecDeque::new(), chain: None }
     }
 
+    /// The epoch whose acks it takes.
+    pub fn epoch(&self) -> u64 {
+        self.committee.epoch()
+    }
+
+    /// Goes by `committee` from now on. Acks of an earlier epoch then stand in for nothing.
+    pub fn enter(&mut self, committee: Arc<Committee>) {
+        if committee.epoch() != self.epoch() {
+            *self = Self::new(committee);
+        }
+    }
+
     /// Verifies claims against a checkpoint.
     pub fn compact(
         &mut self,

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, channel::mpsc, stream};
+use tidelog_api::carry_response::Event;
 use tidelog_api::{CarryRequest, CarryResponse, MAX_SMALL_RESPONSE_BYTES};
 use tidelog_core::{CarryEvent, Committee, Counting, Digest, SignedBatch, ValidatorId};
 
 use crate::Error;
 use crate::audit::Auditor;
-use crate::connection::Stub;
 use crate::error::Lie;
+use crate::renewal::{Acked, Renewal};
 
 /// A stream of signed batches, on a connection of its own. Dropping it closes that, and the validator
 /// then drops the batches that it has not sealed.
@@ -21,7 +22,7 @@ pub struct Carrier {
     committee: Arc<Committee>,
     auditor: Auditor,
     batches: mpsc::UnboundedSender<SignedBatch>,
-    answers: BoxStream<'static, tonic::Result<CarryResponse>>,
+    answers: BoxStream<'static, Result<(CarryResponse, Arc<Committee>), Error>>,
     /// How many sendings of each batch are unanswered.
     unanswered: BTreeMap<Digest, usize>,
     sent_bytes: u64,
@@ -29,17 +30,17 @@ pub struct Carrier {
 }
 
 impl Carrier {
-    pub(crate) fn new(validator: ValidatorId, committee: Arc<Committee>, stub: Stub) -> Self {
+    pub(crate) fn new(validator: ValidatorId, committee: Arc<Committee>, renewal: Renewal) -> Self {
         let (batches, queue) = mpsc::unbounded();
         let pieces = queue.flat_map(|batch| stream::iter(CarryRequest::pieces(batch)));
-        let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
+        let mut stub = renewal.stub().max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         let call = async move { stub.carry(pieces).await.map(tonic::Response::into_inner) };
         Self {
             validator,
             auditor: Auditor::new(committee.clone()),
             committee,
             batches,
-            answers: stream::once(call).try_flatten().boxed(),
+            answers: renewal.apply(stream::once(call).try_flatten(), acked).boxed(),
             unanswered: BTreeMap::new(),
             sent_bytes: 0,
             received_bytes: 0,
@@ -67,8 +68,8 @@ impl Carrier {
     pub async fn next(&mut self) -> Result<CarryEvent, Error> {
         let validator = self.validator;
         let answer = self.answers.next().await;
-        let answer = answer.ok_or_else(|| Error::unavailable(validator, "it ended the stream"))?;
-        let answer = answer.map_err(|status| Error::from_status(validator, &status))?;
+        let (answer, committee) = answer.unwrap_or(Err(Error::Stopped))?;
+        self.auditor.enter(committee);
         self.verify(answer).map_err(|lie| lie.by(validator))
     }
 
@@ -95,5 +96,12 @@ impl Carrier {
         let Some(open) = self.unanswered.remove(batch) else { return false };
         self.unanswered.extend((open > 1).then_some((*batch, open - 1)));
         true
+    }
+}
+
+fn acked(answer: &mut CarryResponse) -> Option<Acked<'_>> {
+    match answer.event.as_mut()? {
+        Event::Ordered(order) => Some(Acked::Order(order)),
+        _ => None,
     }
 }

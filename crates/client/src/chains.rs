@@ -7,19 +7,22 @@ use std::time::Duration;
 
 use tidelog_api::{self as api, BatchRequest, ChainRequest, present};
 use tidelog_core::{
-    Account, Batch, BlockNumber, Body, ChainPage, ChainQuery, Committee, Counting, Digest, NodeId,
-    OrderProof, ProofError, Slot, SlotProof, ValidatorId, Verifier, verify_acks,
+    Account, Batch, Block, BlockNumber, Body, ChainPage, ChainQuery, Committee, Counting, Digest,
+    NodeId, OrderProof, ProofError, Slot, SlotProof, ValidatorId, Verifier, verify_acks,
 };
 
 use crate::Error;
 use crate::carrier::Carrier;
-use crate::connection::{Connection, Stub};
+use crate::connection::Stub;
+use crate::epochs::Epochs;
 use crate::error::Lie;
+use crate::members::numbered;
 use crate::race::first_answer;
 use crate::recent_head::fresh_table;
+use crate::renewal::Renewal;
 use crate::sources::Plan;
 use crate::sources::Role;
-use crate::validators::{Validators, numbered};
+use crate::validators::Validators;
 
 /// A validator that sends next to nothing for this long has failed.
 const SILENCE: Duration = Duration::from_secs(30);
@@ -42,13 +45,13 @@ pub struct JudgedBatch {
 #[derive(Clone)]
 pub struct Chains {
     validators: Validators,
-    /// The hashes of blocks that descendants have proven. It is held while more are asked for.
-    proven: Arc<tokio::sync::Mutex<BTreeMap<BlockNumber, Digest>>>,
+    /// The hashes of blocks that descendants have proven, by the epoch of the acks. It is held while more are asked for.
+    proven: Arc<tokio::sync::Mutex<BTreeMap<(u64, BlockNumber), Digest>>>,
 }
 
 impl Chains {
-    pub(crate) fn new(mut validators: Validators) -> Self {
-        validators.connections = validators.connections.iter().map(Connection::separate).collect();
+    pub(crate) fn new(validators: Validators) -> Self {
+        let mut validators = validators.separate();
         validators.recent = Some(Arc::default());
         Self { validators, proven: Arc::default() }
     }
@@ -61,8 +64,9 @@ impl Chains {
     /// Starts a stream of signed batches for `validator` to carry.
     pub fn carry(&self, validator: ValidatorId) -> Result<Carrier, Error> {
         self.validators.require_member(validator)?;
-        let stub = self.validators.connections[validator.index()].transient();
-        Ok(Carrier::new(validator, self.validators.committee.clone(), stub))
+        let connection = self.validators.lasting_connection(NodeId(validator.0)).separate();
+        let renewal = Renewal::new(self.validators.clone(), validator, connection);
+        Ok(Carrier::new(validator, self.validators.epochs.members().committee.clone(), renewal))
     }
 
     /// A slot below which `account` has all its batches that counted before this call. No validator can make
@@ -80,37 +84,42 @@ impl Chains {
     ) -> Result<Option<ChainPage>, Error> {
         let query = ChainQuery { limit: query.limit.clamp(1, ChainPage::MAX_BATCHES), ..query };
         let request = &ChainRequest::from(&query);
-        let call =
-            |mut stub: Stub| async move { inner(validator, stub.get_chain(request.clone()).await) };
-        let answer = self.ask(validator, call).await?;
-        self.verify_page(&query, answer).map_err(|lie| lie.by(validator))
+        let call = |mut stub: Stub| async move {
+            let answer = inner(validator, stub.get_chain(request.clone()).await)?;
+            verify_page(&*self.validators.epochs.committee()?, &query, answer)
+                .map_err(|lie| lie.by(validator))
+        };
+        self.ask(validator, call).await
     }
 
     /// The header at `slot`, with its mark if it has one.
     pub async fn order(&self, validator: ValidatorId, slot: Slot) -> Result<OrderProof, Error> {
-        self.ask(validator, |stub| order(&self.validators.committee, validator, stub, slot)).await
+        self.ask(validator, |stub| order(&self.validators.epochs, validator, stub, slot)).await
     }
 
     /// The same with the batch, which the validator rebuilds from its peers' chunks if it does not have it.
     /// This needs the right to read.
     pub async fn batch(&self, validator: ValidatorId, slot: Slot) -> Result<JudgedBatch, Error> {
-        let committee = &self.validators.committee;
-        self.ask(validator, |stub| judged_batch(committee, validator, stub, slot)).await
+        let epochs = &self.validators.epochs;
+        self.ask(validator, |stub| judged_batch(epochs, validator, stub, slot)).await
     }
 
     /// As [`Self::order`], from whichever validator answers first, or else from a mirror.
     pub async fn fetch_order(&self, slot: Slot) -> Result<OrderProof, Error> {
-        let ask = |source, stub| order(&self.validators.committee, numbered(source), stub, slot);
-        let mut plan = self.validators.readers(None);
-        plan.sources.sort_by_key(|(_, role)| *role == Role::Mirror);
-        first_answer(&self.validators, asking_all(plan), ask).await
+        let ask = |source, stub| order(&self.validators.epochs, numbered(source), stub, slot);
+        let plan = || {
+            let mut plan = self.validators.readers(None);
+            plan.sources.sort_by_key(|(_, role)| *role == Role::Mirror);
+            asking_all(plan)
+        };
+        first_answer(&self.validators, plan, ask).await
     }
 
     /// As [`Self::batch`], from whichever validator answers first.
     pub async fn fetch_batch(&self, slot: Slot) -> Result<JudgedBatch, Error> {
-        let committee = &self.validators.committee;
-        let ask = |source, stub| judged_batch(committee, numbered(source), stub, slot);
-        first_answer(&self.validators, asking_all(self.validators.voters()), ask).await
+        let epochs = &self.validators.epochs;
+        let ask = |source, stub| judged_batch(epochs, numbered(source), stub, slot);
+        first_answer(&self.validators, || asking_all(self.validators.voters()), ask).await
     }
 
     /// As [`Self::batch`], for one of many batches. Its order proof is just as true, but has no acks if its block is old:
@@ -123,45 +132,37 @@ impl Chains {
         let request =
             BatchRequest { slot: slot.0, body: true, spare_acks: true, descendants: false };
         let answer = self.ask(validator, |stub| get_batch(validator, stub, request)).await?;
+        let committee = self.validators.epochs.committee()?;
         let order = if answer.order.as_ref().is_some_and(|it| it.acks.is_empty()) {
             let order = read_order(slot, answer.order).map_err(|lie| lie.by(validator))?;
             self.prove_block(validator, &order).await?;
             Ok(order)
         } else {
-            verify_order(&self.validators.committee, slot, answer.order)
+            verify_order(&committee, slot, answer.order)
         };
         order
-            .and_then(|order| judge(&self.validators.committee, order, answer.body))
+            .and_then(|order| judge(&committee, order, answer.body))
             .map_err(|lie| lie.by(validator))
     }
 
     /// Succeeds only if the block of `order` is an ancestor of one that has f + 1 acks.
     async fn prove_block(&self, validator: ValidatorId, order: &OrderProof) -> Result<(), Error> {
         let mut proven = self.proven.lock().await;
-        if !proven.contains_key(&order.block.number) {
+        let mut epoch = self.validators.epochs.newest();
+        if !proven.contains_key(&(epoch, order.block.number)) {
             let request =
                 BatchRequest { slot: order.slot.0, descendants: true, ..BatchRequest::default() };
             let answer = self.ask(validator, |stub| get_batch(validator, stub, request)).await?;
-            let blocks = self.verify_descendants(answer).map_err(|lie| lie.by(validator))?;
+            let committee = self.validators.epochs.committee()?;
+            let blocks = verify_descendants(&committee, answer).map_err(|lie| lie.by(validator))?;
             if proven.len() > PROVEN_BLOCKS {
                 proven.clear();
             }
-            proven.extend(blocks);
+            epoch = committee.epoch();
+            proven.extend(blocks.iter().map(|it| ((epoch, it.number), it.hash())));
         }
-        let holds = proven.get(&order.block.number) == Some(&order.block.hash());
+        let holds = proven.get(&(epoch, order.block.number)) == Some(&order.block.hash());
         holds.then_some(()).ok_or_else(|| Lie::from(ProofError::BrokenChain).by(validator))
-    }
-
-    fn verify_descendants(
-        &self,
-        answer: api::OrderedBatch,
-    ) -> Result<Vec<(BlockNumber, Digest)>, Lie> {
-        let (blocks, acks) = answer.into_descendants()?;
-        let is_chain =
-            blocks.len() <= PROVEN_BLOCKS && blocks.is_sorted_by(|a, b| a.hash() == b.parent);
-        let last = blocks.last().filter(|_| is_chain).ok_or(ProofError::BrokenChain)?;
-        verify_acks(&*self.validators.committee, &last.statement(), &acks)?;
-        Ok(blocks.iter().map(|it| (it.number, it.hash())).collect())
     }
 
     async fn ask<T, F>(&self, validator: ValidatorId, call: impl Fn(Stub) -> F) -> Result<T, Error>
@@ -172,19 +173,28 @@ impl Chains {
         let source = NodeId::founder(validator);
         let (sources, patience) = (vec![(source, self.validators.role(source))], Some(SILENCE));
         let plan = Plan { sources, liars: 0, retries: false, patience, deadline: None };
-        first_answer(&self.validators, plan, move |_, stub| call(stub)).await
+        first_answer(&self.validators, || plan.clone(), move |_, stub| call(stub)).await
     }
+}
 
-    fn verify_page(
-        &self,
-        query: &ChainQuery,
-        page: api::ChainPage,
-    ) -> Result<Option<ChainPage>, Lie> {
-        let Some(page) = Option::<ChainPage>::try_from(page)? else { return Ok(None) };
-        page.verify_links(&Counting::of(&*self.validators.committee), query)?;
-        page.newest.verify(&*self.validators.committee)?;
-        Ok(Some(page))
+fn verify_descendants(committee: &Committee, answer: api::OrderedBatch) -> Result<Vec<Block>, Lie> {
+    let (blocks, acks) = answer.into_descendants()?;
+    if blocks.len() > PROVEN_BLOCKS {
+        return Err(ProofError::BrokenChain.into());
     }
+    verify_acks(committee, &Block::last_of_chain(&blocks)?.statement(), &acks)?;
+    Ok(blocks)
+}
+
+fn verify_page(
+    committee: &Committee,
+    query: &ChainQuery,
+    page: api::ChainPage,
+) -> Result<Option<ChainPage>, Lie> {
+    let Some(page) = Option::<ChainPage>::try_from(page)? else { return Ok(None) };
+    page.verify_links(&Counting::of(committee), query)?;
+    page.newest.verify(committee)?;
+    Ok(Some(page))
 }
 
 /// An honest validator may be unable to rebuild a batch that another can, so every source is asked if need be.
@@ -193,25 +203,26 @@ fn asking_all(plan: Plan) -> Plan {
 }
 
 async fn order(
-    committee: &Committee,
+    epochs: &Epochs,
     source: ValidatorId,
     stub: Stub,
     slot: Slot,
 ) -> Result<OrderProof, Error> {
     let request = BatchRequest { slot: slot.0, ..BatchRequest::default() };
     let answer = get_batch(source, stub, request).await?;
-    verify_order(committee, slot, answer.order).map_err(|lie| lie.by(source))
+    verify_order(&*epochs.committee()?, slot, answer.order).map_err(|lie| lie.by(source))
 }
 
 /// Asks `source` once for the batch at `slot`.
 async fn judged_batch(
-    committee: &Committee,
+    epochs: &Epochs,
     source: ValidatorId,
     stub: Stub,
     slot: Slot,
 ) -> Result<JudgedBatch, Error> {
     let request = BatchRequest { slot: slot.0, body: true, ..BatchRequest::default() };
     let answer = get_batch(source, stub, request).await?;
+    let committee = &epochs.committee()?;
     let order = verify_order(committee, slot, answer.order);
     order.and_then(|order| judge(committee, order, answer.body)).map_err(|lie| lie.by(source))
 }

@@ -8,18 +8,22 @@ use bytes::Bytes;
 use tidelog_api::{
     MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
 };
-use tidelog_core::{Committee, NodeId, Position, Receipt, Slot, ValidatorId};
+use tidelog_core::{
+    Addresses, ApprovedCharter, Cluster, Committee, NodeId, Operator, Position, Receipt, Slot,
+    ValidatorId, Verifier,
+};
 use tokio::time::timeout;
 
 use crate::chains::Chains;
-use crate::connection::{Connection, Stub};
+use crate::connection::{Connection, Stub, answered};
+use crate::members::numbered;
 use crate::race::first_answer;
 use crate::read::Scope;
 use crate::recent_head::Head;
-use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered, numbered};
+use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{
     Alerts, EntryReader, Error, Options, Read, Reader, Receipts, Saved, Saves, Scan, Select,
-    Sender, Traffic, audit, pipeline, text,
+    Sender, Traffic, audit, charters, pipeline, text,
 };
 
 /// What a validator may let a client do.
@@ -39,17 +43,54 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client that finds validator `i` at `addresses[i]`: a URL or `host:port`. It connects to
-    /// none of them yet.
+    /// A client of `cluster`, which follows its handovers from the newest epoch that it knows. It connects to
+    /// nobody yet.
+    pub fn of(cluster: Cluster, options: Options) -> Result<Self, Error> {
+        Ok(Self { validators: Validators::new(cluster, options)?, head: Head::default() })
+    }
+
+    /// The same, given the founders' `committee`. It finds founder `i` at `addresses[i]`: a URL or `host:port`.
     pub fn new(
         committee: Arc<Committee>,
         addresses: Vec<String>,
         options: Options,
     ) -> Result<Self, Error> {
-        Ok(Self {
-            validators: Validators::new(committee, addresses, options)?,
-            head: Head::default(),
-        })
+        let n = committee.thresholds().n;
+        if addresses.len() != n {
+            return Err(Error::Setup(format!("{} addresses for {n} validators", addresses.len())));
+        }
+        let addresses =
+            addresses.into_iter().map(|client| Addresses { peer: String::new(), client });
+        let mut cluster =
+            Cluster::new(committee, addresses.collect(), vec![Operator::default(); n]);
+        cluster.mirrors = options.mirrors.clone();
+        Self::of(cluster, options)
+    }
+
+    /// The cluster with all the handovers that this client has followed. It verifies receipts of all those epochs.
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.validators.epochs.members().cluster.clone()
+    }
+
+    /// The same, after asking the validators for later handovers. It fails only if none of them answers. No other
+    /// call needs this, since each notices a handover by itself.
+    pub async fn update(&self) -> Result<Arc<Cluster>, Error> {
+        self.validators.epochs.update().await.map(|()| self.cluster())
+    }
+
+    /// Has it ask for later handovers every few seconds, for as long as it or a clone exists. A client that can be
+    /// idle for long needs this, or all the validators that it knows may have left. This needs a tokio runtime.
+    pub fn keep_up(&self) {
+        let Validators { epochs, later_home, options, .. } = self.validators.clone();
+        let first_home = options.home;
+        let home = move || NodeId(later_home.get().unwrap_or(&first_home).0);
+        tokio::spawn(charters::keep_up(Arc::downgrade(&epochs), home));
+    }
+
+    /// Gives `charter` to home and one other validator, to be ordered. Success is only their word, so repeat this
+    /// every few seconds until [`Self::update`] shows the next epoch. [`Error::Refused`] says why they will not.
+    pub async fn propose(&self, charter: &ApprovedCharter) -> Result<(), Error> {
+        charters::propose(&self.validators, charter).await
     }
 
     /// A slot that is proven to be ordered, and to come after all that was saved 10 s ago.
@@ -125,15 +166,16 @@ impl Client {
         let ask = |source, mut stub: Stub| async move {
             let (source, answer) = (numbered(source), stub.get_receipt(request).await);
             let answer = answer.map_err(|status| Error::from_status(source, &status))?.into_inner();
-            audit::receipt(&self.validators.committee, position, answer).map_err(|it| it.by(source))
+            audit::receipt(&*self.validators.epochs.committee()?, position, answer)
+                .map_err(|it| it.by(source))
         };
-        first_answer(&self.validators, self.validators.readers(first), ask).await
+        first_answer(&self.validators, || self.validators.readers(first), ask).await
     }
 
     /// Whether `validator` lets this client use `right` now. Nothing is submitted, and nothing is read.
     pub async fn try_right(&self, validator: ValidatorId, right: Right) -> Result<(), Error> {
         self.validators.require_member(validator)?;
-        let stub = self.validators.connections[validator.index()].shared();
+        let stub = self.lasting_stub(validator);
         let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         // Each is read to its end, so that it no longer counts against this client's limit of requests.
         let call = async {
@@ -155,7 +197,15 @@ impl Client {
 
     /// What the reads by topic of this client and its clones have found wrong with signers and payers.
     pub fn alerts(&self) -> Alerts {
-        self.validators.findings.as_ref().map(|it| it.borrow().alerts()).unwrap_or_default()
+        self.validators
+            .epochs
+            .members()
+            .findings
+            .iter()
+            .flatten()
+            .next()
+            .map(|it| it.borrow().alerts())
+            .unwrap_or_default()
     }
 
     /// The validator that it asks first.
@@ -171,9 +221,8 @@ impl Client {
 
     /// What `validator` says about itself, or the mirror with that id. Nothing in it can be verified.
     pub async fn status(&self, validator: ValidatorId) -> Result<Status, Error> {
-        let node = NodeId::founder(validator);
         self.validators.require_node(validator)?;
-        let stub = self.validators.connection(node).shared();
+        let stub = self.lasting_stub(validator);
         let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_status(StatusRequest {}));
         let mut status = answer.await?.into_inner();
@@ -193,24 +242,26 @@ impl Client {
     /// A clone with connections of its own. Readers that are not polled fill their connection's
     /// flow-control window, and would hold up the receipts of a pipeline that shared it.
     pub fn separate(&self) -> Self {
-        let mut clone = self.clone();
-        clone.validators.connections =
-            self.validators.connections.iter().map(Connection::separate).collect();
-        clone
+        Self { validators: self.validators.separate(), ..self.clone() }
     }
 
     /// What `validator` has heard of all of them. That cannot be verified either.
     pub async fn overview(&self, validator: ValidatorId) -> Result<Overview, Error> {
         self.validators.require_node(validator)?;
-        let mut stub = self.validators.connection(NodeId(validator.0)).shared();
+        let mut stub = self.lasting_stub(validator);
         let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_overview(StatusRequest {}));
         let mut overview = answer.await?.into_inner();
         text::clean_overview(&mut overview);
         Ok(overview)
     }
 
-    /// What this client and its clones have exchanged with each validator so far, by id, and then with each mirror.
+    /// What this client and its clones have exchanged with the holders of each seat so far, and then with each mirror.
     pub fn traffic(&self) -> Vec<Traffic> {
-        self.validators.connections.iter().map(Connection::traffic).collect()
+        self.validators.epochs.members().connections.values().map(Connection::traffic).collect()
+    }
+
+    fn lasting_stub(&self, node: ValidatorId) -> Stub {
+        let source = NodeId(node.0);
+        self.validators.open_on(source, self.validators.lasting_connection(source)).0
     }
 }

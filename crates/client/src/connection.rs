@@ -1,6 +1,7 @@
 //! Connections to validators. None is made before it is needed.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -8,8 +9,9 @@ use std::time::Duration;
 use hyper_util::rt::TokioIo;
 use tidelog_api::MAX_RESPONSE_BYTES;
 use tidelog_api::tidelog_client::TidelogClient;
-use tidelog_core::ValidatorId;
+use tidelog_core::{NodeId, ValidatorId};
 use tokio::time::timeout;
+use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 use tokio_util::io::{InspectReader, InspectWriter};
 use tonic::metadata::AsciiMetadataValue;
@@ -20,8 +22,8 @@ use tower::{BoxError, service_fn};
 
 use crate::Error;
 use crate::dialer::Dialer;
-use crate::meter::{Arrived, Metered};
-use crate::tls::{Handshake, Identity, Tls, Trust, server_name};
+use crate::meter::{Arrived, Metered, Observer};
+use crate::tls::{Handshake, Identity, OwnTls, Tls, Trust, server_name};
 
 const PING_EVERY: Duration = Duration::from_secs(5);
 /// Long, because a ping queues behind receipts on a link that may have just collapsed. A TLS
@@ -41,11 +43,14 @@ pub struct Credentials {
     /// The certificates, in PEM, that `https` addresses are trusted by. One that is no authority's
     /// vouches only for the host that it names. They are refused if that leaves a doubt whose port it is.
     pub ca_pem: Option<Vec<u8>>,
-    /// For a validator that is listed here, or a mirror under its node id, these certificates take the place of `ca_pem`. They vouch for
+    /// For a node that is listed here by its id, which for a founder is its seat, these certificates take the place of `ca_pem`. They vouch for
     /// no other validator, whatever they name, and even if they are an authority's.
     pub ca_pem_by_validator: BTreeMap<ValidatorId, Vec<u8>>,
-    /// For a node that is listed here, the program does TLS itself, with its own certificates.
-    pub own_tls: BTreeMap<ValidatorId, Arc<dyn Handshake>>,
+    /// A folder with such certificates for the other nodes: `7.pem` for the node with id 7. It too takes the place of
+    /// `ca_pem`. A newcomer's file can be added while the client runs.
+    pub ca_folder: Option<PathBuf>,
+    /// If this is given, the program does TLS itself, with its own certificates.
+    pub own_tls: Option<OwnTls>,
 }
 
 /// What a client has exchanged with one validator. Bytes include TLS, but not TCP/IP.
@@ -71,62 +76,40 @@ impl Interceptor for Bearer {
     }
 }
 
-/// The way to one validator.
+/// The way to one node. Clones share one connection, which lasts as long as any of them or of its stubs.
 #[derive(Clone)]
 pub(crate) struct Connection {
-    endpoint: Endpoint,
+    node: NodeId,
+    address: Arc<str>,
     /// Where to connect to, or why the address is of no use.
     uri: Result<Uri, String>,
     dialer: Dialer,
     tls: Option<Arc<dyn Handshake>>,
     bearer: Bearer,
-    shared: OnceLock<Channel>,
+    shared: Arc<OnceLock<Channel>>,
     sent_bytes: Arc<AtomicU64>,
     received_bytes: Arc<AtomicU64>,
 }
 
 impl Connection {
-    /// The way to each node, given the ids and `addresses` of the `validators` and then the mirrors.
-    /// Only `home` is shown the token.
+    /// The way to `node`, whose host is one of all nodes' `hosts`. It is shown the token only if it `is_home`.
     ///
-    /// Each firm chooses its own address, so one that is of no use only makes that validator unreachable,
-    /// as long as another is left.
-    pub fn to_each(
-        addresses: &[(ValidatorId, String)],
-        validators: usize,
-        credentials: &Credentials,
-        home: ValidatorId,
-    ) -> Result<Arc<[Self]>, Error> {
-        let Credentials { token, identity, ca_pem, ca_pem_by_validator, own_tls } = credentials;
-        let host = |(_, address): &(_, String)| server_name(address.parse::<Uri>().ok()?.host()?);
-        let hosts = &Vec::from_iter(addresses.iter().filter_map(host));
-        let shared = ca_pem.as_ref().map(|pem| Trust::Shared { pem, hosts });
-        let connect = |(validator, address): &(ValidatorId, String)| {
-            let own = ca_pem_by_validator.get(validator).map(|pem| Trust::Own(pem));
-            let own = own_tls.get(validator).map(Trust::Foreign).or(own);
-            let token = token.as_deref().filter(|_| *validator == home);
-            match Self::new(address, own.or(shared), identity.as_ref(), token) {
-                // A client that only pays, or keeps to one validator, need not trust any mirror's port.
-                Err(why) if validator.index() >= validators => {
-                    Ok(Self { uri: Err(why.to_string()), ..Self::new("", None, None, None)? })
-                }
-                connection => connection,
-            }
-        };
-        let all: Arc<[Self]> = addresses.iter().map(connect).collect::<Result<_, _>>()?;
-        match all.iter().map(|it| it.uri.as_ref().err()).collect::<Option<Vec<_>>>().as_deref() {
-            Some([why, ..]) => Err(Error::Setup(why.to_string())),
-            _ => Ok(all),
-        }
-    }
-
     /// `address` is a URL, or `host:port`, which means TLS if there are certificates to trust.
-    fn new(
-        address: &str,
-        trust: Option<Trust>,
-        identity: Option<&Identity>,
-        token: Option<&str>,
+    pub fn new(
+        (node, address): (NodeId, &str),
+        hosts: &[ServerName<'static>],
+        credentials: &Credentials,
+        is_home: bool,
     ) -> Result<Self, Error> {
+        let Credentials { token, identity, ca_pem, ca_pem_by_validator, ca_folder, own_tls } =
+            credentials;
+        let (token, identity) = (token.as_deref().filter(|_| is_home), identity.as_ref());
+        let foreign = own_tls.as_ref().map(|make| make(node, address));
+        let file = ca_folder.as_ref().map(|folder| folder.join(format!("{node}.pem")));
+        let trust = (foreign.as_ref().map(Trust::Foreign))
+            .or(ca_pem_by_validator.get(&ValidatorId(node.0)).map(|pem| Trust::Own(pem)))
+            .or(file.as_deref().map(Trust::File))
+            .or(ca_pem.as_ref().map(|pem| Trust::Shared { pem, hosts }));
         let wrong = |what: &dyn std::fmt::Display| Error::Setup(format!("{address}: {what}"));
         let url = match (address.contains("://"), trust) {
             (true, _) => address.to_owned(),
@@ -134,15 +117,8 @@ impl Connection {
             (false, None) => format!("http://{address}"),
         };
         let uri = dialable(&url).map_err(|why| format!("{address}: {why}"));
-        // TLS is added in `transient`. Given an https address, tonic may try to add its own.
-        let mut endpoint = Endpoint::from_static("http://validator")
-            .http2_keep_alive_interval(PING_EVERY)
-            .keep_alive_timeout(PING_TIMEOUT)
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(4 * WINDOW_BYTES);
         let mut tls = None;
         if let Ok(uri) = &uri {
-            endpoint = endpoint.origin(uri.clone());
             let host = uri.host().unwrap_or_default();
             if uri.scheme_str() == Some("https") {
                 let trust = trust.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
@@ -153,22 +129,40 @@ impl Connection {
         }
         let token = token.map(|token| format!("Bearer {token}").parse());
         let token = token.transpose().map_err(|_| wrong(&"the token is not one line of ASCII"))?;
-        let (dialer, shared, sent_bytes, received_bytes) = Default::default();
         Ok(Self {
-            endpoint,
             uri,
-            dialer,
             tls,
             bearer: Bearer(token),
-            shared,
-            sent_bytes,
-            received_bytes,
+            ..Self::unreachable((node, address), String::new())
         })
     }
 
-    /// The same way, without the lasting connection. Its traffic is counted together with this one's.
+    /// A way on which every call fails with this `fault`.
+    pub fn unreachable((node, address): (NodeId, &str), fault: String) -> Self {
+        let (dialer, tls, shared, sent_bytes, received_bytes) = Default::default();
+        let (address, uri, bearer) = (address.into(), Err(fault), Bearer(None));
+        Self { node, address, uri, dialer, tls, bearer, shared, sent_bytes, received_bytes }
+    }
+
+    /// The node that it leads to, and its address.
+    pub fn way(&self) -> (NodeId, &str) {
+        (self.node, &self.address)
+    }
+
+    /// Why it is of no use, if it is not.
+    pub fn fault(&self) -> Option<&String> {
+        self.uri.as_ref().err()
+    }
+
+    /// Goes on counting where the connection that it replaces has got to.
+    pub fn count_with(&mut self, before: &Self) {
+        self.sent_bytes.clone_from(&before.sent_bytes);
+        self.received_bytes.clone_from(&before.received_bytes);
+    }
+
+    /// The same way, with a connection of its own. Its traffic is counted together with this one's.
     pub fn separate(&self) -> Self {
-        Self { shared: OnceLock::new(), ..self.clone() }
+        Self { shared: Arc::default(), ..self.clone() }
     }
 
     /// What has crossed all its connections so far.
@@ -179,24 +173,11 @@ impl Connection {
         }
     }
 
-    /// A stub on a connection that lasts as long as the client.
-    pub fn shared(&self) -> Stub {
-        self.open(true).0
-    }
-
-    /// A stub on a connection of its own, which closes with it.
-    pub fn transient(&self) -> Stub {
-        self.open(false).0
-    }
-
-    /// A stub of either kind, with the count of what arrives for it.
-    pub fn open(&self, is_shared: bool) -> (Stub, Arrived) {
-        let channel = match is_shared {
-            true => self.shared.get_or_init(|| self.channel()).clone(),
-            false => self.channel(),
-        };
+    /// A stub, with the count of what arrives for it.
+    pub fn open(&self, observer: Option<Observer>) -> (Stub, Arrived) {
+        let channel = self.shared.get_or_init(|| self.channel()).clone();
         let arrived = Arrived::new(self.received_bytes.clone());
-        let metered = Metered { channel, arrived: arrived.clone() };
+        let metered = Metered { channel, arrived: arrived.clone(), observer };
         let stub = TidelogClient::with_interceptor(metered, self.bearer.clone());
         (stub.max_decoding_message_size(MAX_RESPONSE_BYTES), arrived)
     }
@@ -220,7 +201,34 @@ impl Connection {
                 Ok::<_, BoxError>(TokioIo::new(socket))
             }
         });
-        self.endpoint.connect_with_connector_lazy(connector)
+        // The connector adds TLS. Given an https address, tonic may try to add its own.
+        let endpoint = Endpoint::from_static("http://validator")
+            .http2_keep_alive_interval(PING_EVERY)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(4 * WINDOW_BYTES);
+        self.uri
+            .iter()
+            .cloned()
+            .fold(endpoint, Endpoint::origin)
+            .connect_with_connector_lazy(connector)
+    }
+}
+
+/// The hosts of `addresses`, as certificates name them.
+pub(crate) fn hosts<'a>(addresses: impl Iterator<Item = &'a str>) -> Vec<ServerName<'static>> {
+    addresses.filter_map(|it| server_name(it.parse::<Uri>().ok()?.host()?)).collect()
+}
+
+/// The result of a call to `validator`, if it comes within `limit`.
+pub(crate) async fn answered<T>(
+    validator: ValidatorId,
+    limit: Duration,
+    call: impl Future<Output = tonic::Result<T>>,
+) -> Result<T, Error> {
+    match timeout(limit, call).await {
+        Ok(result) => result.map_err(|status| Error::from_status(validator, &status)),
+        Err(_) => Err(Error::unavailable(validator, format!("no answer within {limit:?}"))),
     }
 }
 

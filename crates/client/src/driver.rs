@@ -6,28 +6,33 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tidelog_api::submit_response::Outcome;
-use tidelog_api::{Numbers, Placement, ReceiptKind, ReceiptWish, SubmitRequest, digests, present};
-use tidelog_core::{Position, ValidatorId};
+use tidelog_api::{
+    Numbers, Placement, ReceiptKind, ReceiptWish, SubmitRequest, SubmitResponse, digests, present,
+};
+use tidelog_core::{Committee, NodeId, Position, ValidatorId};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::audit::{Auditor, Claim, Proven};
-use crate::connection::Stub;
+use crate::connection::answered;
 use crate::error::Lie;
+use crate::renewal::{Acked, Renewal};
 use crate::routing::{Command, Router, Run};
 use crate::unsent::Unsent;
-use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
-use crate::{Error, Receipts, Saved, text};
+use crate::validators::{ATTEMPT_TIMEOUT, Validators};
+use crate::{Error, Receipts, Saved};
 
 /// Answers that may wait for the driver, over all streams. Beyond that, streams are not read.
 const ANSWERS: usize = 16;
 
 enum News {
     Opened,
-    Answer(Box<Outcome>),
+    /// With the keys by which it must be signed.
+    Answer(Box<Outcome>, Arc<Committee>),
     Ended(Error),
 }
 
@@ -61,6 +66,8 @@ pub struct Driver {
     /// The unsaved transactions that have ever left. Refusals do not count here, since one says nothing
     /// of earlier sendings, and may be a lie.
     in_doubt: RangeSet<u64>,
+    /// The node to which the last stream was opened.
+    last_node: Option<NodeId>,
     /// Since when some of those have waited with no receipt for any.
     waiting_since: Instant,
     saved: mpsc::UnboundedSender<Result<Saved, Error>>,
@@ -75,7 +82,7 @@ impl Driver {
     ) -> Self {
         let (now, candidates) = (Instant::now(), validators.candidates());
         Self {
-            auditor: Auditor::new(validators.committee.clone()),
+            auditor: Auditor::new(validators.epochs.members().committee.clone()),
             hopeful: BTreeSet::from_iter(candidates.clone()),
             dead_end: Arc::default(),
             router: Router::new(now, candidates, validators.options.retry_bytes),
@@ -88,6 +95,7 @@ impl Driver {
             sent: RangeSet::new(),
             resent: RangeSet::new(),
             in_doubt: RangeSet::new(),
+            last_node: None,
             waiting_since: now,
             saved,
             trouble,
@@ -100,7 +108,10 @@ impl Driver {
         while submitting || !self.router.is_done() {
             let now = Instant::now();
             for command in self.router.poll(now) {
-                self.perform(command, &reporter);
+                if let Err(error) = self.perform(command, &reporter) {
+                    let _ = self.saved.send(Err(self.ending(error)));
+                    return;
+                }
             }
             let deadline = self.router.deadline();
             tokio::select! {
@@ -129,17 +140,26 @@ impl Driver {
         Error::Timeout { after, trouble: Some(Box::new(denial)) }
     }
 
-    fn perform(&mut self, command: Command, reporter: &mpsc::Sender<Report>) {
+    fn perform(&mut self, command: Command, reporter: &mpsc::Sender<Report>) -> Result<(), Error> {
         match command {
             Command::Open(validator) => {
+                let connection = self.validators.connection(NodeId(validator.0));
+                let node = connection.way().0;
+                let is_other_node = self.last_node.replace(node).is_some_and(|last| last != node);
+                // Only the node that was sent a transaction knows a retry of it.
+                if is_other_node && !self.validators.options.failover && !self.sent.is_empty() {
+                    return Err(Error::unavailable(validator, "its seat has changed hands"));
+                }
                 self.serial += 1;
                 let (requests, feed) = Unsent::new();
-                let (stub, serial) = (self.validators.stub(validator), self.serial);
-                let task = self.tasks.spawn(relay(stub, feed, validator, serial, reporter.clone()));
+                let (renewal, serial) =
+                    (Renewal::new(self.validators.clone(), validator, connection), self.serial);
+                let task =
+                    self.tasks.spawn(relay(renewal, feed, validator, serial, reporter.clone()));
                 self.streams.insert(validator, Stream { serial, requests, task });
             }
             Command::Send(validator, run) => {
-                let Some(stream) = self.streams.get(&validator) else { return };
+                let Some(stream) = self.streams.get(&validator) else { return Ok(()) };
                 if self.sent.overlaps(&run.numbers()) {
                     self.resent.insert(run.numbers());
                 }
@@ -160,6 +180,7 @@ impl Driver {
                 }
             }
         }
+        Ok(())
     }
 
     fn wish(&self) -> ReceiptWish {
@@ -181,10 +202,14 @@ impl Driver {
                 self.denied_by.remove(&validator);
                 self.router.opened(now, validator);
             }
-            News::Answer(outcome) => {
+            News::Answer(outcome, committee) => {
+                self.auditor.enter(committee);
                 if let Err(lie) = self.handle_answer(now, validator, *outcome) {
-                    self.router.lied(now, validator);
                     let error = lie.by(validator);
+                    if matches!(error, Error::OtherEpoch { .. }) {
+                        return self.hear((validator, serial, News::Ended(error)));
+                    }
+                    self.router.lied(now, validator);
                     tracing::warn!(%error, "leaving a validator");
                     self.hopeful.remove(&validator);
                     if self.hopeful.is_empty() {
@@ -194,7 +219,7 @@ impl Driver {
                 }
             }
             News::Ended(error) => {
-                self.streams.remove(&validator);
+                self.streams.remove(&validator).inspect(|stream| stream.task.abort());
                 self.router.broken(now, validator);
                 if matches!(error, Error::Refused { .. }) {
                     self.refused_by.insert(validator);
@@ -310,31 +335,38 @@ impl Driver {
 
 /// Opens one stream and reports all that comes of it.
 async fn relay(
-    mut stub: Stub,
+    renewal: Renewal,
     requests: impl futures::Stream<Item = SubmitRequest> + Send + 'static,
     validator: ValidatorId,
     serial: u64,
     reporter: mpsc::Sender<Report>,
 ) {
     let report = |news| reporter.send((validator, serial, news));
+    let mut stub = renewal.stub();
     let error = match answered(validator, ATTEMPT_TIMEOUT, stub.submit(requests)).await {
         Err(error) => error,
         Ok(response) => {
-            let mut answers = response.into_inner();
+            let mut answers = renewal.apply(response.into_inner(), acked).boxed();
             let _ = report(News::Opened).await;
             loop {
-                match answers.message().await.map(|answer| answer.map(|answer| answer.outcome)) {
-                    Ok(Some(Some(outcome))) => drop(report(News::Answer(outcome.into())).await),
-                    // A later version may have other things to say.
-                    Ok(Some(None)) => {}
-                    Ok(None) => break Error::unavailable(validator, "it ended the stream"),
-                    Err(status) if status.code() == tonic::Code::InvalidArgument => {
-                        break Error::Refused { validator, reason: text::reason(status.message()) };
+                match answers.next().await.unwrap_or(Err(Error::Stopped)) {
+                    Ok((SubmitResponse { outcome: Some(outcome) }, committee)) => {
+                        drop(report(News::Answer(outcome.into(), committee)).await)
                     }
-                    Err(status) => break Error::from_status(validator, &status),
+                    // A later version may have other things to say.
+                    Ok(_) => {}
+                    Err(error) => break error,
                 }
             }
         }
     };
     let _ = report(News::Ended(error)).await;
+}
+
+fn acked(answer: &mut SubmitResponse) -> Option<Acked<'_>> {
+    match answer.outcome.as_mut()? {
+        Outcome::Pages(saved) => saved.order.as_mut().map(Acked::Order),
+        Outcome::Compact(saved) => Some(Acked::Fixed(&saved.log.as_ref()?.acks)),
+        _ => None,
+    }
 }

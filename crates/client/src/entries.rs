@@ -18,9 +18,10 @@ use tidelog_core::{Account, Meaning, NodeId, Payment, Slot, ValidatorId, Verifie
 use tokio::time::Instant;
 
 use crate::counting::Counter;
+use crate::members::numbered;
 use crate::memos::Memos;
 use crate::source::Source;
-use crate::validators::{ATTEMPT_TIMEOUT, Validators, numbered};
+use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{Entry, Error, Origin, Page, Read, Reader};
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
@@ -108,8 +109,8 @@ pub struct EntryReader {
 impl EntryReader {
     pub(crate) fn new(validators: Validators, select: Select) -> Self {
         let Select { from, topic, follow, current, unsigned, verify } = select;
-        let memos =
-            |folder| Memos::new(folder, validators.committee.id(), topic.as_deref(), verify);
+        let cluster = validators.epochs.members().committee.id();
+        let memos = |folder| Memos::new(folder, cluster, topic.as_deref(), verify);
         let (memos, wanted) = (validators.options.memos.clone().map(memos), Box::new(|_: &_| true));
         let source = Source { validators, topic, verify, follow, wanted, witness: None, memos };
         Self {
@@ -232,9 +233,14 @@ impl EntryReader {
     }
 
     fn name(&mut self, account: Account) -> Result<Arc<str>, Error> {
-        let name = self.source.validators.committee.rules().payers.name(account);
-        let name = name.ok_or(Error::UnknownPayer(account))?;
-        Ok(self.names.entry(account).or_insert_with(|| name.into()).clone())
+        if let Some(name) = self.names.get(&account) {
+            return Ok(name.clone());
+        }
+        // Every charter keeps all earlier accounts under their names (rule H1).
+        let members = self.source.validators.epochs.members();
+        let name =
+            members.committee.rules().payers.name(account).ok_or(Error::UnknownPayer(account))?;
+        Ok(self.names.entry(account).or_insert(name.into()).clone())
     }
 
     async fn next_page(&mut self) -> Result<Option<Page>, Error> {

@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
-use tidelog_core::{Account, MAX_TRANSACTION_BYTES, ProofError, ValidatorId};
+use tidelog_core::{Account, HandoverError, MAX_TRANSACTION_BYTES, ProofError, ValidatorId};
 use tonic::Code;
 
 use crate::sources::Failure;
 use crate::text;
+
+/// What to do about a cluster file all of whose validators have left.
+pub const STALE_FILE_ADVICE: &str = "if those in the cluster file have all been replaced, run `tidelog \
+                                     charter update` on it, with a present one's URL as --via";
 
 /// Why a request failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -33,7 +37,7 @@ pub enum Error {
         reason: String,
     },
     /// The validator gives no receipts of the kind that a pipeline wants. It was sent transactions before it
-    /// said so, and may lie, so this is only ever the `trouble` of a `Timeout`.
+    /// said so, and may lie, so there this is only ever the `trouble` of a `Timeout`. It also refuses a charter so.
     #[error("validator {validator} refuses: {reason}")]
     Refused {
         /// Who said so.
@@ -76,6 +80,22 @@ pub enum Error {
         /// What was wrong.
         reason: String,
     },
+    /// The answer is not signed in the newest epoch that the client knows. An honest validator may lag, so it is not
+    /// blamed for that.
+    #[error(
+        "validator {validator} answers in epoch {named}, and the newest that is proven is {known}"
+    )]
+    OtherEpoch {
+        /// Who answered.
+        validator: ValidatorId,
+        /// The answer's epoch.
+        named: u64,
+        /// The client's.
+        known: u64,
+    },
+    /// The client has been in this epoch before, and takes no answer until it has fetched the proof again.
+    #[error("the stored proof of epoch {0} is damaged, and no validator has sent it again")]
+    LostProof(u64),
     /// No receipt came in time, or before access was denied. [`RETRY_ADVICE`] says when sending it again
     /// is safe. With failover, more than one validator may have it already.
     #[error(
@@ -123,9 +143,19 @@ impl Error {
         }
     }
 
+    /// The same, for a call whose request the validator may refuse for good.
+    pub(crate) fn from_refusal(validator: ValidatorId, status: &tonic::Status) -> Self {
+        match status.code() {
+            Code::InvalidArgument => {
+                Self::Refused { validator, reason: text::reason(status.message()) }
+            }
+            _ => Self::from_status(validator, status),
+        }
+    }
+
     pub(crate) fn failure(&self) -> Failure {
         match self {
-            Self::Denied { .. } => Failure::Denied,
+            Self::Denied { .. } | Self::Setup(_) => Failure::Denied,
             Self::VoteOnly { .. } => Failure::VoteOnly,
             Self::NotFound { .. } => Failure::NotFound,
             Self::FalseAnswer { .. } => Failure::Lied,
@@ -138,13 +168,17 @@ impl Error {
     }
 }
 
-/// What is wrong with an answer that no honest validator would give.
+/// What is wrong with an answer. No honest validator would give it, unless only its epoch is wrong.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Lie {
     #[error(transparent)]
     Malformed(#[from] Malformed),
     #[error(transparent)]
     Proof(#[from] ProofError),
+    #[error("its handover proof is false: {0}")]
+    Handover(#[from] HandoverError),
+    #[error("it claims epoch {0}, and has no proof of that")]
+    UnprovenEpoch(u64),
     #[error("it is about transactions for which no answer is owed")]
     Unasked,
     #[error("it skips or repeats a slot")]
@@ -159,6 +193,11 @@ pub(crate) enum Lie {
 
 impl Lie {
     pub fn by(self, validator: ValidatorId) -> Error {
-        Error::FalseAnswer { validator, reason: self.to_string() }
+        match self {
+            Self::Proof(ProofError::OtherEpoch { named, known }) => {
+                Error::OtherEpoch { validator, named, known }
+            }
+            lie => Error::FalseAnswer { validator, reason: lie.to_string() },
+        }
     }
 }

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidelog_core::{
-    Account, Claim, Culprit, KeyNumber, Mirrors, NodeId, Payee, Signers, Slot, Stance,
-};
+use tidelog_core::{Account, Claim, Culprit, KeyNumber, NodeId, Payee, Signers, Slot, Stance};
 use tokio::sync::watch;
 
 /// What an operator should know about a client's reads by topic. All of it is forgotten with the client.
@@ -28,9 +26,12 @@ pub struct Alerts {
 pub(crate) struct SharedFindings(watch::Sender<Findings>);
 
 impl SharedFindings {
-    pub fn new(signers: Signers, mirrors: &Mirrors) -> Self {
-        let mirrors = mirrors.iter().map(|it| (it.node.id, it.node.operator.name.clone()));
-        let names = mirrors.chain(signers.iter().map(|it| (it.id, it.name.clone()))).collect();
+    pub fn new(signers: Signers, mirrors: &BTreeMap<NodeId, String>) -> Self {
+        let names = mirrors
+            .clone()
+            .into_iter()
+            .chain(signers.iter().map(|it| (it.id, it.name.clone())))
+            .collect();
         let (payee, (dissenting, unattested_reads, waiting, is_fetching, fetch_failure)) =
             (Payee::new(signers), Default::default());
         Self(watch::Sender::new(Findings {
@@ -42,6 +43,19 @@ impl SharedFindings {
             is_fetching,
             fetch_failure,
         }))
+    }
+
+    /// Takes over the findings of the epoch `before`: all about payers, and those about each source that `stays`.
+    pub fn inherit(&self, before: &Self, stays: impl Fn(NodeId) -> bool) {
+        let before = before.borrow();
+        self.0.send_modify(|findings| {
+            findings.payee.inherit(&before.payee, &stays);
+            findings.unattested_reads = before.unattested_reads;
+            let staying = before.names.iter().filter(|(source, _)| stays(**source));
+            findings
+                .dissenting
+                .extend(staying.filter_map(|(_, name)| before.dissenting.get(name)).cloned());
+        });
     }
 
     pub fn borrow(&self) -> watch::Ref<'_, Findings> {

@@ -1,13 +1,14 @@
 //! The library that gateways use: it submits to a Tidelog cluster and reads from it, and believes
 //! nothing that it has not verified against the committee's keys. A validator that lies, stalls or
-//! dies costs it time, and never a wrong answer.
+//! dies costs it time, and never a wrong answer. When the members or their keys change, it follows the
+//! handover proofs, and from then on takes no answer that former keys have signed.
 //!
 //! ```no_run
-//! # async fn read(committee: std::sync::Arc<tidelog_core::Committee>, addresses: Vec<String>)
+//! # async fn read(cluster: tidelog_core::Cluster)
 //! # -> Result<(), Box<dyn std::error::Error>> {
 //! use tidelog_client::{Client, Options, Select};
 //!
-//! let client = Client::new(committee, addresses, Options::default())?;
+//! let client = Client::of(cluster, Options::default())?;
 //! let topic = Some("alice".into());
 //! let mut reader = client.entries(Select { topic, current: true, ..Select::default() });
 //! while let Some(page) = reader.next().await {
@@ -29,6 +30,7 @@ mod attestations;
 mod audit;
 mod carrier;
 mod chains;
+mod charters;
 mod client;
 mod connection;
 mod counting;
@@ -36,20 +38,24 @@ mod dialer;
 mod driver;
 mod entries;
 mod entry;
+mod epochs;
 mod error;
 mod findings;
 mod key;
 mod look_back;
+mod members;
 mod memos;
 mod meter;
 mod options;
 mod page;
 mod page_stream;
 mod pipeline;
+mod proof_store;
 mod race;
 mod ranking;
 mod read;
 mod recent_head;
+mod renewal;
 mod repeats;
 pub mod routing;
 mod saved;
@@ -70,14 +76,15 @@ pub use client::{Client, Right};
 pub use connection::{Credentials, Traffic};
 pub use entries::{CROWDED_ENTRIES, Entries, EntryReader, Select};
 pub use entry::{Entry, Origin};
-pub use error::Error;
+pub use error::{Error, STALE_FILE_ADVICE};
 pub use findings::Alerts;
 pub use key::{KeyError, MAX_KEY_BYTES, check_key};
-pub use options::{Options, Receipts};
+pub use options::{Options, Receipts, Via};
 pub use page::{Page, SlotContent};
 pub use pipeline::{Saves, Sender};
+pub use proof_store::ProofStore;
 pub use read::{Read, Reader};
 pub use saved::Saved;
 pub use scan::Scan;
 pub use tidelog_api::{Overview, RETRY_ADVICE, State, Status};
-pub use tls::{Handshake, Identity, Socket};
+pub use tls::{Handshake, Identity, OwnTls, Socket};

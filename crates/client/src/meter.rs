@@ -1,12 +1,14 @@
-//! Counts the bytes of an answer as they arrive, since gRPC shows nothing of a message until it is whole.
+//! Counts the bytes of an answer as they arrive, since gRPC shows nothing of a message until it is whole. The epoch
+//! that each answer names is noticed here too, so that no call has to think of it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
-use futures::future::{BoxFuture, FutureExt, TryFutureExt};
+use futures::future::{BoxFuture, FutureExt};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use tidelog_api::EPOCH_HEADER;
 use tonic::body::Body;
 use tonic::codegen::http::{Request, Response};
 use tonic::transport::{Channel, Error};
@@ -43,11 +45,15 @@ impl Arrived {
     }
 }
 
+/// Is given the epoch that an answer names, or `None` if the connection has failed. The answer waits for it.
+pub(crate) type Observer = Arc<dyn Fn(Option<u64>) -> BoxFuture<'static, ()> + Send + Sync>;
+
 /// A channel whose answers are counted.
 #[derive(Clone)]
 pub(crate) struct Metered {
     pub channel: Channel,
     pub arrived: Arrived,
+    pub observer: Option<Observer>,
 }
 
 impl Service<Request<Body>> for Metered {
@@ -68,6 +74,19 @@ impl Service<Request<Body>> for Metered {
                 frame
             }))
         };
-        self.channel.call(request).map_ok(|response| response.map(count)).boxed()
+        let (call, observer) = (self.channel.call(request), self.observer.clone());
+        async move {
+            let response = call.await;
+            if let Some(observer) = observer {
+                observer(response.as_ref().ok().map(named_epoch)).await;
+            }
+            Ok(response?.map(count))
+        }
+        .boxed()
     }
+}
+
+fn named_epoch(response: &Response<Body>) -> u64 {
+    let named = response.headers().get(EPOCH_HEADER);
+    named.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0)
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidelog_core::{Mirrors, Signers, ValidatorId};
 
-use crate::Credentials;
 use crate::routing::RETRY_BUDGET_BYTES;
+use crate::{Credentials, ProofStore};
 
 /// Which proof of being saved to ask for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
@@ -24,18 +24,29 @@ pub enum Receipts {
     Compact,
 }
 
+/// The one port to which a client sends all that is for validators.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Via {
+    /// That of the node which is home at the start, wherever a charter moves it, and even if it leaves.
+    Home,
+    /// That at this URL, which is taken for home's.
+    Url(String),
+}
+
 /// How a [`Client`](crate::Client) behaves.
 #[derive(Clone)]
 pub struct Options {
-    /// The validator to use first.
+    /// The seat of the validator to use first. If that changes hands, the new holder is used, but is shown no token.
     pub home: ValidatorId,
     /// Whether to use others while that one is slow, overloaded, down or lying. A transaction that
     /// was sent to two validators can be in the log twice.
     pub failover: bool,
     /// The only other validators to use then, in the order of preference. By default they are all, in random order.
     pub spares: Option<Vec<ValidatorId>>,
-    /// The cluster's mirrors. If their `agree` is set, a client with failover reads the log from them, and from
-    /// validators only when they do not serve it.
+    /// Makes it contact one node only, and mirrors only if `mirror` or `signers` is given.
+    pub via: Option<Via>,
+    /// For [`Client::new`](crate::Client::new), the cluster's mirrors until a charter lists others. If their `agree` is set,
+    /// a client with failover reads the log from them, and from validators only when they do not serve it.
     pub mirrors: Mirrors,
     /// The name of the mirror to read from first, also without `agree` or failover.
     pub mirror: Option<String>,
@@ -64,6 +75,11 @@ pub struct Options {
     // because a library should write nowhere unasked. Turn it on for a reader that may be restarted often.
     // See journal/bug-look-back-begins-anew.md.
     pub memos: Option<PathBuf>,
+    /// Where it keeps the handover proofs that it has followed. Without this, each new client begins in the
+    /// newest epoch of its cluster file, and trusts that epoch's keys until an honest node tells it of a later one.
+    // Gains that a restart never trusts retired keys again. Off because a library should write nowhere unasked;
+    // the commands and the gateway turn it on. See journal/clients-across-epochs.md.
+    pub proofs: Option<ProofStore>,
 }
 
 impl Default for Options {
@@ -72,6 +88,7 @@ impl Default for Options {
             home: ValidatorId(0),
             failover: true,
             spares: None,
+            via: None,
             mirrors: Mirrors::default(),
             mirror: None,
             signers: None,
@@ -82,6 +99,7 @@ impl Default for Options {
             retry_bytes: RETRY_BUDGET_BYTES.0,
             remembered_payments: 64_000_000,
             memos: None,
+            proofs: None,
         }
     }
 }

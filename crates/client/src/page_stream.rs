@@ -14,9 +14,10 @@ use tonic::Streaming;
 use crate::audit::Auditor;
 use crate::connection::Stub;
 use crate::error::Lie;
+use crate::members::numbered;
 use crate::page::Match;
 use crate::race::Answers;
-use crate::validators::{Validators, numbered};
+use crate::validators::Validators;
 use crate::vetting::Vetting;
 use crate::{Error, Page, SlotContent};
 
@@ -30,6 +31,7 @@ pub(crate) struct Served {
 }
 
 pub(crate) struct PageStream {
+    validators: Validators,
     source: ValidatorId,
     stub: Stub,
     request: ReadRequest,
@@ -56,10 +58,11 @@ impl PageStream {
         }
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 32]>());
         let stream = Self {
+            validators: validators.clone(),
             source: numbered(source),
             stub,
             pages: None,
-            auditor: Auditor::new(validators.committee.clone()),
+            auditor: Auditor::new(validators.epochs.members().committee.clone()),
             next: Slot(request.from),
             barrier: None,
             request: ReadRequest { challenge, attested: vetting.is_some(), ..request },
@@ -106,7 +109,16 @@ impl PageStream {
 
     async fn accept(&mut self, mut page: api::Page) -> Result<Page, Error> {
         let source = self.source;
-        self.auditor.payers(&page.payers).map_err(|lie| lie.by(source))?;
+        let (named, known, epochs) = (page.epoch, self.auditor.epoch(), &self.validators.epochs);
+        if named > known {
+            let node = NodeId(source.0);
+            epochs.hear(node, &self.validators.connection(node), named).await;
+            return Err(Error::OtherEpoch { validator: source, named, known });
+        }
+        epochs.committee()?;
+        if named == known {
+            self.auditor.payers(&page.payers).map_err(|lie| lie.by(source))?;
+        }
         if self.must_be_current() {
             self.verify_barrier(&mut page).map_err(|lie| lie.by(source))?;
         }

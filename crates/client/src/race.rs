@@ -10,10 +10,11 @@ use tokio::time::{Instant, timeout};
 
 use crate::Error;
 use crate::connection::Stub;
+use crate::members::numbered;
 use crate::meter::Arrived;
 use crate::sources::{Action, Plan, Role, Sources};
 use crate::unserved::Causes;
-use crate::validators::{Validators, numbered};
+use crate::validators::Validators;
 
 /// The verified answers of one request.
 pub(crate) type Answers<'a, T> = BoxStream<'a, Result<T, Error>>;
@@ -159,17 +160,28 @@ fn poll_any<T>(
     Poll::Pending
 }
 
-/// The first success of `call`, which asks one source and verifies its answer.
+/// The first success of `call`, which asks one source and verifies its answer. Each epoch has its own `plan`.
 pub(crate) async fn first_answer<T, F>(
     validators: &Validators,
-    plan: Plan,
+    plan: impl Fn() -> Plan,
     call: impl Fn(NodeId, Stub) -> F,
 ) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>> + Send,
 {
-    let mut race = Race::new(validators, &plan);
-    let answer = race.next(move |source, stub| stream::once(call(source, stub)).boxed()).await?;
-    let ended = || Error::unavailable(numbered(plan.sources[0].0), "it gave no answer");
-    answer.map(|(_, answer)| answer).ok_or_else(ended)
+    let mut ask = move |source, stub| stream::once(call(source, stub)).boxed();
+    loop {
+        let (epoch, plan) = (validators.epochs.newest(), plan());
+        let mut race = Race::new(validators, &plan);
+        match validators.within(epoch, race.next(&mut ask)).await {
+            Some(Ok(Some((_, answer)))) => return Ok(answer),
+            Some(Ok(None)) => {
+                return Err(Error::unavailable(numbered(plan.sources[0].0), "it gave no answer"));
+            }
+            Some(Err(error)) if !validators.is_due_to_handover(epoch, &error).await => {
+                return Err(error);
+            }
+            Some(Err(_)) | None => {}
+        }
+    }
 }

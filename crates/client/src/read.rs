@@ -92,6 +92,10 @@ pub struct Reader {
     race: Option<Race<'static, Served>>,
     /// Likewise, and unless the read rests on attestations.
     vetting: Option<Arc<Vetting>>,
+    /// The epoch in which those two were started.
+    epoch: u64,
+    /// How they have failed, until it is known whether a handover was the cause.
+    failure: Option<Error>,
     next: Slot,
     remaining: u64,
     /// The earliest slot of a verified barrier.
@@ -114,6 +118,8 @@ impl Reader {
             repeats: read.mark_repeats.map(Repeats::new),
             race: None,
             vetting: None,
+            epoch: validators.epochs.newest(),
+            failure: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
             remaining: read.limit.unwrap_or(u64::MAX),
             barrier: None,
@@ -131,7 +137,7 @@ impl Reader {
         if self.ended {
             return None;
         }
-        let page = self.receive_vetted().await.transpose();
+        let page = self.receive_in_any_epoch().await.transpose();
         self.has_given_page = true;
         if !matches!(page, Some(Ok(_))) || self.remaining == 0 {
             (self.race, self.vetting, self.ended) = (None, None, true);
@@ -141,14 +147,32 @@ impl Reader {
 
     /// Closes the streams, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
-        (self.race, self.vetting, self.ended) = (None, None, false);
+        (self.race, self.vetting, self.failure, self.ended) = (None, None, None, false);
+        self.epoch = self.validators.epochs.newest();
+    }
+
+    async fn receive_in_any_epoch(&mut self) -> Result<Option<Page>, Error> {
+        let validators = self.validators.clone();
+        loop {
+            if let Some(error) = &self.failure {
+                if !validators.is_due_to_handover(self.epoch, error).await {
+                    return Err(error.clone());
+                }
+                self.interrupt();
+            }
+            match validators.within(self.epoch, self.receive_vetted()).await {
+                Some(Ok(page)) => return Ok(page),
+                Some(Err(error)) => self.failure = Some(error),
+                None => self.interrupt(),
+            }
+        }
     }
 
     async fn receive_vetted(&mut self) -> Result<Option<Page>, Error> {
         let takes_signers =
             self.scope.topic.is_some() && self.read.verify && !self.scope.needs_checkpoints;
         if takes_signers && self.vetting.is_none() {
-            self.vetting = Vetting::start(&self.validators, self.next);
+            self.vetting = Vetting::start(&self.validators, self.next)?;
         }
         let Some(vetting) = self.vetting.clone() else { return self.receive().await };
         let follows = self.read.follow;

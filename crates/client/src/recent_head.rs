@@ -15,11 +15,12 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::audit::Auditor;
-use crate::connection::Stub;
+use crate::connection::{Stub, answered};
 use crate::error::Lie;
+use crate::members::numbered;
 use crate::race::first_answer;
 use crate::sources::Plan;
-use crate::validators::{Validators, answered, numbered};
+use crate::validators::Validators;
 
 /// An older head is not used, and one of half this age is renewed while it is still in use.
 const OLDEST: Duration = Duration::from_secs(10);
@@ -84,9 +85,9 @@ async fn barrier<T: Send>(
         let request = HeadRequest { challenge: Bytes::copy_from_slice(&challenge), accounts };
         let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         let proof = answered(numbered(source), OLDEST, stub.get_head(request)).await?.into_inner();
-        let answer = verify(&mut Auditor::new(validators.committee.clone()), proof, &challenge);
+        let answer = verify(&mut Auditor::new(validators.epochs.committee()?), proof, &challenge);
         Ok((asked, answer.map_err(|lie| lie.by(numbered(source)))?))
     };
     let deadline = Some(validators.options.timeout);
-    first_answer(validators, Plan { retries: true, deadline, ..validators.voters() }, ask).await
+    first_answer(validators, || Plan { retries: true, deadline, ..validators.voters() }, ask).await
 }

@@ -15,8 +15,9 @@ use tidelog_api::{MAX_SMALL_RESPONSE_BYTES, StatusRequest};
 use tidelog_core::{Position, Slot, ValidatorId};
 use tokio::time::Instant;
 
+use crate::connection::answered;
 use crate::read::Scope;
-use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
+use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{Error, Page, Read, Reader};
 
 /// For how long whole slots are read, before the topic is tried again for the sake of a thin link.

@@ -6,9 +6,11 @@
 
 use std::error::Error;
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use tidelog_core::{NodeId, read_text};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::CryptoProvider;
@@ -29,11 +31,16 @@ pub trait Handshake: Send + Sync {
     fn secure(&self, socket: Box<dyn Socket>) -> BoxFuture<'_, io::Result<Box<dyn Socket>>>;
 }
 
+/// Makes the [`Handshake`] for the node with this id at this URL.
+pub type OwnTls = Arc<dyn Fn(NodeId, &str) -> Arc<dyn Handshake> + Send + Sync>;
+
 /// What one validator's port is trusted by.
 #[derive(Clone, Copy)]
 pub enum Trust<'a> {
     /// Whatever the program's own TLS trusts.
     Foreign(&'a Arc<dyn Handshake>),
+    /// The certificates in this file, which may be put there later.
+    File(&'a Path),
     /// Certificates in PEM that were given for this validator.
     Own(&'a [u8]),
     /// Certificates in PEM that were given for all validators, whose ports are at `hosts`.
@@ -66,10 +73,19 @@ impl Tls {
         trust: Trust,
         identity: Option<&Identity>,
     ) -> Result<Arc<dyn Handshake>, Box<dyn Error>> {
-        let host = server_name(host).ok_or("no certificate can name this host")?;
+        let (name, host) = (host, server_name(host).ok_or("no certificate can name this host")?);
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(match trust {
             Trust::Foreign(handshake) => return Ok(handshake.clone()),
+            Trust::File(path) => match read_text(path) {
+                Ok(pem) => certificates(pem.as_bytes())?,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    let untrusting = Self::to(name, Trust::Own(&[]), identity)?;
+                    let (host, path, identity) = (name.into(), path.into(), identity.cloned());
+                    return Ok(Arc::new(AwaitingFile { host, path, identity, untrusting }));
+                }
+                Err(error) => return Err(format!("cannot read {}: {error}", path.display()).into()),
+            },
             Trust::Own(pem) => certificates(pem)?,
             Trust::Shared { pem, hosts } => trust::vouching_for(&host, hosts, &certificates(pem)?)?,
         });
@@ -95,6 +111,23 @@ impl Handshake for Tls {
     fn secure(&self, socket: Box<dyn Socket>) -> BoxFuture<'_, io::Result<Box<dyn Socket>>> {
         let connecting = self.connector.connect(self.host.clone(), socket);
         Box::pin(async { Ok(Box::new(connecting.await?) as _) })
+    }
+}
+
+/// TLS to a port whose certificate is not in its file yet. It looks again at each connection.
+struct AwaitingFile {
+    host: String,
+    path: PathBuf,
+    identity: Option<Identity>,
+    untrusting: Arc<dyn Handshake>,
+}
+
+impl Handshake for AwaitingFile {
+    fn secure(&self, socket: Box<dyn Socket>) -> BoxFuture<'_, io::Result<Box<dyn Socket>>> {
+        let load = || Tls::to(&self.host, Trust::File(&self.path), self.identity.as_ref());
+        let tls = if self.path.exists() { load() } else { Ok(self.untrusting.clone()) };
+        let tls = tls.map_err(|error| io::Error::other(error.to_string()));
+        Box::pin(async { tls?.secure(socket).await })
     }
 }
 

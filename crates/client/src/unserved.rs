@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelog_core::NodeId;
 
 use crate::Error;
+use crate::members::numbered;
 use crate::sources::{Failure, Role};
-use crate::validators::{Validators, numbered};
+use crate::validators::Validators;
 
 /// A message names no more different causes at validators than this, so that it fits in a gRPC status.
 const MOST_CAUSES: usize = 8;

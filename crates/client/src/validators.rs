@@ -1,18 +1,20 @@
 //! The validators and mirrors that a client may ask, in which order, and for how long.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tidelog_core::{Committee, Culprit, NodeId, Signers, ValidatorId, Verifier};
-use tokio::time::timeout;
+use tidelog_core::{Cluster, Culprit, NodeId, Thresholds, ValidatorId, Verifier};
+use tokio::time::{sleep, timeout};
 
 use crate::connection::{Connection, Stub};
+use crate::epochs::Epochs;
 use crate::error::Lie;
-use crate::findings::SharedFindings;
+use crate::members::{no_validator, numbered};
 use crate::meter::Arrived;
 use crate::ranking::Ranking;
 use crate::sources::{Plan, Role};
@@ -24,88 +26,97 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many connections to other validators than home are kept, if any are.
 const RECENT_CONNECTIONS: usize = 4;
 
+/// For how long after a handover a read that fails is tried again, and how often. Honest nodes enter within moments.
+const SETTLING: Duration = Duration::from_secs(3);
+const SETTLING_PAUSE: Duration = Duration::from_millis(50);
+/// How long a read that has failed waits to hear whether its sources have been replaced.
+const SEARCH_WAIT: Duration = Duration::from_secs(2);
+
 /// The connections that were used last, newest first.
-type Recent = Mutex<VecDeque<(NodeId, Connection)>>;
+type Recent = Mutex<VecDeque<Connection>>;
+/// Lasting connections other than the client's usual ones, by source.
+type Pool = Mutex<BTreeMap<NodeId, Connection>>;
 
 /// Clones share their connections.
 #[derive(Clone)]
 pub(crate) struct Validators {
-    pub committee: Arc<Committee>,
+    pub epochs: Arc<Epochs>,
     pub options: Arc<Options>,
-    /// To the validators by id, and then to the mirrors as they are listed.
-    pub connections: Arc<[Connection]>,
-    /// The same again, for answers that must not queue behind pages.
-    beside_pages: Arc<[Connection]>,
-    /// `None` if reads by topic rely on checkpoints.
-    pub findings: Option<SharedFindings>,
+    pool: Option<Arc<Pool>>,
+    /// The pool for answers that must not queue behind pages.
+    beside_pages: Arc<Pool>,
     /// Set by a user that asks the same few validators again and again.
     pub recent: Option<Arc<Recent>>,
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
     pub ranking: Ranking,
-    /// The mirror that `options` names.
-    chosen_mirror: Option<NodeId>,
     /// Once it is set, this takes the place of the home in `options`.
-    later_home: Arc<OnceLock<ValidatorId>>,
+    pub later_home: Arc<OnceLock<ValidatorId>>,
 }
 
 impl Validators {
-    pub fn new(
-        committee: Arc<Committee>,
-        addresses: Vec<String>,
-        options: Options,
-    ) -> Result<Self, Error> {
-        let n = committee.thresholds().n;
-        if addresses.len() != n {
-            return Err(Error::Setup(format!("{} addresses for {n} validators", addresses.len())));
-        }
-        let mirrors = options.mirrors.iter().map(|it| &it.node);
-        let named = |name: &String| {
-            let mirror = mirrors.clone().find(|it| it.operator.name == *name);
-            let why =
-                format!("no mirror is called {name}; give the `name` of one in the cluster file");
-            mirror.map(|it| it.id).ok_or(Error::Setup(why))
-        };
-        let chosen_mirror = options.mirror.as_ref().map(named).transpose()?;
-        let mut addresses = Vec::from_iter((0..).map(ValidatorId).zip(addresses));
-        addresses.extend(mirrors.map(|it| (numbered(it.id), it.addresses.client.clone())));
-        let connections = Connection::to_each(&addresses, n, &options.credentials, options.home)?;
-        let signers = options.signers.clone().or_else(|| Signers::listed(&options.mirrors));
-        let validators = Self {
-            beside_pages: connections.iter().map(Connection::separate).collect(),
-            findings: signers.map(|it| SharedFindings::new(it, &options.mirrors)),
-            committee,
-            options: Arc::new(options),
-            connections,
-            recent: None,
-            remembered: Arc::default(),
-            ranking: Ranking::default(),
-            chosen_mirror,
-            later_home: Arc::default(),
-        };
+    pub fn new(cluster: Cluster, options: Options) -> Result<Self, Error> {
+        let options = Arc::new(options);
+        let (pool, beside_pages, recent, remembered, ranking, later_home) = Default::default();
+        let epochs = Epochs::new(cluster, options.clone())?;
+        let validators =
+            Self { epochs, options, pool, beside_pages, recent, remembered, ranking, later_home };
         // A client that keeps to one node may keep to a mirror.
         let require =
             if validators.options.failover { Self::require_member } else { Self::require_node };
         validators.candidates().into_iter().try_for_each(|it| require(&validators, it))?;
-        for signer in validators.options.signers.iter().flat_map(Signers::iter) {
-            if validators.role(signer.id) != Role::Mirror {
-                validators.require_member(numbered(signer.id))?;
-            }
-        }
         Ok(validators)
+    }
+
+    /// A clone with connections of its own.
+    pub fn separate(&self) -> Self {
+        Self { pool: Some(Arc::default()), ..self.clone() }
+    }
+
+    pub fn thresholds(&self) -> Thresholds {
+        self.epochs.members().committee.thresholds()
+    }
+
+    /// The outcome of `request`, or `None` as soon as the client has left `epoch`. Whom to ask and whom to believe
+    /// may both have changed then, so the request must begin anew (rule H9).
+    pub async fn within<T>(&self, epoch: u64, request: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.epochs.wait_for(|it| it.epoch() > epoch) => None,
+            outcome = request => Some(outcome),
+        }
+    }
+
+    /// Whether a handover may be why a request that began in `epoch` has failed, so that it is worth making again.
+    pub async fn is_due_to_handover(&self, epoch: u64, error: &Error) -> bool {
+        use Error::{LostProof, OtherEpoch, Unavailable, Unserved};
+        if self.epochs.newest() == epoch
+            && matches!(error, OtherEpoch { .. } | Unavailable { .. } | Unserved(_) | LostProof(_))
+        {
+            self.epochs.start_search();
+            if epoch > 0
+                && self.epochs.members().since.elapsed() < SETTLING.min(self.options.timeout)
+            {
+                sleep(SETTLING_PAUSE).await;
+                return true;
+            }
+            self.within(epoch, timeout(SEARCH_WAIT, self.epochs.end_of_search())).await;
+        }
+        self.epochs.newest() > epoch
     }
 
     /// A clone whose connections carry no pages.
     pub fn beside_pages(&self) -> Self {
-        Self { connections: self.beside_pages.clone(), ..self.clone() }
+        Self { pool: Some(self.beside_pages.clone()), ..self.clone() }
     }
 
     /// Fails for a source that a batch has proven faulty (rule X15).
     pub fn require_unconvicted(&self, source: NodeId) -> Result<(), Error> {
-        let is_faulty = |it: &SharedFindings| it.borrow().payee.is_proven(Culprit::Node(source));
-        match self.findings.as_ref().is_some_and(is_faulty) {
-            true => Err(Lie::Misreported.by(numbered(source))),
-            false => Ok(()),
+        match &self.epochs.members().findings {
+            Ok(Some(it)) if it.borrow().payee.is_proven(Culprit::Node(source)) => {
+                Err(Lie::Misreported.by(numbered(source)))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -123,34 +134,62 @@ impl Validators {
         self.open(NodeId::founder(validator)).0
     }
 
-    /// A stub for a validator or a listed mirror. Only the connections to home and to the few mirrors outlive
-    /// their use, or a client would end up with one to everybody.
+    /// A stub for a validator or a listed mirror.
     pub fn open(&self, source: NodeId) -> (Stub, Arrived) {
-        let (connection, is_stranger) =
-            (self.connection(source), self.role(source) == Role::Stranger);
-        let Some(recent) = self.recent.as_ref().filter(|_| is_stranger) else {
-            return connection.open(!is_stranger);
-        };
+        self.open_on(source, self.connection(source))
+    }
+
+    /// A stub through which the client hears of later epochs.
+    pub fn open_on(&self, source: NodeId, connection: Connection) -> (Stub, Arrived) {
+        let shared = Arc::new((self.epochs.clone(), connection.clone()));
+        connection.open(Some(Arc::new(move |named| {
+            let shared = shared.clone();
+            async move {
+                let (epochs, connection) = &*shared;
+                match named {
+                    Some(epoch) => epochs.hear(source, connection, epoch).await,
+                    None => epochs.start_search(),
+                }
+            }
+            .boxed()
+        })))
+    }
+
+    /// Only the connections to home and to the few mirrors outlive their use, or a client would end up with one
+    /// to everybody.
+    pub fn connection(&self, source: NodeId) -> Connection {
+        let lasting = self.lasting_connection(source);
+        if self.role(source) != Role::Stranger {
+            return lasting;
+        }
+        let Some(recent) = &self.recent else { return lasting.separate() };
         let mut recent = recent.lock();
         let known =
-            recent.iter().position(|(it, _)| *it == source).and_then(|at| recent.remove(at));
+            recent.iter().position(|it| it.way() == lasting.way()).and_then(|at| recent.remove(at));
         recent.truncate(RECENT_CONNECTIONS - 1);
-        recent.push_front(known.unwrap_or_else(|| (source, connection.separate())));
-        recent[0].1.open(true)
+        recent.push_front(known.unwrap_or_else(|| lasting.separate()));
+        recent[0].clone()
     }
 
-    pub fn connection(&self, node: NodeId) -> &Connection {
-        let mirror = self.options.mirrors.iter().position(|it| it.node.id == node);
-        &self.connections[mirror.map_or(node.0.into(), |rank| self.committee.thresholds().n + rank)]
+    /// A connection that lasts as long as the client, unless `source` changes hands or moves.
+    pub fn lasting_connection(&self, source: NodeId) -> Connection {
+        let usual = &self.epochs.members().connections[&source];
+        let Some(pool) = &self.pool else { return usual.clone() };
+        let mut pool = pool.lock();
+        let own = pool.entry(source).or_insert_with(|| usual.separate());
+        if own.way() != usual.way() {
+            *own = usual.separate();
+        }
+        own.clone()
     }
 
-    /// `None` if `node` is no listed mirror.
-    pub fn mirror_name(&self, node: NodeId) -> Option<&str> {
-        Some(&self.options.mirrors.iter().find(|it| it.node.id == node)?.node.operator.name)
+    /// `None` if `source` is no listed mirror.
+    pub fn mirror_name(&self, source: NodeId) -> Option<String> {
+        self.epochs.members().mirrors.get(&source).cloned()
     }
 
     pub fn role(&self, source: NodeId) -> Role {
-        if self.mirror_name(source).is_some() {
+        if !self.thresholds().contains(numbered(source)) {
             Role::Mirror
         } else if numbered(source) == self.home() {
             Role::Home
@@ -162,7 +201,7 @@ impl Validators {
     /// Home, and then the others that this client may use, in random order.
     pub fn candidates(&self) -> Vec<ValidatorId> {
         let (home, failover) = (self.home(), self.options.failover);
-        let mut all: Vec<_> = self.committee.thresholds().validators().collect();
+        let mut all: Vec<_> = self.thresholds().validators().collect();
         all.shuffle(&mut rand::rng());
         let mut candidates = self.options.spares.clone().unwrap_or(all);
         candidates.retain(|id| failover && *id != home);
@@ -182,16 +221,11 @@ impl Validators {
 
     /// The plan of a read of the log: `first`, the mirrors that have answered soonest, and then the validators.
     pub fn readers(&self, first: Option<NodeId>) -> Plan {
-        let Options { mirrors, failover, signers, .. } = &*self.options;
-        let takes_all = *failover && mirrors.agree().is_some();
-        let is_named = |id: &NodeId| {
-            Some(*id) == self.chosen_mirror
-                || signers.iter().flat_map(Signers::iter).any(|it| it.id == *id)
-        };
-        let ids = mirrors.iter().map(|it| it.node.id);
-        let mut ids = Vec::from_iter(ids.filter(|it| takes_all || is_named(it)));
+        let members = self.epochs.members();
+        let is_chosen = |id: &NodeId| members.mirrors.get(id) == self.options.mirror.as_ref();
+        let mut ids = members.read_at.clone();
         ids.shuffle(&mut rand::rng());
-        ids.sort_by_cached_key(|it| (Some(*it) != self.chosen_mirror, self.ranking.delay(*it)));
+        ids.sort_by_cached_key(|it| (!is_chosen(it), self.ranking.delay(*it)));
         let mut plan = self.voters();
         plan.sources.splice(..0, ids.into_iter().map(|it| (it, Role::Mirror)));
         plan.sources.sort_by_key(|(it, _)| Some(*it) != first);
@@ -211,7 +245,7 @@ impl Validators {
 
     /// How many validators to ask before giving up: with failover f + 1, of which one is honest, or all that were named.
     pub fn tries(&self) -> usize {
-        let spares = self.options.spares.as_ref().map_or(self.committee.thresholds().f, Vec::len);
+        let spares = self.options.spares.as_ref().map_or(self.thresholds().f, Vec::len);
         if self.options.failover { spares + 1 } else { 1 }
     }
 
@@ -221,25 +255,10 @@ impl Validators {
     }
 
     pub fn require_member(&self, validator: ValidatorId) -> Result<(), Error> {
-        let last = self.committee.thresholds().n - 1;
-        let wrong = || Error::Setup(format!("no validator {validator}: they are 0 to {last}"));
-        (validator.index() <= last).then_some(()).ok_or_else(wrong)
-    }
-}
-
-/// How pages and errors name a source: a mirror goes by its node id, which no validator has.
-pub(crate) fn numbered(source: NodeId) -> ValidatorId {
-    ValidatorId(source.0)
-}
-
-/// The result of a call to `validator`, if it comes within `limit`.
-pub(crate) async fn answered<T>(
-    validator: ValidatorId,
-    limit: Duration,
-    call: impl Future<Output = tonic::Result<T>>,
-) -> Result<T, Error> {
-    match timeout(limit, call).await {
-        Ok(result) => result.map_err(|status| Error::from_status(validator, &status)),
-        Err(_) => Err(Error::unavailable(validator, format!("no answer within {limit:?}"))),
+        let thresholds = self.thresholds();
+        thresholds
+            .contains(validator)
+            .then_some(())
+            .ok_or_else(|| no_validator(validator, thresholds.n))
     }
 }

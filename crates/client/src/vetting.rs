@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidelog_core::{Claim, ClaimedSlot, Culprit, NodeId, Ruling, Signers, Slot, Stance};
+use tidelog_core::{Claim, ClaimedSlot, Committee, Culprit, NodeId, Ruling, Signers, Slot, Stance};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,8 +17,9 @@ use crate::Error;
 use crate::attestations::{FromSigner, Received, Subscription};
 use crate::chains::Chains;
 use crate::findings::SharedFindings;
+use crate::members::numbered;
 use crate::unserved::cause;
-use crate::validators::{Validators, numbered};
+use crate::validators::Validators;
 
 /// How long a read waits in silence for signers that are down or late.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -27,10 +28,11 @@ const TICK: Duration = Duration::from_millis(250);
 /// For how many accepted claims a slower signer's dissent is still noticed.
 const REVIEWED: usize = 64;
 
-/// All requests of one read share it. Dropping it ends the requests to the signers.
+/// All requests of one read in one epoch share it. Dropping it ends the requests to the signers.
 pub(crate) struct Vetting {
     /// With connections that carry no pages, behind which attestations would queue.
     validators: Validators,
+    committee: Arc<Committee>,
     findings: SharedFindings,
     signers: Signers,
     received: watch::Sender<Received>,
@@ -45,18 +47,21 @@ pub(crate) struct Vetting {
 
 impl Vetting {
     /// Begins to follow the signers at `from`. It is `None` for a client that relies on checkpoints.
-    pub fn start(validators: &Validators, from: Slot) -> Option<Arc<Self>> {
-        let (findings, validators) = (validators.findings.clone()?, validators.beside_pages());
+    pub fn start(validators: &Validators, from: Slot) -> Result<Option<Arc<Self>>, Error> {
+        let (members, validators) = (validators.epochs.members(), validators.beside_pages());
+        let Some(findings) = members.findings.clone()? else { return Ok(None) };
         let signers = findings.borrow().payee.signers().clone();
         let received = watch::Sender::new(Received::new(from, signers.iter().count()));
         let subscriptions = signers.iter().enumerate().map(|(rank, signer)| {
             let (validators, received) = (validators.clone(), received.clone());
-            Subscription { validators, received, signer: signer.id, rank }.run()
+            Subscription { validators, received, signer: signer.id, rank, epoch: members.epoch() }
+                .run()
         });
         let (_subscriptions, (held, accepted, alert)) =
             (subscriptions.collect(), Default::default());
-        Some(Arc::new(Self {
+        Ok(Some(Arc::new(Self {
             validators,
+            committee: members.committee.clone(),
             findings,
             signers,
             received,
@@ -64,7 +69,7 @@ impl Vetting {
             held,
             accepted,
             alert,
-        }))
+        })))
     }
 
     /// The slots of `claim` once they are believed, or none if another source has given them meanwhile.
@@ -143,7 +148,7 @@ impl Vetting {
         let words =
             Vec::from_iter(self.received.borrow().signers.iter().map(|it| it.on(claim.block())));
         for (signer, word) in self.signers.iter().zip(&words) {
-            word.inspect(|word| _ = claim.hear(&*self.validators.committee, signer, word));
+            word.inspect(|word| _ = claim.hear(&*self.committee, signer, word));
         }
         words.iter().all(Option::is_some)
     }

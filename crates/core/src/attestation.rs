@@ -102,19 +102,19 @@ impl Signers {
         Some(Self { list: attesters(mirrors).collect(), agree: mirrors.agree()? })
     }
 
-    /// The nodes of `cluster` with these names or numbers. Unless `agree` is given, all must attest.
+    /// The present nodes of `cluster` with these names or node ids. Unless `agree` is given, all must attest.
     pub fn named(
         cluster: &Cluster,
         names: &[impl AsRef<str>],
         agree: Option<usize>,
     ) -> Result<Self, SignersError> {
-        let members = cluster.committee.membership().members.iter().zip(&cluster.operators);
-        let validators = (0..).zip(members).map(|(id, (member, operator))| Attester {
-            id: NodeId(id),
-            name: operator.name.clone(),
-            key: member.signing_key,
+        let (charter, mirrors) = (cluster.charter(), cluster.present_mirrors());
+        let validators = charter.terms().seats.iter().map(|it| Attester {
+            id: it.node.id,
+            name: it.node.operator.name.clone(),
+            key: it.keys.signing_key,
         });
-        let nodes = Vec::from_iter(attesters(&cluster.mirrors).chain(validators));
+        let nodes = Vec::from_iter(attesters(&mirrors).chain(validators));
         let find = |name: &str| {
             let mut found =
                 nodes.iter().filter(|it| it.name == name || name.parse() == Ok(it.id.0));

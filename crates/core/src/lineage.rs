@@ -7,7 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
-use crate::{Addresses, Charter, Cluster, Handover, HandoverError, Mirrors, Node, NodeId};
+use crate::{
+    Addresses, Charter, Cluster, Handover, HandoverError, Mirrors, Node, NodeId, ProofError,
+    Receipt,
+};
 
 /// What has happened since the founding, checked.
 #[derive(Clone, Debug, Default)]
@@ -66,6 +69,21 @@ impl Cluster {
         self.lineage.charters.push(Arc::new(charter));
         self.lineage.handovers.push(handover);
         Ok(())
+    }
+
+    /// Verifies `receipt` with the keys of its own epoch, which may have signed nothing beyond its last block
+    /// (rule H9). If that is not the newest, the receipt is only as good as those retired keys are secret.
+    pub fn verify(&self, receipt: &Receipt) -> Result<(), ProofError> {
+        let (named, known) = (receipt.epoch(), self.epoch());
+        if named > known {
+            return Err(ProofError::OtherEpoch { named, known });
+        }
+        let charter = (named as usize).checked_sub(1).map(|at| &self.lineage.charters[at]);
+        receipt.verify(&**charter.map_or(&self.committee, |it| it.signers()))?;
+        match self.lineage.handovers.get(named as usize) {
+            Some(end) if !receipt.ends_by(&end.proof.block) => Err(ProofError::BeyondEpoch(named)),
+            _ => Ok(()),
+        }
     }
 
     /// Takes the epochs of `other`, if that is a copy of the same cluster's file and knows more of them.

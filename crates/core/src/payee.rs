@@ -66,6 +66,13 @@ impl Payee {
         Self { signers, culprits: Vec::new(), false_roots: BTreeSet::new() }
     }
 
+    /// Takes over what was proven in the epoch `before`, but against a node only if that `stays` with its key.
+    pub fn inherit(&mut self, before: &Self, stays: impl Fn(NodeId) -> bool) {
+        self.culprits.clone_from(&before.culprits);
+        self.culprits.retain(|(it, _)| !matches!(it, Culprit::Node(node) if !stays(*node)));
+        self.false_roots.clone_from(&before.false_roots);
+    }
+
     /// Whom it relies on.
     pub fn signers(&self) -> &Signers {
         &self.signers

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    Body, CheckpointProof, Chunk, Digest, Invalid, Meaning, OrderProof, PageProof, Position, Slot,
-    SlotKind, ValidatorId, Verifier,
+    Block, Body, CheckpointProof, Chunk, Digest, Invalid, Meaning, OrderProof, PageProof, Position,
+    Slot, SlotKind, ValidatorId, Verifier,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -97,6 +97,9 @@ pub enum ProofError {
         /// The verifier's.
         known: u64,
     },
+    /// Acks of an epoch that has ended are on something that came after it.
+    #[error("its acks are by the keys of epoch {0}, which had ended before that part of the log")]
+    BeyondEpoch(u64),
     /// A Merkle path does not lead to its root.
     #[error("the path of the {0} does not lead to the signed root")]
     Path(&'static str),
@@ -131,6 +134,21 @@ impl Receipt {
         match &self.proof {
             Proof::Pages { order, .. } | Proof::Whole { order, .. } => &order.acks,
             Proof::Compact { log, .. } => &log.acks,
+        }
+    }
+
+    /// The epoch whose keys it claims to be signed by.
+    pub fn epoch(&self) -> u64 {
+        self.acks().first().map_or(0, |ack| ack.epoch)
+    }
+
+    /// Whether its acks are on nothing that comes after the block `last`.
+    pub(crate) fn ends_by(&self, last: &Block) -> bool {
+        match &self.proof {
+            Proof::Pages { order, .. } | Proof::Whole { order, .. } => {
+                order.block.number <= last.number && order.block.end_slot() <= last.end_slot()
+            }
+            Proof::Compact { log, .. } => log.checkpoint.slots <= last.end_slot(),
         }
     }
 

@@ -1,13 +1,12 @@
 //! The calls behind Python's `Client`. Each starts a task, and returns its [`Results`] at once.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidelog_client::{Credentials, Options, Receipts, Select};
+use tidelog_client::{Credentials, Options, OwnTls, ProofStore, Receipts, Select};
 use tidelog_core::{Cluster, Position, Signers, Slot, ValidatorId};
 
 use crate::failure::exception;
@@ -21,15 +20,15 @@ use crate::tls::{PythonTls, TlsJobs};
 /// Stands for an infinite timeout, and can still be added to any clock.
 const LONGEST_SECONDS: f64 = 1e9;
 
-/// The address of each validator and mirror, by its number.
-type Ports = BTreeMap<u16, String>;
+/// The address of each validator and mirror.
+type Ports = Vec<String>;
 
 /// What a client is made from, as a dictionary.
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 struct Settings {
     cluster_file: String,
-    /// Those of all validators, in place of the file's.
+    /// Those of all founders, in place of the file's.
     addresses: Vec<String>,
     home: u16,
     spares: Vec<u16>,
@@ -38,6 +37,7 @@ struct Settings {
     agree: Option<usize>,
     token: Option<String>,
     timeout: f64,
+    proofs: Option<PathBuf>,
 }
 
 #[pyclass(frozen, module = "tidelog._native")]
@@ -58,22 +58,28 @@ impl Client {
             agree,
             token,
             timeout,
+            proofs,
         } = settings;
         let cluster = py.detach(|| Cluster::parse(Path::new("the cluster file"), &cluster_file));
-        let cluster = cluster.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let mut cluster = cluster.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        if addresses.len() != cluster.addresses.len() {
+            return Err(PyValueError::new_err("give one address for each validator"));
+        }
+        cluster.addresses.iter_mut().zip(addresses).for_each(|(it, client)| it.client = client);
         let signers = signers.map(|names| Signers::named(&cluster, &names, agree)).transpose();
         let signers = signers.map_err(|error| PyValueError::new_err(error.to_string()))?;
         let (jobs, tls_jobs) = TlsJobs::new();
-        let mirrors =
-            cluster.mirrors.iter().map(|it| (it.node.id.0, it.node.addresses.client.clone()));
-        let ports = Ports::from_iter((0..).zip(addresses.clone()).chain(mirrors));
-        let tls =
-            |&node| (ValidatorId(node), Arc::new(PythonTls { node, jobs: jobs.clone() }) as _);
-        let own_tls = ports.keys().map(tls).collect();
+        let mirrors = cluster.present_mirrors();
+        let nodes =
+            cluster.validators().into_iter().chain(mirrors.iter().map(|it| it.node.clone()));
+        let ports = nodes.map(|it| it.addresses.client).collect();
+        let own_tls: Option<OwnTls> = Some(Arc::new(move |node, address| {
+            Arc::new(PythonTls { node: node.0, address: address.into(), jobs: jobs.clone() })
+        }));
         let timeout = Duration::try_from_secs_f64(timeout.min(LONGEST_SECONDS)).unwrap_or_default();
         let options = Options {
             home: ValidatorId(home),
-            mirrors: cluster.mirrors,
+            proofs: proofs.map(ProofStore),
             mirror,
             signers,
             retry_bytes: stream::BACKLOG_BYTES,
@@ -83,18 +89,20 @@ impl Client {
             ..Options::default()
         };
         let _context = runtime(py)?.enter();
-        let client = tidelog_client::Client::new(cluster.committee, addresses, options);
-        Ok((
-            Self(ProcessLocal::new(Patience { client: client.map_err(exception)?, timeout })),
-            ports,
-            tls_jobs,
-        ))
+        let client = tidelog_client::Client::of(cluster, options).map_err(exception)?;
+        client.keep_up();
+        Ok((Self(ProcessLocal::new(Patience { client, timeout })), ports, tls_jobs))
     }
 
     fn stream(&self, py: Python<'_>, compact: bool) -> PyResult<(Intake, Results)> {
         let Patience { client, timeout } = self.0.get()?;
         let receipts = if compact { Receipts::Compact } else { Receipts::Pages };
         stream::start(py, Patience { client: client.with(receipts, None), timeout: *timeout })
+    }
+
+    /// The `[[handover]]` tables of the epochs after `epoch` that it has followed.
+    fn handovers(&self, epoch: u64) -> PyResult<String> {
+        Ok(self.0.get()?.client.cluster().handover_tables(epoch))
     }
 
     fn head(&self, py: Python<'_>) -> PyResult<Results> {

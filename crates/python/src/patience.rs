@@ -30,8 +30,13 @@ impl Patience {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.repeat(call, |error| matches!(error, Error::Unavailable { .. } | Error::Unserved(_)))
-            .await
+        self.repeat(call, |error| {
+            matches!(
+                error,
+                Error::Unavailable { .. } | Error::Unserved(_) | Error::OtherEpoch { .. }
+            )
+        })
+        .await
     }
 
     /// Waits for a follower's next `page`, for as long as anybody answers a read of nothing. That tells an

@@ -20,13 +20,15 @@ const PIECE_BYTES: usize = 256 << 10;
 /// The bytes that a step gives, and whether the handshake is over.
 type Answer = (Vec<u8>, bool);
 
-/// One step of one connection to a `node`: `shake`, `encrypt`, `decrypt` or `close`.
+/// One step of one connection to the `node` with that id, at `address`: `shake`, `encrypt`, `decrypt` or `close`.
 #[pyclass(module = "tidelog._native")]
 pub struct TlsJob {
     #[pyo3(get)]
     connection: u64,
     #[pyo3(get)]
     node: u16,
+    #[pyo3(get)]
+    address: String,
     #[pyo3(get)]
     step: &'static str,
     #[pyo3(get)]
@@ -71,6 +73,7 @@ impl TlsJobs {
 /// TLS to the port of a validator or a mirror.
 pub struct PythonTls {
     pub node: u16,
+    pub address: String,
     pub jobs: mpsc::UnboundedSender<TlsJob>,
 }
 
@@ -80,6 +83,7 @@ impl Handshake for PythonTls {
         let session = Session {
             id: CONNECTIONS.fetch_add(1, Relaxed),
             node: self.node,
+            address: self.address.clone(),
             jobs: self.jobs.clone(),
         };
         Box::pin(async move {
@@ -110,6 +114,7 @@ impl Handshake for PythonTls {
 struct Session {
     id: u64,
     node: u16,
+    address: String,
     jobs: mpsc::UnboundedSender<TlsJob>,
 }
 
@@ -119,6 +124,7 @@ impl Session {
         let _ = self.jobs.send(TlsJob {
             connection: self.id,
             node: self.node,
+            address: self.address.clone(),
             step,
             data,
             reply: Some(reply),

@@ -32,6 +32,9 @@ class Client:
     A read by topic then rests on their attestations. With `signers`, which are mirrors or validators by name
     or number, it rests on `agree` of those instead, and by default on all.
 
+    It follows changes of the members and their keys by itself. `node` is a seat, whoever holds it, but
+    `tls` goes by node id. Given a folder for `proofs`, it keeps the handover proofs across restarts.
+
     A submission that is turned away after an attempt that may have arrived raises `TimeoutError` at
     once, since its outcome is unknown.
 
@@ -40,6 +43,9 @@ class Client:
     the same bytes can be saved twice. What must count only once is paid through a `Gateway`.
     """
 
+    # `proofs` gains that a restart never trusts retired keys again. Off because a library should write
+    # nowhere unasked. Turn it on unless the cluster file is kept up to date. See
+    # journal/clients-across-epochs.md.
     def __init__(
         self,
         cluster: Cluster,
@@ -51,6 +57,7 @@ class Client:
         mirror: str | None = None,
         signers: Iterable[str | int] | None = None,
         agree: int | None = None,
+        proofs: str | os.PathLike[str] | None = None,
     ):
         if node is None:
             if token is not None:
@@ -81,13 +88,14 @@ class Client:
                 "agree": agree,
                 "token": token or None,
                 "timeout": timeout,
+                "proofs": None if proofs is None else Path(proofs).absolute(),
             }
         )
-        contexts = dict.fromkeys(ports, tls) if isinstance(tls, SSLContext) else dict(tls or {})
-        for context in set(contexts.values()):
-            refuse_ports_that_can_sign(context, ports.values())
+        contexts = tls if isinstance(tls, SSLContext) else dict(tls or {})
+        for context in {contexts} if isinstance(contexts, SSLContext) else set(contexts.values()):
+            refuse_ports_that_can_sign(context, ports)
             refuse_ports_that_can_pose(context)
-        Thread(target=serve, args=(jobs, ports, contexts), name="tidelog-tls", daemon=True).start()
+        Thread(target=serve, args=(jobs, contexts), name="tidelog-tls", daemon=True).start()
 
     # `compact` gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off
     # because it waits for f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were

@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 
-def open_client(settings: _Settings) -> tuple[Client, dict[int, str], TlsJobs]:
+def open_client(settings: _Settings) -> tuple[Client, list[str], TlsJobs]:
     try:
         from ._native import Client
     except ModuleNotFoundError as error:

@@ -9,7 +9,7 @@ from functools import cache
 from typing import TYPE_CHECKING
 from urllib.parse import urlsplit
 
-from .trust import refuse_ports_that_can_pose
+from .trust import refuse_ports_that_can_pose, refuse_ports_that_can_sign
 
 if TYPE_CHECKING:
     from ._native import TlsJob
@@ -17,9 +17,7 @@ if TYPE_CHECKING:
 RECORD_BYTES = 1 << 14
 
 
-def serve(
-    jobs: Iterable[TlsJob], ports: Mapping[int, str], contexts: Mapping[int, ssl.SSLContext]
-) -> None:
+def serve(jobs: Iterable[TlsJob], tls: ssl.SSLContext | Mapping[int, ssl.SSLContext]) -> None:
     """Answers all `jobs`. A node that has no context is trusted by the system's authorities."""
     sessions: dict[int, Session] = {}
     for job in jobs:
@@ -27,7 +25,8 @@ def serve(
             match job.step:
                 case "shake":
                     if job.connection not in sessions:
-                        sessions[job.connection] = Session(ports[job.node], contexts.get(job.node))
+                        context = tls if isinstance(tls, ssl.SSLContext) else tls.get(job.node)
+                        sessions[job.connection] = Session(job.address, context)
                     job.answer(*sessions[job.connection].shake(job.data))
                 case "encrypt":
                     job.answer(sessions[job.connection].encrypt(job.data), True)
@@ -51,6 +50,8 @@ class Session:
     """The client's end of one connection, with no socket."""
 
     def __init__(self, address: str, context: ssl.SSLContext | None):
+        if context:
+            refuse_ports_that_can_sign(context, [address])
         self._context, self._received, self._unsent = context, ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = (context or _system_context()).wrap_bio(
             self._received, self._unsent, server_hostname=urlsplit(address).hostname

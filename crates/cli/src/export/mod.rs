@@ -80,9 +80,11 @@ pub async fn run(args: Args) -> Result<()> {
         args;
     start_log(WARNINGS, false)?;
     topic.iter().try_for_each(|topic| Envelope::check_topic(topic.as_bytes()))?;
-    let cluster = access.load()?;
+    let proofs = state::proofs(state.clone());
+    let cluster = access.load_with(proofs.as_ref())?;
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
-    let options = Options { failover: access.node.is_none(), memos, ..mirrors.options(&cluster)? };
+    let options =
+        Options { failover: access.node.is_none(), memos, proofs, ..mirrors.options(&cluster)? };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let table = Table { names: &names, source: &source };
     let mut export = Export {

@@ -18,7 +18,7 @@ pub(super) struct EarlierKeys {
 
 impl EarlierKeys {
     pub fn load(cluster: Digest) -> Result<Self> {
-        let Some(folder) = state::of_submit() else {
+        let Some(folder) = state::usual() else {
             return Ok(Self { cluster, files: HashSet::new() });
         };
         let files = match folder.read_dir() {

@@ -58,7 +58,7 @@ pub async fn run(args: Args) -> Result<()> {
     // A file of page receipts would repeat some 10 KB of its batch for every transaction in it.
     // But where validators only vote, there are no others (rule U6).
     let is_bulky = matches!(input, Input::Lines(_)) && args.receipt.is_some();
-    let compact = args.compact || (is_bulky && cluster.mirrors.agree().is_none());
+    let compact = args.compact || (is_bulky && cluster.present_mirrors().agree().is_none());
     let output = Output::new(&cluster, args.receipt, args.access.json)?;
     if args.terms.are_given() {
         return Payer::new(args.terms, cluster, timeout)?.pay(input, output).await;

@@ -1,0 +1,261 @@
+//! Following the cluster from epoch to epoch (rule H9).
+//!
+//! Only a handover proof takes the client forward, and nothing takes it back. It looks for proofs in two cases:
+//!
+//! - A source names a later epoch. Its answers are then held until it has been asked for the proofs, so a false
+//!   claim delays only the liar's own answers.
+//! - A source cannot be reached, and so may have left. Another is then asked, at most once in [`SEARCH_EVERY`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tidelog_api::{self as api, Handovers, HandoversRequest};
+use tidelog_core::{Cluster, Committee, NodeId, ValidatorId, Verifier};
+use tokio::sync::{Mutex as Turn, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::connection::{Connection, answered};
+use crate::error::Lie;
+use crate::members::{Members, numbered};
+use crate::{Error, Options};
+
+/// How long a source gets for one page of proofs. That has about 1 MiB, and the link may be thin.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a caller waits for one source's word that there is nothing new.
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A disk that hangs keeps the client in the old epoch no longer than this.
+const STORE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The least time between two searches in one epoch.
+const SEARCH_EVERY: Duration = Duration::from_secs(5);
+/// After how long a search asks one more source.
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
+/// A search ends after this many denials, since many clients are admitted only at home.
+const MOST_DENIALS: usize = 3;
+/// How many sources [`Epochs::update`] asks at once.
+const ASKED_AT_ONCE: usize = 64;
+
+/// One client's progress through the epochs, which all its clones share.
+pub(crate) struct Epochs {
+    members: watch::Sender<Arc<Members>>,
+    options: Arc<Options>,
+    /// The newest epoch for which the store had a file at the start, sound or not.
+    stored: u64,
+    /// Held while proofs are verified, so that none is verified twice.
+    entering: Turn<()>,
+    /// Held while the node with that id is asked.
+    fetching: Mutex<BTreeMap<NodeId, Arc<Turn<()>>>>,
+    /// Held during a search. It has the epoch in which the last one ended, and when.
+    searching: Arc<Turn<Option<(u64, Instant)>>>,
+}
+
+impl Epochs {
+    pub fn new(mut cluster: Cluster, options: Arc<Options>) -> Result<Arc<Self>, Error> {
+        let stored = options.proofs.as_ref().map_or(0, |store| store.load(&mut cluster));
+        let members = watch::Sender::new(Arc::new(Members::first(cluster, &options)?));
+        let (entering, fetching, searching) = Default::default();
+        Ok(Arc::new(Self { members, options, stored, entering, fetching, searching }))
+    }
+
+    pub fn members(&self) -> Arc<Members> {
+        self.members.borrow().clone()
+    }
+
+    pub fn newest(&self) -> u64 {
+        self.members.borrow().epoch()
+    }
+
+    /// The only keys by which a live answer may be signed.
+    pub fn committee(&self) -> Result<Arc<Committee>, Error> {
+        let members = self.members();
+        if members.epoch() < self.stored {
+            return Err(Error::LostProof(members.epoch() + 1));
+        }
+        match members.unknown_protocol() {
+            Some(protocol) => Err(Error::Setup(format!(
+                "the cluster has moved to protocol {}, which this release does not speak; upgrade it",
+                protocol.0
+            ))),
+            None => Ok(members.committee.clone()),
+        }
+    }
+
+    /// Returns once the client is in an epoch whose members `are_wanted`.
+    pub async fn wait_for(&self, are_wanted: impl Fn(&Members) -> bool) {
+        drop(self.members.subscribe().wait_for(|it| are_wanted(it)).await);
+    }
+
+    /// Asks `source` for its proofs, if the epoch that it has `claimed` is news.
+    pub async fn hear(self: &Arc<Self>, source: NodeId, connection: &Connection, claimed: u64) {
+        if claimed > self.newest()
+            && let Err(error) =
+                Box::pin(self.fetch_in_turn(source, connection.clone(), claimed)).await
+        {
+            tracing::debug!(%error, claimed, "a later epoch is claimed, and not proven");
+            self.start_search();
+        }
+    }
+
+    /// Asks `source` for its proofs. Those that are still arriving when this gives up are followed all the same.
+    pub async fn ask(
+        self: &Arc<Self>,
+        source: NodeId,
+        connection: Connection,
+    ) -> Result<(), Error> {
+        let fetch = async { Ok(self.fetch_in_turn(source, connection, u64::MAX).await) };
+        answered(numbered(source), ASK_TIMEOUT, fetch).await?
+    }
+
+    /// Waits until `source` is not being asked, and then asks it unless the `wanted` epoch is known. That goes on
+    /// if this is cancelled, since on a thin link the proofs may take longer than any one caller waits.
+    async fn fetch_in_turn(
+        self: &Arc<Self>,
+        source: NodeId,
+        connection: Connection,
+        wanted: u64,
+    ) -> Result<(), Error> {
+        let turn = self.fetching.lock().entry(connection.way().0).or_default().clone();
+        let (turn, epochs) = (turn.lock_owned().await, self.clone());
+        if wanted <= self.newest() {
+            return Ok(());
+        }
+        let fetch = tokio::spawn(async move { (epochs.fetch(source, &connection).await, turn).0 });
+        fetch.await.unwrap_or(Err(Error::Stopped))
+    }
+
+    /// Has some source asked in the background whether there is a later epoch, unless that was just done.
+    pub fn start_search(self: &Arc<Self>) {
+        let Ok(mut last) = self.searching.clone().try_lock_owned() else { return };
+        let is_recent =
+            |(epoch, at): (u64, Instant)| epoch == self.newest() && at.elapsed() < SEARCH_EVERY;
+        if self.options.via.is_none() && !last.is_some_and(is_recent) {
+            let epochs = self.clone();
+            tokio::spawn(async move {
+                // One that has left knows only the handovers up to its own.
+                let mut searched = None;
+                while searched.replace(epochs.newest()) != searched {
+                    epochs.search().await;
+                }
+                *last = Some((epochs.newest(), Instant::now()));
+            });
+        }
+    }
+
+    /// Returns when no search is under way.
+    pub async fn end_of_search(&self) {
+        drop(self.searching.lock().await);
+    }
+
+    /// Asks one source after another, until one answers.
+    async fn search(self: &Arc<Self>) {
+        let (mut left, mut open, mut denials) = (self.questions(), FuturesUnordered::new(), 0);
+        while denials < MOST_DENIALS {
+            open.extend(left.pop());
+            tokio::select! {
+                outcome = open.next() => match outcome {
+                    Some((_, Err(error))) => denials += usize::from(matches!(error, Error::Denied { .. })),
+                    Some((_, Ok(()))) | None => return,
+                },
+                () = sleep(HEDGE_AFTER), if !left.is_empty() => {}
+            }
+        }
+    }
+
+    /// Asks all sources, until a quorum of the newest epoch knows no later one. It fails only if none answers.
+    pub async fn update(self: &Arc<Self>) -> Result<(), Error> {
+        let (mut has_answer, mut failure) = (false, None);
+        loop {
+            let members = self.members();
+            let (thresholds, mut level) = (members.committee.thresholds(), 0);
+            let mut outcomes =
+                futures::stream::iter(self.questions()).buffer_unordered(ASKED_AT_ONCE);
+            while level < thresholds.q
+                && self.newest() == members.epoch()
+                && let Some((source, outcome)) = outcomes.next().await
+            {
+                has_answer |= outcome.is_ok();
+                level += usize::from(outcome.is_ok() && thresholds.contains(numbered(source)));
+                if failure.is_none() || numbered(source) == self.options.home {
+                    failure = outcome.err();
+                }
+            }
+            if self.newest() == members.epoch() {
+                return failure.filter(|_| !has_answer).map_or(Ok(()), Err);
+            }
+        }
+    }
+
+    /// A question to each source that the client may contact, in random order. None is asked until it is polled.
+    fn questions(
+        self: &Arc<Self>,
+    ) -> Vec<impl Future<Output = (NodeId, Result<(), Error>)> + use<>> {
+        let mut sources = Vec::from_iter(self.members().connections.clone());
+        sources.retain(|(it, _)| self.options.via.is_none() || numbered(*it) == self.options.home);
+        sources.shuffle(&mut rand::rng());
+        let question = |(source, connection): (NodeId, Connection)| {
+            let epochs = self.clone();
+            async move { (source, epochs.ask(source, connection.separate()).await) }
+        };
+        sources.into_iter().map(question).collect()
+    }
+
+    /// Follows all the proofs that `source` has.
+    async fn fetch(&self, source: NodeId, connection: &Connection) -> Result<(), Error> {
+        let source = numbered(source);
+        let mut stub = connection.open(None).0.max_decoding_message_size(Handovers::MAX_BYTES);
+        loop {
+            let from_epoch = self.newest();
+            let call = stub.get_handovers(HandoversRequest { from_epoch });
+            let Handovers { handovers, epoch } =
+                answered(source, FETCH_TIMEOUT, call).await?.into_inner();
+            if !handovers.is_empty() {
+                self.follow(source, from_epoch, handovers).await?;
+            } else if epoch > from_epoch {
+                return Err(Lie::UnprovenEpoch(epoch).by(source));
+            }
+            if epoch <= self.newest() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Enters the last epoch of `handovers`, of which the first ends the epoch `from`.
+    async fn follow(
+        &self,
+        source: ValidatorId,
+        from: u64,
+        handovers: Vec<api::Handover>,
+    ) -> Result<(), Error> {
+        let _turn = self.entering.lock().await;
+        let (before, options) = (self.members(), self.options.clone());
+        let mut news = handovers.into_iter().skip((before.epoch() - from) as usize).peekable();
+        if news.peek().is_none() {
+            return Ok(());
+        }
+        let verify = move || {
+            let mut cluster = Cluster::clone(&before.cluster);
+            for handover in news {
+                cluster.follow(Arc::new(handover.try_into()?))?;
+            }
+            Ok::<_, Lie>(before.next(cluster, &options))
+        };
+        let members = spawn_blocking(verify).await.map_err(|_| Error::Stopped)?;
+        let members = members.map_err(|lie| lie.by(source))?;
+        if let Some(store) = self.options.proofs.clone() {
+            let cluster = members.cluster.clone();
+            let save = move || {
+                if let Err(error) = store.save(&cluster) {
+                    tracing::warn!(%error, folder = ?store.0, "cannot store a handover proof; run `tidelog charter update` on the cluster file, or a restart will trust the former keys");
+                }
+            };
+            drop(timeout(STORE_TIMEOUT, spawn_blocking(save)).await);
+        }
+        tracing::info!(epoch = members.epoch(), "the cluster has entered a new epoch");
+        self.members.send_replace(Arc::new(members));
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! The validators and mirrors of one epoch, as a client uses them: their keys, and the way to each.
+//!
+//! A client names a **source** by one number: a validator's seat, or a mirror's node id. So whatever it has
+//! chosen, such as its home, passes to the next holder of the seat. Its token and its certificates go by node id,
+//! and never pass to another node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidelog_core::{
+    Attester, Cluster, Committee, Node, NodeId, Protocol, Signers, Terms, ValidatorId,
+};
+use tokio::time::Instant;
+
+use crate::connection::{Connection, hosts};
+use crate::findings::SharedFindings;
+use crate::options::Via;
+use crate::{Error, Options};
+
+/// All that changes with the epoch.
+pub(crate) struct Members {
+    pub cluster: Arc<Cluster>,
+    pub committee: Arc<Committee>,
+    /// When the client entered this epoch.
+    pub since: Instant,
+    /// The mirrors that it may use, with their names.
+    pub mirrors: BTreeMap<NodeId, String>,
+    /// Those of them at which it reads the log.
+    pub read_at: Vec<NodeId>,
+    /// By source. Former mirrors stay, since requests that are under way may still name them.
+    pub connections: BTreeMap<NodeId, Connection>,
+    /// `None` if reads by topic rely on checkpoints, and an error if too few of the chosen signers are left.
+    pub findings: Result<Option<SharedFindings>, Error>,
+    /// The node that was home when the client was made. Only that is shown the token.
+    first_home: Node,
+}
+
+impl Members {
+    /// Those of the newest epoch of `cluster`. Options that cannot work are refused.
+    pub fn first(cluster: Cluster, options: &Options) -> Result<Self, Error> {
+        let nodes = nodes(&cluster);
+        let Some((home, _)) = nodes.get(&NodeId(options.home.0)) else {
+            return Err(no_validator(options.home, cluster.addresses.len()));
+        };
+        let (members, faults) = Self::new(cluster, options, home.clone(), None);
+        // Each firm chooses its own address and certificate, so a fault there only makes its node unreachable.
+        // But the client's own settings must fit the founders, and its home.
+        let is_fatal = |source: &NodeId| {
+            usize::from(source.0) < members.cluster.addresses.len()
+                && (members.epoch() == 0 || source.0 == options.home.0)
+        };
+        if let Some((_, fault)) = faults.into_iter().find(|(source, _)| is_fatal(source)) {
+            return Err(fault);
+        }
+        let unusable: Option<Vec<_>> =
+            members.connections.values().map(Connection::fault).collect();
+        if let Some([why, ..]) = unusable.as_deref() {
+            return Err(Error::Setup(why.to_string()));
+        }
+        let is_unknown = |name: &&String| members.mirrors.values().all(|it| it != *name);
+        if let Some(name) = options.mirror.as_ref().filter(is_unknown) {
+            return Err(Error::Setup(format!(
+                "no mirror is called {name}; give the `name` of one in the cluster file"
+            )));
+        }
+        match &members.findings {
+            Err(error) => Err(Error::Setup(error.to_string())),
+            Ok(_) => Ok(members),
+        }
+    }
+
+    /// Those of a `cluster` that knows later epochs. The connections to the nodes that stay are kept.
+    pub fn next(&self, cluster: Cluster, options: &Options) -> Self {
+        Self::new(cluster, options, self.first_home.clone(), Some(self)).0
+    }
+
+    /// Also returns why some sources cannot be reached.
+    fn new(
+        cluster: Cluster,
+        options: &Options,
+        first_home: Node,
+        before: Option<&Self>,
+    ) -> (Self, Vec<(NodeId, Error)>) {
+        let (nodes, n) = (nodes(&cluster), cluster.addresses.len());
+        let listed = nodes.values().map(|(node, _)| node).find(|it| it.id == first_home.id);
+        let first_home = listed.cloned().unwrap_or(first_home);
+        let takes_mirrors =
+            options.via.is_none() || options.mirror.is_some() || options.signers.is_some();
+        let is_mirror = |source: &NodeId| usize::from(source.0) >= n;
+        let is_home = |source: &NodeId| source.0 == options.home.0;
+
+        let mut ways = BTreeMap::new();
+        for (source, (node, _)) in &nodes {
+            let way = match options.via.as_ref().filter(|_| !is_mirror(source) || is_home(source)) {
+                Some(Via::Home) => (first_home.id, &*first_home.addresses.client),
+                Some(Via::Url(url)) => (first_home.id, &**url),
+                None if takes_mirrors => (node.id, &*node.addresses.client),
+                None => continue,
+            };
+            ways.insert(*source, way);
+        }
+        let mut connections = before.map(|it| it.connections.clone()).unwrap_or_default();
+        let faults = connect(&mut connections, &ways, options, first_home.id);
+
+        let name = |source: &NodeId| (*source, nodes[source].0.operator.name.clone());
+        let mirrors = BTreeMap::from_iter(ways.keys().filter(|it| is_mirror(it)).map(name));
+        let listed = Signers::listed(&cluster.present_mirrors()).filter(|_| takes_mirrors);
+        let is_read = |source: &NodeId| {
+            (options.failover && listed.is_some())
+                || options.mirror.as_ref() == mirrors.get(source)
+                || options
+                    .signers
+                    .iter()
+                    .flat_map(Signers::iter)
+                    .any(|it| it.id == nodes[source].0.id)
+        };
+        let read_at = mirrors.keys().copied().filter(is_read).collect();
+        let findings = options.signers.as_ref().or(listed.as_ref()).map(|signers| {
+            let findings = SharedFindings::new(present(signers, &nodes)?, &mirrors);
+            before.inspect(|before| before.pass_on_findings(&findings, &nodes));
+            Ok(findings)
+        });
+        let members = Self {
+            committee: cluster.charter().signers().clone(),
+            cluster: Arc::new(cluster),
+            since: Instant::now(),
+            findings: findings.transpose(),
+            mirrors,
+            read_at,
+            connections,
+            first_home,
+        };
+        (members, faults)
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.cluster.epoch()
+    }
+
+    /// The charter's protocol, if this release does not speak it.
+    pub fn unknown_protocol(&self) -> Option<Protocol> {
+        let protocol = (self.epoch() > 0).then(|| self.cluster.charter().terms().protocol);
+        protocol.filter(|it| !Protocol::KNOWN.contains(it))
+    }
+
+    /// What a key was proven to have done is not held against the key that replaces it.
+    fn pass_on_findings(&self, later: &SharedFindings, later_nodes: &Nodes) {
+        let Ok(Some(findings)) = &self.findings else { return };
+        let nodes = nodes(&self.cluster);
+        let key = |nodes: &Nodes, source| nodes.get(&source).map(|(_, key)| *key);
+        later.inherit(findings, |source| key(&nodes, source) == key(later_nodes, source));
+    }
+}
+
+/// Each source's node, at the address by which it is reached, and its signing key.
+type Nodes = BTreeMap<NodeId, (Node, [u8; 32])>;
+
+fn nodes(cluster: &Cluster) -> Nodes {
+    let (charter, mirrors) = (cluster.charter(), cluster.present_mirrors());
+    let Terms { seats, .. } = charter.terms();
+    let validators = seats.iter().map(|it| (cluster.locate(&it.node), it.keys.signing_key));
+    let mirrors = mirrors.iter().map(|it| {
+        // The id of a founder that has become a mirror is the number of its former seat.
+        let NodeId(id) = it.node.id;
+        let source = if usize::from(id) < seats.len() { u16::MAX - id } else { id };
+        (NodeId(source), (it.node.clone(), it.signing_key))
+    });
+    (0..).map(NodeId).zip(validators).chain(mirrors).collect()
+}
+
+/// Gives each source a connection to the node and the address that `ways` has for it.
+fn connect(
+    connections: &mut BTreeMap<NodeId, Connection>,
+    ways: &BTreeMap<NodeId, (NodeId, &str)>,
+    options: &Options,
+    home: NodeId,
+) -> Vec<(NodeId, Error)> {
+    let (hosts, mut faults) = (hosts(ways.values().map(|(_, address)| *address)), Vec::new());
+    for (&source, &(node, address)) in ways {
+        let before = connections.get(&source);
+        if before.is_some_and(|it| it.way() == (node, address)) {
+            continue;
+        }
+        let connection =
+            Connection::new((node, address), &hosts, &options.credentials, node == home);
+        let mut connection = connection.unwrap_or_else(|fault| {
+            let unreachable = Connection::unreachable((node, address), fault.to_string());
+            faults.push((source, fault));
+            unreachable
+        });
+        before.inspect(|before| connection.count_with(before));
+        connections.insert(source, connection);
+    }
+    faults
+}
+
+/// Those of `signers` that are still listed, as sources with their present keys. As many as ever must agree.
+fn present(signers: &Signers, nodes: &Nodes) -> Result<Signers, Error> {
+    let find = |signer: &Attester| {
+        let (source, (_, key)) = nodes.iter().find(|(_, (node, _))| node.id == signer.id)?;
+        Some(Attester { id: *source, key: *key, ..signer.clone() })
+    };
+    Signers::new(signers.iter().filter_map(find).collect(), signers.agree()).map_err(|_| {
+        let gone =
+            Vec::from_iter(signers.iter().filter(|it| find(it).is_none()).map(|it| &*it.name));
+        let (agree, gone) = (signers.agree(), gone.join(", "));
+        Error::Unattested(format!(
+            "{agree} of the signers must attest, and the cluster no longer lists {gone}"
+        ))
+    })
+}
+
+pub(crate) fn no_validator(validator: ValidatorId, n: usize) -> Error {
+    Error::Setup(format!("no validator {validator}: they are 0 to {}", n - 1))
+}
+
+/// How pages and errors name a source.
+pub(crate) fn numbered(source: NodeId) -> ValidatorId {
+    ValidatorId(source.0)
+}

@@ -1,0 +1,56 @@
+//! The folder in which a client keeps handover proofs, so that a restart does not take it back (rule H9).
+//!
+//! Each proof has a file of its own, which is named after its cluster and its epoch and is written whole or not at
+//! all. So any number of processes can share a folder with no lock, and none can undo what another has learned.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tidelog_core::{Cluster, codec};
+
+/// A folder of handover proofs, which may be of several clusters. It is made when the first is stored.
+#[derive(Clone, Debug)]
+pub struct ProofStore(pub PathBuf);
+
+impl ProofStore {
+    /// Takes `cluster` through the later epochs that are stored, and verifies each proof. It returns the newest
+    /// epoch that has a file, which `cluster` falls short of only if a file is damaged or missing.
+    pub fn load(&self, cluster: &mut Cluster) -> u64 {
+        while let Ok(bytes) = fs::read(self.path(cluster, cluster.epoch() + 1))
+            && let Ok(handover) = codec::decode(&bytes)
+            && cluster.follow(Arc::new(handover)).is_ok()
+        {}
+        let prefix = prefix(cluster);
+        let epoch =
+            |file: fs::DirEntry| file.file_name().to_str()?.strip_prefix(&prefix)?.parse().ok();
+        fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(epoch).max().unwrap_or(0)
+    }
+
+    /// Makes the proofs of `cluster` durable, except those that are stored already.
+    pub fn save(&self, cluster: &Cluster) -> io::Result<()> {
+        for (epoch, handover) in (1..).zip(cluster.handovers()) {
+            let (path, bytes) = (self.path(cluster, epoch), codec::encode(&**handover));
+            if !fs::read(&path).is_ok_and(|stored| stored == bytes) {
+                fs::create_dir_all(&self.0)?;
+                let mut draft =
+                    tempfile::Builder::new().make_in(&self.0, |it| File::create_new(it))?;
+                draft.write_all(&bytes)?;
+                draft.as_file().sync_all()?;
+                draft.persist(path)?;
+                #[cfg(unix)]
+                File::open(&self.0)?.sync_all()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn path(&self, cluster: &Cluster, epoch: u64) -> PathBuf {
+        self.0.join(format!("{}{epoch}", prefix(cluster)))
+    }
+}
+
+fn prefix(cluster: &Cluster) -> String {
+    format!("{}-", cluster.committee.id())
+}
