@@ -47,7 +47,7 @@ impl Status {
 impl Overview {
     /// The validator or mirror with this node `id`.
     pub fn node(&self, id: u32) -> Option<&Member> {
-        self.members.get(id as usize).or_else(|| self.mirrors.iter().find(|it| it.id == id))
+        self.members.iter().chain(&self.mirrors).find(|it| it.id == id)
     }
 
     /// The status of the node whose view this is.

@@ -11,8 +11,11 @@ use crate::daemon::Daemon;
 #[derive(clap::Args)]
 pub struct Args {
     /// The mirror's node.toml
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", default_value = "node.toml")]
     config: PathBuf,
+    /// The charter that is to make this newcomer a member. Once that has been passed, leave this out
+    #[arg(long, value_name = "FILE")]
+    charter: Option<PathBuf>,
     /// On an empty data folder, begin with the block that holds this slot, and never serve earlier ones
     // Gains a mirror that serves at once, without first downloading the whole log. Off because a reader of old
     // slots needs `agree` mirrors that have them. Give it when payees wait for a replacement. See
@@ -29,5 +32,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     args.daemon.start(args.json)?;
-    Ok(tidelog_node::run_mirror(&args.config, args.from.map(Slot), Hooks::default())?)
+    Ok(tidelog_node::run_mirror(
+        &args.config,
+        args.charter.as_deref(),
+        args.from.map(Slot),
+        Hooks::default(),
+    )?)
 }

@@ -12,8 +12,11 @@ use crate::fsck::open_stopped;
 #[derive(clap::Args)]
 pub struct Args {
     /// The validator's node.toml
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", default_value = "node.toml")]
     config: PathBuf,
+    /// The charter that is to make this newcomer a member. Once that has been passed, leave this out
+    #[arg(long, value_name = "FILE")]
+    charter: Option<PathBuf>,
     /// Log a JSON object a line
     // Gains output that a program can parse. Off because people read the default. Turn it on for a collector
     // of logs. Its gain was not measured, and it has no journal entry.
@@ -33,7 +36,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.moved {
         return note_moved(&args.config);
     }
-    Ok(tidelog_node::run(&args.config, Hooks::default())?)
+    Ok(tidelog_node::run(&args.config, args.charter.as_deref(), Hooks::default())?)
 }
 
 fn note_moved(path: &Path) -> Result<()> {

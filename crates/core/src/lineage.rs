@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Addresses, Charter, Cluster, Handover, HandoverError, Mirrors, Node, NodeId, ProofError,
+    Addresses, Charter, Cluster, Epoch, Handover, HandoverError, Mirrors, Node, NodeId, ProofError,
     Receipt,
 };
 
@@ -92,6 +92,21 @@ impl Cluster {
             self.lineage.handovers.clone_from(&other.lineage.handovers);
             self.lineage.charters.clone_from(&other.lineage.charters);
         }
+    }
+
+    /// Goes on to `epoch`, which a node of this cluster has entered. Returns whether that is news.
+    pub fn catch_up_to(&mut self, epoch: &Epoch) -> bool {
+        let before = self.epoch();
+        for handover in epoch.handovers.iter().skip(self.lineage.handovers.len()) {
+            // The last charter's keys need no second check, which would take a pairing each.
+            if self.epoch() + 1 == epoch.number() {
+                self.lineage.charters.push(epoch.charter.clone());
+                self.lineage.handovers.push(handover.clone());
+            } else if self.follow(handover.clone()).is_err() {
+                break;
+            }
+        }
+        self.epoch() > before
     }
 
     /// The holders of the seats in the newest epoch.

@@ -50,7 +50,15 @@ impl Caller {
     }
 
     pub fn token(&self, identity: &Identity) -> Option<Token> {
-        identity.tokens.verify(self.0.client_hello().server_name()?)
+        identity.tokens.verify(&self.server_name())
+    }
+
+    pub fn server_name(&self) -> String {
+        self.0.client_hello().server_name().unwrap_or_default().into()
+    }
+
+    pub async fn accept(self, tls: &Tls) -> io::Result<Stream> {
+        Ok(self.0.into_stream(tls.server.clone()).await?.into())
     }
 }
 
@@ -87,7 +95,7 @@ impl Identity {
     /// Learns who has dialed, and for which channel.
     pub async fn answer(&self, caller: Caller) -> Result<Established, Failure> {
         let began = Instant::now();
-        let mut stream = caller.0.into_stream(self.tls.server.clone()).await?.into();
+        let mut stream = caller.accept(&self.tls).await?;
         let peer = self.peer_of(&stream)?;
         let head = Head::read(&mut stream).await?;
         let ours = self.greet(&mut stream, head.channel).await?;

@@ -18,6 +18,7 @@
 //! - Whatever peers and strangers do, the mesh holds no more than [`max_descriptors`] sockets.
 
 mod bulletin;
+mod calls;
 mod channel;
 mod connection;
 mod dial;
@@ -43,6 +44,7 @@ mod tls;
 mod token;
 
 pub use bulletin::{Bulletin, MAX_BULLETIN_BYTES};
+pub use calls::{Call, Calls};
 pub use channel::{Channel, Limits, PerChannel};
 pub use flush_first::FlushFirst;
 pub use hello::{Hello, Pin, WIRE_VERSIONS};

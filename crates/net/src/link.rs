@@ -5,6 +5,7 @@
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -105,7 +106,7 @@ impl Link {
             let ours = self.local.hello.borrow();
             (ours.quotas, ours.payers)
         };
-        if self.channel == Channel::Control && theirs.payers != payers {
+        if self.channel == Channel::Control && theirs.payers != payers && self.compares_payers() {
             self.warn(format_args!(
                 "a peer has other payers than this node, with the fingerprint {} and not {payers}, so \
                  neither counts the other's votes; make the payers the same in both cluster files",
@@ -131,7 +132,10 @@ impl Link {
     /// Puts `event` in the inbox. An ordering message is dropped instead, unless this validator's payers
     /// are in force and the peer has the same (rule M8).
     pub fn deliver(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
-        if self.route == Route::Ordering && matches!(event, Event::Message { .. }) {
+        if self.route == Route::Ordering
+            && matches!(event, Event::Message { .. })
+            && self.compares_payers()
+        {
             let theirs = self.heard.lock().as_ref().map(|it| it.payers);
             let ours = self.local.hello.borrow();
             if ours.pin != Pin::InForce || theirs != Some(ours.payers) {
@@ -149,6 +153,10 @@ impl Link {
         *self.is_retired.lock() = true;
         self.local.inbox(self.route).discard((self.peer, self.channel));
         self.queue.abandon();
+    }
+
+    fn compares_payers(&self) -> bool {
+        !self.local.has_charter.load(Relaxed)
     }
 
     fn warn(&self, warning: impl Display) {

@@ -21,6 +21,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::calls::{Calls, MOST_OUTGOING};
 use crate::connection::carry;
 use crate::handshake::{Caller, Established, HANDSHAKE_TIME, Identity};
 use crate::hello::Failure;
@@ -44,14 +45,19 @@ const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
 /// The most file descriptors that the mesh of so many `nodes` holds, whatever peers and strangers do.
 ///
 /// A link has at most four sockets: its connection, a handshake, and one waiting to replace each.
-/// The rest are the listener and the callers that have proven nothing yet.
+/// Each node, present or former, has one place for a [call](crate::calls). The rest are this node's own calls, the
+/// listener, and the callers that have proven nothing yet.
 pub fn max_descriptors(nodes: usize) -> usize {
-    1 + PENDING_SOCKETS + 4 * Channel::ALL.len() * nodes.saturating_sub(1)
+    1 + PENDING_SOCKETS
+        + 4 * Channel::ALL.len() * nodes.saturating_sub(1)
+        + nodes
+        + MOST_OUTGOING.min(nodes)
 }
 
 pub(crate) struct Listener {
     expected: Mutex<Option<Arc<Expected>>>,
     strangers: RateLimiter,
+    calls: Arc<Calls>,
 }
 
 /// The callers of one roster. A handshake keeps to the roster with which it began, so a key that is
@@ -108,8 +114,12 @@ impl Reservation {
 
 impl Listener {
     /// It admits nobody until it is told whom to [`expect`](Self::expect).
-    pub fn new() -> Arc<Self> {
-        Arc::new(Self { expected: Mutex::default(), strangers: RateLimiter::new(Duration::ZERO) })
+    pub fn new(calls: Arc<Calls>) -> Arc<Self> {
+        Arc::new(Self {
+            expected: Mutex::default(),
+            strangers: RateLimiter::new(Duration::ZERO),
+            calls,
+        })
     }
 
     pub fn expect(&self, expected: Expected) {
@@ -139,6 +149,13 @@ impl Listener {
         let Ok(Ok(caller)) = timeout(HANDSHAKE_TIME, Caller::hear(tcp)).await else {
             return tracing::debug!("turned a caller away: it did not begin a TLS handshake");
         };
+        if Calls::is_made_by(&caller) {
+            let stranger = self.calls.redeem(caller);
+            if let Some(caller) = stranger.filter(|_| self.strangers.try_spend(STRANGER_GAP)) {
+                _ = timeout(HANDSHAKE_TIME, self.calls.serve(caller)).await;
+            }
+            return;
+        }
         let Some(expected) = self.expected.lock().clone() else { return };
         if let Some(reservation) = expected.redeem(&caller) {
             let _ = reservation.callers.try_send(Box::new(caller));

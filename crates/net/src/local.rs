@@ -1,6 +1,7 @@
 //! What all links of one node share, whoever its peers are.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ impl Route {
 
 pub(crate) struct Local {
     pub hello: watch::Sender<Hello>,
+    /// Whether the payers come from a charter, and no longer from each node's cluster file.
+    pub has_charter: AtomicBool,
     pub pacer: Pacer,
     /// The last bulletin that this node posted, with which every control connection begins.
     pub posted: Mutex<Option<Bytes>>,
@@ -40,9 +43,9 @@ pub(crate) struct Local {
 
 impl Local {
     pub fn new(hello: Hello) -> Arc<Self> {
-        let (posted, heard_news, inboxes) = Default::default();
+        let (has_charter, posted, heard_news, inboxes) = Default::default();
         let (hello, pacer) = (watch::Sender::new(hello), Pacer::new());
-        Arc::new(Self { hello, pacer, posted, heard_news, inboxes })
+        Arc::new(Self { hello, has_charter, pacer, posted, heard_news, inboxes })
     }
 
     pub fn inbox(&self, route: Route) -> &Arc<Queues> {

@@ -44,11 +44,28 @@ impl Tls {
         key: &SigningKey,
         members: impl Iterator<Item = (NodeId, VerifyingKey)>,
     ) -> Result<Self, UnusableKey> {
+        Self::build(key, members, false)
+    }
+
+    /// The same, except that it dials any key.
+    pub fn for_calls(
+        key: &SigningKey,
+        callers: impl Iterator<Item = (NodeId, VerifyingKey)>,
+    ) -> Result<Self, UnusableKey> {
+        Self::build(key, callers, true)
+    }
+
+    fn build(
+        key: &SigningKey,
+        members: impl Iterator<Item = (NodeId, VerifyingKey)>,
+        dials_any_key: bool,
+    ) -> Result<Self, UnusableKey> {
         let mut provider = aws_lc_rs::default_provider();
         provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(provider);
         let members = Arc::new(Members {
             by_key: members.map(|(id, key)| (public_der(&key), id)).collect(),
+            dials_any_key,
             algorithms: provider.signature_verification_algorithms,
         });
         let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, key.as_bytes()].concat());
@@ -82,6 +99,11 @@ impl Tls {
     }
 }
 
+/// The key that the other end of a finished handshake proved.
+pub(crate) fn proven_key(session: &CommonState) -> Option<[u8; 32]> {
+    session.peer_certificates()?.first()?.strip_prefix(PUBLIC_PREFIX)?.try_into().ok()
+}
+
 fn public_der(key: &VerifyingKey) -> Vec<u8> {
     [PUBLIC_PREFIX, key.as_bytes()].concat()
 }
@@ -90,6 +112,7 @@ fn public_der(key: &VerifyingKey) -> Vec<u8> {
 #[derive(Debug)]
 struct Members {
     by_key: BTreeMap<Vec<u8>, NodeId>,
+    dials_any_key: bool,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -149,7 +172,10 @@ impl ServerCertVerifier for Members {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.owner_of(key).map(|_| ServerCertVerified::assertion())
+        if !self.dials_any_key {
+            self.owner_of(key)?;
+        }
+        Ok(ServerCertVerified::assertion())
     }
 
     signature_checks!();

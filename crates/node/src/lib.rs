@@ -5,6 +5,7 @@
 //! whose files were written by [`found`].
 
 pub mod config;
+mod epochs;
 mod error;
 pub mod found;
 mod halts;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidelog_api::{Member, Overview, State, Status};
+use tidelog_api::{Member, Membership, Overview, State, Status};
 
 use crate::status::StatusBoard;
 
@@ -35,7 +35,10 @@ pub(crate) async fn run(board: Arc<StatusBoard>) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let (overview, now) = (board.overview(), Instant::now());
-        let Some(own) = overview.own_status() else { continue };
+        let Some(own) = overview.own_status().filter(|it| it.membership() == Membership::Member)
+        else {
+            continue;
+        };
         let lacks_quorum = own.is_cut_off() || own.is_stalled();
         had_quorum |= !lacks_quorum;
         let expects_quorum = had_quorum || now - started >= STARTING;
@@ -64,10 +67,12 @@ impl Trouble {
                 "it cannot follow the log: see that the validators vote, list this mirror, and can reach \
                  its peer port"
             ),
-            Self::KeyUsedTwice(id) if id == overview.validator => tracing::error!(
-                "its peers see a second process with this validator's key: find it and stop it, and \
+            Self::KeyUsedTwice(id) if overview.members[id as usize].id == overview.validator => {
+                tracing::error!(
+                    "its peers see a second process with this validator's key: find it and stop it, and \
                  if it is not yours, the key is stolen"
-            ),
+                )
+            }
             Self::KeyUsedTwice(id) => {
                 tracing::error!(
                     "two processes use the key of {}: tell its firm",
@@ -118,8 +123,8 @@ fn no_quorum(Overview { members, quorum, .. }: &Overview) -> String {
     line
 }
 
-fn called(overview: &Overview, id: u32) -> String {
-    let Member { name, contact, .. } = &overview.members[id as usize];
+fn called(overview: &Overview, seat: u32) -> String {
+    let Member { id, name, contact, .. } = &overview.members[seat as usize];
     let separator = if contact.is_empty() { "" } else { ": " };
     format!("validator {id} ({name}{separator}{contact})")
 }

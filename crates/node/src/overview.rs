@@ -56,9 +56,12 @@ pub(crate) fn bulletin(status: Status) -> Bytes {
 /// Text, accusations, the free room and the figures by channel or lane are for a validator's own operator.
 fn figures(mut status: Status) -> Status {
     status.keys_used_twice.truncate(MOST_LISTED);
-    let (detail, accused, channels, reloads, quota_used_percent) = Default::default();
+    let (detail, charter, release, accused, channels, reloads, quota_used_percent) =
+        Default::default();
     Status {
         detail,
+        charter,
+        release,
         accused,
         channels,
         reloads,

@@ -8,17 +8,19 @@
 //!
 //! Until the first step an operator can simply correct the file. After the second, the validator refuses
 //! to start with any other list. An empty list needs neither: no signed batch is ordered under it.
+//! All this ends with epoch 0, since every later one has its payers from its charter.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Accounts, Digest, FileError, Payers, Thresholds, Verifier};
+use tidelog_core::{Accounts, Digest, FileError, Thresholds, Verifier};
 use tidelog_net::{Mesh, Pin};
 use tidelog_store::{PayersPin, Store};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::Config;
+use crate::epochs::Epochs;
 use crate::status::StatusBoard;
 
 /// How often the status is brought up to date, and the file is checked, if no peer has news.
@@ -26,9 +28,21 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// The most validators that the status names.
 const MOST_NAMED: usize = 10;
 
-/// What a validator's hello says until its disk has been read.
-pub(crate) fn first_pin(payers: &Payers) -> Pin {
-    if payers.is_empty() { Pin::InForce } else { Pin::Listed }
+/// Runs a `task` that compares payers until epoch 0 has ended, and then takes its warnings back.
+pub(crate) async fn during_epoch_0(
+    task: impl Future<Output = ()>,
+    epochs: Arc<Epochs>,
+    board: Arc<StatusBoard>,
+) {
+    let mut known = epochs.watch_known();
+    tokio::select! {
+        biased;
+        _ = known.wait_for(|known| known.epoch() > 0) => {}
+        () = task => {}
+    }
+    for topic in ["own payers", "peers' payers"] {
+        board.set_warning(topic, None);
+    }
 }
 
 /// What a validator's disk says of its payers.
@@ -36,12 +50,16 @@ pub(crate) struct Stored {
     pin: Option<PayersPin>,
     /// The table of its newest block, which outlasts a deleted pin.
     accounts: Accounts,
+    /// Whether that block is of a later epoch than the founders', whose charter names the payers.
+    pub has_charter: bool,
 }
 
 impl Stored {
     pub fn read(store: &Store) -> tidelog_store::Result<Self> {
-        let accounts = store.blocks().newest()?.map(|it| it.accounts.clone()).unwrap_or_default();
-        Ok(Self { pin: store.payers_pin()?, accounts })
+        let newest = store.blocks().newest()?;
+        let has_charter = newest.as_ref().is_some_and(|it| it.epoch() > 0);
+        let accounts = newest.map(|it| it.accounts.clone()).unwrap_or_default();
+        Ok(Self { pin: store.payers_pin()?, accounts, has_charter })
     }
 }
 
@@ -91,7 +109,7 @@ impl Binder {
     /// Goes on from the stored pin, unless that or the log forbids the payers in the cluster file.
     pub fn new(
         config: &Config,
-        Stored { pin: stored, accounts }: Stored,
+        Stored { pin: stored, accounts, .. }: Stored,
         store: Arc<Store>,
         mesh: Mesh,
         board: Arc<StatusBoard>,

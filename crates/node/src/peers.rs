@@ -1,16 +1,16 @@
 //! This node's end of the mesh, and what it lets each peer cost.
 
-use ed25519_dalek::VerifyingKey;
-use tidelog_core::{Addresses, Cluster, NodeId, Rules, Thresholds, ValidatorId, Verifier};
+use tidelog_core::{Rules, Thresholds, ValidatorId, Verifier};
 use tidelog_net::{
-    Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel, Roster, WIRE_VERSIONS,
+    Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, PerChannel, Pin, Roster, WIRE_VERSIONS,
 };
 use tidelog_protocol::wire::retrieval::largest_envelope;
 use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedRequest};
 use tidelog_protocol::{ANSWER_BURST_BYTES, answer_bytes_per_s};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::{Config, Error, payers};
+use crate::config::Identity;
+use crate::{Config, Error};
 
 /// Enough for every peer to dial at once after a restart.
 const BACKLOG: u32 = 4096;
@@ -33,7 +33,7 @@ const LIARS_BULK_BYTES_PER_S: u64 = 2_000_000;
 const SEATLESS_BYTES_PER_S: u64 = 92_000;
 
 /// Opens the peer port and starts dialing, on the current runtime.
-pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
+pub(crate) fn start(config: &Config, roster: Roster) -> Result<(Mesh, Inboxes), Error> {
     let address = config.file.listen.peers;
     let listen = || -> std::io::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -52,32 +52,24 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
         cluster: committee.id(),
         quotas: committee.rules().quotas_digest(committee.thresholds()),
         payers: committee.rules().payers.fingerprint(),
-        pin: payers::first_pin(&committee.rules().payers),
+        // This is what it says until its disk has been read.
+        pin: if committee.rules().payers.is_empty() { Pin::InForce } else { Pin::Listed },
     };
-    let (me, roster) = (config.me.node, roster(config, &config.cluster));
+    let me = config.me.node;
     Ok(Mesh::start(MeshConfig { me, hello, roster, queued_bytes: QUEUED_BYTES }, listener)?)
 }
 
-/// The founders and the mirrors, as `listed` has them. Their limits follow from the quotas of `config`.
-pub(crate) fn roster(config: &Config, listed: &Cluster) -> Roster {
-    let committee = &config.cluster.committee;
-    let (thresholds, rules) = (committee.thresholds(), committee.rules());
-    let peer = |id, key, addresses: &Addresses, seat: Option<ValidatorId>| Peer {
-        id,
-        key: VerifyingKey::from_bytes(key).expect("the cluster file has been checked"),
-        address: addresses.peer.clone(),
-        limits: PerChannel::from_fn(|channel| match seat {
-            Some(seat) if !config.me.is_mirror() => limits(thresholds, rules, seat, channel),
-            _ => seatless_limits(thresholds, rules, seat.is_some(), channel),
-        }),
-    };
-    let members = committee.membership().members.iter().zip(&listed.addresses);
-    let seats = thresholds.validators().zip(members).map(|(seat, (member, addresses))| {
-        peer(NodeId::founder(seat), &member.signing_key, addresses, Some(seat))
-    });
-    let mirrors =
-        listed.mirrors.iter().map(|it| peer(it.node.id, &it.signing_key, &it.node.addresses, None));
-    Roster { key: config.me.signing.clone(), seats: seats.collect(), seatless: mirrors.collect() }
+/// What a peer with this `seat`, or with none, may cost the node `me`.
+pub(crate) fn limits_of(
+    thresholds: Thresholds,
+    rules: &Rules,
+    me: &Identity,
+    seat: Option<ValidatorId>,
+) -> PerChannel<Limits> {
+    PerChannel::from_fn(|channel| match seat {
+        Some(seat) if !me.is_mirror() => limits(thresholds, rules, seat, channel),
+        _ => seatless_limits(thresholds, rules, seat.is_some(), channel),
+    })
 }
 
 /// What one `peer` may cost. That is more than an honest one can need, and little enough that f liars

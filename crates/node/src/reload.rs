@@ -1,25 +1,25 @@
 //! What SIGHUP does: read the configuration again, and apply what can change while running.
 //!
-//! That is the `[port]` table with its certificate and key, the peers' names and addresses, and the list of
-//! mirrors. Files that would be refused at a start, or that describe another node, change nothing.
+//! That is the `[port]` table with its certificate and key, the peers' names and addresses, the list of
+//! mirrors, and new handover proofs. Files that would be refused at a start, or that describe another node, change nothing.
 //! Any other change is named, and waits for a restart. The outcome goes to the log, the status and the metrics.
 
 use std::sync::Arc;
 
-use tidelog_net::Mesh;
 use tokio::signal::unix::Signal;
 use tokio::task::spawn_blocking;
 
+use crate::epochs::Epochs;
 use crate::port::Port;
 use crate::status::{ReloadOutcome, StatusBoard};
-use crate::{Config, Error, peers};
+use crate::{Config, Error};
 
 /// The parts of a running node that a reload touches.
 pub(crate) struct Reloader {
     /// What it was started with.
     pub started: Arc<Config>,
     pub port: Arc<Port>,
-    pub mesh: Mesh,
+    pub epochs: Arc<Epochs>,
     pub board: Arc<StatusBoard>,
 }
 
@@ -36,11 +36,10 @@ impl Reloader {
 
     /// Returns the keys whose change needs a restart.
     fn apply(&self) -> Result<Vec<String>, Error> {
-        let new = self.started.load_again()?;
-        // This step comes first, since no other fails with the keys that the validator started with.
+        let new = self.started.load_again(&self.epochs.known().cluster)?;
+        // This step comes first, since no other fails.
         self.port.reload(&new.file.port)?;
-        self.mesh.set_roster(&peers::roster(&self.started, &new.cluster))?;
-        self.board.set_cluster(&new.cluster);
+        self.epochs.reload(new.cluster.clone());
         Ok(self.started.needs_restart_for(&new))
     }
 

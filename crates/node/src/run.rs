@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tidelog_core::{FileError, Slot, Thresholds, Verifier};
+use tidelog_core::{Epoch, FileError, Slot, Thresholds, Verifier};
 use tidelog_net::Mesh;
 use tidelog_protocol::{Ordering, Setup, Unreadable};
 use tidelog_store::{Disk, FolderDisk, Found, Store};
@@ -26,6 +26,8 @@ use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
+use crate::epochs::{self, Epochs};
+use crate::found::{CharterFile, redeem_mark};
 use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
 use crate::port::{AttestingKey, Backend, Port, connection_limit};
@@ -33,7 +35,7 @@ use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
 use crate::witnessing::Witnessing;
-use crate::{Config, Error, Hooks, observer, peers, warnings};
+use crate::{Config, Error, Hooks, observer, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -52,14 +54,27 @@ const GRACE: Duration = Duration::from_millis(2700);
 /// The client port's part of that.
 const PORT_GRACE: Duration = Duration::from_secs(1);
 
-/// Runs the validator of the `node.toml` at `path` until SIGTERM or SIGINT. SIGHUP reloads it.
-pub fn run(path: &Path, hooks: Hooks) -> Result<(), Error> {
-    run_with_signals(|| Config::load(path)?.of_validator(), hooks)
+/// Runs the validator of the `node.toml` at `path` until SIGTERM or SIGINT. SIGHUP reloads it. A newcomer
+/// needs the file of its `charter` until that has been passed.
+pub fn run(path: &Path, charter: Option<&Path>, hooks: Hooks) -> Result<(), Error> {
+    run_with_signals(|| load(path, charter)?.of_validator(), hooks)
 }
 
 /// The same for a mirror, whose log begins with the block that holds the slot `from`, if one is named.
-pub fn run_mirror(path: &Path, from: Option<Slot>, hooks: Hooks) -> Result<(), Error> {
-    run_with_signals(|| Config::load(path)?.of_mirror(from), hooks)
+pub fn run_mirror(
+    path: &Path,
+    charter: Option<&Path>,
+    from: Option<Slot>,
+    hooks: Hooks,
+) -> Result<(), Error> {
+    run_with_signals(|| load(path, charter)?.of_mirror(from), hooks)
+}
+
+fn load(path: &Path, charter: Option<&Path>) -> Result<Config, FileError> {
+    match charter.map(CharterFile::open).transpose()? {
+        Some((coming, handovers)) => Config::load_newcomer(path, coming, handovers),
+        None => Config::load(path),
+    }
 }
 
 fn run_with_signals(
@@ -161,9 +176,9 @@ async fn serve(
         disk = wrap(disk);
     }
     config.check_no_archive_is_left_behind(disk.clone())?;
-    let (mesh, inboxes) = peers::start(config)?;
-    let committee = &config.cluster.committee;
-    let board = Arc::new(StatusBoard::new(config, mesh.clone()));
+    let (epochs, inboxes) = Epochs::start(config)?;
+    let (mesh, committee) = (epochs.mesh.clone(), &config.cluster.committee);
+    let board = Arc::new(StatusBoard::new(config, epochs.clone()));
     let disk = board.disk.wrap(disk);
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().watch_room());
@@ -174,15 +189,25 @@ async fn serve(
     tokio::spawn(warnings::watch_certificate(port.clone(), board.clone()));
     tokio::spawn(warnings::watch_submissions(port.clone(), board.clone()));
     if let Some(requests) = reloads {
-        let (started, port, mesh) = (config.clone(), port.clone(), mesh.clone());
-        let reloader = Reloader { started, port, mesh, board: board.clone() };
+        let (started, port, epochs) = (config.clone(), port.clone(), epochs.clone());
+        let reloader = Reloader { started, port, epochs, board: board.clone() };
         tokio::spawn(Arc::new(reloader).run(requests));
     }
     let (peers_at, clients_at) = (config.file.listen.peers, port.address());
-    let (validator, mirror) =
-        (config.me.seat().map(|it| it.0), config.me.is_mirror().then_some(config.me.node.0));
+    let (validator, mirror) = (
+        config.me.seat().map(|_| config.me.node.0),
+        config.me.is_mirror().then_some(config.me.node.0),
+    );
     tracing::info!(validator, mirror, cluster = %committee.id(), %peers_at, %clients_at, "starting");
     warnings::check_archive(config);
+
+    epochs::start(&epochs, &board);
+    epochs.listed().await?;
+    let (newcomer, its_disk, key) =
+        (config.clone(), disk.clone(), epochs.known().own_key.verifying_key());
+    let redeem =
+        move || redeem_mark(newcomer.data(), its_disk, &newcomer.store_settings(), key.as_bytes());
+    spawn_blocking(redeem).await.map_err(|_| Error::Crashed)??;
 
     let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
     let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());
@@ -200,19 +225,24 @@ async fn serve(
     }
     if config.me.is_mirror() {
         config.check_first_slot(&store)?;
-        tokio::spawn(warnings::watch_payers(mesh.clone(), committee.thresholds(), board.clone()));
+        let watch = warnings::watch_payers(mesh.clone(), committee.thresholds(), board.clone());
+        tokio::spawn(payers::during_epoch_0(watch, epochs.clone(), board.clone()));
         let (port, board) = (port.clone(), board.clone());
         clients.spawn(async move { board.watch_catching_up(|| port.catch_up()).await });
     } else {
         let opened = store.clone();
         let pin =
             retry_on_disk(&board, move || payers::Stored::read(&opened), is_transient).await?;
-        tokio::spawn(Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?.run());
+        if epochs.known().epoch() == 0 && !pin.has_charter {
+            let binder = Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?;
+            tokio::spawn(payers::during_epoch_0(binder.run(), epochs.clone(), board.clone()));
+        }
+        epochs::start_with_stores(&epochs, &store);
     }
 
     let parts = reading::Setup {
         verifier: committee.clone(),
-        signer: setup(config).map(|it| it.signer),
+        signer: setup(config, &epochs).map(|it| it.signer),
         store: store.clone(),
         mesh: mesh.clone(),
         inbox: inboxes.bulk,
@@ -220,15 +250,25 @@ async fn serve(
     };
     let reading =
         running.reading.insert(reading::start(parts, |retriever| match hooks.retrieval {
-            Some(wrap) => wrap(retriever, setup(config).as_ref()),
+            Some(wrap) => wrap(retriever, setup(config, &epochs).as_ref()),
             None => Box::new(retriever),
         })?);
     board.watch_stores(store.clone(), reading.reader());
-    if let Some((hand_over, setup)) = hooks.mesh.zip(setup(config)) {
+    if let Some((hand_over, setup)) = hooks.mesh.zip(setup(config, &epochs)) {
         hand_over(mesh.clone(), &setup);
     }
 
-    let long_lived = LongLived { config, store, board, mesh, reading, witnessing, port, clients };
+    let long_lived = LongLived {
+        config,
+        epochs: epochs.clone(),
+        store,
+        board,
+        mesh,
+        reading,
+        witnessing,
+        port,
+        clients,
+    };
     let mut inbox = Inbound {
         me: config.me.node,
         mesh: long_lived.mesh.clone(),
@@ -244,7 +284,8 @@ async fn serve(
             }
         };
         long_lived.board.resume();
-        if let Some((wrap, setup)) = hooks.ordering.as_ref().zip(setup(config)) {
+        if let Some((wrap, mut setup)) = hooks.ordering.as_ref().zip(setup(config, &epochs)) {
+            setup.enter(&epochs.durable().borrow());
             orderer = wrap(orderer, &setup);
         }
         let incarnation = running.ordering.insert(long_lived.begin(orderer, inbox)?);
@@ -255,12 +296,11 @@ async fn serve(
 }
 
 /// What a validator's state machines are made from. A mirror has no such keys.
-fn setup(config: &Config) -> Option<Setup> {
+fn setup(config: &Config, epochs: &Epochs) -> Option<Setup> {
     Some(Setup {
         verifier: config.cluster.committee.clone(),
-        signer: config.me.keyring.clone()?,
-        // The mesh and the port cannot follow into another epoch yet, so it votes for no charter.
-        keychain: None,
+        signer: epochs.last_signer()?,
+        keychain: Some(epochs.keychain()),
         tuning: config.file.ordering,
         seed: rand::random(),
     })
@@ -274,8 +314,9 @@ async fn open_port(
 ) -> Result<Port, Error> {
     let (address, settings, board) =
         (config.file.listen.clients, config.file.port.clone(), board.clone());
-    let connections =
-        connection_limit(config.cluster.addresses.len() + config.cluster.mirrors.iter().count())?;
+    let connections = connection_limit(
+        config.cluster.addresses.len() + config.cluster.present_mirrors().iter().count(),
+    )?;
     let rules = config.cluster.committee.rules();
     let quota = config.me.seat().map_or(rules.default_quota, |seat| rules.quota(seat));
     let watched = board.clone();
@@ -290,6 +331,7 @@ async fn open_port(
 /// What outlasts each incarnation of ordering.
 struct LongLived<'a> {
     config: &'a Config,
+    epochs: Arc<Epochs>,
     store: Arc<Store>,
     board: Arc<StatusBoard>,
     mesh: Mesh,
@@ -303,8 +345,11 @@ impl LongLived<'_> {
     /// The state machine that goes on from what was `found` on the disk. Reading is told of the newest block there.
     fn open(&self, found: Found) -> Result<Box<dyn Ordering>, Unreadable> {
         let (Config { cluster, me, .. }, store) = (self.config, &self.store);
-        let (machine, newest): (Box<dyn Ordering>, _) = if let Some(setup) = setup(self.config) {
+        let (machine, newest): (Box<dyn Ordering>, _) = if let Some(setup) =
+            setup(self.config, &self.epochs)
+        {
             let (orderer, newest) = ordering::open(store, found, &setup, Duration::ZERO)?;
+            orderer.epoch().into_iter().for_each(|epoch| self.resume_in(epoch));
             (ordering::feed(Box::new(orderer), store, &setup), newest)
         } else {
             let (follower, newest) = ordering::follow(store, cluster.committee.clone(), me.node)?;
@@ -314,10 +359,16 @@ impl LongLived<'_> {
         Ok(machine)
     }
 
+    fn resume_in(&self, epoch: &Epoch) {
+        self.epochs.on_entered(epoch);
+        self.reading.inlet().epoch(epoch.clone());
+        self.epochs.on_durable(epoch.clone());
+    }
+
     fn begin(&self, orderer: Box<dyn Ordering>, peers: Inbound) -> io::Result<Incarnation> {
         let (me, verifier) = (&self.config.me, self.config.cluster.committee.clone());
-        let attesting_key = Arc::new(AttestingKey::new(me.signing.clone(), &*verifier));
-        let epoch = verifier.epoch();
+        let attesting_key =
+            Arc::new(AttestingKey::new(self.epochs.known().own_key.clone(), &*verifier));
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
         let (on_ordered, ordered) = watch::channel(orderer.summary().ordered);
@@ -338,7 +389,7 @@ impl LongLived<'_> {
         drop(on_its_own_threads);
         let outlet = Outlet {
             mesh: self.mesh.clone(),
-            epoch,
+            epochs: self.epochs.clone(),
             reading: self.reading.inlet(),
             port,
             ordered: on_ordered,

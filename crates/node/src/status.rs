@@ -7,17 +7,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidelog_api::{ChannelTraffic, Member, Overview, State, Status};
-use tidelog_core::{Cluster, Mirrors, NodeId, Operator, Slot, Thresholds, ValidatorId, Verifier};
+use tidelog_api::{ChannelTraffic, Member, Membership, Overview, State, Status};
+use tidelog_core::{Node, NodeId, Slot, Thresholds, ValidatorId, Verifier};
 use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::Store;
 use tokio::sync::Notify;
 
+use crate::epochs::Epochs;
 use crate::halts::Halts;
 use crate::quota_use::QuotaUse;
-use crate::reading::Reader;
+use crate::reading::{LogStores, Reader};
 use crate::{Config, overview};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -55,8 +56,7 @@ pub(crate) struct StatusBoard {
     pub quota_use: Arc<QuotaUse>,
     pub disk: DiskWatch,
     stores: OnceLock<(Arc<Store>, Reader)>,
-    /// Who runs the validators, and the mirrors, as of the last reload.
-    listed: Mutex<(Vec<Operator>, Mirrors)>,
+    epochs: Arc<Epochs>,
     notes: Mutex<Notes>,
     /// Told when a mirror hears enough validators again after a [`SILENCE`].
     back_in_touch: Notify,
@@ -66,6 +66,8 @@ pub(crate) struct StatusBoard {
 struct Notes {
     /// The orderer's latest summary, and when it was posted.
     summary: Option<(Summary, Instant)>,
+    /// When the summary last showed a new block.
+    last_block: Instant,
     halts: Halts,
     halt_count: u64,
     /// What is wrong with its settings, by topic.
@@ -88,10 +90,11 @@ struct Notes {
 }
 
 impl StatusBoard {
-    pub fn new(config: &Config, mesh: Mesh) -> Self {
+    pub fn new(config: &Config, epochs: Arc<Epochs>) -> Self {
         let Config { cluster, me, .. } = config;
         let notes = Notes {
             summary: None,
+            last_block: Instant::now(),
             halts: Halts::default(),
             halt_count: 0,
             warnings: BTreeMap::new(),
@@ -110,11 +113,11 @@ impl StatusBoard {
             seat: me.seat(),
             thresholds: cluster.committee.thresholds(),
             vote_only: config.is_vote_only(),
-            mesh,
+            mesh: epochs.mesh.clone(),
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
             disk: DiskWatch::start(),
             stores: OnceLock::new(),
-            listed: Mutex::new((cluster.operators.clone(), cluster.mirrors.clone())),
+            epochs,
             notes: Mutex::new(notes),
             back_in_touch: Notify::new(),
         }
@@ -127,9 +130,27 @@ impl StatusBoard {
     pub fn post(&self, summary: Summary) {
         let (mut notes, now) = (self.notes.lock(), Instant::now());
         if notes.summary.as_ref().is_none_or(|(before, _)| before.block != summary.block) {
-            notes.voters_heard = now;
+            (notes.voters_heard, notes.last_block) = (now, now);
         }
         notes.summary = Some((summary, now));
+    }
+
+    /// How long it has had no new block, if it is voting or mirroring.
+    pub fn time_at_work_without_a_block(&self) -> Option<Duration> {
+        let notes = self.notes.lock();
+        let state = notes.summary.as_ref()?.0.state;
+        matches!(state, VotingState::Voting | VotingState::Mirroring)
+            .then(|| notes.last_block.elapsed())
+    }
+
+    /// Whether the orderer has entered `epoch`, and holds no accepted batch that it cannot order.
+    pub fn has_nothing_left_over(&self, epoch: u64) -> bool {
+        let notes = self.notes.lock();
+        notes.summary.as_ref().is_some_and(|(it, _)| it.epoch == epoch && it.left_over.is_empty())
+    }
+
+    pub fn log_stores(&self) -> Option<&LogStores> {
+        self.stores.get().map(|(_, reader)| reader.stores())
     }
 
     pub fn note_old_disk(&self) {
@@ -147,10 +168,6 @@ impl StatusBoard {
             tracing::info!("caught up");
             self.back_in_touch.notified().await;
         }
-    }
-
-    pub fn set_cluster(&self, cluster: &Cluster) {
-        *self.listed.lock() = (cluster.operators.clone(), cluster.mirrors.clone());
     }
 
     /// Says that the validator has stopped voting, and logs it the first time.
@@ -261,25 +278,29 @@ impl StatusBoard {
 
     /// Whether the last bulletin of `peer` lists this validator's key. A liar's may, falsely.
     fn says_key_is_used_twice(&self, peer: ValidatorId) -> bool {
-        overview::keys_used_twice(&self.mesh, peer).contains(&self.me.0.into())
+        self.seat.is_some_and(|seat| {
+            overview::keys_used_twice(&self.mesh, peer).contains(&seat.0.into())
+        })
+    }
+
+    /// What it knows of `node`, which may be itself.
+    pub fn member(&self, node: &Node) -> Member {
+        match overview::member(&self.mesh, node.id, node.operator.clone()) {
+            own if node.id == self.me => {
+                Member { connected: true, status: Some(self.status()), ..own }
+            }
+            peer => peer,
+        }
     }
 
     pub fn overview(&self) -> Overview {
-        let (operators, mirrors) = self.listed.lock().clone();
-        let member = |id, operator| match overview::member(&self.mesh, id, operator) {
-            own if id == self.me => Member { connected: true, status: Some(self.status()), ..own },
-            peer => peer,
-        };
-        let validators = self.thresholds.validators().zip(operators);
+        let known = self.epochs.known();
         Overview {
             validator: self.me.0.into(),
             quorum: self.thresholds.q as u32,
-            members: validators.map(|(seat, it)| member(NodeId::founder(seat), it)).collect(),
-            mirrors: mirrors
-                .iter()
-                .map(|it| member(it.node.id, it.node.operator.clone()))
-                .collect(),
-            agree: mirrors.agree().unwrap_or(0) as u32,
+            members: known.validators().map(|it| self.member(&it.node)).collect(),
+            mirrors: known.mirrors.iter().map(|it| self.member(&it.node)).collect(),
+            agree: known.mirrors.agree().unwrap_or(0) as u32,
         }
     }
 
@@ -331,10 +352,13 @@ impl StatusBoard {
             Some(_) => format!("{needed} peers that a quorum needs"),
             None => format!("{needed} validators that a mirror needs"),
         };
-        if lacks_quorum {
+        let summary = notes.summary.as_ref().map(|(summary, _)| summary);
+        details.extend(self.epochs.describe(summary, &mut status));
+        let is_member = status.membership() == Membership::Member;
+        if is_member && lacks_quorum {
             stalls.push(silence);
             details.push(format!("it hears fewer than the {needed}"));
-        } else if without_voters >= SILENCE {
+        } else if is_member && without_voters >= SILENCE {
             stalls.push(without_voters);
             details.push(format!("fewer than the {needed} are voting"));
         }
@@ -345,8 +369,13 @@ impl StatusBoard {
             details.push("the quotas in its cluster file are not those of its peers".into());
         }
         if let Some((summary, posted)) = &notes.summary {
-            describe_ordering(summary, &mut status, &mut details);
-            stalls.extend((!summary.stalled.is_zero()).then(|| summary.stalled + posted.elapsed()));
+            let mut own = Vec::new();
+            describe_ordering(summary, &mut status, &mut own);
+            details.extend(own.into_iter().filter(|_| is_member));
+            stalls.extend(
+                (is_member && !summary.stalled.is_zero())
+                    .then(|| summary.stalled + posted.elapsed()),
+            );
         }
         let mut repairs = 0;
         if let Some((store, reader)) = self.stores.get() {
@@ -355,6 +384,7 @@ impl StatusBoard {
         }
         if let Some(((summary, _), (store, reader))) = notes.summary.as_ref().zip(self.stores.get())
             && self.seat.is_some()
+            && is_member
         {
             // This comes first, since the pass lists what it has found before it ends.
             let is_in_first_pass = store.health().is_in_first_pass;

@@ -5,13 +5,15 @@ use tidelog_core::{Digest, NodeId, Peer, Slot, Thresholds};
 
 use crate::{ArchiveKey, Owner};
 
-/// What a store must be told. All but the first four fields may change between starts.
+/// What a store must be told. All but the first five fields may change between starts.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// The cluster's identity.
     pub cluster: Digest,
     /// The validator or mirror, which also says which chunk is its own.
     pub me: Peer,
+    /// Its node id, which only for a founder is the number of its seat.
+    pub node: NodeId,
     /// The cluster's size.
     pub thresholds: Thresholds,
     /// What tags the archived slots. Without it, no verdict is taken from an archive that the disk does not know.
@@ -43,11 +45,17 @@ pub enum Retention {
 }
 
 impl Settings {
-    /// The defaults: 1,024 MB of chunks, and the whole log for ever.
+    /// The defaults for a founder or a mirror: 1,024 MB of chunks, and the whole log for ever.
     pub fn new(cluster: Digest, me: impl Into<Peer>, thresholds: Thresholds) -> Self {
+        let me = me.into();
+        let node = match me {
+            Peer::Validator(seat) => NodeId::founder(seat),
+            Peer::Mirror(id) => id,
+        };
         Self {
             cluster,
-            me: me.into(),
+            me,
+            node,
             thresholds,
             archive_key: None,
             chunk_budget: 1_024_000_000,
@@ -60,11 +68,7 @@ impl Settings {
 
     /// Whose store it is.
     pub fn owner(&self) -> Owner {
-        let node = match self.me {
-            Peer::Validator(seat) => NodeId::founder(seat),
-            Peer::Mirror(id) => id,
-        };
-        Owner { cluster: self.cluster, node }
+        Owner { cluster: self.cluster, node: self.node }
     }
 
     /// Whether batches go to the archive whole.

@@ -74,8 +74,8 @@ pub fn misbehave(config: &Path, seed: u64, is_mirror: bool) -> anyhow::Result<()
     thread::spawn(move || obey(&obeying));
     thread::spawn(move || count(&counting));
     Ok(match is_mirror {
-        true => tidelog_node::run_mirror(config, None, misbehaviour.hooks()),
-        false => tidelog_node::run(config, misbehaviour.hooks()),
+        true => tidelog_node::run_mirror(config, None, None, misbehaviour.hooks()),
+        false => tidelog_node::run(config, None, misbehaviour.hooks()),
     }?)
 }
 

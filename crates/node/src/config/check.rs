@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{self, Component, Path, PathBuf};
 
-use tidelog_core::{Cluster, NodeId, Verifier};
+use tidelog_core::{Cluster, Node, NodeId};
 use tidelog_protocol::Tuning;
 
 use super::{Archive, Limits, Listen, NodeFile, Witness};
@@ -159,9 +159,9 @@ fn timers(Tuning { batch_interval_ms, block_interval_ms, view_timeout_ms, .. }: 
 
 /// One port cannot answer for two of the validators that `me` dials.
 pub(super) fn addresses(cluster: &Cluster, me: NodeId) -> Checked {
-    let all = cluster.committee.thresholds().validators().zip(&cluster.addresses);
+    let all = cluster.validators();
     let mut seen = BTreeMap::new();
-    for (id, addresses) in all.filter(|(id, _)| NodeId::founder(*id) > me) {
+    for Node { id, addresses, .. } in all.iter().filter(|it| it.id > me) {
         let remedy = "correct it here, or under `[dial]` in node.toml if it is set there";
         if let Some(earlier) = seen.insert(&addresses.peer, id) {
             return wrong(format!("validators {earlier} and {id} have the same `peer`"), remedy);

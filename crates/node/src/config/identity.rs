@@ -1,80 +1,113 @@
-//! Who a node is. Its key file says that, by matching a validator or a mirror of the cluster file.
+//! Who a node is. Its key file says that, by matching a validator or a mirror of some charter.
 
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use ed25519_dalek::SigningKey;
 use serde::Deserialize;
-use tidelog_core::{Cluster, FileError, Keyring, NodeId, Peer, SecretKeys, Signer, ValidatorId};
+use tidelog_core::{Charter, Cluster, FileError, KeyError, Keyring, NodeId, Peer, ValidatorId};
 use tidelog_store::ArchiveKey;
 
+use super::key_file::{Holder, KeyFile};
 use super::secret::{MirrorKey, read_secret};
 
-#[derive(Deserialize)]
+/// Either kind of key file.
+#[derive(Clone, Deserialize)]
 #[serde(untagged)]
-enum KeyFile {
-    Validator(SecretKeys),
+pub(crate) enum Secrets {
+    Validator(KeyFile),
     Mirror(MirrorKey),
 }
 
-/// A node of the cluster, with its secrets. It is shown as "validator 3" or "mirror 4".
+impl Secrets {
+    /// The public key of a mirror, which never changes.
+    pub fn of_mirror(&self) -> Option<[u8; 32]> {
+        match self {
+            Self::Validator(_) => None,
+            Self::Mirror(key) => Some(key.public()),
+        }
+    }
+}
+
+/// A node of the cluster, with its secrets. It is shown as "validator 3" or "mirror 4", by its node id.
 pub struct Identity {
     /// Its number.
     pub node: NodeId,
-    /// What it proves to its peers, and what it attests with.
-    pub(crate) signing: SigningKey,
+    seat: Option<ValidatorId>,
+    /// As they were when the file was read.
+    pub(crate) secrets: Secrets,
     /// What tags its archive and its witness.
     pub(crate) archive_key: ArchiveKey,
-    /// What a validator votes with. A mirror has none.
+    /// What a validator signs with in the newest epoch, if that lists its keys.
     pub keyring: Option<Arc<Keyring>>,
 }
 
 impl Identity {
-    /// Finds the node of `cluster` whose secrets are in the file `key`, which the file `config` names.
-    pub(super) fn load(key: &Path, cluster: &Cluster, config: &Path) -> Result<Self, FileError> {
+    /// Finds the node of `cluster`, or of its `coming` charter, whose secrets are in the file `key`, which the
+    /// file `config` names.
+    pub(super) fn load(
+        key: &Path,
+        cluster: &Cluster,
+        coming: Option<&Arc<Charter>>,
+        config: &Path,
+    ) -> Result<Self, FileError> {
         let remedy = format!("make `key` and `cluster` in {} belong together", config.display());
-        match read_secret(key)? {
-            KeyFile::Validator(secrets) => {
-                let keyring = Keyring::new(cluster.committee.clone(), &secrets)
-                    .map_err(|error| FileError::new(key, error, remedy))?;
-                let (node, signing) =
-                    (NodeId::founder(keyring.id()), SigningKey::from_bytes(&secrets.signing));
-                let archive_key = ArchiveKey::of(&secrets, cluster.committee.id());
-                Ok(Self { node, signing, archive_key, keyring: Some(Arc::new(keyring)) })
+        let if_new = "if it is a newcomer, give it its charter with `--charter FILE`";
+        let (id, secrets) = (cluster.committee.id(), read_secret::<Secrets>(key)?);
+        let charters = cluster.charters();
+        let mut charters = charters.iter().rev().chain(coming);
+        match &secrets {
+            Secrets::Validator(file) => {
+                let Holder { node, seat } =
+                    charters.find_map(|it| file.holder_in(it)).or(file.holder).ok_or_else(
+                        || FileError::new(key, KeyError::Stranger, format!("{remedy}; {if_new}")),
+                    )?;
+                let keyring = file.keyring(&cluster.charter()).map(Arc::new);
+                if keyring.is_none() && file.holder_in(&cluster.charter()).is_some() {
+                    return Err(FileError::new(key, KeyError::CoinShare, remedy));
+                }
+                let archive_key = ArchiveKey::of(file.present(), id);
+                Ok(Self { node, seat: Some(seat), secrets, archive_key, keyring })
             }
-            KeyFile::Mirror(secret) => {
-                let listed = cluster.mirrors.iter().find(|it| it.signing_key == secret.public());
+            Secrets::Mirror(secret) => {
+                let chartered = charters.flat_map(|it| it.terms().mirrors.iter());
+                let listed = chartered
+                    .chain(cluster.mirrors.iter())
+                    .find(|it| it.signing_key == secret.public());
                 let listed = listed.ok_or_else(|| {
-                    let remedy =
-                        format!("list it with `tidelog found set-mirrors --add`, or {remedy}");
+                    let remedy = format!(
+                        "list it with `tidelog found set-mirrors --add`, or {remedy}; {if_new}"
+                    );
                     FileError::new(key, "the cluster file lists no mirror with this key", remedy)
                 })?;
-                let signing = secret.signing_key();
-                let archive_key = ArchiveKey::derive(signing.as_bytes(), cluster.committee.id());
-                Ok(Self { node: listed.node.id, signing, archive_key, keyring: None })
+                let archive_key = ArchiveKey::derive(secret.signing_key().as_bytes(), id);
+                Ok(Self { node: listed.node.id, seat: None, secrets, archive_key, keyring: None })
             }
         }
     }
 
-    /// Its seat, unless it is a mirror.
+    /// The seat that it holds, held or is to hold, unless it is a mirror.
     pub fn seat(&self) -> Option<ValidatorId> {
-        self.keyring.as_ref().map(|keyring| keyring.id())
+        self.seat
     }
 
     /// Its seat, or else its node id.
     pub fn peer(&self) -> Peer {
-        self.seat().map_or(Peer::Mirror(self.node), Peer::Validator)
+        self.seat.map_or(Peer::Mirror(self.node), Peer::Validator)
     }
 
-    /// Whether it has no seat.
+    /// Whether it never has a seat.
     pub fn is_mirror(&self) -> bool {
-        self.keyring.is_none()
+        self.seat.is_none()
+    }
+
+    pub(crate) fn holder(&self) -> Option<Holder> {
+        Some(Holder { node: self.node, seat: self.seat? })
     }
 }
 
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.peer().fmt(f)
+        write!(f, "{} {}", if self.is_mirror() { "mirror" } else { "validator" }, self.node)
     }
 }

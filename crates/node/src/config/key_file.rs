@@ -78,6 +78,37 @@ impl KeyFile {
         })
     }
 
+    /// Destroys the secrets in the file at `path` that the newest charter of `cluster` has replaced, if it lists
+    /// others of them. Returns whether there were any.
+    pub(crate) fn settle(path: &Path, cluster: &Cluster) -> Result<bool, FileError> {
+        let charter = cluster.charter();
+        Self::edit(path, |file| {
+            let Some(listed) = file.secrets_in(charter.signers()) else { return false };
+            // A share that does not fit is kept, since it may be of a coin that is still to come.
+            let has_share = listed.coin != SecretKeys::NO_COIN;
+            let coin = if has_share { listed.coin } else { file.present.coin };
+            let former = std::mem::replace(&mut file.present, SecretKeys { coin, ..listed });
+            let present = file.present.clone();
+            for next in file.next.iter_mut().filter(|it| has_ever_listed(cluster, &it.member())) {
+                *next = SecretKeys { coin: next.coin, ..present.clone() };
+            }
+            file.next.iter_mut().filter(|it| it.coin == former.coin).for_each(|it| it.coin = coin);
+            file.next.retain(|it| (it.signing, it.coin) != (present.signing, coin));
+            if !cluster.committee.membership().members.contains(&present.member()) {
+                file.holder = file.holder_in(&charter);
+            }
+            (former.signing, former.coin) != (present.signing, coin)
+        })
+    }
+
+    /// The node and seat for which `charter` lists any of its keys.
+    pub(crate) fn holder_in(&self, charter: &Charter) -> Option<Holder> {
+        let members = Vec::from_iter(self.all().map(SecretKeys::member));
+        let mut seats = (0..).map(ValidatorId).zip(&charter.terms().seats);
+        let (seat, listed) = seats.find(|(_, it)| members.contains(&it.keys))?;
+        Some(Holder { node: listed.node.id, seat })
+    }
+
     /// The keys that `committee` lists, with the share that fits its coin, or else with none (rule H8).
     pub(crate) fn secrets_in(&self, committee: &Arc<Committee>) -> Option<SecretKeys> {
         let keys = self.all().find(|it| committee.membership().members.contains(&it.member()))?;
@@ -87,7 +118,8 @@ impl KeyFile {
             .find(|secrets| Keyring::new(committee.clone(), secrets).is_ok())
     }
 
-    fn all(&self) -> impl Iterator<Item = &SecretKeys> {
+    /// All its secrets, the present ones first.
+    pub fn all(&self) -> impl Iterator<Item = &SecretKeys> {
         std::iter::once(&self.present).chain(&self.next)
     }
 

@@ -7,6 +7,7 @@ mod check;
 mod file;
 mod identity;
 mod key_file;
+pub mod proofs;
 mod secret;
 
 use std::collections::BTreeSet;
@@ -16,10 +17,13 @@ use std::sync::Arc;
 
 pub use file::{Archive, Limits, Listen, NodeFile, Witness};
 pub use identity::Identity;
+pub(crate) use identity::Secrets;
+pub(crate) use key_file::Holder;
 pub use key_file::KeyFile;
 pub use secret::{MirrorKey, read_secret, write_secret};
 use tidelog_core::{
-    Cluster, FileError, Member, NodeId, Slot, Verifier, is_host_and_port, read_toml,
+    Charter, Cluster, FileError, Handover, Member, NodeId, Slot, Verifier, is_host_and_port,
+    read_toml,
 };
 use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings, Store};
 
@@ -28,8 +32,10 @@ pub struct Config {
     path: PathBuf,
     /// With every path anchored at the folder of `path`.
     pub(crate) file: NodeFile,
-    /// With the addresses of `[dial]` in place.
+    /// With every handover that the node has a copy of, and the addresses of `[dial]` in place.
     pub(crate) cluster: Cluster,
+    /// The charter that a newcomer waits for.
+    pub(crate) coming: Option<Arc<Charter>>,
     pub(crate) me: Identity,
     /// What a mirror's operator has given as `--from`.
     pub(crate) from: Option<Slot>,
@@ -38,6 +44,42 @@ pub struct Config {
 impl Config {
     /// Reads and checks the `node.toml` at `path`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
+        Self::read(path, None, |file, cluster| {
+            proofs::read(&file.data, cluster);
+            Ok(())
+        })
+    }
+
+    /// The same for a newcomer, which only the `coming` charter may list. That follows `handovers`.
+    pub fn load_newcomer(
+        path: &Path,
+        coming: Charter,
+        handovers: Vec<Handover>,
+    ) -> Result<Self, FileError> {
+        let coming = Arc::new(coming);
+        Self::read(path, Some(coming.clone()), |file, cluster| {
+            proofs::read(&file.data, cluster);
+            let fits = proofs::follow(cluster, handovers).and_then(|()| {
+                let is_past = coming.terms().epoch <= cluster.epoch();
+                if is_past { Ok(()) } else { Ok(cluster.charter().check_successor(&coming)?) }
+            });
+            fits.map_err(|why| {
+                let problem = format!("the charter of `--charter` does not follow from it: {why}");
+                FileError::new(
+                    &file.cluster,
+                    problem,
+                    "use the charter and the cluster file of one cluster",
+                )
+            })
+        })
+    }
+
+    /// `catch_up` adds the handovers that the cluster file may lack.
+    fn read(
+        path: &Path,
+        coming: Option<Arc<Charter>>,
+        catch_up: impl FnOnce(&NodeFile, &mut Cluster) -> Result<(), FileError>,
+    ) -> Result<Self, FileError> {
         let if_missing = "name a node.toml, as `tidelog dev` and `tidelog found` write them";
         let mut file: NodeFile = read_toml(path, if_missing)?;
         anchor(&mut file, path.parent().unwrap_or(Path::new("")));
@@ -52,11 +94,12 @@ impl Config {
         }
 
         let mut cluster = Cluster::load(&file.cluster)?;
+        catch_up(&file, &mut cluster)?;
         redirect(&mut cluster, &file, path)?;
-        let me = Identity::load(&file.key, &cluster, path)?;
+        let me = Identity::load(&file.key, &cluster, coming.as_ref(), path)?;
         check::addresses(&cluster, me.node)
             .map_err(|(problem, remedy)| FileError::new(&file.cluster, problem, remedy))?;
-        let config = Self { path: path.to_owned(), file, cluster, me, from: None };
+        let config = Self { path: path.to_owned(), file, cluster, coming, me, from: None };
         let check =
             if config.me.is_mirror() { check::mirror_settings } else { check::validator_settings };
         check(&config.file).map_err(|(problem, remedy)| config.refuse(problem, &remedy))?;
@@ -106,13 +149,14 @@ impl Config {
         Err(FileError::new(&self.path, problem, remedy))
     }
 
-    /// Reads the same files again. They must still describe this node of this cluster.
-    pub(crate) fn load_again(&self) -> Result<Self, FileError> {
-        let new = Self::load(&self.path)?;
-        if (new.cluster.committee.id(), &new.me.signing)
-            != (self.cluster.committee.id(), &self.me.signing)
-            || new.me.node != self.me.node
-        {
+    /// Reads the same files again. They must still describe this node of the `known` cluster.
+    pub(crate) fn load_again(&self, known: &Cluster) -> Result<Self, FileError> {
+        let new = Self::read(&self.path, self.coming.clone(), |_, cluster| {
+            cluster.catch_up_with(known);
+            Ok(())
+        })?;
+        let who = |it: &Self| (it.cluster.committee.id(), it.me.node, it.me.secrets.of_mirror());
+        if who(&new) != who(self) {
             let problem = "`cluster` and `key` now describe another validator or cluster";
             return Err(self.refuse(problem, "put back the files that it was started with"));
         }
@@ -147,7 +191,7 @@ impl Config {
     /// Whether it is a validator that does not download the log (rule U6).
     pub fn is_vote_only(&self) -> bool {
         !self.me.is_mirror()
-            && self.file.vote_only.unwrap_or(self.cluster.mirrors.agree().is_some())
+            && self.file.vote_only.unwrap_or(self.cluster.present_mirrors().agree().is_some())
     }
 
     /// The cluster, with each peer at the address that this validator dials.
@@ -180,6 +224,7 @@ impl Config {
         let NodeFile { limits, archive, .. } = &self.file;
         let (committee, bytes) = (&self.cluster.committee, |mb: u64| mb.saturating_mul(1_000_000));
         Settings {
+            node: self.me.node,
             archive_key: Some(self.archive_key()),
             chunk_budget: bytes(limits.chunk_store_mb),
             log_budget: limits.whole_log_mb.map(bytes),
@@ -261,16 +306,16 @@ fn anchor(file: &mut NodeFile, folder: &Path) {
 
 fn redirect(cluster: &mut Cluster, file: &NodeFile, path: &Path) -> Result<(), FileError> {
     for (id, address) in &file.dial {
-        let peer = id.parse().ok().and_then(|id| cluster.addresses_mut(NodeId(id)));
-        let peer = peer.ok_or_else(|| {
+        let dial = |id| cluster.redirect(NodeId(id), |it| it.peer.clone_from(address));
+        if !id.parse().is_ok_and(dial) {
             let problem = format!("`dial.{id}` names no validator or mirror");
-            FileError::new(path, problem, "use an `id` from the cluster file")
-        })?;
+            let remedy = "use an `id` from the cluster file, after `tidelog charter update` if it is a newcomer's";
+            return Err(FileError::new(path, problem, remedy));
+        }
         if !is_host_and_port(address) {
             let problem = format!("`dial.{id}` is no address");
             return Err(FileError::new(path, problem, "write it as \"host:port\""));
         }
-        peer.peer.clone_from(address);
     }
     Ok(())
 }

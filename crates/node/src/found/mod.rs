@@ -14,4 +14,5 @@ pub use dealt::Dealt;
 pub use folder::{NODE_FILE, cannot_write, create_validator, write_file};
 pub use mirrors::create_mirror;
 pub use newcomers::create_newcomer;
+pub(crate) use newcomers::redeem_mark;
 pub use payers::{AccountKeys, DealtPayers, PAYER_KEY_FILE, add_payers};

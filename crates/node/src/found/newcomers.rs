@@ -5,11 +5,14 @@
 //! genesis record when the newcomer's epoch has begun, and before it signs anything.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use tidelog_core::{FileError, Member, SecretKeys};
+use tidelog_store::{Disk, Error, Settings, durable};
 
 use super::folder::{cannot_write, complete_folder, write_file};
 use crate::config::{KeyFile, NodeFile, write_secret};
+use crate::ordering;
 
 const MARK: &str = "newcomer";
 
@@ -27,4 +30,23 @@ pub fn create_newcomer(folder: &Path, file: &NodeFile) -> Result<(PathBuf, Membe
     }
     let keys = KeyFile::read(&key)?.present().member();
     Ok((complete_folder(folder, file)?, keys))
+}
+
+/// Exchanges the mark of `signing_key` for the genesis record, if the folder `data`, which is `disk`, has one.
+pub(crate) fn redeem_mark(
+    data: &Path,
+    disk: Arc<dyn Disk>,
+    settings: &Settings,
+    signing_key: &[u8; 32],
+) -> Result<(), FileError> {
+    let mark = data.join(MARK);
+    if !std::fs::read(&mark).is_ok_and(|named| named == signing_key) {
+        return Ok(());
+    }
+    match ordering::create(disk, settings) {
+        Ok(()) | Err(Error::AlreadyCreated) => {}
+        Err(error) => return Err(cannot_write(data, error)),
+    }
+    let removed = std::fs::remove_file(&mark).and_then(|()| durable::create_folders(data));
+    removed.map_err(|error| cannot_write(&mark, error))
 }

@@ -51,7 +51,11 @@ impl Committer {
     pub async fn carry_out(&self, mut step: Step) -> Result<(), Failed> {
         self.outlet.send(&mut step);
         let has_messages = !step.after_sync.is_empty() || !step.to_mirrors.is_empty();
-        if step.writes.is_empty() && !has_messages && step.events.is_empty() {
+        if step.writes.is_empty()
+            && !has_messages
+            && step.events.is_empty()
+            && step.entered.is_none()
+        {
             return Ok(());
         }
         // A failure closes the channel before it gives back any room, so the order of these two

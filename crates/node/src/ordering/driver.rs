@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use tidelog_core::Handover;
 use tidelog_net::pacing::Bandwidth;
 use tidelog_net::{Event, Mesh};
 use tidelog_protocol::{Input, Ordering, Testimony, VotingState};
@@ -18,6 +19,7 @@ use super::Outlet;
 use super::commit::{Committer, Failed};
 use super::inbound::Inbound;
 use super::trace;
+use crate::epochs::{Epochs, Known};
 use crate::reading::Inlet;
 use crate::status::StatusBoard;
 
@@ -51,11 +53,13 @@ pub(crate) fn begin(
     let Environment { store, board, peers, clients, testimony, outlet } = environment;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let mut driver = Driver {
+        epoch: orderer.summary().epoch,
         orderer,
         start: Instant::now(),
         reading: outlet.reading.clone(),
         mesh: outlet.mesh.clone(),
-        epoch: outlet.epoch,
+        epochs: outlet.epochs.clone(),
+        known: outlet.epochs.watch_known(),
         committer: Committer::start(store, outlet, board.clone())?,
         board,
         peers,
@@ -104,7 +108,10 @@ struct Driver {
     testimony: watch::Receiver<Option<Testimony>>,
     reading: Inlet,
     mesh: Mesh,
+    /// The orderer's epoch.
     epoch: u64,
+    epochs: Arc<Epochs>,
+    known: watch::Receiver<Arc<Known>>,
     committer: Committer,
     state: VotingState,
     /// As in the last summary.
@@ -117,7 +124,15 @@ impl Driver {
         // The witness is read once in a process, and each incarnation judges what it said.
         self.hear_witness();
         loop {
+            self.missed_handover().into_iter().for_each(|it| self.handle(Input::Handover(it)));
             let step = self.orderer.poll(self.start.elapsed());
+            self.epoch = step.epoch;
+            if let Some(epoch) = &step.entered {
+                self.epochs.on_entered(epoch);
+                // There may be another epoch to enter, and the status must show this one at once.
+                self.known.mark_changed();
+                self.next_summary = Duration::ZERO;
+            }
             trace::step(&step);
             let wake = self.orderer.deadline().min(self.summarise());
             self.committer.carry_out(step).await?;
@@ -127,6 +142,7 @@ impl Driver {
                 biased;
                 Err(failed) = self.committer.failed() => return Err(failed),
                 Ok(()) = self.testimony.changed() => self.hear_witness(),
+                Ok(()) = self.known.changed() => {}
                 event = self.peers.recv() => self.hear(event),
                 Some(input) = self.clients.recv() => self.handle(input),
                 () = tokio::time::sleep_until((self.start + wake).into()) => {}
@@ -147,8 +163,17 @@ impl Driver {
         }
     }
 
+    /// What has ended the orderer's epoch, if the node has learnt that in another way.
+    fn missed_handover(&self) -> Option<Arc<Handover>> {
+        self.known.borrow().cluster.handovers().get(self.epoch as usize).cloned()
+    }
+
+    /// The mesh has the keys of the newest known epoch, which must count in no earlier one. Entering an epoch
+    /// makes every peer send again what is dropped here.
     fn hear(&mut self, event: Event) {
-        if let Some(input) = self.peers.input(event, self.epoch) {
+        if let Some(input) = self.peers.input(event, self.epoch)
+            && self.missed_handover().is_none()
+        {
             self.handle(input);
         }
     }

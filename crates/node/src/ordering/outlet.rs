@@ -10,6 +10,7 @@ use tidelog_protocol::wire::{Message, WitnessStamp};
 use tidelog_protocol::{Event, Outgoing, Step};
 use tokio::sync::{mpsc, watch};
 
+use crate::epochs::Epochs;
 use crate::quota_use::QuotaUse;
 use crate::reading::Inlet;
 
@@ -17,8 +18,7 @@ use crate::reading::Inlet;
 #[derive(Clone)]
 pub(crate) struct Outlet {
     pub mesh: Mesh,
-    /// The orderer's epoch, which every message carries.
-    pub epoch: u64,
+    pub epochs: Arc<Epochs>,
     pub reading: Inlet,
     pub quota_use: Arc<QuotaUse>,
     /// Each event answers something that the port asked for, and the port bounds that.
@@ -35,9 +35,9 @@ impl Outlet {
     /// Takes the messages out of `step` that commit this node to nothing, and sends them.
     pub(super) fn send(&self, step: &mut Step) {
         let mut outbox = self.mesh.outbox();
-        step.now.drain(..).for_each(|outgoing| post(&mut outbox, self.epoch, outgoing));
+        step.now.drain(..).for_each(|outgoing| post(&mut outbox, step.epoch, outgoing));
         for (validator, request) in step.to_feeds.drain(..) {
-            outbox.send(validator, Channel::Control, request.to_wire(self.epoch), Urgency::Prompt);
+            outbox.send(validator, Channel::Control, request.to_wire(step.epoch), Urgency::Prompt);
         }
     }
 
@@ -45,13 +45,17 @@ impl Outlet {
     /// all earlier ones, must be durable.
     pub(super) fn release(&self, steps: impl IntoIterator<Item = Step>) {
         let mut outbox = self.mesh.outbox();
-        for Step { after_sync, to_mirrors, events, stamp, .. } in steps {
+        for Step { epoch, entered, after_sync, to_mirrors, events, stamp, .. } in steps {
+            if let Some(entered) = entered {
+                self.reading.epoch(entered.clone());
+                self.epochs.on_durable(entered);
+            }
             if stamp.is_some() {
                 self.stamps.send_replace(stamp);
             }
-            after_sync.into_iter().for_each(|outgoing| post(&mut outbox, self.epoch, outgoing));
+            after_sync.into_iter().for_each(|outgoing| post(&mut outbox, epoch, outgoing));
             for (mirror, answer) in to_mirrors {
-                outbox.send(mirror, Channel::Control, answer.to_wire(self.epoch), Urgency::Prompt);
+                outbox.send(mirror, Channel::Control, answer.to_wire(epoch), Urgency::Prompt);
             }
             for event in events {
                 match event {

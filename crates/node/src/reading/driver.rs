@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use tidelog_core::{FullBlock, Peer, codec};
+use tidelog_core::{Epoch, FullBlock, Peer, codec};
 use tidelog_net::pacing::Upload;
 use tidelog_net::{Channel, Event, Inbox, Mesh, Urgency, Who};
 use tidelog_protocol::Retrieving;
@@ -27,6 +27,7 @@ pub(super) struct Driver {
     pub mesh: Mesh,
     pub inbox: Inbox,
     pub blocks: watch::Receiver<Option<Arc<FullBlock>>>,
+    pub epochs: watch::Receiver<Option<Epoch>>,
     pub requests: mpsc::Receiver<Input>,
     /// Before `workers`, so that they find it closed and leave their queued tasks undone.
     pub outcomes: mpsc::UnboundedReceiver<Input>,
@@ -48,6 +49,9 @@ impl Driver {
             let first = tokio::select! {
                 biased;
                 _ = &mut stopped => return,
+                Ok(()) = self.epochs.changed() => {
+                    self.epochs.borrow_and_update().clone().map(Input::Epoch)
+                }
                 Ok(()) = self.blocks.changed() => {
                     self.blocks.borrow_and_update().clone().map(Input::Block)
                 }

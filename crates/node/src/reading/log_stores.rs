@@ -184,6 +184,14 @@ impl LogStores {
         Some(Entry { header, leaf, batch, outline, recoding, evidence, downloaded: 0 })
     }
 
+    /// A validator's own chunk of `slot`, for its successor: as it was stored, or else coded again (rule H14).
+    pub fn own_share(&self, slot: Slot) -> Option<Chunk> {
+        let (seat, header) = (self.me.seat()?, self.ordered_header(slot)?);
+        let stored = or_later(self.store.chunk(&header, slot));
+        let is_share = |chunk: &Chunk| chunk.clone().has_both_paths(self.thresholds, &header, seat);
+        stored.filter(is_share).or_else(|| self.code_share(seat, slot, &header))
+    }
+
     /// The proof of `slot`, if `certified` covers it and lies within the whole log.
     pub fn prove(&self, slot: Slot, certified: &Certified) -> Option<CheckpointProof> {
         let (log, checkpoint) = (self.store.log(), certified.checkpoint);

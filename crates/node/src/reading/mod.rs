@@ -25,7 +25,7 @@ use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use tidelog_core::{FullBlock, Header, Peer, Signer, Verifier};
+use tidelog_core::{Epoch, FullBlock, Header, Peer, Signer, Verifier};
 use tidelog_net::{Inbox, Mesh};
 pub use tidelog_protocol::retrieval::Entry;
 use tidelog_protocol::retrieval::Input;
@@ -45,7 +45,7 @@ const READER_REQUESTS: usize = 1024;
 
 /// What reading is made of.
 pub struct Setup {
-    /// The committee.
+    /// The founders.
     pub verifier: Arc<dyn Verifier>,
     /// The validator's keys, or `None` if the stores are a mirror's.
     pub signer: Option<Arc<dyn Signer>>,
@@ -83,9 +83,10 @@ pub fn start(
     let (done, outcomes) = mpsc::unbounded_channel();
     let (stop, stopped) = oneshot::channel();
     let (newest, blocks) = watch::channel(None);
+    let (epoch, epochs) = watch::channel(None);
     let shared = Arc::new(Shared::new(stores.clone(), request.clone()));
     let workers = Workers::start(&stores, &mesh, &done)?;
-    let inlet = Inlet { newest, request, stores: stores.clone() };
+    let inlet = Inlet { newest, epoch, request, stores: stores.clone() };
     let driver = Driver {
         retriever,
         stores,
@@ -94,6 +95,7 @@ pub fn start(
         mesh,
         inbox,
         blocks,
+        epochs,
         outcomes,
         requests,
     };
@@ -126,6 +128,7 @@ impl Drop for Reading {
 #[derive(Clone)]
 pub struct Inlet {
     newest: watch::Sender<Option<Arc<FullBlock>>>,
+    epoch: watch::Sender<Option<Epoch>>,
     request: mpsc::Sender<Input>,
     stores: LogStores,
 }
@@ -139,6 +142,11 @@ impl Inlet {
     /// This block is decided and durable. Only the newest is passed on, as the rest are in the store.
     pub fn block(&self, full: Arc<FullBlock>) {
         self.newest.send_replace(Some(full));
+    }
+
+    /// The node has durably entered `epoch`.
+    pub fn epoch(&self, epoch: Epoch) {
+        self.epoch.send_replace(Some(epoch));
     }
 
     /// This is how ordering stands now.

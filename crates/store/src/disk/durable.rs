@@ -34,11 +34,16 @@ pub fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     put_in_place(path, bytes, mode, |_| Ok(()))
 }
 
-/// The same for a file that exists, which keeps its permissions and its owner, also if root writes it.
+/// The same for a file that exists, which keeps its permissions and its group, and its owner if root writes it.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let old = fs::metadata(path)?;
     put_in_place(path, bytes, 0o600, |draft| {
-        fchown(draft, Some(old.uid()), Some(old.gid()))?;
+        let new = draft.metadata()?;
+        // Only root can give a file away, and a sandbox may forbid the call altogether.
+        let owner = if new.uid() == 0 { old.uid() } else { new.uid() };
+        if (owner, old.gid()) != (new.uid(), new.gid()) {
+            fchown(draft, Some(owner), Some(old.gid()))?;
+        }
         draft.set_permissions(old.permissions())
     })
 }

@@ -1,0 +1,91 @@
+//! Who is told what in a call (rules H14 and M9).
+//!
+//! A former key gets the proofs up to the one that retired it, and whether its seat is restored. It learns nothing else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_api::State;
+use tidelog_core::{Chunk, Slot, codec};
+use tidelog_net::Call;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+
+use super::calls::{Answer, MOST_SHARE_BYTES, Request};
+use super::known::{Known, Listing, Role};
+use super::tracker::Epochs;
+use crate::reading::LogStores;
+use crate::status::StatusBoard;
+
+/// What all callers together may take of the uplink for proofs. Each key has an even part.
+const PROOF_BYTES_PER_S: f64 = 1e6;
+/// A leaver stops reading for one answer after this long, so that a slow archive does not outlast the call.
+const READING_TIME: Duration = Duration::from_secs(2);
+
+/// Answers calls for ever, one at a time for each key.
+pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
+    let mut turns = BTreeMap::<_, Arc<Mutex<()>>>::new();
+    loop {
+        let Call { key, question, answer } = epochs.mesh.calls().next().await;
+        let turn = turns.entry(key).or_default().clone().try_lock_owned();
+        let (Ok(turn), Ok(request)) = (turn, codec::decode(&question)) else { continue };
+        let (known, epochs, board) = (epochs.known(), epochs.clone(), board.clone());
+        let seconds_a_byte = known.listings.len() as f64 / PROOF_BYTES_PER_S;
+        tokio::spawn(async move {
+            let decide = move || decide(&epochs, &board, &known, known.listing_of(&key)?, request);
+            let Ok(Some(decided)) = spawn_blocking(decide).await else { return };
+            let bytes = codec::encode(&decided);
+            let charged = if matches!(decided, Answer::Proof(_)) { bytes.len() } else { 0 };
+            _ = answer.send(bytes);
+            tokio::time::sleep(Duration::from_secs_f64(charged as f64 * seconds_a_byte)).await;
+            drop(turn);
+        });
+    }
+}
+
+fn decide(
+    epochs: &Epochs,
+    board: &StatusBoard,
+    known: &Known,
+    caller: &Listing,
+    request: Request,
+) -> Option<Answer> {
+    match request {
+        Request::News(epoch) if epoch < known.epoch() && epoch <= caller.last_epoch => {
+            Some(Answer::Proof(known.cluster.handovers()[epoch as usize].clone()))
+        }
+        Request::News(epoch) => {
+            // A former key must not find the present epoch by asking about one after another.
+            let has_entered =
+                epoch <= epochs.durable().borrow().number().min(caller.last_epoch + 1);
+            let holder = known.validators().find(|it| it.seat == caller.seat);
+            let holder = holder.filter(|_| has_entered).map(|it| board.member(&it.node));
+            let is_seat_restored =
+                holder.as_ref().and_then(|it| it.fresh_status()).is_some_and(|it| {
+                    it.epoch >= epoch && it.state() == State::Voting && it.unrestored_slots == 0
+                });
+            Some(Answer::NoProof { has_entered, is_seat_restored })
+        }
+        Request::Shares(slots, bytes) => {
+            let is_successor = known.role == Role::Leaver
+                && caller.last_epoch == known.epoch()
+                && caller.seat.is_some_and(|seat| Some(seat) == epochs.config.me.seat());
+            let stores = board.log_stores().filter(|_| is_successor)?;
+            Some(Answer::Shares(read_shares(stores, slots, bytes.min(MOST_SHARE_BYTES) as usize)))
+        }
+    }
+}
+
+fn read_shares(stores: &LogStores, slots: Vec<Slot>, mut room: usize) -> Vec<Option<Chunk>> {
+    let (began, mut shares) = (std::time::Instant::now(), Vec::new());
+    for slot in slots {
+        let share = stores.own_share(slot);
+        room = room.saturating_sub(codec::encode(&share).len());
+        shares.push(share);
+        if room == 0 || began.elapsed() > READING_TIME {
+            break;
+        }
+    }
+    shares
+}

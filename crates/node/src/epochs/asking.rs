@@ -1,0 +1,160 @@
+//! Calling validators for what the mesh cannot tell: a missed handover, or that a leaver may go (rules H5 and H14).
+//!
+//! A node cannot tell a peer that is down from one that has entered a later epoch, and no longer takes its key or has
+//! another. So whenever the log does not move, it asks the peers that it has no connection to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::IteratorRandom;
+use tidelog_core::{NodeId, Thresholds, ValidatorId, ValidatorSet, Verifier};
+use tidelog_net::Channel;
+use tokio::task::spawn_blocking;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::calls::{Answer, Request, call};
+use super::known::{Known, Listing, Role};
+use super::tracker::Epochs;
+use crate::status::StatusBoard;
+
+/// The time between two calls, and between two to the same node.
+const CALL_EVERY: Duration = Duration::from_millis(100);
+const REST: Duration = Duration::from_millis(400);
+/// While blocks come at least this often, the node is in the cluster's epoch.
+const QUIET: Duration = Duration::from_secs(1);
+
+/// Runs until the node may be switched off.
+pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
+    let (mut calls, mut turns) = (FuturesUnordered::new(), Turns::default());
+    let (mut release, mut ticks) = (Release::default(), interval(CALL_EVERY));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (own_seat, thresholds) =
+        (epochs.config.me.seat(), epochs.config.cluster.committee.thresholds());
+    while epochs.known().role != Role::Leaver || !epochs.is_released.load(Relaxed) {
+        tokio::select! {
+            _ = ticks.tick() => {
+                let known = epochs.known();
+                let callee = turns.begin(worth_calling(&epochs, &known, &board));
+                calls.extend(callee.map(|callee| ask(&epochs, known.clone(), callee.clone())));
+            }
+            Some((callee, word)) = calls.next() => {
+                turns.end(callee);
+                if let Some((word, seat)) = word.zip(own_seat)
+                    && release.hear(word, seat, thresholds)
+                    && board.has_nothing_left_over(epochs.known().epoch())
+                {
+                    epochs.is_released.store(true, Relaxed);
+                    tracing::info!("its successor has restored its shares, so this validator may be switched off");
+                }
+            }
+        }
+    }
+}
+
+fn worth_calling<'a>(epochs: &Epochs, known: &'a Known, board: &StatusBoard) -> Vec<&'a Listing> {
+    let quiet = board.time_at_work_without_a_block().filter(|_| known.role == Role::Member);
+    if known.role == Role::Keyless || quiet.is_some_and(|time| time < QUIET) {
+        return Vec::new();
+    }
+    // Until it is at work, it may not be reading what its connections bring.
+    let is_heard = |id| quiet.is_some() && epochs.mesh.is_connected(id, Channel::Control);
+    let others = known.validators().filter(|it| it.node.id != epochs.config.me.node);
+    others.filter(|it| !is_heard(it.node.id)).collect()
+}
+
+/// Takes the proof that `callee` has. If this is a leaver, returns what a member has said instead.
+async fn ask(epochs: &Arc<Epochs>, known: Arc<Known>, callee: Listing) -> (NodeId, Option<Word>) {
+    let mut word = None;
+    match call(&epochs.mesh, &callee, &Request::News(known.epoch())).await {
+        Ok((_, Answer::Proof(handover))) => {
+            let epochs = epochs.clone();
+            if let Ok(Err(why)) = spawn_blocking(move || epochs.learn(handover)).await {
+                tracing::debug!(peer = %callee.node.id, "was given a false handover proof: {why}");
+            }
+        }
+        Ok((key, Answer::NoProof { has_entered: true, is_seat_restored })) => {
+            let from = known.validators().find(|it| *it.key.as_bytes() == key);
+            let from = from.and_then(|it| it.seat).filter(|_| known.role == Role::Leaver);
+            word = from.map(|from| Word { from, is_seat_restored });
+        }
+        Ok(_) => {}
+        Err(error) => tracing::debug!(peer = %callee.node.id, "a call has failed: {error}"),
+    }
+    (callee.node.id, word)
+}
+
+/// Who is being called, and who has just been. A callee that hangs holds up no other.
+#[derive(Default)]
+struct Turns {
+    busy: BTreeSet<NodeId>,
+    ended: BTreeMap<NodeId, Instant>,
+}
+
+impl Turns {
+    fn begin<'a>(&mut self, candidates: Vec<&'a Listing>) -> Option<&'a Listing> {
+        self.ended.retain(|_, at| at.elapsed() < REST);
+        let is_free = |id| !self.busy.contains(id) && !self.ended.contains_key(id);
+        let free = candidates.into_iter().filter(|it| is_free(&it.node.id));
+        free.choose(&mut rand::rng()).inspect(|it| _ = self.busy.insert(it.node.id))
+    }
+
+    fn end(&mut self, callee: NodeId) {
+        self.busy.remove(&callee);
+        self.ended.insert(callee, Instant::now());
+    }
+}
+
+/// What a member that has entered a leaver's last known epoch says to it.
+struct Word {
+    from: ValidatorId,
+    is_seat_restored: bool,
+}
+
+/// What a leaver has heard so far.
+#[derive(Default)]
+struct Release {
+    entered: ValidatorSet,
+    say_restored: ValidatorSet,
+}
+
+impl Release {
+    /// Returns whether the leaver of `seat` may go. An honest member must have the proof, and the successor must have
+    /// said that it is restored. If that is a lie, the seat is one of the f faulty ones (rule H14).
+    fn hear(&mut self, word: Word, seat: ValidatorId, Thresholds { f, .. }: Thresholds) -> bool {
+        self.entered.insert(word.from);
+        if word.is_seat_restored {
+            self.say_restored.insert(word.from);
+        }
+        self.entered.len() > f && (self.say_restored.contains(seat) || self.say_restored.len() > f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the leaver of seat 0 of seven may go after each of `words`.
+    fn verdicts(words: &[(u16, bool)]) -> Vec<bool> {
+        let mut release = Release::default();
+        let hear = |&(from, is_seat_restored): &(u16, bool)| {
+            let word = Word { from: ValidatorId(from), is_seat_restored };
+            release.hear(word, ValidatorId(0), Thresholds::of(7))
+        };
+        words.iter().map(hear).collect()
+    }
+
+    #[test]
+    fn f_liars_cannot_send_a_leaver_away_before_its_successor_is_restored() {
+        let words = [(5, true), (6, true), (6, true), (0, false), (1, false), (1, true)];
+        assert_eq!(verdicts(&words), [false, false, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_restored_successor_releases_its_leaver_once_an_honest_member_has_the_proof() {
+        assert_eq!(verdicts(&[(0, true), (1, false), (2, false)]), [false, false, true]);
+    }
+}

@@ -1,0 +1,130 @@
+//! The newest epoch that a node has the proof of, and what that makes of the node.
+
+use std::sync::Arc;
+
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use tidelog_core::{
+    Charter, Cluster, Mirrors, Node, NodeId, Protocol, SecretKeys, ValidatorId, Verifier,
+};
+use tidelog_net::Roster;
+
+use super::keys::HeldKeys;
+use crate::{Config, peers};
+
+/// What a charter makes of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Member,
+    /// A member whose release does not speak the protocol.
+    Outdated,
+    /// No charter so far lists any of its keys. It is a newcomer, or has lost the proofs with its disk.
+    Waiting,
+    /// The charter lists the node, with keys that it does not have.
+    Keyless,
+    /// An earlier charter listed it.
+    Leaver,
+}
+
+/// A node with one of its keys.
+#[derive(Clone)]
+pub(crate) struct Listing {
+    pub node: Node,
+    pub key: VerifyingKey,
+    /// A mirror has none.
+    pub seat: Option<ValidatorId>,
+    /// The last epoch so far that lists the key.
+    pub last_epoch: u64,
+}
+
+pub(crate) struct Known {
+    pub cluster: Cluster,
+    /// Those of every epoch.
+    pub charters: Vec<Arc<Charter>>,
+    /// Every key that has ever been listed, by its last epoch, and then with the seats first and in their order.
+    pub listings: Vec<Listing>,
+    pub mirrors: Mirrors,
+    pub role: Role,
+    pub lacks_coin_share: bool,
+    /// What this node proves to others.
+    pub own_key: SigningKey,
+}
+
+impl Known {
+    pub(super) fn new(cluster: Cluster, me: NodeId, keys: &HeldKeys) -> Self {
+        let (charters, mirrors) = (cluster.charters(), cluster.present_mirrors());
+        let (charter, listings) = (cluster.charter(), listings(&cluster, &charters));
+        let own_key = keys.signing_key(&charters);
+        let is_present = |it: &Listing| it.last_epoch == cluster.epoch();
+        let role = match listings.iter().find(|it| it.key == own_key.verifying_key()) {
+            None => Role::Waiting,
+            Some(own) if is_present(own) => {
+                match Protocol::KNOWN.contains(&charter.terms().protocol) {
+                    true => Role::Member,
+                    false => Role::Outdated,
+                }
+            }
+            Some(_) if listings.iter().any(|it| it.node.id == me && is_present(it)) => {
+                Role::Keyless
+            }
+            Some(_) => Role::Leaver,
+        };
+        let lacks_coin_share =
+            keys.secrets_in(&charter).is_some_and(|it| it.coin == SecretKeys::NO_COIN);
+        Self { cluster, charters, listings, mirrors, role, lacks_coin_share, own_key }
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.cluster.epoch()
+    }
+
+    /// The validators in the order of their seats, and then the mirrors.
+    pub fn present(&self) -> impl Iterator<Item = &Listing> {
+        self.listings.iter().filter(|it| it.last_epoch == self.epoch())
+    }
+
+    pub fn validators(&self) -> impl Iterator<Item = &Listing> {
+        self.present().filter(|it| it.seat.is_some())
+    }
+
+    pub fn listing_of(&self, key: &[u8; 32]) -> Option<&Listing> {
+        self.listings.iter().find(|it| it.key.as_bytes() == key)
+    }
+
+    /// Whom the mesh connects the node `me` to. That is nobody unless the others would take its key.
+    pub(super) fn roster(&self, config: &Config) -> Roster {
+        let (committee, me) = (&config.cluster.committee, &config.me);
+        let peer = |id, key, address: &str, seat| {
+            let limits = peers::limits_of(committee.thresholds(), committee.rules(), me, seat);
+            tidelog_net::Peer { id, key, address: address.into(), limits }
+        };
+        let nodes =
+            match self.role {
+                Role::Member | Role::Outdated => Vec::from_iter(self.present().map(|it| {
+                    (it.seat, peer(it.node.id, it.key, &it.node.addresses.peer, it.seat))
+                })),
+                _ => vec![(me.seat(), peer(me.node, self.own_key.verifying_key(), "", me.seat()))],
+            };
+        let with_seat = |has_seat: bool| {
+            nodes.iter().filter(|it| it.0.is_some() == has_seat).map(|it| it.1.clone()).collect()
+        };
+        Roster { key: self.own_key.clone(), seats: with_seat(true), seatless: with_seat(false) }
+    }
+}
+
+fn listings(cluster: &Cluster, charters: &[Arc<Charter>]) -> Vec<Listing> {
+    let (mut listings, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
+    for (epoch, terms) in charters.iter().map(|it| it.terms()).enumerate().rev() {
+        let mirrors = if epoch == 0 { &cluster.mirrors } else { &terms.mirrors };
+        let seats = (0..).map(ValidatorId).zip(&terms.seats);
+        let seats = seats.map(|(seat, it)| (&it.node, it.keys.signing_key, Some(seat)));
+        let nodes = seats.chain(mirrors.iter().map(|it| (&it.node, it.signing_key, None)));
+        let last_listed = nodes.filter(|it| seen.insert(it.1)).map(|(node, key, seat)| Listing {
+            node: cluster.locate(node),
+            key: VerifyingKey::from_bytes(&key).expect("the charter has been checked"),
+            seat,
+            last_epoch: epoch as u64,
+        });
+        listings.splice(..0, last_listed);
+    }
+    listings
+}

@@ -1,0 +1,201 @@
+//! The one place at which a node learns of an epoch, whoever has brought the proof.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tidelog_api::{Membership, Status};
+use tidelog_core::{
+    Cluster, Epoch, FileError, Handover, HandoverError, Keychain, Keyring, Protocol, Signer,
+};
+use tidelog_net::{Inboxes, Mesh, UnusableKey};
+use tidelog_protocol::Summary;
+use tokio::sync::watch;
+
+use super::keys::HeldKeys;
+use super::known::{Known, Role};
+use crate::{Config, Error, peers};
+
+pub(crate) struct Epochs {
+    /// What the node was started with.
+    pub(super) config: Arc<Config>,
+    pub mesh: Mesh,
+    pub keys: Arc<HeldKeys>,
+    known: watch::Sender<Arc<Known>>,
+    /// Held from reading `known` until the mesh has the roster that follows from its change.
+    changing: Mutex<()>,
+    durable: watch::Sender<Epoch>,
+    /// Whether it is a leaver that nobody needs any more (rule H14).
+    pub(super) is_released: AtomicBool,
+}
+
+impl Epochs {
+    /// Also opens the peer port and starts dialing, on the current runtime.
+    pub fn start(config: &Arc<Config>) -> Result<(Arc<Self>, Inboxes), Error> {
+        let keys = Arc::new(HeldKeys::new(config));
+        let known = Arc::new(Known::new(config.cluster.clone(), config.me.node, &keys));
+        let (mesh, inboxes) = peers::start(config, known.roster(config))?;
+        let epochs = Self {
+            config: config.clone(),
+            mesh,
+            known: watch::Sender::new(known.clone()),
+            changing: Mutex::default(),
+            durable: watch::Sender::new(Epoch::founding(&*keys)),
+            is_released: config.me.is_mirror().into(),
+            keys,
+        };
+        epochs.tell_mesh(&known)?;
+        Ok((Arc::new(epochs), inboxes))
+    }
+
+    pub fn known(&self) -> Arc<Known> {
+        self.known.borrow().clone()
+    }
+
+    pub fn watch_known(&self) -> watch::Receiver<Arc<Known>> {
+        self.known.subscribe()
+    }
+
+    /// The newest epoch that the node has entered durably.
+    pub fn durable(&self) -> watch::Receiver<Epoch> {
+        self.durable.subscribe()
+    }
+
+    pub fn keychain(&self) -> Arc<dyn Keychain> {
+        self.keys.clone()
+    }
+
+    /// A validator's keys under the last charter that lists any.
+    pub fn last_signer(&self) -> Option<Arc<dyn Signer>> {
+        self.known().charters.iter().rev().find_map(|charter| {
+            let keyring = Keyring::new(charter.signers().clone(), &self.keys.secrets_in(charter)?);
+            Some(Arc::new(keyring.ok()?) as _)
+        })
+    }
+
+    /// Waits until some charter is known to have listed this node's keys.
+    pub async fn listed(&self) -> Result<(), FileError> {
+        _ = self.watch_known().wait_for(|known| known.role != Role::Waiting).await;
+        let holder = self.known().charters.iter().find_map(|it| self.keys.holder_in(it));
+        if holder == self.config.me.holder() {
+            return Ok(());
+        }
+        let problem = "another charter than that of `--charter` has given it another id or seat";
+        Err(self.config.refuse(problem, "start it again with the charter that was passed"))
+    }
+
+    /// Checks and takes what is said to end the newest known epoch. That of an earlier one is no news.
+    pub fn learn(&self, handover: Arc<Handover>) -> Result<(), HandoverError> {
+        let mut outcome = Ok(());
+        self.change(|cluster| {
+            if handover.ends().is_none_or(|ended| ended >= cluster.epoch()) {
+                outcome = cluster.follow(handover);
+                return outcome.is_ok();
+            }
+            false
+        });
+        outcome
+    }
+
+    /// The orderer is in `epoch`. Once this returns, nothing more comes from a former key.
+    pub fn on_entered(&self, epoch: &Epoch) {
+        self.change(|cluster| cluster.catch_up_to(epoch));
+    }
+
+    /// The orderer's entry into `epoch` is durable.
+    pub fn on_durable(&self, epoch: Epoch) {
+        self.durable.send_if_modified(|durable| {
+            let is_later = epoch.number() > durable.number();
+            is_later.then(|| *durable = epoch).is_some()
+        });
+    }
+
+    /// Takes up the cluster file as it is now.
+    pub fn reload(&self, mut file: Cluster) {
+        self.change(|cluster| {
+            file.catch_up_with(cluster);
+            *cluster = file;
+            true
+        });
+    }
+
+    fn change(&self, has_changed: impl FnOnce(&mut Cluster) -> bool) {
+        let _in_turn = self.changing.lock();
+        let mut cluster = self.known().cluster.clone();
+        if has_changed(&mut cluster) {
+            self.keys.refresh();
+            let known = Arc::new(Known::new(cluster, self.config.me.node, &self.keys));
+            // In this order, so that the orderer hears no new key while it is in an earlier epoch.
+            self.known.send_replace(known.clone());
+            if let Err(error) = self.tell_mesh(&known) {
+                tracing::error!("{error}");
+            }
+        }
+    }
+
+    fn tell_mesh(&self, known: &Known) -> Result<(), UnusableKey> {
+        if known.epoch() > 0 {
+            self.mesh.stop_comparing_payers();
+        }
+        let callers = Vec::from_iter(known.listings.iter().map(|it| (it.node.id, it.key)));
+        self.mesh.set_roster(&known.roster(&self.config))?;
+        self.mesh.calls().set_keys(&known.own_key, &callers)
+    }
+
+    /// Puts the epoch in `status`, which is the orderer's once there is a `summary`, and says what is unusual.
+    pub fn describe(&self, summary: Option<&Summary>, status: &mut Status) -> Option<String> {
+        let known = self.known();
+        status.epoch = summary.map_or(known.epoch(), |it| it.epoch.min(known.epoch()));
+        let charter = &known.charters[status.epoch as usize];
+        status.charter = charter.hash().to_string();
+        status.protocol = charter.terms().protocol.0.into();
+        status.oldest_protocol = Protocol::KNOWN.start().0.into();
+        status.newest_protocol = Protocol::KNOWN.end().0.into();
+        status.release = env!("CARGO_PKG_VERSION").into();
+        status.lacks_coin_share = known.lacks_coin_share;
+        let (membership, detail) = self.membership(&known);
+        status.set_membership(membership);
+        detail
+    }
+
+    pub(super) fn membership(&self, known: &Known) -> (Membership, Option<String>) {
+        let epoch = known.epoch();
+        let is_overtaken = self.config.coming.as_ref().is_some_and(|it| it.terms().epoch <= epoch);
+        let (membership, detail) = match known.role {
+            Role::Member => return (Membership::Member, None),
+            Role::Outdated => (
+                Membership::Outdated,
+                format!(
+                    "epoch {epoch} has protocol {}, and this release speaks only up to {}: it waits until you \
+                     upgrade it",
+                    known.cluster.charter().terms().protocol.0,
+                    Protocol::KNOWN.end().0
+                ),
+            ),
+            Role::Waiting if is_overtaken => (
+                Membership::Newcomer,
+                "another charter has been passed in place of its own: draft that again".into(),
+            ),
+            Role::Waiting => (
+                Membership::Newcomer,
+                "it waits for the handover to a charter that lists its keys".into(),
+            ),
+            Role::Keyless => (
+                Membership::Newcomer,
+                format!(
+                    "epoch {epoch} lists other keys for it than its key file has: put back the file that \
+                     `tidelog charter rotate` wrote, and restart it"
+                ),
+            ),
+            Role::Leaver if self.is_released.load(Relaxed) => {
+                (Membership::Left, "it has left, and may be switched off".into())
+            }
+            Role::Leaver => (
+                Membership::Leaving,
+                "it has left, but must keep running until its successor has restored its shares"
+                    .into(),
+            ),
+        };
+        (membership, Some(detail))
+    }
+}
