@@ -5,8 +5,11 @@ use tidelog_net::{
     Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, PerChannel, Pin, Roster, WIRE_VERSIONS,
 };
 use tidelog_protocol::wire::retrieval::largest_envelope;
-use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedRequest};
-use tidelog_protocol::{ANSWER_BURST_BYTES, answer_bytes_per_s};
+use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedRequest, LedgerMessage};
+use tidelog_protocol::{
+    ANSWER_BURST_BYTES, all_spare_batches, answer_bytes_per_s, most_batches_of_a_lane,
+    most_batches_of_liars, most_spare_batches,
+};
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::config::Identity;
@@ -20,12 +23,14 @@ const QUEUED_BYTES: usize = 64 << 20;
 const OFFER_OVERHEAD: u64 = 1024;
 /// What a batch brings on the control connection: a vote and a certificate, with their stamps.
 const CONTROL_BYTES_A_BATCH: u64 = 1000;
+/// What a batch adds to a decision.
+const HEADER_BYTES: u64 = 192;
 /// A certificate in its frame, without the set of its signers.
 const CERTIFICATE_BYTES: u64 = 320;
 /// What any f peers together may send for agreement and pacing. Blocks are rarer in a larger cluster,
-/// but a leader's proposals are longer, so no peer's share is below the second figure.
+/// but a leader's proposals are longer, so each peer has at least a fixed rate and its part of a smaller sum.
 const LIARS_AGREEMENT_BYTES_PER_S: u64 = 1_600_000;
-const LEAST_AGREEMENT_BYTES_PER_S: u64 = 92_000;
+const LEAST_AGREEMENT_BYTES_PER_S: (u64, u64) = (64_000, 600_000);
 /// What any f peers together may send on their bulk connections without credit. An honest one sends
 /// only requests and acks in that way.
 const LIARS_BULK_BYTES_PER_S: u64 = 2_000_000;
@@ -81,11 +86,14 @@ fn limits(thresholds: Thresholds, rules: &Rules, peer: ValidatorId, channel: Cha
             let message_bytes =
                 tidelog_protocol::wire::Channel::Control.largest_message(thresholds, largest);
             // It votes on this validator's batches, whose quota may be the largest.
-            let batches_per_s = u64::from(largest.batches_per_s);
-            let agreement = (LIARS_AGREEMENT_BYTES_PER_S / f).max(LEAST_AGREEMENT_BYTES_PER_S);
+            let batches_per_s = most_batches_of_a_lane(rules, thresholds);
+            let (fixed, shared) = LEAST_AGREEMENT_BYTES_PER_S;
+            let agreement = (LIARS_AGREEMENT_BYTES_PER_S / f).max(fixed + shared / f);
             // It forwards to a leader the certificates that liars keep from that (rule V3).
-            let forwarded = rules.sum_of_f_largest(thresholds, |it| it.batches_per_s.into())
+            let forwarded = most_batches_of_liars(rules, thresholds)
                 * (CERTIFICATE_BYTES + thresholds.n as u64 / 8);
+            let spare_headers =
+                LedgerMessage::DECISIONS * all_spare_batches(rules, thresholds) * HEADER_BYTES;
             Limits {
                 message_bytes,
                 queued_bytes: 4 * message_bytes + (1 << 20),
@@ -94,7 +102,7 @@ fn limits(thresholds: Thresholds, rules: &Rules, peer: ValidatorId, channel: Cha
                     + CONTROL_BYTES_A_BATCH * batches_per_s
                     + answer_bytes_per_s(thresholds).max(forwarded),
                 // The decisions that one request brings come on top of the budget of answers.
-                burst_bytes: ANSWER_BURST_BYTES as usize + 2 * message_bytes,
+                burst_bytes: (ANSWER_BURST_BYTES + spare_headers) as usize + 2 * message_bytes,
                 messages_per_second: 8000 + 8 * batches_per_s,
             }
         }
@@ -102,7 +110,8 @@ fn limits(thresholds: Thresholds, rules: &Rules, peer: ValidatorId, channel: Cha
             let message_bytes =
                 tidelog_protocol::wire::Channel::Chunks.largest_message(thresholds, largest);
             let quota = rules.quota(peer);
-            let batches_per_s = u64::from(quota.batches_per_s);
+            let batches_per_s =
+                u64::from(quota.batches_per_s) + most_spare_batches(quota, thresholds);
             let chunk_bytes_per_s = quota.bytes_per_s / thresholds.k as u64;
             Limits {
                 message_bytes,

@@ -12,7 +12,7 @@ use crate::rate_limiter::RateLimiter;
 /// Any f peers together get this many bytes a second, as far as the next two allow.
 const LIARS_BYTES_PER_S: u64 = 2_000_000;
 /// One peer may need a leader's full cut for every block, and the certificates that liars kept from it.
-const LEAST_BYTES_PER_S: u64 = 144_000;
+const LEAST_BYTES_PER_S: u64 = 156_000;
 /// Its budget of requests buys no more than this.
 const MOST_BYTES_PER_S: u64 = 400_000;
 /// A peer that has been quiet may draw this many bytes of answers at once, and one request's more.

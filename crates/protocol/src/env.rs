@@ -7,6 +7,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{BlockNumber, Quota, Rules, Thresholds, ValidatorId, ValidatorSet};
 
+use crate::spare_batches::Loads;
+
 /// How long a peer is ignored after it sent something that no honest validator sends. This bounds
 /// the processor time that false signatures can cost. It ends, because the fault may be repaired.
 const IGNORE_FOR: Duration = Duration::from_secs(20);
@@ -18,6 +20,7 @@ pub(crate) struct Env {
     /// The epoch's first block, and the leader that this block counts as naming (rules H6 and V1).
     pub first_block: BlockNumber,
     pub first_leader: ValidatorId,
+    pub loads: Loads,
     pub now: Duration,
     /// When the orderer must be polled next.
     pub deadline: Duration,
@@ -42,6 +45,7 @@ impl Env {
             rules,
             first_block,
             first_leader,
+            loads: Loads::new(thresholds),
             now,
             deadline: now,
             rng,
@@ -56,6 +60,11 @@ impl Env {
 
     pub fn own_quota(&self) -> Quota {
         self.rules.quota(self.me)
+    }
+
+    /// The batches a second that `lane` may have now (rule L7).
+    pub fn batches_per_s(&self, lane: ValidatorId) -> f64 {
+        self.loads.batches_per_s(lane, self.rules.quota(lane), self.thresholds)
     }
 
     pub fn wake_at(&mut self, time: Duration) {

@@ -25,6 +25,15 @@ impl RateLimiter {
         self.per_second = per_second;
     }
 
+    /// From `now` on it earns at another rate. What it owes and what it may save up stay the same amounts.
+    fn earn_at(&mut self, now: Duration, per_second: f64) {
+        if per_second != self.per_second {
+            let stretch = std::mem::replace(&mut self.per_second, per_second) / per_second;
+            self.paid_until = now + self.paid_until.saturating_sub(now).mul_f64(stretch);
+            self.burst = self.burst.mul_f64(stretch);
+        }
+    }
+
     /// How much it allows in `time`.
     pub fn amount_in(&self, time: Duration) -> usize {
         (self.per_second * time.as_secs_f64()) as usize
@@ -41,11 +50,15 @@ impl RateLimiter {
     }
 }
 
-/// How many batches a second a lane with this `quota` may have (rule L7). Nobody who votes knows whether a batch
-/// is clean, so the lane's rate of bytes must cover what readers would pay for tiny unclean ones.
+/// Nobody who votes knows whether a batch is clean, so a lane's rate of bytes must cover what readers would pay
+/// for tiny unclean ones. This is how many it covers.
+pub(crate) fn covered_batches_per_s(quota: Quota, thresholds: Thresholds) -> u64 {
+    quota.bytes_per_s / unclean_overhead(thresholds) as u64
+}
+
+/// How many batches a second a lane with this `quota` may always have (rule L7).
 pub(crate) fn batches_per_s(quota: Quota, thresholds: Thresholds) -> u64 {
-    let covered = quota.bytes_per_s / unclean_overhead(thresholds) as u64;
-    covered.max(1).min(quota.batches_per_s.into())
+    covered_batches_per_s(quota, thresholds).max(1).min(quota.batches_per_s.into())
 }
 
 /// Holds a lane to all three rates of its quota (rule L7).
@@ -67,6 +80,12 @@ impl QuotaLimiter {
         }
     }
 
+    /// The lane's part of the spare batches has changed. Its burst stays that of its quota, or liars could gain by
+    /// passing them around.
+    pub fn set_batches_per_s(&mut self, now: Duration, rate: f64) {
+        self.batches.earn_at(now, rate);
+    }
+
     /// The earliest time at which another batch may pass.
     pub fn ready_at(&self) -> Duration {
         self.batches.ready_at().max(self.transactions.ready_at()).max(self.bytes.ready_at())
@@ -76,5 +95,24 @@ impl QuotaLimiter {
         self.batches.spend(now, 1);
         self.transactions.spend(now, header.count as usize);
         self.bytes.spend(now, header.length as usize);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rate_that_is_high_for_short_moments_allows_no_more_than_its_average() {
+        let (mut limiter, mut spent) = (RateLimiter::new(5.0, Duration::from_secs(2)), 0);
+        for tick in 0..1000 {
+            let now = Duration::from_millis(100 * tick);
+            limiter.earn_at(now, if tick % 10 == 0 { 15.0 } else { 5.0 });
+            while tick % 10 == 0 && limiter.ready_at() <= now {
+                limiter.spend(now, 1);
+                spent += 1;
+            }
+        }
+        assert!((99 * 6 + 10..=99 * 6 + 11).contains(&spent), "{spent}");
     }
 }

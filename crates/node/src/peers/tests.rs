@@ -145,7 +145,7 @@ fn an_honest_peer_that_does_all_it_can_at_once_keeps_within_its_rate_of_control_
     for (thresholds, rules) in clusters() {
         let it = Sizes::of(thresholds);
         let (batches, blocks) =
-            (f64::from(rules.largest_quota().batches_per_s), blocks_per_s(thresholds));
+            (most_batches_of_a_lane(&rules, thresholds) as f64, blocks_per_s(thresholds));
         // Those that are due, and roll calls (rule V2).
         let pings = (64.0 / thresholds.n as f64).min(4.0) + 4.0;
         let limits = limits(thresholds, &rules, PEER, Channel::Control);
@@ -165,7 +165,7 @@ fn an_honest_peer_that_does_all_it_can_at_once_keeps_within_its_rate_of_control_
             + (write + frame(FRAMING + MAX_BULLETIN_BYTES as f64));
         let answers =
             answer_bytes_per_s(thresholds) as f64 + ANSWERS_PER_S * (write + frame(FRAMING));
-        let forwarded = rules.sum_of_f_largest(thresholds, |it| it.batches_per_s.into()) as f64;
+        let forwarded = most_batches_of_liars(&rules, thresholds) as f64;
         let bytes = dispersal + agreement + links + answers.max(forwarded * frame(it.certificate));
         assert!(bytes < limits.bytes_per_second as f64, "{bytes} for {limits:?}, {thresholds:?}");
     }
@@ -176,7 +176,8 @@ fn and_within_that_of_chunks_even_if_it_sends_every_offer_twice() {
     for (thresholds, rules) in clusters() {
         let (quota, limits) =
             (rules.quota(PEER), limits(thresholds, &rules, PEER, Channel::Chunks));
-        let offers = f64::from(quota.batches_per_s) * Sizes::of(thresholds).offer;
+        let batches = u64::from(quota.batches_per_s) + most_spare_batches(quota, thresholds);
+        let offers = batches as f64 * Sizes::of(thresholds).offer;
         let bytes = offers + quota.bytes_per_s as f64 / thresholds.k as f64;
         assert!(2.0 * bytes < limits.bytes_per_second as f64, "{limits:?}, {thresholds:?}");
     }
@@ -189,6 +190,7 @@ fn the_decisions_for_a_validator_that_catches_up_are_read_at_once() {
         let it = Sizes::of(thresholds);
         let in_a_block = |it: Quota| it.unordered_batches().min(it.batches_per_s as usize);
         let batches: usize = thresholds.validators().map(|id| in_a_block(rules.quota(id))).sum();
+        let batches = batches + all_spare_batches(&rules, thresholds) as usize;
         let decision = it.quorum_certificate + it.full_cut + batches as f64 * it.header;
         let bytes = ANSWER_BURST_BYTES as f64 + LedgerMessage::DECISIONS as f64 * decision;
         let limits = limits(thresholds, &rules, PEER, Channel::Control);
@@ -202,13 +204,16 @@ fn the_decisions_for_a_validator_that_catches_up_are_read_at_once() {
 #[test]
 fn the_budget_of_answers_is_enough_to_keep_up_with_the_default_quotas() {
     for thresholds in (4..=128).map(Thresholds::of) {
+        let rules = Rules::for_size(thresholds.n);
         let (it, budget) = (Sizes::of(thresholds), answer_bytes_per_s(thresholds) as f64);
-        let batches = f64::from(Rules::for_size(thresholds.n).default_quota.batches_per_s);
+        let batches = f64::from(rules.default_quota.batches_per_s);
         let cuts = blocks_per_s(thresholds) * it.full_cut;
         let proofs = blocks_per_s(thresholds) * it.quorum_certificate;
-        let log = cuts + proofs + thresholds.n as f64 * batches * it.header;
+        let spare = all_spare_batches(&rules, thresholds) as f64;
+        let log = cuts + proofs + (thresholds.n as f64 * batches + spare) * it.header;
         assert!(2.0 * log < thresholds.k as f64 * budget, "{log} at {thresholds:?}");
-        let from_leader = cuts + thresholds.f as f64 * batches * (it.certificate - FRAMING);
+        let of_liars = most_batches_of_liars(&rules, thresholds) as f64;
+        let from_leader = cuts + of_liars * (it.certificate - FRAMING);
         assert!(from_leader < budget, "{from_leader} at {thresholds:?}");
     }
 }

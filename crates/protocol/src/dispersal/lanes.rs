@@ -145,7 +145,9 @@ impl Lanes {
 
     pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {
         let fenced = *self.head().1 != block.fences;
+        cx.env.loads.on_ordered(&block.headers);
         for (lane, tip) in self.lanes.iter_mut().zip(&block.tips) {
+            lane.voter.on_loads(cx);
             if lane.voter.ordered != *tip {
                 lane.past.push_front(*tip);
                 lane.past.truncate(PAST_TIPS);

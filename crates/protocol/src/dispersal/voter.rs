@@ -127,6 +127,13 @@ impl Voter {
         }
     }
 
+    /// Takes up the lane's present part of the spare batches.
+    pub fn on_loads(&mut self, cx: &Context) {
+        let rate = cx.env.batches_per_s(self.ordered.lane);
+        self.voted_rates.set_batches_per_s(cx.now(), rate);
+        self.ordered_rates.set_batches_per_s(cx.now(), rate);
+    }
+
     pub fn forget_all(self, cx: &mut Context) {
         self.votes.keys().for_each(|id| cx.delete(Key::LaneVote(self.ordered.lane, *id)));
     }

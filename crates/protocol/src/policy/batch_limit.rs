@@ -14,7 +14,7 @@ use tidelog_core::{Batch, Thresholds};
 
 use super::links::Links;
 use super::parameters::ordering::batch_limit::*;
-use super::parameters::ordering::batch_timer::{EACH_LANE, QUOTA_SHARE};
+use super::parameters::ordering::batch_timer::QUOTA_SHARE;
 use crate::env::Env;
 use crate::rate_limiter::{RateLimiter, batches_per_s};
 
@@ -114,5 +114,5 @@ fn uplink_takes(env: &Env, uplink: &RateLimiter) -> usize {
 
 /// In a large committee, each batch has a fixed cost that a thin uplink cannot pay so often.
 fn batch_time(env: &Env) -> Duration {
-    BATCH_TIME.max(EACH_LANE * env.thresholds.n as u32)
+    BATCH_TIME.max(BATCH_TIME_EACH * env.thresholds.n as u32)
 }

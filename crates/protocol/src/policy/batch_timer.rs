@@ -2,7 +2,8 @@
 //!
 //! However small a batch is, it costs every validator a signature, a sync and three packets. So the
 //! busy lanes share a budget of batches a second, and a lane that is alone may go as fast as its
-//! quota. A heavy or full batch goes sooner, since there the bytes outweigh the fixed cost. When
+//! quota. For a given budget, the mean wait is least if each lane's share goes by the square root of
+//! its load. A heavy or full batch goes sooner, since there the bytes outweigh the fixed cost. When
 //! round trips grow or the order falls behind, all lanes slow down, since more batches would only
 //! add to the work that is late.
 //!
@@ -10,19 +11,28 @@
 //! the pace of heavy batches on average (rule X6). Each busy sender may be one batch ahead of that.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use tidelog_core::{BatchId, FullBlock, Header};
 
 use super::links::Links;
+use super::parameters::ordering::batch_limit::OFFER_FRAME_BYTES;
 use super::parameters::ordering::batch_timer::*;
+use super::parameters::ordering::offers::FIRST_RATE;
+use super::tuning::{Tuning, duration};
 use crate::env::Env;
 use crate::rate_limiter::{QuotaLimiter, batches_per_s};
 
 pub(super) struct BatchTimer {
     configured: Option<Duration>,
+    /// The time from one batch of the cluster to the next.
+    cluster_interval: Duration,
     busy_until: Vec<Duration>,
-    busy_lanes: u32,
+    /// This lane has one in so many of the cluster's batches.
+    one_in: f64,
+    /// In bytes a second.
+    pub uplink: f64,
     /// When the validator last sealed a batch of its own.
     sealed_at: Option<Duration>,
     /// By how many batches the lane was ahead of its pace, and when.
@@ -33,12 +43,15 @@ pub(super) struct BatchTimer {
 }
 
 impl BatchTimer {
-    pub fn new(env: &Env, configured: Option<Duration>) -> Self {
+    pub fn new(env: &Env, tuning: Tuning) -> Self {
+        let per_s = tuning.cluster_batches_per_s.map_or(CLUSTER_BATCHES_PER_S, NonZeroU32::get);
         Self {
-            configured,
+            configured: duration(tuning.batch_interval_ms),
+            cluster_interval: Duration::from_secs(1) / per_s,
             // Until blocks show otherwise, everybody may be about to send.
             busy_until: vec![env.now + BUSY; env.thresholds.n],
-            busy_lanes: env.thresholds.n as u32,
+            one_in: env.thresholds.n as f64,
+            uplink: FIRST_RATE,
             sealed_at: None,
             ahead: (0.0, env.now),
             unordered: VecDeque::new(),
@@ -51,9 +64,13 @@ impl BatchTimer {
         for header in &block.headers {
             self.busy_until[header.lane.index()] = env.now + BUSY;
         }
-        // The count falls slowly, or one small block after a pause would make every lane speed up.
-        let busy = self.busy_until.iter().filter(|until| **until > env.now).count() as u32;
-        self.busy_lanes = busy.max(self.busy_lanes * 7 / 8);
+        let weight = |lane| env.loads.share(lane).sqrt().max(f64::EPSILON);
+        let busy = env.thresholds.validators().filter(|it| self.busy_until[it.index()] > env.now);
+        let by_load = busy.clone().map(weight).sum::<f64>() / weight(env.me);
+        // It falls slowly, or one small block after a pause would make every lane speed up.
+        self.one_in =
+            by_load.min(busy.count() as f64 / LEAST_SHARE).max(self.one_in * 7.0 / 8.0).max(1.0);
+        self.quota.set_batches_per_s(env.now, QUOTA_SHARE * env.batches_per_s(env.me));
     }
 
     pub fn on_sealed(&mut self, env: &Env, links: &Links, header: &Header) {
@@ -85,7 +102,12 @@ impl BatchTimer {
 
     /// The time from one batch of a lane to the next, if its senders keep it busy.
     pub fn shared_interval(&self, env: &Env, links: &Links) -> Duration {
-        self.pace(env, links).max(quota_interval(env))
+        let frames = env.thresholds.n as f64 * OFFER_FRAME_BYTES;
+        // In a stall, spare batches would soon use up the allowance, and dispersal would stop too.
+        let has_room = 3 * self.unordered.len() < 2 * env.own_quota().unordered_batches();
+        let useful = if has_room { FRAMES_SHARE * self.uplink / frames } else { 0.0 };
+        let per_s = env.batches_per_s(env.me).min(useful).max(own_batches_per_s(env));
+        self.pace(env, links).max(quota_interval(per_s))
     }
 
     /// The interval for a sender that has `one_in` so many of the lane's batches. One that is alone goes no faster
@@ -98,11 +120,12 @@ impl BatchTimer {
     /// How long a submission may wait before it is better off at another validator (rule D5).
     pub fn longest_wait(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
         // A lane with one batch a second would otherwise refuse what came just after the last.
-        LONGEST_WAIT.max(quota_interval(env)) + self.interval(env, links, queued, full)
+        LONGEST_WAIT.max(quota_interval(own_batches_per_s(env)))
+            + self.interval(env, links, queued, full)
     }
 
     fn usual(&self) -> Duration {
-        self.configured.unwrap_or(EACH_LANE * self.busy_lanes)
+        self.configured.unwrap_or(self.cluster_interval.mul_f64(self.one_in))
     }
 
     fn pace(&self, env: &Env, links: &Links) -> Duration {
@@ -110,15 +133,8 @@ impl BatchTimer {
     }
 
     fn interval(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
-        let (usual, k) = (self.usual(), env.thresholds.k);
-        let by_size = if queued >= HEAVY_BATCH_BYTES.max(HEAVY_CHUNK_BYTES * k).min(full) {
-            usual / 3
-        } else if queued < TINY_CHUNK_BYTES * k && self.busy_lanes > MANY_LANES {
-            usual * 2
-        } else {
-            usual
-        };
-        self.slowed(env, links, by_size)
+        let heavy = HEAVY_BATCH_BYTES.max(HEAVY_CHUNK_BYTES * env.thresholds.k).min(full);
+        self.slowed(env, links, self.usual() / if queued >= heavy { 3 } else { 1 })
     }
 
     /// What becomes of `interval` when round trips are long or the order is late.
@@ -136,7 +152,12 @@ fn spread(links: &Links) -> Duration {
     links.quorum_round_trip() * 2 / 5
 }
 
-fn quota_interval(env: &Env) -> Duration {
-    let per_s = QUOTA_SHARE * batches_per_s(env.own_quota(), env.thresholds) as f64;
-    Duration::from_secs_f64(1.0 / per_s)
+/// The lane's rate without spare batches.
+fn own_batches_per_s(env: &Env) -> f64 {
+    batches_per_s(env.own_quota(), env.thresholds) as f64
+}
+
+/// The interval at which an owner keeps to its share of that rate.
+fn quota_interval(batches_per_s: f64) -> Duration {
+    Duration::from_secs_f64(1.0 / (QUOTA_SHARE * batches_per_s))
 }

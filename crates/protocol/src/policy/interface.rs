@@ -18,7 +18,7 @@ use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
 use super::proof_sources::ProofSources;
-use super::tuning::{Tuning, duration};
+use super::tuning::Tuning;
 use super::turns::Turns;
 use super::unfit::{OpenView, Unfit};
 use super::unordered::Unordered;
@@ -60,7 +60,7 @@ impl Policy {
     pub fn new(env: &Env, tuning: Tuning) -> Self {
         Self {
             links: Links::new(env).with_roll_calls(tuning.roll_calls.unwrap_or(true)),
-            batch_timer: BatchTimer::new(env, duration(tuning.batch_interval_ms)),
+            batch_timer: BatchTimer::new(env, tuning),
             batch_limit: BatchLimit::default(),
             turns: Turns::default(),
             offers: Offers::new(env),
@@ -112,6 +112,7 @@ impl Policy {
         // Whoever does not lead yet has not tested its uplink either.
         self.links.on_uplink_rate(env, self.idle_link.rate);
         self.offers.uplink.set_rate(uplink);
+        self.batch_timer.uplink = uplink;
         self.offers.peers.on_downlinks(downlinks);
     }
 

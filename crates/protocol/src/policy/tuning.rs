@@ -1,5 +1,6 @@
 //! What an operator may set in place of the policy's own choices.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,9 @@ pub struct Tuning {
     /// The usual time between two batches of this validator's lane. Heavy ones go in a third of it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batch_interval_ms: Option<u32>,
+    /// How many batches a second it assumes that all busy lanes share.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cluster_batches_per_s: Option<NonZeroU32>,
     /// Whether it sends all chunks farthest first, and the leader's last. It does unless this is `false`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leader_last: Option<bool>,

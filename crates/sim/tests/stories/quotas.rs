@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{LaneRates, Quota, Slot, ValidatorId};
+use tidelog_core::{Header, LaneRates, Quota, Slot, ValidatorId};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape};
 
@@ -15,12 +15,16 @@ fn with_transactions_per_s(mut shape: Shape, lane: u16, rate: u64) -> Shape {
     shape
 }
 
-/// How many transactions of `lane` are in the blocks of validator 3.
-fn transactions_of(cluster: &Cluster, lane: u16) -> u32 {
+/// The batches of `lane` in the blocks of validator 3.
+fn headers_of(cluster: &Cluster, lane: u16) -> Vec<Header> {
     let blocks = cluster.stores(3).store().blocks();
     let header = |slot| blocks.containing(Slot(slot)).unwrap()?.header(Slot(slot)).copied();
     let headers = (0..cluster.summary(3).ordered.0).filter_map(header);
-    headers.filter(|header| header.lane.0 == lane).map(|header| header.count).sum()
+    headers.filter(|header| header.lane.0 == lane).collect()
+}
+
+fn transactions_of(cluster: &Cluster, lane: u16) -> u32 {
+    headers_of(cluster, lane).iter().map(|header| header.count).sum()
 }
 
 #[test]
@@ -55,6 +59,38 @@ fn an_owner_that_is_offered_ten_times_its_quota_uses_it_and_saves_promptly_what_
     assert!((17 * SECOND..=20 * SECOND).contains(&seconds_worth), "{seconds_worth:?}");
     // The clients' windows follow from this limit, and would otherwise let in far too much.
     assert!(cluster.summary(0).queue_limit_bytes <= 100 * 19);
+}
+
+fn batches_of(cluster: &Cluster, lane: u16) -> usize {
+    headers_of(cluster, lane).len()
+}
+
+#[test]
+fn a_busy_lane_gets_spare_batches_and_keeps_its_own_when_a_liar_wants_them_all() {
+    let mut shape = Shape::of(4).with_liar(0);
+    shape.rules.default_quota.batches_per_s = 4;
+    let mut cluster = Cluster::of(shape);
+    let pay_for_20_s = |cluster: &mut Cluster| {
+        let (before, mut requests) = (batches_of(cluster, 1), Vec::new());
+        for _ in 0..1000 {
+            requests.push(cluster.submit_any(1, 16));
+            cluster.run_for(SECOND / 50);
+            assert!(requests.iter().rev().nth(40).is_none_or(|it| cluster.is_saved(*it)));
+        }
+        batches_of(cluster, 1) - before
+    };
+    let alone = pay_for_20_s(&mut cluster);
+    assert!((10 * 20..=12 * 20).contains(&alone), "{alone}");
+
+    cluster.lie(0, [Lie::BadEncoding { batches_per_s: 30.0, batch_bytes: 20_000 }]);
+    let beside_the_liar = pay_for_20_s(&mut cluster);
+    assert!((70..6 * 20).contains(&beside_the_liar), "{beside_the_liar}");
+    // Three times its quota, and the burst of that quota.
+    assert!(
+        (8 * 20..=12 * 20 + 10).contains(&batches_of(&cluster, 0)),
+        "{}",
+        batches_of(&cluster, 0)
+    );
 }
 
 /// At 16 validators, the chunks that judge a mended batch of a few bytes are 4 KB with their paths.

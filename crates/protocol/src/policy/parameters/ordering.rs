@@ -42,16 +42,17 @@ pub mod links {
 pub mod batch_timer {
     use super::{Duration, ms};
 
-    /// The interval grows by this much for each busy lane: about 200 batches a second in all.
-    pub const EACH_LANE: Duration = ms(5);
+    /// All busy lanes together aim at this many batches a second.
+    pub const CLUSTER_BATCHES_PER_S: u32 = 280;
+    /// However light a lane is, it gets this much of an even share of those.
+    pub const LEAST_SHARE: f64 = 0.75;
+    /// A lane uses spare batches only as far as their offers' frames take less than this share of its uplink.
+    pub const FRAMES_SHARE: f64 = 0.125;
     /// A lane counts as busy for this long after a block took a batch from it.
     pub const BUSY: Duration = ms(2000);
     /// With this many bytes waiting, in all and for each chunk, a third of the interval is enough.
     pub const HEAVY_BATCH_BYTES: usize = 256_000;
     pub const HEAVY_CHUNK_BYTES: usize = 8_000;
-    /// Smaller chunks are mostly overhead, so they go half as often when many lanes are busy.
-    pub const TINY_CHUNK_BYTES: usize = 256;
-    pub const MANY_LANES: u32 = 32;
     /// No distance on earth explains a longer round trip, so a longer one means congestion.
     pub const LONGEST_ROUND_TRIP: Duration = ms(400);
     /// The interval grows by whatever the oldest unordered batch has waited beyond this.
@@ -83,6 +84,8 @@ pub mod batch_limit {
     pub const LATE: Duration = ms(300);
     /// A batch takes the uplink at most this long, and the pending queue at most twice as long.
     pub const BATCH_TIME: Duration = ms(220);
+    /// In a large committee it may take this long for each validator.
+    pub const BATCH_TIME_EACH: Duration = ms(5);
     /// About what an offer costs the link besides its chunk: header, signatures, paths and packets.
     pub const OFFER_FRAME_BYTES: f64 = 1000.0;
     /// However thin the link, batches grow until their chunks are this share of what is sent.
