@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tidelog_core::{BlockNumber, Digest, Position, Slot, ValidatorId, Verifier, View};
+use tidelog_core::{BlockNumber, Digest, Header, Position, Slot, ValidatorId, Verifier, View};
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::{Input, Summary, retrieval};
 
@@ -110,6 +110,14 @@ impl Cluster {
     /// Where readers have found a transaction.
     pub fn positions_of(&self, request: Request) -> &[Position] {
         &self.outcome(request).positions
+    }
+
+    /// The batches of `lane` in the blocks of validator `at`.
+    pub fn ordered_in_lane(&self, at: u16, lane: u16) -> Vec<Header> {
+        let blocks = self.stores(at).store().blocks();
+        let header = |slot| blocks.containing(Slot(slot)).unwrap()?.header(Slot(slot)).copied();
+        let headers = (0..self.summary(at).ordered.0).filter_map(header);
+        headers.filter(|header| header.lane.0 == lane).collect()
     }
 
     /// The newest block of any honest validator.

@@ -66,7 +66,8 @@ fn a_validator_that_has_skipped_the_block_of_its_batch_needs_no_download_for_the
         payment
     });
     cluster.run_for_blocks(0, 40);
-    assert!(payments.iter().all(|it| cluster.positions_of(*it).len() == 1));
+    // Blocks show this. Readers may be a second behind them, if they have asked validator 3.
+    assert_eq!(cluster.ordered_in_lane(0, 3).iter().map(|it| it.count).sum::<u32>(), 1 + 10);
 
     cluster.release().lose(|it| it.to.0 == 3 && it.is_bulk());
     cluster.run_until("the receipts", |cluster| payments.iter().all(|it| cluster.is_saved(*it)));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Header, LaneRates, Quota, Slot, ValidatorId};
+use tidelog_core::{LaneRates, Quota, ValidatorId};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape};
 
@@ -15,16 +15,9 @@ fn with_transactions_per_s(mut shape: Shape, lane: u16, rate: u64) -> Shape {
     shape
 }
 
-/// The batches of `lane` in the blocks of validator 3.
-fn headers_of(cluster: &Cluster, lane: u16) -> Vec<Header> {
-    let blocks = cluster.stores(3).store().blocks();
-    let header = |slot| blocks.containing(Slot(slot)).unwrap()?.header(Slot(slot)).copied();
-    let headers = (0..cluster.summary(3).ordered.0).filter_map(header);
-    headers.filter(|header| header.lane.0 == lane).collect()
-}
-
+/// How many transactions of `lane` are in the blocks of validator 3.
 fn transactions_of(cluster: &Cluster, lane: u16) -> u32 {
-    headers_of(cluster, lane).iter().map(|header| header.count).sum()
+    cluster.ordered_in_lane(3, lane).iter().map(|header| header.count).sum()
 }
 
 #[test]
@@ -62,7 +55,7 @@ fn an_owner_that_is_offered_ten_times_its_quota_uses_it_and_saves_promptly_what_
 }
 
 fn batches_of(cluster: &Cluster, lane: u16) -> usize {
-    headers_of(cluster, lane).len()
+    cluster.ordered_in_lane(3, lane).len()
 }
 
 #[test]
