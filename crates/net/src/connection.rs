@@ -25,6 +25,9 @@ const SILENT_INTERVALS: u32 = 5;
 /// The most that is gathered for one write. It is also what TLS will buffer.
 const WRITE_BYTES: usize = 64 << 10;
 
+/// How often BBR is restarted. That leaves several tries within the 10 s after which it would drain the path.
+const BBR_RESTARTS: Duration = Duration::from_secs(2);
+
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
 enum End {
@@ -74,6 +77,7 @@ pub(crate) async fn carry(link: &Link, established: Established) {
         Err(end) = connection.write(FlushFirst(writer)) => end,
         end = connection.watch(handshake) => end,
         never = announce_pins(link, said) => match never {},
+        never = keep_restarting_bbr(link) => match never {},
         () = link.queue.abandoned() => End::Abandoned,
     };
     tracing::debug!(peer = %link.peer, channel = link.channel.name(), "connection ended: {end}");
@@ -101,6 +105,17 @@ async fn announce_pins(link: &Link, mut said: Pin) -> Infallible {
         if pin == Pin::InForce {
             link.deliver(Event::Connected { peer: link.peer, channel: link.channel }, None);
         }
+    }
+    std::future::pending().await
+}
+
+/// Votes and chunks seldom fill their path, so BBR takes their average for its capacity, and spreads each chunk over
+/// a third of the time to the next. Every 10 s it also allows only four packets for over a round trip. After a restart
+/// it sends three times as fast, and does not do that (rule M1, journal/restarting-bbr.md).
+async fn keep_restarting_bbr(link: &Link) -> Infallible {
+    while link.channel != Channel::Bulk && link.local.restarts_bbr.load(Relaxed) {
+        link.throttle.lock().restart_bbr();
+        tokio::time::sleep(BBR_RESTARTS).await;
     }
     std::future::pending().await
 }

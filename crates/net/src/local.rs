@@ -34,6 +34,7 @@ pub(crate) struct Local {
     /// Whether the payers come from a charter, and no longer from each node's cluster file.
     pub has_charter: AtomicBool,
     pub pacer: Pacer,
+    pub restarts_bbr: AtomicBool,
     /// The last bulletin that this node posted, with which every control connection begins.
     pub posted: Mutex<Option<Bytes>>,
     /// Notified when a peer has connected, or has reached a later pin.
@@ -45,7 +46,15 @@ impl Local {
     pub fn new(hello: Hello) -> Arc<Self> {
         let (has_charter, posted, heard_news, inboxes) = Default::default();
         let (hello, pacer) = (watch::Sender::new(hello), Pacer::new());
-        Arc::new(Self { hello, has_charter, pacer, posted, heard_news, inboxes })
+        Arc::new(Self {
+            hello,
+            has_charter,
+            pacer,
+            restarts_bbr: true.into(),
+            posted,
+            heard_news,
+            inboxes,
+        })
     }
 
     pub fn inbox(&self, route: Route) -> &Arc<Queues> {

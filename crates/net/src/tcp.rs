@@ -85,6 +85,14 @@ impl Throttle {
         (self.packets.0.wrapping_sub(before.0).saturating_add(again), again)
     }
 
+    /// Has BBR begin anew, unless data waits for the path, when what it has learned is needed.
+    pub fn restart_bbr(&self) {
+        #[cfg(target_os = "linux")]
+        if let Some(socket) = self.socket.upgrade() {
+            linux::restart_bbr(&socket.lock());
+        }
+    }
+
     /// This also holds back what the kernel has taken already, and what it sends again after a loss.
     pub fn set(&mut self, bytes_per_s: f64) {
         let Some(socket) = self.socket.upgrade() else { return };
@@ -143,12 +151,15 @@ mod linux {
 
     sockopt_impl!(LongerInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, LongerInfoWords);
 
-    /// In bytes and in microseconds.
-    pub fn segment_and_least_round_trip(stream: &TcpStream) -> Option<(u32, u32)> {
+    fn longer_info(stream: &TcpStream) -> Option<LongerInfoWords> {
         // nix panics on the shorter answer of a kernel before 4.6. Those have no cookies either.
         SockRef::from(stream).cookie().ok()?;
-        let [_, _, _, _, segment_bytes, .., round_trip_us] =
-            nix::sys::socket::getsockopt(stream, LongerInfo).ok()?;
+        nix::sys::socket::getsockopt(stream, LongerInfo).ok()
+    }
+
+    /// In bytes and in microseconds.
+    pub fn segment_and_least_round_trip(stream: &TcpStream) -> Option<(u32, u32)> {
+        let [_, _, _, _, segment_bytes, .., round_trip_us] = longer_info(stream)?;
         // All ones stand for a round trip that has not been measured.
         (round_trip_us != u32::MAX).then_some((segment_bytes, round_trip_us))
     }
@@ -159,6 +170,17 @@ mod linux {
 
     pub fn limit_rate(stream: &TcpStream, bytes_per_s: f64) {
         let _ = nix::sys::socket::setsockopt(stream, MaxPacingRate, &(bytes_per_s as u32));
+    }
+
+    pub fn restart_bbr(stream: &TcpStream) {
+        let Some([states, .., unsent_bytes, _]) = longer_info(stream) else { return };
+        let (socket, is_recovering) = (SockRef::from(stream), states.to_ne_bytes()[1] != 0);
+        let has_bbr = || socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"));
+        if unsent_bytes == 0 && !is_recovering && has_bbr() {
+            // Choosing the present one does nothing, and every kernel has Reno.
+            let _ = socket.set_tcp_congestion(b"reno");
+            choose_bbr(stream);
+        }
     }
 
     /// The default takes each lost packet for congestion, and then carries 2 Mbps between continents

@@ -61,7 +61,10 @@ pub(crate) fn start(config: &Config, roster: Roster) -> Result<(Mesh, Inboxes), 
         pin: if committee.rules().payers.is_empty() { Pin::InForce } else { Pin::Listed },
     };
     let me = config.me.node;
-    Ok(Mesh::start(MeshConfig { me, hello, roster, queued_bytes: QUEUED_BYTES }, listener)?)
+    let (mesh, inboxes) =
+        Mesh::start(MeshConfig { me, hello, roster, queued_bytes: QUEUED_BYTES }, listener)?;
+    mesh.restart_bbr(config.file.ordering.restart_bbr.unwrap_or(true));
+    Ok((mesh, inboxes))
 }
 
 /// What a peer with this `seat`, or with none, may cost the node `me`.

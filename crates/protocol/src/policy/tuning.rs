@@ -30,6 +30,9 @@ pub struct Tuning {
     /// Whether it sends copies of its votes to a relay in each region. It does unless this is `false`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub relays: Option<bool>,
+    /// Whether the mesh keeps restarting BBR for votes and chunks. It does unless this is `false`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restart_bbr: Option<bool>,
 }
 
 pub(super) fn duration(milliseconds: Option<u32>) -> Option<Duration> {
