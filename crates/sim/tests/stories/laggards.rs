@@ -66,7 +66,7 @@ fn a_validator_that_has_skipped_the_block_of_its_batch_needs_no_download_for_the
         payment
     });
     cluster.run_for_blocks(0, 40);
-    // Blocks show this. Readers may be a second behind them, if they have asked validator 3.
+    // Readers can be half a second behind the blocks while validator 3 has none.
     assert_eq!(cluster.ordered_in_lane(0, 3).iter().map(|it| it.count).sum::<u32>(), 1 + 10);
 
     cluster.release().lose(|it| it.to.0 == 3 && it.is_bulk());
