@@ -30,8 +30,7 @@ pub(super) struct Exchange {
 }
 
 impl Exchange {
-    pub fn open(folder: PathBuf, without: Vec<String>) -> Result<Self, FileError> {
-        let roster = Roster::load(&folder)?;
+    pub fn open(folder: PathBuf, roster: Roster, without: Vec<String>) -> Result<Self, FileError> {
         let is_member = |name: &String| roster.members.iter().any(|member| member.name() == name);
         if let Some(stranger) = without.iter().find(|name| !is_member(name)) {
             let problem = format!("it has no member named {stranger}");
@@ -64,7 +63,7 @@ impl Exchange {
                 Err(why) => lacking += &format!("\n  {}.{} {why}", member.name(), C::EXTENSION),
             }
         }
-        let remedy = "get those files, and see that all members hold the same .member files; or \
+        let remedy = "get those files, and see that all members hold the same .member files or charter; or \
                       agree with the others to go on --without NAME";
         match lacking.is_empty() {
             true => Ok(contributions),

@@ -13,7 +13,8 @@
 //! | [`Founder::finish`] | the validator's own folder | the sum of q sound dealings |
 //!
 //! Beside the first step, each payer writes a `NAME.payer` with [`enrol_payer`]. Mirrors join at any time
-//! after the last, with [`enrol_mirror`] and [`change_mirrors`].
+//! after the last, with [`enrol_mirror`] and [`change_mirrors`]. All later changes go by a [`charter`], for which
+//! [`NewCoin`] repeats the last four steps.
 //!
 //! Nothing in the exchange folder is secret, and every file is signed: all but the first together with
 //! the lists of members and payers. The firms end by comparing one fingerprint, which is equal only if they saw
@@ -23,10 +24,12 @@
 //! carries the files must not be able to cause that, so a file that is missing or wrongly signed
 //! stops the step, until the operator says to go on without that member.
 
+pub mod charter;
 mod encryption;
 mod exchange;
 mod listing;
 mod mirrors;
+mod new_coin;
 mod payers;
 mod remark;
 mod roster;
@@ -36,6 +39,7 @@ mod steps;
 pub use mirrors::{
     EnrolledMirror, MirrorChange, change_mirrors, enrol_mirror, mirrors_fingerprint,
 };
+pub use new_coin::NewCoin;
 pub use payers::{EnrolledPayer, enrol_payer, gather_payers};
 pub use remark::Remark;
 pub use roster::{Application, enrol};

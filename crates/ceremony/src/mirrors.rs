@@ -10,7 +10,7 @@ use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
     Cluster, Digest, FileError, Hasher, Mirror, MirrorTable, Mirrors, Node, read_text, read_toml,
 };
-use tidelog_node::config::{MirrorKey, NodeFile};
+use tidelog_node::config::MirrorKey;
 use tidelog_node::found::{cannot_write, create_mirror, write_file};
 use toml_edit::{DocumentMut, value};
 
@@ -56,22 +56,13 @@ pub fn enrol_mirror(
     node: Node,
 ) -> Result<EnrolledMirror, FileError> {
     let file = exchange.join(format!("{}.mirror", node.operator.name));
-    let Node { operator, addresses, .. } = node.clone();
-    let application = Application { operator, addresses, rates: Default::default() };
-    application.check(&file)?;
-    if file.try_exists().map_err(|error| cannot_write(&file, error))? {
-        return Err(FileError::new(&file, "that name is taken", "choose another name"));
-    }
-    if folder.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(FileError::new(folder, "it is not empty", "name a new folder with --dir"));
-    }
+    let application = Application::of(&node.operator, &node.addresses);
+    let settings = application.settings_for_new(folder, &file)?;
     let seed = rand::random();
     let key = MirrorKey::new(seed);
     let mirror = Mirror { node, signing_key: key.public() };
     let (text, _) = changed(cluster_file, vec![mirror.clone()], &MirrorChange::default())?;
 
-    let settings =
-        NodeFile { cluster: "cluster.toml".into(), ..NodeFile::new(application.listen()) };
     write_file(&folder.join(&settings.cluster), text)?;
     let config = create_mirror(folder, &settings, &key)?;
     let signature = sign(&seed, NAMESPACE, &codec::encode(&mirror));
@@ -112,6 +103,14 @@ fn changed(
     }
 
     let cluster = Cluster::load(path)?;
+    if cluster.epoch() > 0 {
+        let remedy = "use `tidelog charter enrol --mirror` and `tidelog charter draft`";
+        return Err(FileError::new(
+            path,
+            "since the first handover, charters list the mirrors",
+            remedy,
+        ));
+    }
     let mut list = Vec::from_iter(cluster.mirrors.iter().cloned());
     for name in &change.remove {
         let place = list.iter().position(|it| it.node.operator.name == *name);

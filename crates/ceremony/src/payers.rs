@@ -88,8 +88,7 @@ pub fn enrol_payer(
 pub fn gather_payers(exchange: &Path) -> Result<Payers, FileError> {
     let mut by_name = BTreeMap::new();
     for path in files_in(exchange, "payer")? {
-        let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let accounts = load(&path, &name)?;
+        let (name, accounts) = load(&path)?;
         if let Some((twin, _)) = by_name.insert(name.to_ascii_lowercase(), (name, accounts)) {
             let problem = format!("payees could take it for {twin}");
             return Err(FileError::new(&path, problem, ASK_AGAIN));
@@ -106,12 +105,13 @@ pub fn gather_payers(exchange: &Path) -> Result<Payers, FileError> {
     })
 }
 
-/// The keys of each account in the file of the payer `name`, if it has signed them.
-fn load(path: &Path, name: &str) -> Result<Vec<Vec<NumberedKey>>, FileError> {
+/// The name of the payer whose file this is, and the keys of each of its accounts, if it has signed them.
+pub(crate) fn load(path: &Path) -> Result<(String, Vec<Vec<NumberedKey>>), FileError> {
+    let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let PayerFile { account: entries } =
         read_toml(path, ASK_AGAIN).map_err(|it| FileError { remedy: ASK_AGAIN.into(), ..it })?;
     let accounts = Vec::from_iter(entries.iter().map(|entry| entry.key.clone()));
-    let terms = terms(name, &accounts);
+    let terms = terms(&name, &accounts);
     let is_vouched_for = |entry: &AccountEntry| {
         entry
             .key
@@ -122,5 +122,5 @@ fn load(path: &Path, name: &str) -> Result<Vec<Vec<NumberedKey>>, FileError> {
         let problem = "it is not signed by its own keys, or was changed or renamed since";
         return Err(FileError::new(path, problem, ASK_AGAIN));
     }
-    Ok(accounts)
+    Ok((name, accounts))
 }

@@ -12,14 +12,14 @@ use rustls_pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Addresses, Digest, FileError, Hasher, LaneRates, Member, Operator, Payers, Quota, SecretKeys,
-    Thresholds, read_toml,
+    Addresses, Digest, FileError, Hasher, LaneRates, Member, Operator, Payers, Quota, Seat,
+    SecretKeys, Terms, Thresholds, read_toml,
 };
 
-use super::encryption;
+use super::encryption::{self, DecryptionKey};
 use super::listing::files_in;
 use super::payers::gather_payers;
-use tidelog_node::config::{Listen, write_secret};
+use tidelog_node::config::{Listen, NodeFile, write_secret};
 use tidelog_node::found::{cannot_write, write_file};
 
 pub(super) const SECRETS_FILE: &str = "founding.key";
@@ -31,12 +31,11 @@ const MEMBER_NAMESPACE: &[u8] = b"tidelog/ceremony/1/member";
 #[serde(deny_unknown_fields)]
 pub(super) struct Secrets {
     #[serde(with = "fixed")]
-    signing: [u8; 32],
+    pub signing: [u8; 32],
     #[serde(with = "fixed")]
-    voting: [u8; 32],
+    pub voting: [u8; 32],
     /// Opens the shares that are dealt to it.
-    #[serde(with = "fixed")]
-    pub encryption: [u8; 32],
+    pub encryption: DecryptionKey,
     /// Seeds its own dealing, which is made again at each step that needs it.
     #[serde(with = "fixed")]
     pub dealing: [u8; 32],
@@ -83,6 +82,31 @@ pub struct Application {
 }
 
 impl Application {
+    /// That of a node which asks for no rates.
+    pub(crate) fn of(operator: &Operator, addresses: &Addresses) -> Self {
+        Self {
+            operator: operator.clone(),
+            addresses: addresses.clone(),
+            rates: LaneRates::default(),
+        }
+    }
+
+    /// The `node.toml` for a new node in `folder`, unless that or the path of its public `file` is in use.
+    pub(crate) fn settings_for_new(
+        &self,
+        folder: &Path,
+        file: &Path,
+    ) -> Result<NodeFile, FileError> {
+        self.check(file)?;
+        if file.try_exists().map_err(|error| cannot_write(file, error))? {
+            return Err(FileError::new(file, "that name is taken", "choose another name"));
+        }
+        if folder.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+            return Err(FileError::new(folder, "it is not empty", "name a new folder with --dir"));
+        }
+        Ok(NodeFile { cluster: "cluster.toml".into(), ..NodeFile::new(self.listen()) })
+    }
+
     /// The client port stays on loopback until the operator has given it TLS and tokens.
     pub(crate) fn listen(&self) -> Listen {
         let at = |ip: IpAddr, address: &str| {
@@ -147,7 +171,7 @@ pub fn enrol(
         return Err(FileError::new(&path, "that name is taken", remedy));
     }
     let [signing, voting, encryption, dealing] = rand::random();
-    let secrets = Secrets { signing, voting, encryption, dealing };
+    let secrets = Secrets { signing, voting, encryption: DecryptionKey::Own(encryption), dealing };
     write_secret(&folder.join(SECRETS_FILE), &secrets)?;
     write_member_file(&path, application, &secrets)?;
     Ok(path)
@@ -158,7 +182,7 @@ pub(super) fn write_member_file(
     application: Application,
     secrets: &Secrets,
 ) -> Result<(), FileError> {
-    let (keys, encryption_key) = (secrets.member(), encryption::public_key(&secrets.encryption));
+    let (keys, encryption_key) = (secrets.member(), secrets.encryption.public());
     let terms = terms(&application, &keys, &encryption_key);
     let signature = secrets.signer().sign(MEMBER_NAMESPACE, &terms).encode();
     let signature = signature[..].try_into().expect("an Ed25519 signature is 64 bytes");
@@ -218,7 +242,7 @@ impl Enrolled {
     }
 }
 
-/// All members, in the order of their signing keys, which is the order of their validator ids.
+/// All members, in the order of their signing keys, which numbers their shares and the founders' seats.
 pub(super) struct Roster {
     pub members: Vec<Enrolled>,
     pub payers: Payers,
@@ -227,6 +251,24 @@ pub(super) struct Roster {
 }
 
 impl Roster {
+    /// The validators of a charter, unless a key is malformed. Its digest leaves the coin out, which the last step changes.
+    pub fn of_charter(terms: &Terms) -> Option<Self> {
+        let enrolled = |Seat { node, keys, .. }: &Seat| {
+            Some(Enrolled {
+                application: Application::of(&node.operator, &node.addresses),
+                keys: keys.clone(),
+                encryption_key: encryption::key_of_signer(&keys.signing_key)?,
+                identity: PublicKey::decode(keys.signing_key.to_vec()).ok()?,
+            })
+        };
+        let mut members = terms.seats.iter().map(enrolled).collect::<Option<Vec<_>>>()?;
+        members.sort_by(|a, b| a.identity.cmp(&b.identity));
+        let keys = codec::encode(&Vec::from_iter(members.iter().map(|it| &it.keys)));
+        let digest =
+            Hasher::new(b"tidelog/new-coin/").digest(&terms.previous).bytes(&keys).finish();
+        Some(Self { members, payers: terms.payers.clone(), digest })
+    }
+
     pub fn load(exchange: &Path) -> Result<Self, FileError> {
         let gather = "copy every member's .member file into this folder";
         let paths = files_in(exchange, "member")?;

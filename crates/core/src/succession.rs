@@ -74,11 +74,7 @@ impl Charter {
     }
 
     /// Checks that `next` brings back no key of the `earlier` terms that this charter lacks.
-    pub(crate) fn check_retired(
-        &self,
-        earlier: &Terms,
-        next: &Charter,
-    ) -> Result<(), SuccessionError> {
+    pub fn check_retired(&self, earlier: &Terms, next: &Charter) -> Result<(), SuccessionError> {
         let (earlier_keys, present) = (all_keys(earlier), all_keys(self.terms()));
         match all_keys(next.terms()).difference(&present).any(|key| earlier_keys.contains(key)) {
             true => Err(SuccessionError::RetiredKey(earlier.epoch)),

@@ -23,7 +23,7 @@ use tidelog_core::{Cluster, Committee, FileError, Hasher, Membership, Rules, Val
 use super::Remark;
 use super::encryption::{self, Encrypted};
 use super::exchange::{Contribution, Exchange};
-use super::roster::{Application, Enrolled, SECRETS_FILE, Secrets};
+use super::roster::{Application, Enrolled, Roster, SECRETS_FILE, Secrets};
 use tidelog_node::config::{Listen, NodeFile, read_secret};
 use tidelog_node::found::{NODE_FILE, create_validator, write_file};
 
@@ -87,9 +87,17 @@ impl Founder {
     /// `without` are ignored; they stay validators.
     pub fn open(folder: &Path, exchange: &Path, without: Vec<String>) -> Result<Self, FileError> {
         let secrets: Secrets = read_secret(&folder.join(SECRETS_FILE))?;
-        let exchange = Exchange::open(exchange.to_owned(), without)?;
+        let exchange = Exchange::open(exchange.to_owned(), Roster::load(exchange)?, without)?;
+        Self::new(folder, secrets, exchange)
+    }
+
+    pub(crate) fn new(
+        folder: &Path,
+        secrets: Secrets,
+        exchange: Exchange,
+    ) -> Result<Self, FileError> {
         let (members, mine) = (&exchange.roster.members, secrets.member());
-        let encryption_key = encryption::public_key(&secrets.encryption);
+        let encryption_key = secrets.encryption.public();
         let me = members.iter().position(|m| m.keys == mine && m.encryption_key == encryption_key);
         let me = me.ok_or_else(|| {
             let problem = "it lacks this member's own .member file, or that was changed";
@@ -164,6 +172,28 @@ impl Founder {
     /// The last step: makes this member's folder a validator, with the cluster file in it.
     /// It can be taken again after a crash.
     pub fn finish(&mut self) -> Result<Founded, FileError> {
+        let (coin_key, coin) = self.sum_dealings()?;
+        let members = self.members().iter().map(|member| member.keys.clone()).collect();
+        let rules = self.rules();
+        let committee = Committee::new(Membership { epoch: 0, rules, members, coin_key });
+        let committee = Arc::new(committee.map_err(|error| failed(&self.exchange, error))?);
+        let (addresses, operators) =
+            self.applications().map(|it| (it.addresses.clone(), it.operator.clone())).unzip();
+        let cluster = Cluster::new(committee, addresses, operators);
+
+        let id = ValidatorId(self.me as u16);
+        let file = NodeFile { cluster: "cluster.toml".into(), ..NodeFile::new(self.listen()) };
+        let secrets = self.secrets.with_coin(coin);
+        // The members may have agreed on changes in a finished folder's cluster file.
+        if !self.folder.join(NODE_FILE).exists() {
+            write_file(&self.folder.join(&file.cluster), cluster.to_toml())?;
+        }
+        let config = create_validator(&self.folder, &file, &cluster.committee, id, &secrets)?;
+        Ok(Founded { cluster, id, config })
+    }
+
+    /// The coin's key, and this member's share of it.
+    pub(crate) fn sum_dealings(&mut self) -> Result<(Bytes, [u8; 32]), FileError> {
         let mut logs = Logs::new(self.round.clone());
         for (dealer, transcript) in self.exchange.collect::<Transcript>()?.into_iter().enumerate() {
             if let Some(log) = transcript.and_then(|transcript| self.audit(dealer, transcript)) {
@@ -173,25 +203,8 @@ impl Founder {
         let outcome =
             self.player_after_check()?.finalize::<N3f1>(&mut rand::rng(), logs, &Sequential);
         let (output, share) = outcome.map_err(|error| failed(&self.exchange, error))?;
-
-        let members = self.members().iter().map(|member| member.keys.clone()).collect();
-        let (rules, coin_key) = (self.rules(), output.public().encode());
-        let committee = Committee::new(Membership { epoch: 0, rules, members, coin_key });
-        let committee = Arc::new(committee.map_err(|error| failed(&self.exchange, error))?);
-        let (addresses, operators) =
-            self.applications().map(|it| (it.addresses.clone(), it.operator.clone())).unzip();
-        let cluster = Cluster::new(committee, addresses, operators);
-
-        let id = ValidatorId(self.me as u16);
-        let coin = share.private.encode()[..].try_into().expect("a scalar is 32 bytes");
-        let file = NodeFile { cluster: "cluster.toml".into(), ..NodeFile::new(self.listen()) };
-        let secrets = self.secrets.with_coin(coin);
-        // The members may have agreed on changes in a finished folder's cluster file.
-        if !self.folder.join(NODE_FILE).exists() {
-            write_file(&self.folder.join(&file.cluster), cluster.to_toml())?;
-        }
-        let config = create_validator(&self.folder, &file, &cluster.committee, id, &secrets)?;
-        Ok(Founded { cluster, id, config })
+        let share = share.private.encode()[..].try_into().expect("a scalar is 32 bytes");
+        Ok((output.public().encode(), share))
     }
 
     /// The same dealing at every call, and an unrelated one for any other roster.
@@ -299,7 +312,7 @@ impl Founder {
             .push(Remark { member: self.members()[member].name().into(), what: what.into() });
     }
 
-    fn members(&self) -> &[Enrolled] {
+    pub(crate) fn members(&self) -> &[Enrolled] {
         &self.exchange.roster.members
     }
 
@@ -309,7 +322,8 @@ impl Founder {
 }
 
 fn failed(exchange: &Exchange, error: impl std::fmt::Display) -> FileError {
-    let remedy = "start again in new folders, without the members that were named";
+    let remedy = "start again without the members that were named: in new folders, or for a charter \
+                  after all have deleted their `coin-EPOCH` folders";
     FileError::new(&exchange.folder, format!("the ceremony has failed: {error}"), remedy)
 }
 

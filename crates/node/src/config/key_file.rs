@@ -110,7 +110,7 @@ impl KeyFile {
     }
 
     /// The keys that `committee` lists, with the share that fits its coin, or else with none (rule H8).
-    pub(crate) fn secrets_in(&self, committee: &Arc<Committee>) -> Option<SecretKeys> {
+    pub fn secrets_in(&self, committee: &Arc<Committee>) -> Option<SecretKeys> {
         let keys = self.all().find(|it| committee.membership().members.contains(&it.member()))?;
         let shares = self.all().map(|it| it.coin).chain([SecretKeys::NO_COIN]);
         shares

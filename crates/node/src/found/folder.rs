@@ -63,6 +63,12 @@ pub fn write_file(path: &Path, content: impl AsRef<[u8]>) -> Result<(), FileErro
     durable::write_file(path, content.as_ref(), 0o666).map_err(|error| cannot_write(path, error))
 }
 
+/// Replaces the file that `path` leads to, whole and durably. It keeps its owner and its permissions.
+pub fn replace_file(path: &Path, content: impl AsRef<[u8]>) -> Result<(), FileError> {
+    let replaced = path.canonicalize().and_then(|it| durable::replace_file(&it, content.as_ref()));
+    replaced.map_err(|error| cannot_write(path, error))
+}
+
 /// The error for a file or folder that cannot be written.
 pub fn cannot_write(path: &Path, error: impl std::fmt::Display) -> FileError {
     let remedy = "choose a folder that this user may write to, on a disk with room";

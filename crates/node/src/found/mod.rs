@@ -11,7 +11,7 @@ mod payers;
 pub use armor::Armored;
 pub use charter_file::CharterFile;
 pub use dealt::Dealt;
-pub use folder::{NODE_FILE, cannot_write, create_validator, write_file};
+pub use folder::{NODE_FILE, cannot_write, create_validator, replace_file, write_file};
 pub use mirrors::create_mirror;
 pub use newcomers::create_newcomer;
 pub(crate) use newcomers::redeem_mark;

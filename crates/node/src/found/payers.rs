@@ -88,7 +88,7 @@ impl DealtPayers {
 }
 
 /// Adds `payers` to the end of a cluster file that lists none. A file that already lists just those is
-/// left as it is. Any other list is final, since blocks depend on it.
+/// left as it is. Only a charter can change any other list, since blocks depend on it.
 pub fn add_payers(cluster_file: &Path, payers: &Payers) -> Result<(), FileError> {
     #[derive(Serialize)]
     struct Addition<'a> {
@@ -100,8 +100,17 @@ pub fn add_payers(cluster_file: &Path, payers: &Payers) -> Result<(), FileError>
     if listed == payers {
         return Ok(());
     }
+    if cluster.epoch() > 0 {
+        let problem = "since the first handover, charters list the payers";
+        return Err(FileError::new(
+            cluster_file,
+            problem,
+            "use `tidelog charter draft --add-payer`",
+        ));
+    }
     if !listed.is_empty() {
-        let remedy = "use that list, or begin again from a copy of the file that has none";
+        let remedy = "add payers with `tidelog charter draft --add-payer`, or if no validator has \
+                      started with that list, begin again from a copy of the file that has none";
         return Err(FileError::new(cluster_file, "it already lists other payers", remedy));
     }
     let text = read_text(cluster_file).map_err(|error| cannot_write(cluster_file, error))?;

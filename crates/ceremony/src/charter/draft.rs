@@ -1,0 +1,173 @@
+//! Making the next charter from the present one and a list of changes (rule H1).
+
+use std::path::{Path, PathBuf};
+
+use tidelog_core::{
+    Charter, Cluster, FileError, Mirror, Mirrors, Node, NodeId, Protocol, Terms, ValidatorId,
+};
+
+use super::candidates::Candidate;
+use super::payer_changes::PayerChange;
+use super::proposal::Proposal;
+
+const CORRECT: &str = "correct the options of `tidelog charter draft`";
+
+/// What the next charter is to change. All else stays.
+#[derive(Clone, Debug, Default)]
+pub struct Change {
+    /// Seats, each with the `.member` file of its new holder or its holder's new keys.
+    pub seats: Vec<(ValidatorId, PathBuf)>,
+    /// The `.member` files of new mirrors.
+    pub add_mirrors: Vec<PathBuf>,
+    /// The names of mirrors to take off the list.
+    pub remove_mirrors: Vec<String>,
+    /// The new `agree`, or 0 for none.
+    pub agree: Option<u8>,
+    /// Nodes by their names, each with a new `peer`.
+    pub peers: Vec<(String, String)>,
+    /// Likewise with a new `client`.
+    pub clients: Vec<(String, String)>,
+    /// The changes to payers.
+    pub payers: PayerChange,
+    /// The new version of the protocol.
+    pub protocol: Option<Protocol>,
+}
+
+/// The charter that follows the newest of `cluster`, which was read from `cluster_file`, with `change` made.
+/// New nodes get the next ids: validators by their seats, and then mirrors in the order given.
+pub fn draft(
+    cluster: &Cluster,
+    cluster_file: &Path,
+    change: &Change,
+) -> Result<Proposal, FileError> {
+    let present = cluster.charter();
+    let mut terms = present.draft_next();
+    if cluster.epoch() == 0 {
+        terms.mirrors = cluster.mirrors.clone();
+    }
+    // No charter's `last_node` need cover a mirror of epoch 0 that the first charter has dropped.
+    let last_id = cluster.mirrors.iter().map(|it| it.node.id).fold(terms.last_node, NodeId::max);
+    let mirrors = terms.mirrors.iter().cloned().collect();
+    let mut draft = Draft { cluster_file, terms, mirrors, last_id };
+    draft.change_seats(&change.seats)?;
+    draft.change_mirrors(change)?;
+    for (name, peer) in &change.peers {
+        draft.node_to_move(name)?.addresses.peer.clone_from(peer);
+    }
+    for (name, client) in &change.clients {
+        draft.node_to_move(name)?.addresses.client.clone_from(client);
+    }
+
+    let Draft { mut terms, mirrors, .. } = draft;
+    let refuse = |error: &dyn std::error::Error| {
+        FileError::new(cluster_file, format!("the charter is refused: {error}"), CORRECT)
+    };
+    let agree = change.agree.unwrap_or(terms.mirrors.agree().unwrap_or(0) as u8);
+    terms.mirrors = Mirrors::new(mirrors, agree).map_err(|error| refuse(&error))?;
+    terms.payers = change.payers.apply(&terms.payers, cluster_file)?;
+    terms.protocol = change.protocol.unwrap_or(terms.protocol);
+    terms.last_node = terms.nodes().map(|(node, _)| node.id).fold(terms.last_node, NodeId::max);
+    // A seat that changes or moves may not be up when the epoch begins.
+    let seats = (0..).zip(terms.seats.iter().zip(&present.terms().seats));
+    let steadiest = seats.min_by_key(|(_, (new, old))| (new.keys != old.keys, new != old));
+    terms.first_leader = ValidatorId(steadiest.map_or(0, |(seat, _)| seat));
+    let next = Charter::new(terms).map_err(|error| refuse(&error))?;
+    Proposal::new(cluster.clone(), next)
+        .map_err(|problem| FileError::new(cluster_file, problem, CORRECT))
+}
+
+struct Draft<'a> {
+    cluster_file: &'a Path,
+    terms: Terms,
+    mirrors: Vec<Mirror>,
+    last_id: NodeId,
+}
+
+impl Draft<'_> {
+    fn change_seats(&mut self, seats: &[(ValidatorId, PathBuf)]) -> Result<(), FileError> {
+        let (mut seats, n) = (seats.to_vec(), self.terms.seats.len());
+        seats.sort();
+        if let Some([_, (seat, path)]) = seats.array_windows().find(|[one, next]| one.0 == next.0) {
+            return Err(FileError::new(path, format!("seat {seat} is given twice"), CORRECT));
+        }
+        for (seat, path) in seats {
+            let refuse = |problem: &str, remedy: &str| Err(FileError::new(&path, problem, remedy));
+            let Some(holder) = self.terms.seats.get(seat.index()).map(|it| it.node.clone()) else {
+                return refuse(
+                    &format!("there is no seat {seat}, and the number of seats cannot change"),
+                    &format!("give it one of the seats 0 to {}, in place of its holder", n - 1),
+                );
+            };
+            let (node, keys) = match Candidate::load(&path)? {
+                Candidate::Rotation { cluster, node, keys }
+                    if (cluster, node) == (self.terms.cluster, holder.id) =>
+                {
+                    (holder, keys)
+                }
+                Candidate::Rotation { .. } => {
+                    let name = holder.operator.name;
+                    let problem = format!("it is not the file of {name}, who holds seat {seat}");
+                    return refuse(&problem, "name the seat of the validator that wrote it");
+                }
+                Candidate::Newcomer { operator, addresses, keys } => {
+                    (Node { id: self.new_id()?, operator, addresses }, keys)
+                }
+                Candidate::Mirror { .. } => {
+                    return refuse("it is a mirror's", "give it to --add-mirror");
+                }
+            };
+            let seat = &mut self.terms.seats[seat.index()];
+            if seat.keys == keys {
+                let remedy = "leave it out, or have `tidelog charter rotate` write a new one";
+                return refuse("its keys are in force already", remedy);
+            }
+            (seat.node, seat.keys) = (node, keys);
+        }
+        Ok(())
+    }
+
+    fn change_mirrors(&mut self, change: &Change) -> Result<(), FileError> {
+        for name in &change.remove_mirrors {
+            let place = self.mirrors.iter().position(|it| it.node.operator.name == *name);
+            self.mirrors.remove(place.ok_or_else(|| unknown(self.cluster_file, "mirror", name))?);
+        }
+        for path in &change.add_mirrors {
+            let Candidate::Mirror { operator, addresses, signing_key } = Candidate::load(path)?
+            else {
+                let remedy = "give it to --seat, or enrol the node with --mirror";
+                return Err(FileError::new(path, "it is a validator's", remedy));
+            };
+            let node = Node { id: self.new_id()?, operator, addresses };
+            self.mirrors.push(Mirror { node, signing_key });
+        }
+        Ok(())
+    }
+
+    /// Copies of the cluster file may differ in their addresses, so in the first charter a new one could not be
+    /// told from the drafter's own way to a node ([`Cluster::locate`]).
+    fn node_to_move(&mut self, name: &str) -> Result<&mut Node, FileError> {
+        if self.terms.epoch == 1 {
+            let problem = "until the first handover, addresses are settings of this file";
+            let remedy = "have everybody edit it and reload, or first pass a charter without \
+                          --peer and --client";
+            return Err(FileError::new(self.cluster_file, problem, remedy));
+        }
+        let validators = self.terms.seats.iter_mut().map(|it| &mut it.node);
+        let mut nodes = validators.chain(self.mirrors.iter_mut().map(|it| &mut it.node));
+        nodes
+            .find(|it| it.operator.name == name)
+            .ok_or_else(|| unknown(self.cluster_file, "node", name))
+    }
+
+    fn new_id(&mut self) -> Result<NodeId, FileError> {
+        let used_up =
+            || FileError::new(self.cluster_file, "no node id is left", "found a new cluster");
+        self.last_id = NodeId(self.last_id.0.checked_add(1).ok_or_else(used_up)?);
+        Ok(self.last_id)
+    }
+}
+
+fn unknown(cluster_file: &Path, kind: &str, name: &str) -> FileError {
+    let remedy = "use a name that `tidelog status` shows";
+    FileError::new(cluster_file, format!("no {kind} is called {name:?}"), remedy)
+}

@@ -1,0 +1,106 @@
+//! How a charter changes who may pay (rule X1).
+
+use std::path::{Path, PathBuf};
+
+use ed25519_dalek::VerifyingKey;
+use tidelog_core::{
+    Account, FileError, Hasher, KeyNumber, NumberedKey, Payer, PayerPublicKey, Payers,
+};
+
+use crate::payers::load;
+
+/// Changes to the list of payers, which are made in the order of these fields. An account is given by its
+/// number, or by the name of a payer that has only one.
+#[derive(Clone, Debug, Default)]
+pub struct PayerChange {
+    /// The `.payer` files whose accounts are added.
+    pub add: Vec<PathBuf>,
+    /// Accounts, each with the `.payer` file whose keys replace all of its own.
+    pub replace: Vec<(String, PathBuf)>,
+    /// Accounts, each with the number of a key to strike off, or `None` for all.
+    pub strike: Vec<(String, Option<KeyNumber>)>,
+}
+
+impl PayerChange {
+    /// The list that it makes of `payers`, which are those of `cluster_file`.
+    pub(super) fn apply(&self, payers: &Payers, cluster_file: &Path) -> Result<Payers, FileError> {
+        let mut list = Vec::from(payers.clone());
+        for path in &self.add {
+            let (name, accounts) = load(path)?;
+            for keys in accounts {
+                let account = Account(list.last().map_or(0, |it| it.account.0.saturating_add(1)));
+                list.push(Payer { account, name: name.clone(), keys });
+            }
+        }
+        for (account, path) in &self.replace {
+            replace_keys(find(&mut list, account, cluster_file)?, path)?;
+        }
+        for (account, number) in &self.strike {
+            let payer = find(&mut list, account, cluster_file)?;
+            strike(payer, *number).map_err(|problem| {
+                let numbers = Vec::from_iter(payer.keys.iter().map(|it| it.number.to_string()));
+                FileError::new(cluster_file, problem, format!("name one of {}", numbers.join(", ")))
+            })?;
+        }
+        let remedy = "use each .payer file once, and make new keys with `tidelog found payer`";
+        Payers::new(list).map_err(|error| FileError::new(cluster_file, error, remedy))
+    }
+}
+
+fn find<'a>(list: &'a mut [Payer], given: &str, file: &Path) -> Result<&'a mut Payer, FileError> {
+    let fits = |it: &&mut Payer| it.name == given || it.account.0.to_string() == given;
+    match <[_; 1]>::try_from(Vec::from_iter(list.iter_mut().filter(fits))) {
+        Ok([only]) => Ok(only),
+        Err(all) => {
+            let numbers = Vec::from_iter(all.iter().map(|it| it.account.0));
+            let problem = match numbers.is_empty() {
+                true => format!("no account is called {given:?}"),
+                false => format!("{given:?} fits the accounts {numbers:?}"),
+            };
+            Err(FileError::new(file, problem, "give a number or a name that fits one account"))
+        }
+    }
+}
+
+fn replace_keys(payer: &mut Payer, path: &Path) -> Result<(), FileError> {
+    let (name, accounts) = load(path)?;
+    let ([keys], true) = (&accounts[..], name == payer.name) else {
+        let problem = format!("it is not the file of one account of {}", payer.name);
+        let remedy = format!("make one with `tidelog found payer {}`", payer.name);
+        return Err(FileError::new(path, problem, remedy));
+    };
+    let former = payer.keys.len();
+    for key in keys {
+        payer.keys.push(NumberedKey { number: next_number(payer), ..*key });
+    }
+    payer.keys.drain(..former);
+    Ok(())
+}
+
+/// An account's highest number may not fall, so a [`void_key`] takes the place of a highest key.
+fn strike(payer: &mut Payer, number: Option<KeyNumber>) -> Result<(), String> {
+    if let Some(number) = number.filter(|number| payer.keys.iter().all(|it| it.number != *number)) {
+        return Err(format!("account {} has no key {number}", payer.account));
+    }
+    let next = next_number(payer);
+    payer.keys.retain(|key| number.is_some_and(|number| number != key.number));
+    if next_number(payer) < next {
+        payer.keys.push(void_key(payer.account, next));
+    }
+    Ok(())
+}
+
+fn next_number(payer: &Payer) -> KeyNumber {
+    KeyNumber(payer.keys.last().map_or(0, |key| key.number.0.saturating_add(1)))
+}
+
+/// A key whose secret nobody knows, as every approver can check: the first in a row of hashes that is a point.
+pub(super) fn void_key(account: Account, number: KeyNumber) -> NumberedKey {
+    let hash = |attempt: u64| {
+        let hasher = Hasher::new(b"tidelog/void-key/").number(account.0).number(number.0);
+        hasher.number(attempt).finish().0
+    };
+    let is_key = |bytes: &[u8; 32]| VerifyingKey::from_bytes(bytes).is_ok_and(|it| !it.is_weak());
+    let public = (0..).map(hash).find(is_key).expect("every other hash is a point");
+    NumberedKey { number, public: PayerPublicKey(public) }
+}

@@ -1,0 +1,139 @@
+//! A charter beside the one that it is to follow, and what the commands refuse in it.
+//!
+//! Validators take any charter that obeys the rules of succession and has its approvals. A drafter
+//! need not be honest, so every command also refuses one that could mislead people or strand a node.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidelog_core::{
+    Charter, Cluster, FileError, Mirrors, Node, Seat, Thresholds, ValidatorId, Verifier,
+};
+use tidelog_node::found::{Armored, CharterFile};
+
+use crate::roster::Application;
+
+/// A charter that may follow, or has followed, an epoch of a cluster.
+pub struct Proposal {
+    /// The cluster, which knows at least the epoch before the charter's.
+    pub cluster: Cluster,
+    /// The charter whose validators approve.
+    pub present: Arc<Charter>,
+    /// The proposed one.
+    pub next: Charter,
+}
+
+impl Proposal {
+    /// Reads the `.charter` file at `path`, and checks it from what `cluster` knows.
+    pub fn open(path: &Path, mut cluster: Cluster) -> Result<Self, FileError> {
+        let (next, handovers) = CharterFile::open(path)?;
+        if next.terms().cluster != cluster.committee.id() {
+            let remedy = "name that cluster's file or validator, or use another charter";
+            return Err(FileError::new(path, "it is a charter of another cluster", remedy));
+        }
+        let refuse = |problem| FileError::new(path, problem, "have it drafted again");
+        for handover in handovers.into_iter().skip(cluster.epoch() as usize) {
+            let followed = cluster.follow(Arc::new(handover));
+            followed.map_err(|why| refuse(format!("a handover in it is false: {why}")))?;
+        }
+        Self::new(cluster, next).map_err(refuse)
+    }
+
+    pub(crate) fn new(cluster: Cluster, next: Charter) -> Result<Self, String> {
+        let mut earlier = cluster.charters();
+        earlier.truncate(usize::try_from(next.terms().epoch).unwrap_or(usize::MAX));
+        let present = earlier.pop().expect("a checked charter's epoch is above 0");
+        let proposal = Self { cluster, present, next };
+        proposal.is_in_force()?;
+        proposal.check(&earlier).map_err(|why| format!("the charter is refused: {why}"))?;
+        Ok(proposal)
+    }
+
+    /// The text of its `.charter` file.
+    pub fn text(&self) -> String {
+        let before = self.cluster.handovers().iter().take(self.present.terms().epoch as usize);
+        let handovers = before.map(|it| (**it).clone()).collect();
+        CharterFile { charter: self.next.bytes().clone(), handovers }.armor()
+    }
+
+    /// Whether its epoch is known to have begun. It fails if that was with another charter.
+    pub fn is_in_force(&self) -> Result<bool, String> {
+        let epoch = self.present.terms().epoch + 1;
+        match self.cluster.charters().get(epoch as usize).map(|it| it.hash()) {
+            Some(hash) if hash != self.next.hash() => {
+                Err(format!("it is out of date: epoch {epoch} has begun with the charter {hash}"))
+            }
+            found => Ok(found.is_some()),
+        }
+    }
+
+    /// The thresholds of both epochs.
+    pub fn thresholds(&self) -> Thresholds {
+        self.cluster.committee.thresholds()
+    }
+
+    /// Every seat, as it is and as it is to be.
+    pub fn seats(&self) -> impl Iterator<Item = (ValidatorId, &Seat, &Seat)> {
+        let pairs = self.present.terms().seats.iter().zip(&self.next.terms().seats);
+        self.thresholds().validators().zip(pairs).map(|(seat, (old, new))| (seat, old, new))
+    }
+
+    /// Whether it brings a new key for the coin.
+    pub fn has_new_coin(&self) -> bool {
+        self.next.terms().coin_key != self.present.terms().coin_key
+    }
+
+    /// The mirrors before the change. Those of epoch 0 are in no charter.
+    pub(super) fn present_mirrors(&self) -> &Mirrors {
+        match self.present.terms() {
+            terms if terms.epoch > 0 => &terms.mirrors,
+            _ => &self.cluster.mirrors,
+        }
+    }
+
+    fn check(&self, earlier: &[Arc<Charter>]) -> Result<(), String> {
+        let Self { present, next, .. } = self;
+        let retired = |it: &Arc<Charter>| present.check_retired(it.terms(), next);
+        let follows = present.check_successor(next);
+        follows.and(earlier.iter().rev().try_for_each(retired)).map_err(|it| it.to_string())?;
+        next.terms().nodes().try_for_each(|(node, key)| self.check_node(node, key))?;
+
+        let (before, payers) = (&present.terms().payers, &next.terms().payers);
+        for new in payers.iter().filter(|it| before.name(it.account).is_none()) {
+            let is_twin =
+                |name: &&String| **name != new.name && name.eq_ignore_ascii_case(&new.name);
+            if let Some(twin) = payers.iter().map(|it| &it.name).find(is_twin) {
+                return Err(format!("payees could take the payer {} for {twin}", new.name));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_node(&self, node: &Node, key: &[u8; 32]) -> Result<(), String> {
+        let Node { id, operator, addresses } = node;
+        let name = &operator.name;
+        let others = || self.next.terms().nodes().map(|it| it.0).filter(|it| it.id != *id);
+        if others().any(|it| it.operator.name == *name) {
+            return Err(format!("two nodes are called {name}"));
+        }
+        let validators = self.present.terms().seats.iter().map(|it| &it.node);
+        let mut before = validators.chain(self.present_mirrors().iter().map(|it| &it.node));
+        let former =
+            self.cluster.mirrors.iter().find(|it| it.node.id == *id && it.signing_key != *key);
+        if let Some(former) = former.filter(|_| *id > self.present.terms().last_node) {
+            return Err(format!("{name} has the id of the mirror {}", former.node.operator.name));
+        }
+        if before.any(|it| it == node) {
+            return Ok(());
+        }
+        let checked = Application::of(operator, addresses).check(Path::new(""));
+        checked.map_err(|it| format!("for {name}, {}; {}", it.problem, it.remedy))?;
+        let clashes = |it: &&Node| {
+            it.addresses.peer == addresses.peer || it.addresses.client == addresses.client
+        };
+        match others().find(clashes) {
+            Some(other) => Err(format!("{name} has an address of {}", other.operator.name)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Drafting and approving charters, with no process running.
+
+mod coin;
+mod consortium;
+mod drafts;
+mod files;
