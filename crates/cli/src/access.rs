@@ -67,6 +67,16 @@ impl Access {
         Ok(cluster)
     }
 
+    /// Whether the user has chosen the node to ask.
+    pub fn names_a_node(&self) -> bool {
+        self.via.is_some() || self.node.is_some()
+    }
+
+    /// The same with `--via seat`, unless the user has chosen a node.
+    pub fn or_via(self, seat: ValidatorId) -> Self {
+        if self.names_a_node() { self } else { Self { via: Some(seat.to_string()), ..self } }
+    }
+
     /// A client with `options`, but for its home and its credentials. It `needs` rights, the first of them most.
     /// A command that `stays` running gets one though no validator answers.
     pub async fn client(

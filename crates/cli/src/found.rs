@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use indicatif::{DecimalBytes, HumanCount};
 use tidelog_ceremony::{
-    Application, Founded, Founder, MirrorChange, change_mirrors, enrol, enrol_mirror, enrol_payer,
-    gather_payers, mirrors_fingerprint,
+    Application, Founded, Founder, MirrorChange, NewCoin, change_mirrors, enrol, enrol_mirror,
+    enrol_payer, gather_payers, mirrors_fingerprint,
 };
 use tidelog_core::{Addresses, LaneRates, Mirrors, Node, NodeId, Operator, Payers, Thresholds};
 use tidelog_node::found::add_payers;
@@ -24,6 +24,9 @@ pub struct Args {
     /// Ignore this member's file in this step; it stays a validator
     #[arg(long, global = true, value_name = "NAME")]
     without: Vec<String>,
+    /// Take steps 2 to 5 among the validators of this drafted charter, to give it a new key for the coin
+    #[arg(long, global = true, value_name = "FILE")]
+    charter: Option<PathBuf>,
     #[command(subcommand)]
     step: Step,
 }
@@ -110,13 +113,18 @@ enum Step {
     },
 }
 
-pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
+pub fn run(Args { dir, exchange, without, charter, step }: Args) -> Result<()> {
     let default = match step {
         Step::Payer { .. } => "payer",
         Step::Mirror { .. } => "mirror",
         _ => "validator",
     };
     let dir = dir.unwrap_or_else(|| default.into());
+    if let Some(charter) = charter {
+        return new_coin(&step, &charter, || {
+            Ok(NewCoin::open(&dir, &exchange, without, &charter)?)
+        });
+    }
     let founder = || Founder::open(&dir, &exchange, without.clone());
     match step {
         Step::Enrol { name, contact, tx_per_s, mb_per_s, peer, client } => {
@@ -152,8 +160,8 @@ pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
             eprintln!("The fingerprint of that list is:");
             println!("{}", payers.fingerprint());
             eprintln!(
-                "Compare it with every member, by another way than the files took. The list is final \
-                 once the validators have started with it."
+                "Compare it with every member, by another way than the files took. Once the \
+                 validators have started with that list, only a charter can change it."
             );
         }
         Step::Mirror { name, cluster, id, contact, peer, client } => {
@@ -196,6 +204,31 @@ pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
             );
         }
     }
+    Ok(())
+}
+
+/// One `step` of the ceremony that is repeated for `charter`.
+fn new_coin(step: &Step, charter: &Path, open: impl FnOnce() -> Result<NewCoin>) -> Result<()> {
+    let (file, next) = match step {
+        Step::Deal => (open()?.founder.deal()?, "check"),
+        Step::Check => (with_remarks(open()?.founder, Founder::check)?, "close"),
+        Step::Close => (with_remarks(open()?.founder, Founder::close)?, "finish"),
+        Step::Finish => {
+            let mut coin = open()?;
+            let hash = coin.finish();
+            let hash = with_remarks(coin.founder, |_| hash)?;
+            eprintln!("{} now has the coin's new key. Its hash is:", charter.display());
+            println!("{hash}");
+            eprintln!(
+                "Compare it with every member. If all agree, back up the key file, delete {} and \
+                 approve the charter.",
+                coin.folder.display()
+            );
+            return Ok(());
+        }
+        _ => bail!("--charter is only for deal, check, close and finish\nremedy: leave it out"),
+    };
+    hand_over(&file, &format!("{next} --charter {}", charter.display()));
     Ok(())
 }
 

@@ -4,6 +4,7 @@
 //! on a line of its own, the remedy.
 
 mod access;
+mod charter;
 mod daemon;
 mod dev;
 mod export;
@@ -59,6 +60,9 @@ enum Command {
     Status(status::Args),
     /// Take part in founding a cluster, with no trusted party, or change its mirrors
     Found(found::Args),
+    /// Change the members, keys, payers, mirrors or protocol of a running cluster
+    #[command(subcommand)]
+    Charter(charter::Command),
     /// Verify a stopped validator's or mirror's data and archive
     Fsck(fsck::Args),
     /// Print the completion script for a shell
@@ -106,6 +110,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status(args) => unless_output_closed(block_on(status::run(args))),
         Command::Export(args) => block_on(export::run(args)),
         Command::Found(args) => found::run(args),
+        Command::Charter(command) => unless_output_closed(block_on(charter::run(command))),
         Command::Fsck(args) => fsck::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();

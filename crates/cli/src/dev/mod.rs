@@ -5,22 +5,25 @@
 //! dead, so that the user can watch the others carry on. SIGHUP is passed on to them all.
 
 mod children;
+mod members;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
+use tidelog_ceremony::charter::append_handovers;
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{Addresses, Cluster, Mirrors, NodeId, Payers, Rules, ValidatorId, Verifier};
 use tidelog_daemon::log::{STDERR, STDOUT};
 use tidelog_node::config::{Listen, NodeFile};
-use tidelog_node::found::{Dealt, DealtPayers, NODE_FILE, add_payers};
+use tidelog_node::found::{Dealt, DealtPayers, add_payers};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::task::spawn_blocking;
 
 use self::children::{Child, Children};
+use self::members::{Member, Role};
 use crate::access::DEFAULT_CLUSTER_FILE;
 
 const DEFAULT_NODES: u16 = 4;
@@ -57,44 +60,8 @@ impl Args {
         self.dir.join("cluster.toml")
     }
 
-    fn folder(&self, id: ValidatorId) -> PathBuf {
-        self.dir.join(format!("node-{id}"))
-    }
-
     fn payer_folder(&self, name: &str) -> PathBuf {
         self.dir.join(name)
-    }
-
-    fn validator(&self, id: impl std::fmt::Display) -> Child {
-        let config = self.dir.join(format!("node-{id}/node.toml"));
-        Child {
-            name: format!("validator {id}"),
-            arguments: vec!["node".into(), "--config".into(), config.into()],
-            pid_file: self.dir.join(format!("node-{id}.pid")),
-        }
-    }
-
-    fn mirror_folder(&self, id: impl std::fmt::Display) -> PathBuf {
-        self.dir.join(format!("mirror-{id}"))
-    }
-
-    fn mirror(&self, id: impl std::fmt::Display) -> Child {
-        let config = self.mirror_folder(&id).join(NODE_FILE);
-        Child {
-            name: format!("mirror {id}"),
-            arguments: vec!["mirror".into(), "--config".into(), config.into()],
-            pid_file: self.dir.join(format!("mirror-{id}.pid")),
-        }
-    }
-
-    /// The mirrors that this command made. Any that were added since are run by whoever added them.
-    fn own_mirrors(&self, cluster: &Cluster) -> Vec<NodeId> {
-        cluster
-            .mirrors
-            .iter()
-            .map(|it| it.node.id)
-            .filter(|id| self.mirror_folder(id).exists())
-            .collect()
     }
 
     fn gateway(&self, cluster: &Cluster) -> Option<Child> {
@@ -126,9 +93,11 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster = if args.cluster_file().try_exists()? { reopen(&args)? } else { create(&args)? };
     if args.no_run {
         println!("{}", args.cluster_file().display());
-        eprintln!("Run validator I with: {}", args.validator("I").command(&program()));
-        if !args.own_mirrors(&cluster).is_empty() {
-            eprintln!("Run mirror I with: {}", args.mirror("I").command(&program()));
+        let command =
+            |role: Role| role.child("I", &role.folder(&args.dir, "I")).command(&program());
+        eprintln!("Run validator I with: {}", command(Role::Validator));
+        if cluster.mirrors.iter().next().is_some() {
+            eprintln!("Run mirror I with: {}", command(Role::Mirror));
         }
         return Ok(());
     }
@@ -167,10 +136,18 @@ fn create(args: &Args) -> Result<Cluster> {
         .with_mirrors((n..nodes).map(addresses).collect())
         .map_err(|(problem, _)| anyhow!(problem))?;
     for id in (0..n).map(ValidatorId) {
-        dealt.create_node(id, &args.folder(id), &NodeFile::new(listen(id.0)))?;
+        dealt.create_node(
+            id,
+            &Role::Validator.folder(&args.dir, id),
+            &NodeFile::new(listen(id.0)),
+        )?;
     }
     for id in (n..nodes).map(NodeId) {
-        dealt.create_mirror(id, &args.mirror_folder(id), &NodeFile::new(listen(id.0)))?;
+        dealt.create_mirror(
+            id,
+            &Role::Mirror.folder(&args.dir, id),
+            &NodeFile::new(listen(id.0)),
+        )?;
     }
     dealt.write_cluster_file(&args.cluster_file())?;
     Ok(dealt.cluster)
@@ -193,12 +170,18 @@ fn create_payers(args: &Args) -> Result<Payers> {
 
 fn reopen(args: &Args) -> Result<Cluster> {
     let mut cluster = Cluster::load(&args.cluster_file())?;
-    if cluster.committee.rules().payers.is_empty() {
+    members::catch_up(&args.dir, &mut cluster)?;
+    append_handovers(&args.cluster_file(), &cluster)?;
+    if cluster.epoch() == 0 && cluster.committee.rules().payers.is_empty() {
         add_payers(&args.cluster_file(), &create_payers(args)?)?;
         cluster = Cluster::load(&args.cluster_file())?;
     }
     let payers = cluster.committee.rules().payers.iter().count();
-    let mirrors = args.own_mirrors(&cluster).len();
+    let mirrors = cluster
+        .mirrors
+        .iter()
+        .filter(|it| Role::Mirror.folder(&args.dir, it.node.id).exists())
+        .count();
     let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
     ensure!(
         args.nodes.is_none_or(|nodes| usize::from(nodes) == n)
@@ -220,15 +203,22 @@ async fn supervise(
     children: &mut Children,
     mut hangups: unix::Signal,
 ) -> Result<()> {
-    for id in cluster.committee.thresholds().validators() {
-        children.start(args.validator(id))?;
+    let mut numbers = Vec::new();
+    for Member { number, child } in members::find(&args.dir, cluster)? {
+        children.start(child)?;
+        numbers.push(number);
     }
-    let mirrors = args.own_mirrors(cluster);
-    for id in &mirrors {
-        children.start(args.mirror(id))?;
+    let mut validators = cluster.addresses.len();
+    let holders = (0..).map(ValidatorId).zip(cluster.validators());
+    for (seat, holder) in holders.filter(|(seat, _)| !numbers.contains(seat)) {
+        let (name, dir) = (holder.operator.name, args.dir.display());
+        STDERR.line(format_args!(
+            "{name} holds seat {seat}. Run it yourself, or move its folder into {dir}"
+        ));
+        validators -= 1;
     }
     tokio::select! {
-        ready = until_ready(cluster, &mirrors) => ready?,
+        ready = until_ready(cluster, &numbers) => ready?,
         Some((Child { name, .. }, status)) = children.next_exit() => {
             bail!("{name} could not start ({status}), for the reason above")
         }
@@ -239,7 +229,6 @@ async fn supervise(
         gateway_said = BufReader::new(children.start(gateway)?).lines().next_line().await?;
     }
     greet(args, cluster, gateway_said);
-    let mut validators = cluster.addresses.len();
     loop {
         tokio::select! {
             Some((child, status)) = children.next_exit() => {
@@ -259,18 +248,11 @@ async fn supervise(
     }
 }
 
-async fn until_ready(cluster: &Cluster, mirrors: &[NodeId]) -> Result<()> {
-    let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone()).collect();
-    let options = Options { mirrors: cluster.mirrors.clone(), ..Options::default() };
-    let client = Client::new(cluster.committee.clone(), addresses, options)?;
-    for id in cluster
-        .committee
-        .thresholds()
-        .validators()
-        .chain(mirrors.iter().map(|id| ValidatorId(id.0)))
-    {
+async fn until_ready(cluster: &Cluster, numbers: &[ValidatorId]) -> Result<()> {
+    let client = Client::of(cluster.clone(), Options::default())?;
+    for &id in numbers {
         // Asking only after a pause lets a validator whose port is taken fail first.
-        let mut pause = Duration::from_millis(if id.0 == 0 { 300 } else { 0 });
+        let mut pause = Duration::from_millis(if id == numbers[0] { 300 } else { 0 });
         loop {
             tokio::time::sleep(pause).await;
             if let Ok(status) = client.status(id).await
@@ -285,11 +267,12 @@ async fn until_ready(cluster: &Cluster, mirrors: &[NodeId]) -> Result<()> {
 }
 
 fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {
-    let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
+    let (validators, mirrors) = (cluster.validators(), cluster.present_mirrors());
+    let (n, first) = (validators.len(), &validators[0].addresses.client);
     let (tidelog, file) = (program(), args.cluster_file());
     STDOUT.line(format_args!("{n} validators are running. The first serves clients at {first}"));
-    if let Some(first) = cluster.mirrors.iter().next() {
-        let (count, first) = (cluster.mirrors.iter().count(), &first.node.addresses.client);
+    if let Some(first) = mirrors.iter().next() {
+        let (count, first) = (mirrors.iter().count(), &first.node.addresses.client);
         STDOUT.line(format_args!("Reads go to the mirrors. The first of {count} is at {first}"));
     }
     if let Some(said) = gateway_said {

@@ -1,0 +1,80 @@
+//! The options of `tidelog charter draft`.
+
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use tidelog_ceremony::charter::{Change, PayerChange};
+use tidelog_core::{KeyNumber, Protocol, ValidatorId};
+
+use crate::access::Access;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Give a seat the new holder or the new keys in a .member file. The number of seats cannot change
+    #[arg(long, value_name = "SEAT=FILE", value_parser = pair::<u16, PathBuf>)]
+    seat: Vec<(u16, PathBuf)>,
+    /// Add the mirror of this .member file
+    #[arg(long, value_name = "FILE")]
+    add_mirror: Vec<PathBuf>,
+    /// Take the mirror with this name off the list
+    #[arg(long, value_name = "NAME")]
+    remove_mirror: Vec<String>,
+    /// How many mirrors must agree for a read by topic. With 0, readers rely on validators that download
+    #[arg(long, value_name = "N")]
+    agree: Option<u8>,
+    /// Give a node a new address for its peers
+    #[arg(long, value_name = "NAME=HOST:PORT", value_parser = pair::<String, String>)]
+    peer: Vec<(String, String)>,
+    /// Give a node a new address for its clients
+    #[arg(long, value_name = "NAME=URL", value_parser = pair::<String, String>)]
+    client: Vec<(String, String)>,
+    /// Add the accounts of this .payer file, which `tidelog found payer` writes
+    #[arg(long, value_name = "FILE")]
+    add_payer: Vec<PathBuf>,
+    /// Replace all keys of an account with those of a .payer file. ACCOUNT is its number or its payer's name
+    #[arg(long, value_name = "ACCOUNT=FILE", value_parser = pair::<String, PathBuf>)]
+    payer_keys: Vec<(String, PathBuf)>,
+    /// Strike off the key of an account that has this number, or `all` of them
+    #[arg(long, value_name = "ACCOUNT=NUMBER", value_parser = struck_key)]
+    strike_key: Vec<(String, Option<KeyNumber>)>,
+    /// Raise the version of the protocol
+    #[arg(long, value_name = "N")]
+    protocol: Option<u16>,
+    #[command(flatten)]
+    pub access: Access,
+}
+
+impl From<Args> for Change {
+    fn from(args: Args) -> Self {
+        Self {
+            seats: args.seat.into_iter().map(|(seat, file)| (ValidatorId(seat), file)).collect(),
+            add_mirrors: args.add_mirror,
+            remove_mirrors: args.remove_mirror,
+            agree: args.agree,
+            peers: args.peer,
+            clients: args.client,
+            payers: PayerChange {
+                add: args.add_payer,
+                replace: args.payer_keys,
+                strike: args.strike_key,
+            },
+            protocol: args.protocol.map(Protocol),
+        }
+    }
+}
+
+fn pair<K: FromStr<Err: Display>, V: FromStr<Err: Display>>(text: &str) -> Result<(K, V), String> {
+    let parts = text.split_once('=').filter(|(_, value)| !value.is_empty());
+    let (key, value) = parts.ok_or("it needs two parts, with = between them")?;
+    Ok((parse(key)?, parse(value)?))
+}
+
+fn struck_key(text: &str) -> Result<(String, Option<KeyNumber>), String> {
+    let (account, key): (String, String) = pair(text)?;
+    Ok((account, (key != "all").then(|| parse(&key).map(KeyNumber)).transpose()?))
+}
+
+fn parse<T: FromStr<Err: Display>>(text: &str) -> Result<T, String> {
+    text.parse().map_err(|error| format!("{text:?}: {error}"))
+}
