@@ -105,7 +105,8 @@ pub fn expect_recovery(cluster: &mut Cluster) {
     let payment = cluster.submit_any(1, 100);
     cluster
         .run_until("a receipt", |it| it.is_saved(payment) || it.outcome(payment).refused.is_some());
-    cluster.run_until("one epoch", |it| (2..4).all(|id| it.summary(id).epoch == it.summary(1).epoch));
+    cluster
+        .run_until("one epoch", |it| (2..4).all(|id| it.summary(id).epoch == it.summary(1).epoch));
     cluster.run_until_quiet();
     for honest in 1..4 {
         assert!(cluster.summary(honest).ignored.iter().all(|peer| peer.0 == LIAR));

@@ -9,7 +9,9 @@ mod epochs;
 use std::sync::LazyLock;
 
 use epochs::{Epochs, approved, handover};
-use tidelog_core::{ApprovedCharter, Charter, Epoch, Handover, HandoverProof, OwnKeys, Rules, codec};
+use tidelog_core::{
+    ApprovedCharter, Charter, Epoch, Handover, HandoverProof, OwnKeys, Rules, codec,
+};
 use tidelog_fuzz::{Edit, bend, bend_value};
 
 static TRUTH: LazyLock<(Charter, Charter, ApprovedCharter, HandoverProof)> = LazyLock::new(|| {
@@ -31,7 +33,10 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     if let Some(bent) = bend_value::<Handover>(&entered.handovers[0], &edits)
         && let Ok(charter) = founding.check_handover(&bent)
     {
-        assert_eq!(founding.next(keys, bent.into(), charter.into()).first_block, entered.first_block);
+        assert_eq!(
+            founding.next(keys, bent.into(), charter.into()).first_block,
+            entered.first_block
+        );
     }
     let (present, next, approved, proof) = &*TRUTH;
     let bytes = bend(next.bytes(), &edits);
@@ -40,8 +45,17 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
         assert_eq!(bent.hash() == next.hash(), bent.terms() == next.terms());
         if present.check_successor(&bent).is_ok() {
             let seats = present.terms().seats.iter().zip(&bent.terms().seats);
-            assert!(seats.filter(|(old, new)| (old.node.id, &old.keys) == (new.node.id, &new.keys)).count() >= 3);
-            assert!(bent.committee(&Rules::for_size(4)).ok().is_none_or(|it| it.id() == next.terms().cluster));
+            assert!(
+                seats
+                    .filter(|(old, new)| (old.node.id, &old.keys) == (new.node.id, &new.keys))
+                    .count()
+                    >= 3
+            );
+            assert!(
+                bent.committee(&Rules::for_size(4))
+                    .ok()
+                    .is_none_or(|it| it.id() == next.terms().cluster)
+            );
         }
     }
     let bent = codec::decode::<ApprovedCharter>(&bend(&codec::encode(approved), &edits));

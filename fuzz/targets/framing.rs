@@ -85,6 +85,7 @@ libfuzzer_sys::fuzz_target!(|input: (Option<Edit>, &[u8])| {
         Event::Message { bytes, .. } => Some(bytes),
         Event::Connected { .. } | Event::Uploaded { .. } => None,
     });
-    let expected = after_hello(&sent).map_or(Vec::new(), |(channel, rest)| messages_in(channel, rest));
+    let expected =
+        after_hello(&sent).map_or(Vec::new(), |(channel, rest)| messages_in(channel, rest));
     assert_eq!(Vec::from_iter(delivered), expected);
 });

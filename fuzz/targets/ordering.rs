@@ -44,7 +44,8 @@ libfuzzer_sys::fuzz_target!(|story: (bool, Vec<Move>)| {
                     Move::Wait(hops) => _ = cluster.run_for(HOP * u32::from(hops % 64)),
                     Move::HandOver(seat) => {
                         let mut terms = cluster.draft();
-                        let approved = cluster.rotate(u16::from(seat % 4), &mut terms).approve(&terms);
+                        let approved =
+                            cluster.rotate(u16::from(seat % 4), &mut terms).approve(&terms);
                         cluster.propose(u16::from(seat / 4 % 4), &approved);
                     }
                     Move::Strand => _ = cluster.release().cut_off(3),

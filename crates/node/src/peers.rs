@@ -5,7 +5,7 @@ use tidelog_net::{
     Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, PerChannel, Pin, Roster, WIRE_VERSIONS,
 };
 use tidelog_protocol::wire::retrieval::largest_envelope;
-use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedRequest, LedgerMessage};
+use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedAnswer, FeedRequest, LedgerMessage};
 use tidelog_protocol::{
     ANSWER_BURST_BYTES, all_spare_batches, answer_bytes_per_s, most_batches_of_a_lane,
     most_batches_of_liars, most_spare_batches,
@@ -139,9 +139,10 @@ fn seatless_limits(
 ) -> Limits {
     let block_bytes =
         tidelog_protocol::wire::Channel::Control.largest_message(thresholds, rules.largest_quota());
+    let answer_bytes = FeedAnswer::largest_bytes(thresholds, rules.largest_quota());
     let requests = Limits {
         message_bytes: FeedRequest::LARGEST_BYTES,
-        queued_bytes: 2 * block_bytes + (1 << 20),
+        queued_bytes: block_bytes + answer_bytes + (1 << 20),
         unprocessed_bytes: 64 << 10,
         bytes_per_second: SEATLESS_BYTES_PER_S,
         burst_bytes: 0,
@@ -149,7 +150,7 @@ fn seatless_limits(
     };
     match channel {
         Channel::Control if has_seat => Limits {
-            message_bytes: block_bytes,
+            message_bytes: answer_bytes,
             bytes_per_second: SEATLESS_BYTES_PER_S + FEED_BYTES_PER_S,
             burst_bytes: block_bytes,
             ..requests

@@ -45,8 +45,8 @@ mod world;
 
 pub use audit::{Outcome, Request};
 pub use chaos::{
-    History, play, play_ailing, play_handovers, play_kept_archives, play_mirrors, play_old_disks,
-    play_payers, play_restoring,
+    History, play, play_ailing, play_handovers, play_kept_archives, play_mirrors,
+    play_mirrors_and_handovers, play_old_disks, play_payers, play_restoring,
 };
 pub use cluster::{Cluster, Cut, EarlierRelease};
 pub use keys::Signatures;
@@ -55,7 +55,7 @@ pub use rehearsal::rehearse;
 pub use scheduler::Foresight;
 pub use seeds::{
     Tally, play_all, play_all_ailing, play_all_handovers, play_all_kept_archives, play_all_mirrors,
-    play_all_old_disks, play_all_payers, play_all_restoring,
+    play_all_mirrors_and_handovers, play_all_old_disks, play_all_payers, play_all_restoring,
 };
 pub use shape::Shape;
 pub use world::MirrorTraffic;

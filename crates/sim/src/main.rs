@@ -53,10 +53,10 @@ struct Arguments {
     // change to ordering or recovery. See journal/entering-an-epoch-in-place.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
     handovers: bool,
-    /// Plays the histories in which mirrors follow the log, fail and lie.
+    /// Plays the histories in which mirrors follow the log, fail and lie. With `--handovers`, the members change meanwhile.
     // Tries rules U1, U3 and X15 amid other faults. Off because it replaces the ordinary histories. Turn it on
     // after a change to mirroring or retrieval. See journal/following-without-a-seat.md.
-    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers"])]
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
     mirrors: bool,
 }
 
@@ -109,6 +109,7 @@ fn main() -> ExitCode {
                 _ if payers => play_all_payers(seeds),
                 _ if restoring => play_all_restoring(seeds),
                 _ if old_disks => play_all_old_disks(seeds),
+                _ if handovers && mirrors => tidelog_sim::play_all_mirrors_and_handovers(seeds),
                 _ if handovers => play_all_handovers(seeds),
                 _ if mirrors => play_all_mirrors(seeds),
                 _ => play_all(seeds, nodes),
@@ -126,6 +127,7 @@ fn main() -> ExitCode {
                 _ if payers => play_payers(seed),
                 _ if restoring => play_restoring(seed),
                 _ if old_disks => play_old_disks(seed),
+                _ if handovers && mirrors => tidelog_sim::play_mirrors_and_handovers(seed),
                 _ if handovers => play_handovers(seed),
                 _ if mirrors => play_mirrors(seed),
                 _ => play(seed, nodes),

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tidelog_core::View;
 
 use crate::{
-    History, play, play_ailing, play_handovers, play_kept_archives, play_mirrors, play_old_disks,
-    play_payers, play_restoring,
+    History, play, play_ailing, play_handovers, play_kept_archives, play_mirrors,
+    play_mirrors_and_handovers, play_old_disks, play_payers, play_restoring,
 };
 
 /// After this many failures the remaining seeds are not played.
@@ -81,6 +81,11 @@ pub fn play_all_handovers(seeds: Range<u64>) -> Tally {
 /// Like [`play_all`], for the histories of [`play_mirrors`].
 pub fn play_all_mirrors(seeds: Range<u64>) -> Tally {
     tally(seeds, " --mirrors", play_mirrors)
+}
+
+/// Like [`play_all`], for the histories of [`play_mirrors_and_handovers`].
+pub fn play_all_mirrors_and_handovers(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --mirrors --handovers", play_mirrors_and_handovers)
 }
 
 /// `flags` make the command replay a history of `play`.

@@ -5,13 +5,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Addresses, Charter, Cluster, Digest, Keychain, Member, Operator, OwnKeys, Protocol, Quota,
-    Rules, SecretKeys, Signer, Terms, ValidatorId, Verifier, deal,
+    Addresses, Charter, Cluster, Digest, Keychain, Member, Mirror, Mirrors, Node, NodeId, Operator,
+    OwnKeys, Protocol, Quota, Rules, SecretKeys, Signer, Terms, ValidatorId, Verifier, deal,
 };
 
 use crate::keys::Keys;
@@ -26,6 +27,21 @@ pub(crate) struct Vault {
     by_charter: Mutex<BTreeMap<Digest, Keys>>,
 }
 
+fn listing(node: usize) -> (Addresses, Operator) {
+    let (peer, client) = (format!("v{node}.invalid:1"), format!("https://v{node}.invalid:2"));
+    (Addresses { peer, client }, Operator { name: format!("v{node}"), contact: String::new() })
+}
+
+/// The mirrors of the founders' cluster file.
+pub(crate) fn founding_mirrors(shape: &Shape) -> Mirrors {
+    let mirror = |id: NodeId| {
+        let (addresses, operator) = listing(id.0.into());
+        let signing_key = mirror_key(id).verifying_key().to_bytes();
+        Mirror { node: Node { id, operator, addresses }, signing_key }
+    };
+    Mirrors::new(shape.mirror_ids().map(mirror).collect(), 0).expect("few enough mirrors")
+}
+
 impl Vault {
     /// Its founders have the keys of [`Keys::deal`], if those are real.
     pub fn new(shape: &Shape) -> Arc<Self> {
@@ -36,14 +52,6 @@ impl Vault {
         }
         let dealt = deal(shape.n, rules, &mut ChaCha8Rng::seed_from_u64(shape.seed));
         let (committee, secrets) = dealt.expect("a supported size and sound rules");
-        let listing = |seat| {
-            let (peer, client) =
-                (format!("v{seat}.invalid:1"), format!("https://v{seat}.invalid:2"));
-            (
-                Addresses { peer, client },
-                Operator { name: format!("v{seat}"), contact: String::new() },
-            )
-        };
         let (addresses, operators) = (0..shape.n).map(listing).unzip();
         let cluster = Cluster::new(Arc::new(committee), addresses, operators);
         Arc::new(Self {
@@ -86,6 +94,26 @@ impl Vault {
         let deal = || Keys::of_charter(&self.shape, charter, &self.made.lock());
         self.by_charter.lock().entry(charter.hash()).or_insert_with(deal).clone()
     }
+}
+
+/// A mirror's keychain, which has no key to vote with.
+impl Keychain for Vault {
+    fn founding(&self) -> Arc<Charter> {
+        self.founding.clone()
+    }
+
+    fn verifier(&self, charter: &Charter) -> Arc<dyn Verifier> {
+        self.keys(charter).verifier
+    }
+
+    fn signer(&self, _: &Charter) -> Option<Arc<dyn Signer>> {
+        None
+    }
+}
+
+/// What mirror `id` attests with.
+pub(crate) fn mirror_key(id: NodeId) -> SigningKey {
+    SigningKey::from_bytes(&[id.0 as u8; 32])
 }
 
 /// The key files and the release of one machine.

@@ -2,24 +2,36 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{FullBlock, NodeId, Verifier};
+use tidelog_core::{Epoch, FullBlock, Keychain, NodeId};
 use tidelog_protocol::{Feed, Follower, Ordering, Setup, Unreadable};
 use tidelog_store::Store;
 
 use super::stored::{Stored, unreadable};
 
-/// Has a validator's `orderer` answer mirrors too.
-pub fn feed(orderer: Box<dyn Ordering>, store: &Arc<Store>, setup: &Setup) -> Box<dyn Ordering> {
-    Box::new(Feed::new(orderer, setup.signer.clone(), Box::new(Stored(store.clone())), setup.seed))
+/// Has a validator's `orderer`, which is in `epoch`, answer mirrors too.
+pub fn feed(
+    orderer: Box<dyn Ordering>,
+    epoch: Option<Epoch>,
+    store: &Arc<Store>,
+    setup: &Setup,
+) -> Box<dyn Ordering> {
+    Box::new(Feed::new(
+        orderer,
+        epoch,
+        setup.signer.clone(),
+        Box::new(Stored(store.clone())),
+        setup.seed,
+    ))
 }
 
 /// What mirror `me` runs in place of an orderer, and the newest block for retrieval. It has promised
 /// nothing, so any `store` will do, however old or empty. After an error, reopen that and try again.
 pub fn follow(
     store: &Arc<Store>,
-    verifier: Arc<dyn Verifier>,
+    keys: Arc<dyn Keychain>,
+    epoch: Epoch,
     me: NodeId,
 ) -> Result<(Follower, Option<Arc<FullBlock>>), Unreadable> {
     let newest = store.blocks().newest().map_err(unreadable)?;
-    Ok((Follower::new(verifier, me, Box::new(Stored(store.clone())), newest.clone()), newest))
+    Ok((Follower::new(keys, epoch, me, Box::new(Stored(store.clone())), newest.clone()), newest))
 }

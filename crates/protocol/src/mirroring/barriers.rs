@@ -46,6 +46,11 @@ impl Barriers {
         Ok(())
     }
 
+    /// Asks again at once, since requests and answers are dropped between two epochs.
+    pub fn enter(&mut self) {
+        self.ask_at = Duration::ZERO;
+    }
+
     pub fn handle_answer(&mut self, from: ValidatorId, answer: SharedBarrier) {
         if !self.waiting.is_empty() {
             self.answers.insert(from, answer);

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::merkle::Tree;
-use tidelog_core::{Block, BlockNumber, Digest, FullBlock, Mirrors, NodeId, Signer, Slot, codec};
+use tidelog_core::{
+    Block, BlockNumber, Digest, Epoch, FullBlock, Mirrors, NodeId, Signer, Slot, codec,
+};
 
 use crate::rate_limiter::RateLimiter;
 use crate::step::{Event, Input, Ordering, Step, Storage, Summary, Ticket};
@@ -38,7 +40,10 @@ struct Subscriber {
 /// An orderer, with the answers to mirrors added. While none follows, it changes nothing.
 pub struct Feed {
     orderer: Box<dyn Ordering>,
-    signer: Arc<dyn Signer>,
+    /// The orderer's, unless that cannot change epochs.
+    epoch: Option<Epoch>,
+    /// Without a seat it has none, and serves only handover proofs.
+    signer: Option<Arc<dyn Signer>>,
     storage: Box<dyn Storage>,
     newest: BlockNumber,
     /// At most [`Mirrors::MAX`].
@@ -51,9 +56,11 @@ pub struct Feed {
 }
 
 impl Feed {
-    /// Wraps `orderer`, whose blocks are in `storage`. `seed` must differ at every start.
+    /// Wraps `orderer`, whose blocks are in `storage`. It signs with the key of that orderer's `epoch`, or with
+    /// `signer` if there is none. `seed` must differ at every start.
     pub fn new(
         orderer: Box<dyn Ordering>,
+        epoch: Option<Epoch>,
         signer: Arc<dyn Signer>,
         storage: Box<dyn Storage>,
         seed: u64,
@@ -63,7 +70,19 @@ impl Feed {
         rng.set_stream(1);
         let newest = orderer.summary().block;
         let (subscribers, answers, barrier, barrier_after) = Default::default();
-        Self { orderer, signer, storage, newest, subscribers, answers, barrier, barrier_after, rng }
+        let signer = epoch.as_ref().map_or(Some(signer), |it| it.signer.clone());
+        Self {
+            orderer,
+            epoch,
+            signer,
+            storage,
+            newest,
+            subscribers,
+            answers,
+            barrier,
+            barrier_after,
+            rng,
+        }
     }
 
     fn subscribe(&mut self, now: Duration, mirror: NodeId) {
@@ -85,17 +104,27 @@ impl Feed {
         }
         let may_ask = |it: &&mut Subscriber| now < it.until && it.budget.ready_at() <= now + BURST;
         let Some(subscriber) = self.subscribers.get_mut(&from).filter(may_ask) else { return };
-        let block = |number| self.storage.block(number).ok().flatten();
-        let ack_on = |number| Some(ack(&*self.signer, &block(number)?.block));
+        let block = |number| self.signer.as_ref().and_then(|_| self.storage.block(number).ok()?);
+        let ack_on = |number| Some(ack(self.signer.as_deref()?, &block(number)?.block));
+        let handovers = self.epoch.as_ref().map_or(&[][..], |it| &it.handovers);
+        let has_budget = subscriber.budget.ready_at() <= now;
         let answer = match request {
             FeedRequest::Barrier(challenge) => {
                 subscriber.challenge = Some(challenge);
                 None
             }
-            FeedRequest::Follow => ack_on(self.newest),
+            FeedRequest::Follow => {
+                let epoch = self.epoch.as_ref().map(Epoch::number).filter(|it| *it > 0);
+                self.answers.extend(epoch.map(|it| (from, FeedAnswer::Entered(it))));
+                ack_on(self.newest)
+            }
+            FeedRequest::WantProof(epoch) => {
+                let proof = usize::try_from(epoch).ok().and_then(|it| handovers.get(it));
+                proof.filter(|_| has_budget).cloned().map(FeedAnswer::Proof)
+            }
             FeedRequest::Ack(number) => ack_on(number),
             FeedRequest::Block(number) => {
-                let full = (subscriber.budget.ready_at() <= now).then(|| block(number)).flatten();
+                let full = has_budget.then(|| block(number)).flatten();
                 let bare = full.map(|it| FullBlock { decision: Bytes::new(), ..(*it).clone() });
                 Some(bare.map_or(FeedAnswer::NoBlock(number), |it| FeedAnswer::Block(it.into())))
             }
@@ -132,11 +161,22 @@ impl Feed {
 
     fn announce(&mut self, now: Duration, block: &Block) {
         self.newest = self.newest.max(block.number);
-        let mut signed = None;
+        let (Some(signer), mut signed) = (self.signer.as_deref(), None) else { return };
         for (mirror, _) in self.subscribers.iter().filter(|(_, it)| now < it.until) {
-            let signed = signed.get_or_insert_with(|| ack(&*self.signer, block));
+            let signed = signed.get_or_insert_with(|| ack(signer, block));
             self.answers.push((*mirror, signed.clone()));
         }
+    }
+
+    fn enter(&mut self, epoch: &Epoch) {
+        // Acks of the epoch before would look false in this one.
+        self.answers.retain(|(_, it)| !matches!(it, FeedAnswer::Ack(..)));
+        // A mirror that has been dropped must not keep the place of its successor.
+        let listed = &epoch.charter.terms().mirrors;
+        self.subscribers.retain(|id, _| listed.iter().any(|it| it.node.id == *id));
+        let news = FeedAnswer::Entered(epoch.number());
+        self.answers.extend(self.subscribers.keys().map(|mirror| (*mirror, news.clone())));
+        (self.signer, self.epoch) = (epoch.signer.clone(), Some(epoch.clone()));
     }
 
     /// Acts on one of the orderer's events, and says whether to pass it on.
@@ -171,11 +211,7 @@ impl Ordering for Feed {
             self.issue_barrier(now);
         }
         let mut step = self.orderer.poll(now);
-        if let Some(signer) = step.entered.as_ref().and_then(|it| it.signer.clone()) {
-            // Acks of the epoch before would look false in this one.
-            self.answers.retain(|(_, it)| !matches!(it, FeedAnswer::Ack(..)));
-            self.signer = signer;
-        }
+        step.entered.iter().for_each(|epoch| self.enter(epoch));
         step.events.retain(|event| self.observe(now, event));
         step.to_mirrors.append(&mut self.answers);
         step

@@ -1,7 +1,7 @@
 //! What a mirror runs in place of an orderer (rule U1).
 //!
 //! It is given no key, and writes nothing but blocks. So it promises nothing, and can start from any
-//! disk, an empty or an old one too.
+//! disk, an empty or an old one too. It counts only the acks of its own epoch, and leaves that by a handover proof.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Ack, BlockNumber, FullBlock, Generation, Height, NodeId, Slot, Thresholds, ValidatorId,
-    Verifier,
+    Ack, BlockNumber, Epoch, FullBlock, Generation, Height, Keychain, NodeId, Protocol, Slot,
+    Thresholds, ValidatorId,
 };
 
 use super::acks::{Acked, Acks};
 use super::barriers::Barriers;
 use super::blocks::Blocks;
+use super::epochs::Epochs;
 use crate::step::{Event, Input, Ordering, Refusal, Step, Storage, Summary, VotingState, Write};
 use crate::timer::Timer;
 use crate::wire::{FeedAnswer, FeedRequest};
@@ -30,7 +31,7 @@ const RECENT: usize = 64;
 /// Learns the order from the validators' acks, without taking part in it. See [`Ordering`].
 pub struct Follower {
     thresholds: Thresholds,
-    epoch: u64,
+    epochs: Epochs,
     storage: Box<dyn Storage>,
     acks: Acks,
     blocks: Blocks,
@@ -50,17 +51,19 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// The follower of mirror `me`, which goes on from the `newest` block in `storage`.
+    /// The follower of mirror `me`, which goes on in `epoch` from the `newest` block in `storage`.
     pub fn new(
-        verifier: Arc<dyn Verifier>,
+        keys: Arc<dyn Keychain>,
+        epoch: Epoch,
         me: NodeId,
         storage: Box<dyn Storage>,
         newest: Option<Arc<FullBlock>>,
     ) -> Self {
+        let (verifier, first) = (epoch.verifier.clone(), epoch.first_block.clone());
         let thresholds = verifier.thresholds();
-        Self {
+        let mut follower = Self {
             thresholds,
-            epoch: verifier.epoch(),
+            epochs: Epochs::new(keys, epoch),
             storage,
             acks: Acks::new(verifier),
             blocks: Blocks::new(thresholds),
@@ -73,7 +76,30 @@ impl Follower {
             now: Duration::ZERO,
             deadline: Duration::ZERO,
             step: Step::default(),
-        }
+        };
+        follower.apply(first);
+        follower
+    }
+
+    fn epoch(&self) -> u64 {
+        self.epochs.present().number()
+    }
+
+    /// A release that does not speak its epoch's protocol could misjudge batches, so it only follows proofs.
+    fn is_outdated(&self) -> bool {
+        !Protocol::KNOWN.contains(&self.epochs.present().charter.terms().protocol)
+    }
+
+    /// The proof gives the `epoch` its first block, and retrieval fills any gap before that (rules H6 and R7).
+    fn enter(&mut self, epoch: Epoch) {
+        tracing::info!(epoch = epoch.number(), block = %epoch.first_block.block.number, "entering an epoch");
+        (self.acks, self.blocks) =
+            (Acks::new(epoch.verifier.clone()), Blocks::new(self.thresholds));
+        self.to_prove.keys().for_each(|number| self.acks.want(*number, self.now));
+        self.barriers.enter();
+        self.renew_at = self.now;
+        self.apply(epoch.first_block.clone());
+        self.step.entered = Some(epoch);
     }
 
     fn head(&self) -> &FullBlock {
@@ -86,8 +112,11 @@ impl Follower {
 
     fn receive(&mut self, from: ValidatorId, answer: FeedAnswer) {
         match answer {
+            FeedAnswer::Entered(epoch) => self.epochs.handle_claim(from, epoch),
+            FeedAnswer::Proof(handover) => self.epochs.handle_answer(from, handover),
+            _ if self.is_outdated() => {}
             FeedAnswer::Ack(number, hash, signature) => {
-                let ack = Ack { signer: from, signature, epoch: self.epoch };
+                let ack = Ack { signer: from, signature, epoch: self.epoch() };
                 if let Some(acked) = self.acks.add(self.now, number, hash, ack) {
                     self.on_acked(number, &acked);
                 } else if self.blocks.asks_early(self.now, self.head().block.number, from, number) {
@@ -124,7 +153,11 @@ impl Follower {
         self.to_prove.retain(|number, _| self.acks.is_wanted(*number));
     }
 
+    /// Makes `full` the head, unless the disk is ahead of it.
     fn apply(&mut self, full: Arc<FullBlock>) {
+        if full.block.number <= self.head().block.number {
+            return;
+        }
         self.step.writes.push(Write::Block(full.clone()));
         self.step.events.push(Event::Block(full.clone()));
         self.recent.push_back(full);
@@ -166,6 +199,7 @@ impl Ordering for Follower {
                 self.barriers.add(ticket, nonce).unwrap_or_else(|why| refuse(ticket, why))
             }
             Input::Prove { slot, block } => self.prove(slot, block),
+            Input::Handover(handover) => self.epochs.take(handover),
             _ => {}
         }
     }
@@ -173,12 +207,15 @@ impl Ordering for Follower {
     fn poll(&mut self, now: Duration) -> Step {
         self.now = now;
         let timer = &mut Timer { now, next: None };
+        while let Some(full) = self.blocks.take(now) {
+            self.apply(full);
+        }
+        if let Some(epoch) = self.epochs.advance() {
+            self.enter(epoch);
+        }
         if now >= self.renew_at {
             self.renew_at = now + RENEW;
             self.send(self.thresholds.validators(), FeedRequest::Follow);
-        }
-        while let Some(full) = self.blocks.take(now) {
-            self.apply(full);
         }
         self.catch_up(timer);
         let ordered = self.head().block.end_slot();
@@ -194,8 +231,10 @@ impl Ordering for Follower {
         if let Some((challenge, to)) = self.barriers.poll(timer) {
             self.send(to.iter(), FeedRequest::Barrier(challenge));
         }
+        let source = self.epochs.poll(timer);
+        self.send(source, FeedRequest::WantProof(self.epoch()));
         self.deadline = timer.next.map_or(self.renew_at, |next| next.min(self.renew_at));
-        mem::take(&mut self.step)
+        Step { epoch: self.epoch(), ..mem::take(&mut self.step) }
     }
 
     fn deadline(&self) -> Duration {
@@ -207,7 +246,7 @@ impl Ordering for Follower {
         Summary {
             origin: tidelog_core::Digest::ZERO,
             left_over: Vec::new(),
-            epoch: self.epoch,
+            epoch: self.epoch(),
             state: VotingState::Mirroring,
             disk_was_old: 0,
             awaits_witness: false,

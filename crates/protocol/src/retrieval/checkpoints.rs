@@ -54,9 +54,10 @@ impl Checkpoints {
         }
     }
 
-    /// Begins the open collections anew, with the keys of a new epoch.
+    /// Begins the open collections anew, with the keys of a new epoch. Clients no longer take what the former keys
+    /// have certified (rule H9), so that is collected again when it is wanted.
     pub fn set_verifier(&mut self, verifier: Arc<dyn Verifier>) {
-        self.verifier = verifier;
+        (self.verifier, self.announced, self.ahead) = (verifier, Slot(0), BTreeMap::new());
         self.open.values_mut().for_each(|it| *it = Collection::default());
     }
 

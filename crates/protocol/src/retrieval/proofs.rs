@@ -37,11 +37,21 @@ impl Proofs {
         }
     }
 
-    /// Checks an answer to a request for the leaf of `slot`. The error says why it is no proof.
-    pub fn handle_leaf(&mut self, slot: Slot, answer: Answer) -> Result<CheckpointProof, Check> {
+    /// Drops the checkpoints of an epoch that has ended.
+    pub fn uncover(&mut self) {
+        self.wanted.values_mut().for_each(|it| it.certified = None);
+    }
+
+    /// Checks an answer to a request for the leaf of `slot` in the tree of so many `slots`. The error says why it is no proof.
+    pub fn handle_leaf(
+        &mut self,
+        slot: Slot,
+        slots: Slot,
+        answer: Answer,
+    ) -> Result<CheckpointProof, Check> {
         let certified = self.wanted.get(&slot).and_then(|wanted| wanted.certified.clone());
         let (Answer::Leaf(leaf, path), Some((Certified { checkpoint, acks }, _))) =
-            (answer, certified)
+            (answer, certified.filter(|(it, _)| it.checkpoint.slots == slots))
         else {
             return Err(Check::Unchecked);
         };

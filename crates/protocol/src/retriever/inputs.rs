@@ -49,6 +49,7 @@ impl Retriever {
             }
             Input::Epoch(epoch) => {
                 self.checkpoints.set_verifier(epoch.verifier);
+                self.proofs.uncover();
                 if let Some((duties, signer)) = self.duties.as_mut().zip(epoch.signer) {
                     duties.signer.set_signer(signer);
                 }

@@ -110,7 +110,7 @@ impl Retriever {
                 }
                 Check::Unchecked
             }
-            Question::Leaf { slot, .. } => match self.proofs.handle_leaf(slot, answer) {
+            Question::Leaf { slot, slots } => match self.proofs.handle_leaf(slot, slots, answer) {
                 Ok(proof) => {
                     self.step.events.push(Event::Proved(proof));
                     Check::Passed

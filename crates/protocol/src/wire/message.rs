@@ -53,20 +53,23 @@ impl Channel {
     pub fn largest_message(self, thresholds: Thresholds, quota: Quota) -> usize {
         const HEADER_BYTES: usize = 192;
         const PROOF_BYTES: usize = 4096;
-        const ACCOUNTS_BYTES: usize = 32 << 10;
         match self {
             // A block with all that every lane may have unordered, twice over, and its tips.
             Self::Control => {
                 16 * PROOF_BYTES + thresholds.n * (2 * quota.unordered_batches() + 4) * HEADER_BYTES
             }
             Self::Chunks => {
-                let handover = Charter::most_bytes(thresholds.n)
-                    + thresholds.n * size_of::<Ack>()
-                    + ACCOUNTS_BYTES;
+                let handover = largest_handover(thresholds);
                 PROOF_BYTES + chunk_size(thresholds, quota.largest_batch() as u32).max(handover)
             }
         }
     }
+}
+
+/// The most bytes of a charter with its signatures and a table of accounts.
+pub(super) fn largest_handover(thresholds: Thresholds) -> usize {
+    const ACCOUNTS_BYTES: usize = 32 << 10;
+    Charter::most_bytes(thresholds.n) + thresholds.n * size_of::<Ack>() + ACCOUNTS_BYTES
 }
 
 /// Why bytes from a peer are no message for this epoch's orderer.
@@ -82,7 +85,7 @@ pub enum Unheard {
 }
 
 /// What follows the epoch in `bytes`, if that is `epoch`.
-pub(super) fn of_epoch<T: DeserializeOwned>(bytes: &[u8], epoch: u64) -> Result<T, Unheard> {
+fn of_epoch<T: DeserializeOwned>(bytes: &[u8], epoch: u64) -> Result<T, Unheard> {
     match codec::decode_start(bytes)? {
         other if epoch != other => Err(Unheard::OtherEpoch(other)),
         _ => Ok(codec::decode::<(u64, T)>(bytes)?.1),

@@ -2,13 +2,17 @@
 //!
 //! These are types of their own, so that no byte from a mirror can be read as a message for the orderer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, Digest, FullBlock, Mirrors, Signature, Slot, codec};
+use tidelog_core::{
+    BlockNumber, Digest, FullBlock, Handover, Mirrors, Quota, Signature, Slot, Thresholds, codec,
+};
 
-use super::message::{Unheard, of_epoch};
+use super::message::{Channel, Unheard, largest_handover};
 
 /// The bytes a second that all mirrors together may draw from one validator's feed. Only the acks on
 /// new blocks and the news of barriers come on top.
@@ -19,7 +23,8 @@ const LONGEST_PATH: usize = (Mirrors::MAX + 1).next_power_of_two().ilog2() as us
 /// What a mirror asks of a validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedRequest {
-    /// Send me your order ack on your newest block, and on each new one for a [while](Self::LEASE).
+    /// Send me your order ack on your newest block, and on each new one for a [while](Self::LEASE). Name your
+    /// epoch too, unless it is the founders'.
     Follow,
     /// Send me your order ack on this block.
     Ack(BlockNumber),
@@ -27,6 +32,8 @@ pub enum FeedRequest {
     Block(BlockNumber),
     /// Order a batch whose nonce is made from this challenge.
     Barrier(Digest),
+    /// Send me what has ended this epoch.
+    WantProof(u64),
 }
 
 /// What a validator tells a mirror, of which nothing is believed until it is checked.
@@ -40,6 +47,10 @@ pub enum FeedAnswer {
     NoBlock(BlockNumber),
     /// The batch with your challenge is ordered.
     Barrier(SharedBarrier),
+    /// I am in this epoch.
+    Entered(u64),
+    /// This has ended the epoch that you asked about.
+    Proof(Arc<Handover>),
 }
 
 /// Where a mirror's challenge is among the leaves of a barrier's nonce.
@@ -65,9 +76,14 @@ impl FeedRequest {
         codec::encode(&(epoch, self))
     }
 
-    /// The request in `bytes`, if it is of `epoch`.
+    /// The request in `bytes`, if it is to be read in `epoch`.
     pub fn from_wire(bytes: &[u8], epoch: u64) -> Result<Self, Unheard> {
-        of_epoch(bytes, epoch)
+        read_in(bytes, epoch, Self::spans_epochs)
+    }
+
+    /// Whether it is read in every epoch, since it serves to bring the mirror into the newest.
+    pub fn spans_epochs(&self) -> bool {
+        matches!(self, Self::Follow | Self::WantProof(_))
     }
 }
 
@@ -77,8 +93,29 @@ impl FeedAnswer {
         codec::encode(&(epoch, self))
     }
 
-    /// The answer in `bytes`, if it is of `epoch`.
+    /// The answer in `bytes`, if it is to be read in `epoch`.
     pub fn from_wire(bytes: &[u8], epoch: u64) -> Result<Self, Unheard> {
-        of_epoch(bytes, epoch)
+        read_in(bytes, epoch, Self::spans_epochs)
+    }
+
+    /// Whether it is read in every epoch, since it serves to bring the mirror into the newest.
+    pub fn spans_epochs(&self) -> bool {
+        matches!(self, Self::Entered(_) | Self::Proof(_))
+    }
+
+    /// No honest validator's answer is longer on the wire.
+    pub fn largest_bytes(thresholds: Thresholds, quota: Quota) -> usize {
+        Channel::Control.largest_message(thresholds, quota) + largest_handover(thresholds)
+    }
+}
+
+fn read_in<T: DeserializeOwned>(
+    bytes: &[u8],
+    epoch: u64,
+    spans_epochs: fn(&T) -> bool,
+) -> Result<T, Unheard> {
+    match codec::decode::<(u64, T)>(bytes)? {
+        (sent_in, message) if sent_in == epoch || spans_epochs(&message) => Ok(message),
+        (other, _) => Err(Unheard::OtherEpoch(other)),
     }
 }

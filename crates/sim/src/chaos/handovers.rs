@@ -97,6 +97,7 @@ fn seat_newcomers(cluster: &mut Cluster, may_go: fn(&Host) -> bool) {
 pub(super) fn finish(cluster: &mut Cluster) {
     cluster.operators = Some(|cluster| {
         seat_newcomers(cluster, |it| it.misbehaviour.is_some() || it.has_handed_on());
+        super::mirrors::help_the_stranded(cluster);
         let world = &cluster.world;
         let stranded = world.honest().filter(|host| {
             let mut others = world.honest().filter(|it| it.id != host.id);

@@ -3,7 +3,8 @@
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{NodeId, Slot};
+use tidelog_core::{NodeId, Peer, Slot};
+use tidelog_protocol::Input;
 
 use super::draw::{self, one_of};
 use super::nemesis::Nemesis;
@@ -80,6 +81,22 @@ pub(super) fn act(nemesis: &mut Nemesis) {
 fn mend(cluster: &mut Cluster, id: u16) {
     cluster.mirror_disk(id).set_full(false);
     cluster.cut_off_mirror(id, Vec::new()).start_mirror(id);
+}
+
+/// Gives the next proof to each mirror that can connect to no honest validator of a later epoch. A real one
+/// fetches it outside the mesh.
+pub(super) fn help_the_stranded(cluster: &mut Cluster) {
+    for id in cluster.world.shape.mirror_ids() {
+        let world = &cluster.world;
+        let Some(epoch) = world.mirror(id).epoch_number() else { continue };
+        let is_stranded = world.honest().all(|it| {
+            it.epoch_number() > epoch && !world.are_connected(Peer::Mirror(id), it.id.into())
+        });
+        if is_stranded {
+            let next = cluster.epoch().handovers[epoch as usize].clone();
+            cluster.world.tell_follower(id, Input::Handover(next));
+        }
+    }
 }
 
 /// The validators have converged with the mirrors as they were. Now every honest mirror must pass a

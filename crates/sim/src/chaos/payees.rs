@@ -7,7 +7,6 @@
 //! | served | it accepts nothing for a block that `agree` honest mirrors have |
 //! | bounded | it fetches more batches than it finds culprits |
 
-use ed25519_dalek::SigningKey;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -21,6 +20,7 @@ use tidelog_protocol::retrieval::Storage;
 
 use crate::counting::TOPICS;
 use crate::lies::invented_payments;
+use crate::vault::mirror_key as key;
 use crate::world::World;
 
 /// What one mirror says that each slot of a block lists.
@@ -45,10 +45,6 @@ pub(super) fn read_every_topic(world: &mut World) {
         }
         reader.check_culprits(world);
     }
-}
-
-fn key(id: NodeId) -> SigningKey {
-    SigningKey::from_bytes(&[id.0 as u8; 32])
 }
 
 fn tree(indexes: &[TopicIndex]) -> Tree {
@@ -149,8 +145,13 @@ impl Reader {
             (world.verifier(), self.topic.as_bytes(), full.block.first_slot);
         let ack = |signer| Ack {
             signer,
-            signature: world.keys.signer(signer).sign(&full.block.statement()),
-            epoch: 0,
+            signature: world
+                .truth
+                .epochs
+                .keys(verifier.epoch())
+                .signer(signer)
+                .sign(&full.block.statement()),
+            epoch: verifier.epoch(),
         };
         let acks =
             verifier.thresholds().validators().take(verifier.thresholds().f + 1).map(ack).collect();

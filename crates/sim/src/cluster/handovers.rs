@@ -17,7 +17,12 @@ impl Cluster {
 
     /// The terms of a next epoch in which nothing changes.
     pub fn draft(&self) -> Terms {
-        self.epoch().charter.draft_next()
+        let mut terms = self.epoch().charter.draft_next();
+        if terms.epoch == 1 {
+            terms.mirrors = crate::vault::founding_mirrors(&self.world.shape);
+            terms.last_node = self.world.shape.mirror_ids().last().unwrap_or(terms.last_node);
+        }
+        terms
     }
 
     /// Lists new keys for the holder of `seat`, and puts them beside its present ones.

@@ -36,9 +36,10 @@ impl Cluster {
         self.roll_back_mirror(id, empty)
     }
 
-    /// Kills a mirror, and gives it back an old copy of its disk.
+    /// Kills a mirror, and gives it back an old copy of its disk, which lacks all handover proofs.
     pub fn roll_back_mirror(&mut self, id: u16, copy: MemoryDisk) -> &mut Self {
-        self.world.mirror_mut(NodeId(id)).disk = Arc::new(copy);
+        let mirror = self.world.mirror_mut(NodeId(id));
+        (mirror.disk, mirror.stored_epoch) = (Arc::new(copy), None);
         self.kill_mirror(id)
     }
 

@@ -6,7 +6,8 @@
 //! | `replay` | serves true blocks with false contents, and old slots for barriers | |
 //! | `withhold` | acks, and gives neither blocks nor barriers | |
 //! | `tarpit` | acks, and gives those late | |
-//! | `flood` | acks blocks of the far future, with false signatures | asks about any block, and for barriers |
+//! | `flood` | acks blocks of the far future, with false signatures | asks about any block, and for barriers and handover proofs |
+//! | `false-handovers` | claims the next epoch, and serves proofs with another last block | |
 //! | `leech` | | asks for the newest blocks without end |
 
 use std::collections::{BTreeSet, VecDeque};
@@ -67,6 +68,9 @@ impl LyingFeed {
             let far = BlockNumber(u64::MAX >> self.rng.random_range(0..64));
             acks.push(FeedAnswer::Ack(far, Digest::ZERO, Signature(self.rng.random())));
         }
+        if self.misbehaviour.tells(&Lie::FalseHandovers) {
+            acks.push(FeedAnswer::Entered(self.feed.summary().epoch + 1));
+        }
         acks
     }
 
@@ -78,6 +82,9 @@ impl LyingFeed {
                 *signature = Signature(self.rng.random())
             }
             FeedAnswer::Ack(..) => {}
+            FeedAnswer::Proof(handover) if tells(Lie::FalseHandovers) => {
+                Arc::make_mut(handover).proof.block.cut = Digest(self.rng.random())
+            }
             _ if tells(Lie::Withhold) => return None,
             _ if tells(Lie::Tarpit) => {
                 self.held.push_back((now + HOLD, to, answer));
@@ -108,6 +115,9 @@ impl Ordering for LyingFeed {
 
     fn poll(&mut self, now: Duration) -> Step {
         let mut step = self.feed.poll(now);
+        if let Some(signer) = step.entered.as_ref().and_then(|it| it.signer.clone()) {
+            self.signer = signer;
+        }
         let block =
             |it: &Event| if let Event::Block(full) = it { Some(full.clone()) } else { None };
         let newest = step.events.iter().rev().find_map(block);
@@ -147,7 +157,8 @@ impl LyingFollower {
     }
 
     fn requests(&mut self) -> Vec<FeedRequest> {
-        let (head, mut requests) = (self.follower.summary().block, Vec::new());
+        let (Summary { block: head, epoch, .. }, mut requests) =
+            (self.follower.summary(), Vec::new());
         if self.misbehaviour.tells(&Lie::Flood) {
             let far = BlockNumber(u64::MAX >> self.rng.random_range(0..64));
             let barrier = FeedRequest::Barrier(Digest(self.rng.random()));
@@ -157,6 +168,7 @@ impl LyingFollower {
                 FeedRequest::Block(far),
                 barrier,
             ]);
+            requests.extend((0..epoch).map(FeedRequest::WantProof));
         }
         if self.misbehaviour.tells(&Lie::Leech) {
             requests.extend((0..ASK.1).map(|back| FeedRequest::Block(head.minus(back % 4))));

@@ -32,6 +32,7 @@ impl World {
     /// Gives each founder its key file, if the cluster hands over.
     pub(super) fn hand_out_keys(&mut self) {
         let Some(vault) = self.shape.hands_over.then(|| Vault::new(&self.shape)) else { return };
+        self.mirrors.iter_mut().for_each(|mirror| mirror.keychain = vault.clone());
         for host in &mut self.hosts {
             host.keychain = Some(Arc::new(HeldKeys {
                 seat: host.id,
@@ -60,7 +61,7 @@ impl World {
         let reach =
             |hosts: &[Host]| Vec::from_iter(hosts.iter().map(|it| it.can_connect_to(&hosts[host])));
         let before = reach(&self.hosts);
-        change(&mut self.hosts[host]);
+        self.reconnect_mirrors_after(|world| change(&mut world.hosts[host]));
         for (peer, now) in reach(&self.hosts).into_iter().enumerate() {
             if now != before[peer] {
                 self.reconnect(host, peer);

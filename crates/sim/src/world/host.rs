@@ -279,7 +279,7 @@ impl World {
         }
         // A liar may forge its own disk, and checksums do not tell that from a sound one.
         let may_be_forged = *harmed && misbehaviour.is_some();
-        let orderer = ordering::feed(orderer, &process.store, &setup);
+        let orderer = ordering::feed(orderer, epoch.clone(), &process.store, &setup);
         process.orderer = Some(match misbehaviour {
             Some(misbehaviour) => misbehaviour.wrap_orderer(orderer, &setup),
             None => orderer,

@@ -1,6 +1,6 @@
 //! The connections that have a mirror at one end. They are as slow and as unreliable as all others.
 
-use tidelog_core::{NodeId, Peer, codec};
+use tidelog_core::{Epoch, NodeId, Peer, codec};
 use tidelog_protocol::wire::retrieval::{Envelope, Message};
 use tidelog_protocol::wire::{FeedAnswer, FeedRequest};
 use tidelog_protocol::{Input, retrieval};
@@ -10,8 +10,9 @@ use crate::network::HostId;
 
 #[derive(Clone, Debug)]
 pub(super) enum MirrorPayload {
-    Request(FeedRequest),
-    Answer(FeedAnswer),
+    /// These two come with their sender's epoch.
+    Request(u64, FeedRequest),
+    Answer(u64, FeedAnswer),
     Bulk(Envelope),
 }
 
@@ -47,14 +48,47 @@ impl World {
         validators.chain(self.shape.mirror_ids().map(Peer::Mirror)).collect()
     }
 
-    fn are_connected(&self, one: Peer, other: Peer) -> bool {
+    /// Whether the charter of `one` lists the key of `other`. In epoch 0, the cluster file lists every mirror.
+    fn admits(&self, one: Peer, other: Peer) -> bool {
+        let epoch = match one {
+            Peer::Validator(seat) => self.hosts[seat.index()].epoch.as_ref(),
+            Peer::Mirror(id) => self.mirror(id).process.as_ref().map(|it| &it.epoch),
+        };
+        epoch.is_none_or(|Epoch { charter, .. }| match other {
+            Peer::Validator(seat) => {
+                self.hosts[seat.index()].keychain.as_ref().is_none_or(|it| it.is_listed_in(charter))
+            }
+            Peer::Mirror(id) => {
+                charter.terms().epoch == 0
+                    || charter.terms().mirrors.iter().any(|it| it.node.id == id)
+            }
+        })
+    }
+
+    /// Makes a `change` to some node's keys or epoch, and opens and closes mirrors' connections as that calls for.
+    pub(super) fn reconnect_mirrors_after(&mut self, change: impl FnOnce(&mut Self)) {
+        let mut before = Vec::new();
+        for id in self.shape.mirror_ids() {
+            let link = |peer| (id, peer, self.are_connected(Peer::Mirror(id), peer));
+            before.extend(self.peers().into_iter().map(link));
+        }
+        change(self);
+        for (id, peer, were_connected) in before {
+            if were_connected != self.are_connected(Peer::Mirror(id), peer) {
+                self.reconnect_mirror(id, peer);
+            }
+        }
+    }
+
+    pub fn are_connected(&self, one: Peer, other: Peer) -> bool {
         let reaches = |from, to| match from {
             Peer::Validator(seat) => self.hosts[seat.index()].is_running(),
             Peer::Mirror(id) => {
                 self.mirror(id).process.is_some() && !self.mirror(id).cut_off.contains(&to)
             }
         };
-        one != other && reaches(one, other) && reaches(other, one)
+        let is_open = |from, to| reaches(from, to) && self.admits(from, to);
+        one != other && is_open(one, other) && is_open(other, one)
     }
 
     /// Gives a mirror a new connection to `peer`. Whatever was under way on the old one is lost.
@@ -76,7 +110,7 @@ impl World {
         }
         let traffic = self.mirror_traffic.entry((from, to)).or_default();
         match &payload {
-            MirrorPayload::Answer(answer) => traffic.feed += codec::encode(answer).len(),
+            MirrorPayload::Answer(_, answer) => traffic.feed += codec::encode(answer).len(),
             MirrorPayload::Bulk(Envelope { message: Message::Part(part), .. }) => {
                 traffic.bulk += part.bytes.len()
             }
@@ -95,11 +129,15 @@ impl World {
         let MirrorPacket { from, to, connection, payload } = packet;
         match (from, to, payload) {
             _ if connection != self.network.connection((place(from), place(to))) => {}
-            (Peer::Mirror(from), Peer::Validator(to), MirrorPayload::Request(request)) => {
-                self.tell_orderer(to.index(), Input::FromMirror { from, request })
+            (Peer::Mirror(from), Peer::Validator(to), MirrorPayload::Request(epoch, request)) => {
+                if request.spans_epochs() || epoch == self.hosts[to.index()].epoch_number() {
+                    self.tell_orderer(to.index(), Input::FromMirror { from, request })
+                }
             }
-            (Peer::Validator(from), Peer::Mirror(to), MirrorPayload::Answer(answer)) => {
-                self.tell_follower(to, Input::FromFeed { from, answer })
+            (Peer::Validator(from), Peer::Mirror(to), MirrorPayload::Answer(epoch, answer)) => {
+                if answer.spans_epochs() || Some(epoch) == self.mirror(to).epoch_number() {
+                    self.tell_follower(to, Input::FromFeed { from, answer })
+                }
             }
             (_, _, MirrorPayload::Bulk(envelope)) => {
                 self.tell_any_retriever(to, retrieval::Input::Message { from, envelope })

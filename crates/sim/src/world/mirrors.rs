@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, NodeId, Peer, Slot};
+use tidelog_core::{Epoch, FullBlock, NodeId, Peer, Slot};
 use tidelog_node::ordering::{follow, stage};
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval::{self, Job, Task, Transfer};
@@ -16,6 +16,7 @@ use super::mirror_wires::MirrorPayload;
 use super::{Alarm, Happening, World};
 use crate::Shape;
 use crate::lies::Misbehaviour;
+use crate::vault::Vault;
 
 /// How long after its disk has failed a mirror is started again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -24,7 +25,10 @@ const CHORES_EVERY: Duration = Duration::from_millis(400);
 pub(crate) struct Mirror {
     pub id: NodeId,
     pub disk: Arc<MemoryDisk>,
-    /// An old copy of that, to roll back to.
+    pub(super) keychain: Arc<Vault>,
+    /// The newest epoch whose proofs that disk has, unless it has none.
+    pub stored_epoch: Option<Epoch>,
+    /// An old copy of the disk, to roll back to.
     pub backup: Option<MemoryDisk>,
     /// Where its log is to begin, if that is empty at its next start.
     pub from: Slot,
@@ -40,6 +44,8 @@ pub(crate) struct Mirror {
 
 pub(crate) struct MirrorProcess {
     pub stores: LogStores,
+    /// The follower's.
+    pub epoch: Epoch,
     pub follower: Box<dyn Ordering>,
     pub retriever: Box<dyn Retrieving>,
     started: Duration,
@@ -59,11 +65,14 @@ pub(super) enum MirrorTurn {
 impl Mirror {
     /// The mirrors of `shape`, with empty disks.
     pub(super) fn all(shape: &Shape, liars: &Misbehaviour) -> Vec<Self> {
+        let vault = std::cell::LazyCell::new(|| Vault::new(shape));
         let mirror = |id: NodeId| {
             let seed = shape.seed ^ u64::from(id.0) << 48;
             Self {
                 id,
                 disk: Arc::new(MemoryDisk::new(seed)),
+                keychain: vault.clone(),
+                stored_epoch: None,
                 backup: None,
                 from: Slot(0),
                 misbehaviour: shape.lying_mirrors.contains(&id).then(|| liars.accomplice(seed)),
@@ -74,6 +83,10 @@ impl Mirror {
             }
         };
         shape.mirror_ids().map(mirror).collect()
+    }
+
+    pub fn epoch_number(&self) -> Option<u64> {
+        self.process.as_ref().map(|it| it.epoch.number())
     }
 
     pub fn retrieved(&self) -> Slot {
@@ -118,11 +131,12 @@ impl World {
     }
 
     fn open_mirror(&self, id: NodeId) -> Option<MirrorProcess> {
-        let (Mirror { disk, misbehaviour, .. }, verifier) = (self.mirror(id), &self.keys.verifier);
+        let Mirror { disk, misbehaviour, keychain, stored_epoch, .. } = self.mirror(id);
+        let epoch = stored_epoch.clone().unwrap_or_else(|| Epoch::founding(&**keychain));
         let archive = Arc::new(FolderArchive::new(disk.clone()));
         let store = Arc::new(Store::open(disk.clone(), archive, self.mirror_settings(id)).ok()?.0);
-        let (follower, newest) = follow(&store, verifier.clone(), id).ok()?;
-        let mut retriever = Retriever::at_mirror(verifier.clone(), id, store.log().len());
+        let (follower, newest) = follow(&store, keychain.clone(), epoch.clone(), id).ok()?;
+        let mut retriever = Retriever::at_mirror(epoch.verifier.clone(), id, store.log().len());
         if let Some(newest) = newest {
             retriever.handle(Duration::ZERO, retrieval::Input::Block(newest));
         }
@@ -132,7 +146,7 @@ impl World {
         };
         let (stores, started, (alarm, unsynced)) =
             (LogStores::new(store), self.now, Default::default());
-        Some(MirrorProcess { stores, follower, retriever, started, alarm, unsynced })
+        Some(MirrorProcess { stores, epoch, follower, retriever, started, alarm, unsynced })
     }
 
     pub fn stop_mirror(&mut self, id: NodeId) {
@@ -182,7 +196,7 @@ impl World {
 
     fn poll_mirror(&mut self, id: NodeId) {
         let (me, now) = (Peer::Mirror(id), self.now);
-        let Some(MirrorProcess { stores, follower, retriever, started, alarm, unsynced }) =
+        let Some(MirrorProcess { stores, follower, retriever, started, alarm, unsynced, .. }) =
             &mut self.mirror_mut(id).process
         else {
             return;
@@ -190,16 +204,26 @@ impl World {
         let (mut step, retrieval) =
             (follower.poll(now - *started), retriever.poll(now - *started, stores));
         let wake = alarm.set(now, *started + follower.deadline().min(retriever.deadline()));
-        let requests = mem::take(&mut step.to_feeds);
-        let begins_sync = unsynced.is_empty() && !step.events.is_empty();
-        unsynced.extend((!step.events.is_empty()).then_some(step));
+        let (requests, epoch, entered) =
+            (mem::take(&mut step.to_feeds), step.epoch, step.entered.clone());
+        let has_news = !step.events.is_empty() || entered.is_some();
+        let begins_sync = unsynced.is_empty() && has_news;
+        unsynced.extend(has_news.then_some(step));
+        if let Some(entered) = entered {
+            let begun = self.epoch.as_ref().map_or(0, Epoch::number);
+            assert!(epoch <= begun, "mirror {id} is in {entered:?}, which has not begun");
+            self.audit.chains.note("mirror-enters");
+            self.reconnect_mirrors_after(|world| {
+                world.mirror_mut(id).process.as_mut().expect("it was just polled").epoch = entered
+            });
+        }
         if begins_sync {
             let done = self.within(self.shape.sync_time);
             self.give_mirror_turn(done, id, MirrorTurn::Sync);
         }
         wake.into_iter().for_each(|at| self.give_mirror_turn(at, id, MirrorTurn::Poll));
         for (to, request) in requests {
-            self.send_seatless(me, to.into(), MirrorPayload::Request(request));
+            self.send_seatless(me, to.into(), MirrorPayload::Request(epoch, request));
         }
         self.carry_out_retrieval(id, retrieval);
     }
@@ -227,19 +251,25 @@ impl World {
     /// A failed write ends the process, and its supervisor starts it again.
     fn sync_mirror(&mut self, id: NodeId) {
         let Some(process) = &mut self.mirror_mut(id).process else { return };
-        let (mut commit, mut events) = (Commit::default(), Vec::new());
+        let (mut commit, mut events, mut entered) = (Commit::default(), Vec::new(), None);
         for step in mem::take(&mut process.unsynced) {
             step.writes.into_iter().for_each(|write| stage(&mut commit, write));
-            events.extend(step.events);
+            let began_in = step.epoch - u64::from(step.entered.is_some());
+            events.extend(step.events.into_iter().map(|event| (began_in, event)));
+            entered = step.entered.or(entered);
         }
         if process.stores.store().commit(&commit).is_err() {
             self.stop_mirror(id);
             self.mirror_mut(id).switched_on = true;
             return self.give_mirror_turn(self.now + RETRY, id, MirrorTurn::Start);
         }
-        for event in events {
+        if let Some(epoch) = entered {
+            self.mirror_mut(id).stored_epoch = Some(epoch.clone());
+            self.tell_mirrors_retriever(id, retrieval::Input::Epoch(epoch));
+        }
+        for (epoch, event) in events {
             if self.mirror(id).misbehaviour.is_none() {
-                self.check_mirrors_order(id, &event);
+                self.check_mirrors_order(id, epoch, &event);
             }
             if let Event::Block(full) = event {
                 self.tell_mirrors_retriever(id, retrieval::Input::Block(full));
@@ -264,11 +294,16 @@ impl World {
         self.audit.on_block(full);
     }
 
-    fn check_mirrors_order(&mut self, id: NodeId, event: &Event) {
+    fn check_mirrors_order(&mut self, id: NodeId, epoch: u64, event: &Event) {
         match event {
             Event::Block(full) => self.check_mirrors_block(id, full),
             Event::Saved(proof) => {
-                assert_eq!(proof.verify(self.verifier()), Ok(()), "mirror {id} has a false proof");
+                assert!(proof.acks[0].epoch >= epoch, "mirror {id} proves with former keys");
+                assert_eq!(
+                    proof.verify(self.signers_of(&proof.acks)),
+                    Ok(()),
+                    "mirror {id} has a false proof"
+                );
                 self.audit.chains.note("mirror-proves-order");
             }
             _ => self.audit.on_event(&self.truth.epochs, Peer::Mirror(id).chunk(), event),
@@ -284,7 +319,11 @@ impl World {
                 }
             }
             retrieval::Event::Proved(proof) => {
-                assert_eq!(proof.verify(self.verifier()), Ok(()), "mirror {id} has a false proof");
+                assert_eq!(
+                    proof.verify(self.signers_of(&proof.acks)),
+                    Ok(()),
+                    "mirror {id} has a false proof"
+                );
                 self.audit.on_leaf(proof.leaf);
                 self.audit.chains.note("mirror-proves-leaf");
             }

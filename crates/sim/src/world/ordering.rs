@@ -154,7 +154,7 @@ impl World {
             self.send_seatless(
                 self.hosts[host].id.into(),
                 Peer::Mirror(to),
-                MirrorPayload::Answer(answer),
+                MirrorPayload::Answer(step.epoch, answer),
             );
         }
         step.entered

@@ -154,3 +154,13 @@ fn histories_of_mirrors_that_fail_and_lie_keep_every_promise() {
         assert!(tally.troubles.get(what) > Some(&50), "{what} is rare");
     }
 }
+
+#[test]
+fn histories_of_mirrors_that_follow_handovers_keep_every_promise() {
+    let tally = tidelog_sim::play_all_mirrors_and_handovers(0..40);
+    assert_passed(&tally);
+    for what in ["handover", "mirror-enters", "late-mirror", "lying-mirror", "mirror-proves-order"]
+    {
+        assert!(tally.troubles.get(what) > Some(&20), "{what} is rare");
+    }
+}

@@ -6,6 +6,7 @@ mod disks;
 mod ending;
 mod leavers;
 mod members;
+mod mirrors;
 mod pauses;
 mod payments;
 mod thieves;
