@@ -94,6 +94,11 @@ impl<R: Role> AccessList<R> {
         }
     }
 
+    /// Changes the clients alone.
+    pub fn set_clients(&self, clients: Vec<Entry<R>>) -> Result<(), Error> {
+        self.apply(Access { tls: self.tls(), clients })
+    }
+
     fn apply(&self, Access { tls, clients }: Access<R>) -> Result<(), Error> {
         let shares = Shares::new(self.connections, clients.len())?;
         let mut state = self.state.lock();

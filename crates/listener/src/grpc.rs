@@ -30,9 +30,14 @@ pub fn is_call<B>(request: &Request<B>) -> bool {
 }
 
 /// The request of a method that takes one small message.
-pub async fn only_message<T: Message + Default>(mut messages: Messages) -> Result<T, Denial> {
-    match (messages.next(SMALL_REQUEST_BYTES).await?, messages.next(0).await?) {
-        (Some(message), None) => decode(message),
+pub async fn only_message<T: Message + Default>(messages: Messages) -> Result<T, Denial> {
+    decode(only_bytes(messages, SMALL_REQUEST_BYTES).await?)
+}
+
+/// The request of a method that takes one message of at most `limit` bytes, not yet decoded.
+pub async fn only_bytes(mut messages: Messages, limit: usize) -> Result<Bytes, Denial> {
+    match (messages.next(limit).await?, messages.next(0).await?) {
+        (Some(message), None) => Ok(message),
         _ => Err(Denial::Invalid("this method takes exactly one message".into())),
     }
 }

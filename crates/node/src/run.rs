@@ -30,7 +30,7 @@ use crate::epochs::{self, Epochs};
 use crate::found::{CharterFile, redeem_mark};
 use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
-use crate::port::{AttestingKey, Backend, Port, connection_limit};
+use crate::port::{Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
@@ -344,15 +344,20 @@ struct LongLived<'a> {
 impl LongLived<'_> {
     /// The state machine that goes on from what was `found` on the disk. Reading is told of the newest block there.
     fn open(&self, found: Found) -> Result<Box<dyn Ordering>, Unreadable> {
-        let (Config { cluster, me, .. }, store) = (self.config, &self.store);
+        let (Config { me, .. }, store) = (self.config, &self.store);
         let (machine, newest): (Box<dyn Ordering>, _) = if let Some(setup) =
             setup(self.config, &self.epochs)
         {
             let (orderer, newest) = ordering::open(store, found, &setup, Duration::ZERO)?;
-            orderer.epoch().into_iter().for_each(|epoch| self.resume_in(epoch));
-            (ordering::feed(Box::new(orderer), store, &setup), newest)
+            let epoch = orderer.epoch().cloned();
+            epoch.iter().for_each(|epoch| self.resume_in(epoch));
+            (ordering::feed(Box::new(orderer), epoch, store, &setup), newest)
         } else {
-            let (follower, newest) = ordering::follow(store, cluster.committee.clone(), me.node)?;
+            let (keys, proofs) =
+                (self.epochs.keychain(), self.epochs.known().cluster.handovers().to_vec());
+            let epoch = Epoch::after(&*keys, proofs).expect("every known proof has been checked");
+            self.resume_in(&epoch);
+            let (follower, newest) = ordering::follow(store, keys, epoch, me.node)?;
             (Box::new(follower), newest)
         };
         newest.into_iter().for_each(|newest| self.reading.inlet().block(newest));
@@ -366,9 +371,7 @@ impl LongLived<'_> {
     }
 
     fn begin(&self, orderer: Box<dyn Ordering>, peers: Inbound) -> io::Result<Incarnation> {
-        let (me, verifier) = (&self.config.me, self.config.cluster.committee.clone());
-        let attesting_key =
-            Arc::new(AttestingKey::new(self.epochs.known().own_key.clone(), &*verifier));
+        let me = &self.config.me;
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
         let (on_ordered, ordered) = watch::channel(orderer.summary().ordered);
@@ -380,11 +383,12 @@ impl LongLived<'_> {
             events,
             ordered,
             is_cut_over: is_cut_over.clone(),
-            verifier,
+            epoch: self.epochs.durable(),
+            keychain: self.epochs.keychain(),
+            me: me.node,
             log: self.reading.reader(),
             store: store.clone(),
-            is_mirror: me.is_mirror(),
-            attesting_key,
+            mirror_key: me.is_mirror().then(|| self.epochs.known().own_key.clone()),
         });
         drop(on_its_own_threads);
         let outlet = Outlet {

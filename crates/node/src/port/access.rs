@@ -1,12 +1,17 @@
 //! Turns the `[port]` table into what the listener needs to know.
 
 use std::path::Path;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidelog_core::{Quota, read_text};
-use tidelog_listener::{Access, Credential, Entry, Error, OPEN_SHARES, Tls, UnusablePem};
+use tidelog_listener::{
+    Access, AccessList, Credential, Entry, Error, OPEN_SHARES, Tls, UnusablePem,
+};
 
 use super::config::{ClientEntry, PortConfig, Right};
 use super::error::PortError;
+use super::members::Members;
 use super::permit::Client;
 
 /// For all but the mesh and the clients. The stores cache 32 open files, and each of some 30 threads
@@ -25,19 +30,65 @@ pub fn connection_limit(validators: usize) -> Result<usize, PortError> {
     Ok(tidelog_listener::connection_limit(reserved, MOST_CONNECTIONS)?)
 }
 
-/// Reads the certificate and the key, if the port has them. `quota` is that of this validator's lane.
-pub fn load(config: &PortConfig, quota: Quota) -> Result<Access<Client>, PortError> {
+/// The listener's access list, and the two things that it is made from.
+pub struct Admission {
+    pub list: Arc<AccessList<Client>>,
+    /// That of this validator's lane.
+    quota: Quota,
+    sources: Mutex<Sources>,
+}
+
+struct Sources {
+    config: PortConfig,
+    /// Until they are known, the port serves only probes and status.
+    members: Option<Members>,
+}
+
+impl Admission {
+    pub fn new(config: &PortConfig, quota: Quota, connections: usize) -> Result<Self, PortError> {
+        let all = Access { tls: tls_of(config, quota)?, clients: clients(config, quota, None) };
+        let sources = Mutex::new(Sources { config: config.clone(), members: None });
+        Ok(Self { list: AccessList::new(all, connections)?, quota, sources })
+    }
+
+    pub fn reload(&self, config: &PortConfig) -> Result<(), PortError> {
+        let tls = tls_of(config, self.quota)?;
+        let mut sources = self.sources.lock();
+        let clients = clients(config, self.quota, sources.members.as_ref());
+        self.list.replace(Access { tls, clients })?;
+        sources.config = config.clone();
+        Ok(())
+    }
+
+    /// This reads no file, so that a broken one cannot keep a former member's clients in.
+    pub fn set_members(&self, members: Members) -> Result<(), PortError> {
+        let Sources { config, members: known } = &mut *self.sources.lock();
+        Ok(self.list.set_clients(clients(config, self.quota, Some(known.insert(members))))?)
+    }
+}
+
+/// Reads the certificate and the key, if the port has them.
+fn tls_of(config: &PortConfig, quota: Quota) -> Result<Option<Tls>, PortError> {
+    let files = config.certificate.as_ref().zip(config.key.as_ref());
+    files.map(|(chain, key)| load_tls(chain, key, &clients(config, quota, None))).transpose()
+}
+
+fn clients(config: &PortConfig, quota: Quota, members: Option<&Members>) -> Vec<Entry<Client>> {
     let entry = |client: ClientEntry, credential, shares| Entry {
         name: client.name.clone(),
         credential,
         requests: client.requests.unwrap_or(REQUESTS) as usize,
         role: Client::new(client, shares),
     };
-    let listed = config.clients.iter().filter_map(|client| {
-        let token = client.token_sha256.map(Credential::Token);
-        let credential = token.or(client.certificate_sha256.map(Credential::Certificate))?;
-        Some(entry(client.with_default_rates(quota), credential, 1))
-    });
+    let listed = config
+        .clients
+        .iter()
+        .filter(|client| members.is_none_or(|it| it.admit(client)))
+        .filter_map(|client| {
+            let token = client.token_sha256.map(Credential::Token);
+            let credential = token.or(client.certificate_sha256.map(Credential::Certificate))?;
+            Some(entry(client.with_default_rates(quota), credential, 1))
+        });
     let anybody = config.clients.is_empty().then(|| {
         let client = ClientEntry {
             name: "anonymous".into(),
@@ -47,10 +98,7 @@ pub fn load(config: &PortConfig, quota: Quota) -> Result<Access<Client>, PortErr
         };
         entry(client, Credential::None, OPEN_SHARES)
     });
-    let clients = Vec::from_iter(listed.chain(anybody));
-    let files = config.certificate.as_ref().zip(config.key.as_ref());
-    let tls = files.map(|(chain, key)| load_tls(chain, key, &clients)).transpose()?;
-    Ok(Access { tls, clients })
+    listed.chain(anybody).collect()
 }
 
 fn load_tls(chain: &Path, key: &Path, clients: &[Entry<Client>]) -> Result<Tls, PortError> {

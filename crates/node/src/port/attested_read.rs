@@ -19,27 +19,27 @@ use super::storage::{off_runtime, wait_until_retrieved};
 /// The most attestations in one page.
 const PAGE_BLOCKS: u64 = 256;
 
-/// The attestations of 1 to `limit` blocks, from the one that holds `from`.
+/// The attestations of 1 to `limit` blocks, from the one that holds `from`, and the epoch in which they are signed.
 pub async fn attestations(
     services: &Services,
     from: Slot,
     limit: u64,
-) -> Result<Vec<Attestation>, Rejection> {
-    let attesting_key = services.attesting_key.clone();
+) -> Result<(Vec<Attestation>, u64), Rejection> {
     wait_until_retrieved(&services.log, from).await?;
     let first = services.order.block(from).await?;
     let retrieved = wait_until_retrieved(&services.log, first.end_slot().minus(1)).await?;
-    let store = services.order.store.clone();
+    let (store, (epoch, attester)) = (services.order.store.clone(), services.epochs.attester()?);
     let work = move || {
         let next = |block: &Block| Some(store.blocks().get(block.number.next()).ok()??.block);
         let blocks = std::iter::successors(Some(first), next)
             .take_while(|block| block.first_slot < retrieved && block.end_slot() <= retrieved)
             .filter(|block| block.slot_count > 0);
-        let attest =
-            |block| Some(attesting_key.attest(&block, attested_tree(&store, &block)?.root()));
+        let attest = |block| Some(attester.attest(&block, attested_tree(&store, &block)?.root()));
         Vec::from_iter(blocks.take(limit.min(PAGE_BLOCKS) as usize).map_while(attest))
     };
-    Some(off_runtime(work).await?).filter(|it| !it.is_empty()).ok_or_else(|| unreadable(from))
+    Some((off_runtime(work).await?, epoch))
+        .filter(|it| !it.0.is_empty())
+        .ok_or_else(|| unreadable(from))
 }
 
 /// The blocks that one read of a topic was last sent, or is about to be.

@@ -24,8 +24,11 @@ pub struct PortConfig {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClientEntry {
-    /// For error messages.
+    /// For error messages. If a validator or mirror of this name leaves, the client loses its access.
     pub name: String,
+    /// The validator, mirror or payer that it belongs to, if that has another name. It then has access only while
+    /// the charter lists that member.
+    pub member: Option<String>,
     /// The SHA-256 of its bearer token.
     pub token_sha256: Option<Digest>,
     /// The SHA-256 of its TLS certificate in DER.

@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tidelog_api::tidelog_server::SERVICE_NAME;
 use tidelog_api::{
-    BatchRequest, ChainPage, ChainRequest, DESCRIPTORS, HeadRequest, ReadRequest, Receipt,
-    ReceiptRequest, StatusRequest,
+    ApprovedCharter, BatchRequest, ChainPage, ChainRequest, DESCRIPTORS, HandoversRequest,
+    HeadRequest, ReadRequest, Receipt, ReceiptRequest, StatusRequest,
 };
 use tidelog_core::{Position, Slot};
 use tidelog_listener::grpc::{self, SMALL_REQUEST_BYTES, encode, respond_encoded, respond_with};
@@ -34,6 +34,8 @@ use super::tamper::Tamper;
 
 /// Answers that may wait for a slow client. One of them may hold a batch.
 const ANSWERS: usize = 2;
+/// The number of `ApprovedCharter.approvals` in the schema.
+const APPROVALS_FIELD: u32 = 2;
 const HEALTH_EVERY: Duration = Duration::from_millis(500);
 
 pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
@@ -68,6 +70,8 @@ pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
         .route(&method("GetBatch"), post(get_batch))
         .route(&method("GetStatus"), post(get_status))
         .route(&method("GetOverview"), post(get_overview))
+        .route(&method("GetHandovers"), post(get_handovers))
+        .route(&method("ProposeCharter"), post(propose_charter))
         .route(&method("{*other}"), post(async || Failed(Rejection::Method)))
         .with_state(shared.clone());
     Routes::from(methods)
@@ -98,7 +102,7 @@ async fn submit(State(shared): State<Arc<Shared>>, request: Request) -> Result<R
             biased;
             () = session.answers.closed() => Ok(()),
             () = session.services.submissions.closed() => Err(Rejection::away()),
-            ending = session.serve(requests) => ending,
+            ending = session.services.epochs.while_member(session.serve(requests)) => ending,
         };
         if let Err(why) = ending {
             let _ = session.answers.send(Err(why)).await;
@@ -137,7 +141,8 @@ async fn get_chain(
     // Until it votes or has caught up, its disk may be old or empty, and it would pass off an early end
     // as the chain's.
     require_no_lagging_mirror(&shared.require_at_work()?)?;
-    let page = carrying::chain(&shared.services()?, &permit, query).await?;
+    let services = shared.services()?;
+    let page = services.epochs.while_member(carrying::chain(&services, &permit, query)).await?;
     Ok(respond_with(tampered(&shared, ChainPage::from(page), Tamper::chain)))
 }
 
@@ -152,7 +157,9 @@ async fn get_batch(
     }
     let mut bill = permit.bill();
     bill.admit().await;
-    let (answer, room) = carrying::batch(&*shared.services()?, &permit, asked).await?;
+    let services = shared.services()?;
+    let (answer, room) =
+        services.epochs.while_member(carrying::batch(&services, &permit, asked)).await?;
     let answer = tampered(&shared, answer, Tamper::batch);
     let Some(room) = room else { return Ok(respond_with(answer)) };
     let answer = room.hand_over(encode(&answer));
@@ -221,6 +228,34 @@ async fn get_overview(
     // In a large cluster this is a large answer.
     drop(permit.answers().charge(0).await);
     Ok(respond_with((shared.overview)()))
+}
+
+async fn get_handovers(
+    State(shared): State<Arc<Shared>>,
+    request: Request,
+) -> Result<Response, Failed> {
+    let permit = Permit::of(request.extensions())?;
+    let HandoversRequest { from_epoch } = only_message(request, &permit).await?;
+    let (page, room) = shared.handovers(&permit, from_epoch).await?;
+    Ok(respond_encoded(stream::iter([Ok::<_, Rejection>(room.hand_over(encode(&page)))])))
+}
+
+async fn propose_charter(
+    State(shared): State<Arc<Shared>>,
+    request: Request,
+) -> Result<Response, Failed> {
+    let permit = Permit::of(request.extensions())?;
+    let receive = async {
+        let (most_approvals, most_bytes) = shared.services()?.proposals.limits();
+        let message = grpc::only_bytes(permit.messages(request.into_body()), most_bytes).await?;
+        if grpc::count(&message, APPROVALS_FIELD)? > most_approvals {
+            return Err(Rejection::Invalid(format!(
+                "a charter has at most {most_approvals} approvals"
+            )));
+        }
+        Ok(grpc::decode::<ApprovedCharter>(message)?.try_into()?)
+    };
+    Ok(respond_with(shared.propose(&permit, receive.await?).await?))
 }
 
 fn tampered<T>(shared: &Shared, mut message: T, hook: fn(&(dyn Tamper + 'static), &mut T)) -> T {

@@ -26,7 +26,7 @@ pub async fn head(
     let order =
         async { prove(services, permit, &services.submissions.barrier(challenge).await?).await };
     let late = |_| Rejection::Unavailable("nothing can be ordered here just now".into());
-    timeout(TIMEOUT, order).await.map_err(late)?
+    timeout(TIMEOUT, services.epochs.while_member(order)).await.map_err(late)?
 }
 
 pub async fn prove(

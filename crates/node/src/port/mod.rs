@@ -11,7 +11,7 @@
 //! The listener is a crate of its own. It bounds what a caller can tie up, and `permit` adds rights and rates.
 //!
 //! The port outlives the validator's state: when that is reopened from disk, a new [`Backend`] is
-//! attached, and in between clients are told to come back.
+//! attached, and in between clients are told to come back. A handover replaces nothing: see `epochs`.
 
 mod access;
 mod attested_read;
@@ -19,17 +19,20 @@ mod attesting_key;
 mod batch_cache;
 mod carrying;
 mod config;
+mod epochs;
 mod error;
 mod events;
 mod grpc;
 mod head;
 mod http;
 mod member_metrics;
+mod members;
 mod metrics;
 mod order_acks;
 mod order_proofs;
 mod permit;
 mod position_receipt;
+mod proposals;
 mod read_rate;
 mod read_stream;
 mod receipt_room;

@@ -14,6 +14,7 @@ use tidelog_protocol::Input;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 
+use super::epochs::Epochs;
 use super::permit::Permit;
 use super::rejection::Rejection;
 
@@ -33,6 +34,7 @@ enum Known {
 
 pub struct OrderAcks {
     orderer: mpsc::Sender<Input>,
+    epochs: Epochs,
     known: Mutex<CLruCache<BlockNumber, Known>>,
     learned: watch::Sender<()>,
     /// A request that is given up while it waits here uses up nothing.
@@ -40,11 +42,12 @@ pub struct OrderAcks {
 }
 
 impl OrderAcks {
-    pub fn new(orderer: mpsc::Sender<Input>) -> Self {
+    pub fn new(orderer: mpsc::Sender<Input>, epochs: Epochs) -> Self {
         let mut old_blocks = interval(OLD_BLOCK_INTERVAL);
         old_blocks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             orderer,
+            epochs,
             known: Mutex::new(CLruCache::new(REMEMBERED)),
             learned: watch::Sender::new(()),
             old_blocks: old_blocks.into(),
@@ -57,7 +60,7 @@ impl OrderAcks {
         self.learned.send_replace(());
     }
 
-    /// Waits for the acks on `block`, which must have a slot, while the log ends with block `newest`.
+    /// Waits for the newest epoch's acks on `block`, which must have a slot, while the log ends with block `newest`.
     pub async fn on(
         &self,
         block: &Block,
@@ -66,8 +69,9 @@ impl OrderAcks {
     ) -> Result<Vec<Ack>, Rejection> {
         let mut learned = self.learned.subscribe();
         loop {
-            if let Some(Known::Acked(acks)) = self.known.lock().get(&block.number) {
-                return Ok(acks.clone());
+            self.epochs.require_member()?;
+            if let Some(acks) = self.at_hand(block.number) {
+                return Ok(acks);
             }
             if self.must_ask(block.number) {
                 self.ask(block, newest, permit).await?;
@@ -78,8 +82,14 @@ impl OrderAcks {
 
     /// Whether the acks on `block` would have to wait for a turn.
     pub fn are_scarce(&self, block: &Block, newest: BlockNumber) -> bool {
-        is_old(block, newest)
-            && !matches!(self.known.lock().peek(&block.number), Some(Known::Acked(_)))
+        is_old(block, newest) && self.at_hand(block.number).is_none()
+    }
+
+    fn at_hand(&self, block: BlockNumber) -> Option<Vec<Ack>> {
+        match self.known.lock().get(&block)? {
+            Known::Acked(acks) if !self.epochs.are_stale(acks) => Some(acks.clone()),
+            _ => None,
+        }
     }
 
     /// Asks the orderer, unless somebody else has done so while this waited for its turn.
@@ -107,7 +117,7 @@ impl OrderAcks {
     fn must_ask(&self, block: BlockNumber) -> bool {
         match self.known.lock().peek(&block) {
             Some(Known::Asked(at)) => at.elapsed() >= ASK_AGAIN,
-            Some(Known::Acked(_)) => false,
+            Some(Known::Acked(acks)) => self.epochs.are_stale(acks),
             None => true,
         }
     }

@@ -98,7 +98,8 @@ impl Role for Client {
 
     fn has_priority(&self, path: &str) -> bool {
         let method = path.strip_prefix('/').and_then(|it| it.strip_prefix(SERVICE_NAME));
-        matches!(method, Some("/Carry" | "/GetChain" | "/GetBatch")) && self.may_pay()
+        matches!(method, Some("/Carry" | "/GetChain" | "/GetBatch" | "/GetHandovers"))
+            && self.may_pay()
     }
 }
 

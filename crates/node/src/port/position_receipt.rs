@@ -48,7 +48,7 @@ pub async fn receipt(
     };
     let behind =
         |_| Rejection::Unavailable(format!("this {} has not reached slot {slot}", services.role()));
-    timeout(TIMEOUT, find).await.map_err(behind)??;
+    timeout(TIMEOUT, services.epochs.while_member(find)).await.map_err(behind)??;
     let late = |_| Rejection::Unavailable(format!("slot {slot} could not be proven in time"));
     timeout(TIMEOUT, prove(&services, permit, position)).await.map_err(late)?
 }

@@ -54,6 +54,8 @@ pub struct ReadStream {
     services: Arc<Services>,
     permit: Permit,
     bill: Bill,
+    /// Unless it does, it is also served by a node that the charter does not list.
+    needs_peers: bool,
     proofs: bool,
     current: bool,
     next: Slot,
@@ -90,14 +92,19 @@ impl ReadStream {
         let services = shared.services()?;
         shared.require_log(&services, Slot(request.from))?;
         // Asked before the prefix is measured, since it could catch up in between.
-        let behind = shared.why_not_caught_up(&services.log);
+        let behind = shared.why_not_caught_up(&services);
+        let is_plain = !request.current && !request.follow && request.until == 0;
+        let needs_peers = !is_plain || request.proofs || request.attestations;
+        if needs_peers {
+            services.epochs.require_member()?;
+        }
         let (prefix, barrier) = match request.current {
-            true => catch_up(&services, &permit, request).await?,
+            true => services.epochs.while_member(catch_up(&services, &permit, request)).await?,
             false => (retrieved(&services.log), None),
         };
         let ordered = *services.ordered.borrow();
-        let is_plain = !request.current && !request.follow && request.until == 0;
         Ok(Self {
+            needs_peers,
             proofs: request.proofs,
             current: request.current,
             next: Slot(request.from),
@@ -133,7 +140,12 @@ impl ReadStream {
 
     /// The next page, with the charge for building an answer from it. Only the first may be empty.
     pub async fn next(&mut self) -> Result<Option<(Page, Charge)>, Rejection> {
-        self.page(true).await
+        let epochs = self.services.epochs.clone();
+        if self.needs_peers {
+            epochs.while_member(self.page(true)).await
+        } else {
+            self.page(true).await
+        }
     }
 
     /// The same, but the read ends if the budget has no room, or the bill is full. This is for a caller that still holds
@@ -177,10 +189,12 @@ impl ReadStream {
         let prefix = self.end.filter(|_| !self.named_end);
         let retrieved = prefix.unwrap_or_else(|| retrieved(&self.services.log)).0;
         let (next, current, barrier) = (self.next.0, self.current, self.barrier.take());
-        let payers =
-            (first && !self.proofs).then(|| self.services.verifier.rules().payers.fingerprint());
+        let payers = (first && !self.proofs)
+            .then(|| self.services.epochs.verifier().rules().payers.fingerprint());
         let payers = payers.iter().flat_map(|it| it.0).collect();
-        Ok(Some((Page { next, retrieved, current, barrier, payers, ..page }, charge)))
+        let epoch =
+            if page.attestations.is_empty() { self.services.epochs.number() } else { page.epoch };
+        Ok(Some((Page { next, retrieved, current, barrier, payers, epoch, ..page }, charge)))
     }
 
     async fn whole_page(&mut self, wait: bool) -> Result<Option<(Page, Charge)>, Rejection> {
@@ -190,11 +204,14 @@ impl ReadStream {
 
     async fn attestations_page(&mut self) -> Result<Option<(Page, Charge)>, Rejection> {
         self.bill.admit().await;
-        let made = attestations(&self.services, self.next, self.remaining).await?;
+        let (made, epoch) = attestations(&self.services, self.next, self.remaining).await?;
         self.remaining -= made.len() as u64;
         self.next = made.last().map_or(self.next, |it| it.end);
-        let page =
-            Page { attestations: made.into_iter().map(Into::into).collect(), ..Page::default() };
+        let page = Page {
+            attestations: made.into_iter().map(Into::into).collect(),
+            epoch,
+            ..Page::default()
+        };
         self.bill.add(page.encoded_len());
         // It must not wait for room: pages that fill the client's budget may be waiting for these very attestations.
         let charge = self.permit.answers().overdraw(3 * page.encoded_len());

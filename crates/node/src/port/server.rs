@@ -1,31 +1,38 @@
 //! Opens the port, and connects it to the validator behind it.
 
-use super::attesting_key::AttestingKey;
+use super::access::Admission;
 use super::carrying::Streams;
 use super::config::PortConfig;
+use super::epochs::Epochs;
 use super::error::PortError;
 use super::member_metrics::OverviewSource;
+use super::members::Members;
 use super::metrics::{Metrics, StatusSource};
 use super::order_acks::OrderAcks;
 use super::order_proofs::OrderProofs;
-use super::permit::Client;
+use super::proposals::Proposals;
 use super::receipts::Receipts;
 use super::shared::{Services, Shared};
 use super::storage::wait_until_retrieved;
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
-use super::{access, events, grpc, http};
+use super::{events, grpc, http};
 use crate::reading::Reader;
+use axum::extract::State;
+use axum::middleware::map_response_with_state;
+use axum::response::Response;
+use ed25519_dalek::SigningKey;
 use parking_lot::RwLock;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tidelog_core::{Quota, Slot, Verifier};
+use tidelog_api::EPOCH_HEADER;
+use tidelog_core::{Epoch, Keychain, NodeId, Quota, Slot};
 use tidelog_daemon::DiskWatch;
-use tidelog_listener::{AccessList, Listener};
+use tidelog_listener::Listener;
 use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
 use tokio::sync::{mpsc, watch};
@@ -43,22 +50,24 @@ pub struct Backend {
     pub ordered: watch::Receiver<Slot>,
     /// Whether unsigned payments have ceased to count, as far as the log is ordered here (rule X17).
     pub is_cut_over: Arc<AtomicBool>,
-    /// The committee, and who may pay.
-    pub verifier: Arc<dyn Verifier>,
+    /// The node's newest durable epoch, which changes before any event of the new one.
+    pub epoch: watch::Receiver<Epoch>,
+    /// For the founding charter.
+    pub keychain: Arc<dyn Keychain>,
+    /// This node.
+    pub me: NodeId,
     /// The retrieved log.
     pub log: Reader,
     /// For the blocks, and the validator's own recent batches.
     pub store: Arc<Store>,
-    /// Whether a follower stands in for the orderer.
-    pub is_mirror: bool,
-    /// For the readers that have this node among their signers.
-    pub attesting_key: Arc<AttestingKey>,
+    /// A mirror's key. A validator's is in its epoch.
+    pub mirror_key: Option<SigningKey>,
 }
 
 /// The open port. Dropping it closes every connection.
 pub struct Port {
     shared: Arc<Shared>,
-    access: Arc<AccessList<Client>>,
+    access: Arc<Admission>,
     address: SocketAddr,
     _tasks: JoinSet<()>,
 }
@@ -75,8 +84,8 @@ impl Port {
         overview: OverviewSource,
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Result<Self, PortError> {
-        let access = AccessList::new(access::load(config, quota)?, connections)?;
-        let listener = Listener::open(address, access.clone())?;
+        let access = Arc::new(Admission::new(config, quota, connections)?);
+        let listener = Listener::open(address, access.list.clone())?;
         let shared = Arc::new(Shared {
             services: RwLock::new(None),
             metrics: Arc::new(Metrics::new(status.clone(), overview.clone(), listener.metrics())),
@@ -88,7 +97,9 @@ impl Port {
         });
         let (address, mut tasks) = (listener.address, JoinSet::new());
         let routes = http::routes(shared.clone()).merge(grpc::routes(&shared, &mut tasks));
-        let routes = routes.fallback(http::no_such_route);
+        let routes = routes
+            .fallback(http::no_such_route)
+            .layer(map_response_with_state(shared.clone(), name_epoch));
         tasks.spawn(async move { match listener.serve(routes).await {} });
         Ok(Self { shared, access, address, _tasks: tasks })
     }
@@ -101,13 +112,16 @@ impl Port {
     pub fn reload(&self, config: &PortConfig) -> Result<(), PortError> {
         let checked = config.check(self.address);
         checked.map_err(|(problem, remedy)| PortError::Setting { problem, remedy })?;
-        Ok(self.access.replace(access::load(config, self.shared.quota)?)?)
+        self.access.reload(config)
     }
 
     /// Calls `report` with the reason when clients begin to reject the port's certificate, and with
     /// `None` when they accept it again.
     pub async fn watch_certificate(&self, report: impl Fn(Option<PortError>)) -> Infallible {
-        self.access.watch_certificate(|problem| report(problem.map(PortError::Certificate))).await
+        self.access
+            .list
+            .watch_certificate(|problem| report(problem.map(PortError::Certificate)))
+            .await
     }
 
     /// Has the probes and the metrics show when that disk hangs.
@@ -145,14 +159,24 @@ impl Port {
             events,
             ordered,
             is_cut_over,
-            verifier,
+            epoch,
+            keychain,
+            me,
             log,
             store,
-            is_mirror,
-            attesting_key,
+            mirror_key,
         } = backend;
+        let epochs = Epochs::new(epoch.clone(), mirror_key);
+        let proposals = Proposals::new(epochs.clone(), keychain.clone(), inputs.clone());
+        let (access, reader) = (self.access.clone(), log.clone());
+        on_each_epoch(epoch, inputs.clone(), move |epoch| {
+            reader.forget_checkpoints_before(epoch.number());
+            if let Err(error) = access.set_members(Members::of(epoch, &*keychain, me)) {
+                tracing::error!("the list of clients does not follow {epoch:?}: {error}");
+            }
+        });
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
-        let acks = Arc::new(OrderAcks::new(inputs.clone()));
+        let acks = Arc::new(OrderAcks::new(inputs.clone(), epochs.clone()));
         let order = OrderProofs { store: store.clone(), acks: acks.clone() };
         let streams = Arc::new(Streams::new(inputs.clone()));
         let (for_submissions, its_events) = mpsc::unbounded_channel();
@@ -169,15 +193,41 @@ impl Port {
         *self.shared.services.write() = Some(Arc::new(Services {
             submissions,
             streams,
-            verifier,
+            epochs,
+            proposals,
             is_cut_over,
             ordered,
             receipts,
             log,
             order,
             topics,
-            is_mirror,
-            attesting_key,
         }));
     }
+}
+
+/// Calls `enter` with the present epoch at once, and with each later one until the `orderer` has gone.
+fn on_each_epoch(
+    mut epochs: watch::Receiver<Epoch>,
+    orderer: mpsc::Sender<Input>,
+    enter: impl Fn(&Epoch) + Send + 'static,
+) {
+    let present = epochs.borrow_and_update().clone();
+    enter(&present);
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                Ok(()) = epochs.changed() => {}
+                () = orderer.closed() => return,
+            }
+            let next = epochs.borrow_and_update().clone();
+            enter(&next);
+        }
+    });
+}
+
+async fn name_epoch(State(shared): State<Arc<Shared>>, mut response: Response) -> Response {
+    if let Ok(services) = shared.services() {
+        response.headers_mut().insert(EPOCH_HEADER, services.epochs.number().into());
+    }
+    response
 }

@@ -70,6 +70,9 @@ impl Session {
                     Notice::Accepted { first, count } => {
                         self.send(Outcome::Accepted(Numbers { first, count })).await;
                     }
+                    Notice::Settled(it) if self.services.epochs.are_stale(&it.order.acks) => {
+                        unproven.add(it.order.slot, it.places);
+                    }
                     Notice::Settled(settled) => {
                         let wait = self.services.receipts.prepare(settled, wish.unwrap_or_default().kind(), &self.permit).await?;
                         pending.push(wait);

@@ -1,10 +1,13 @@
 //! What the handlers of all requests share.
 
-use super::attesting_key::AttestingKey;
 use super::carrying::Streams;
+use super::epochs::Epochs;
 use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
 use super::order_proofs::OrderProofs;
+use super::permit::Permit;
+use super::proposals::Proposals;
+use super::receipt_room::ReceiptRoom;
 use super::receipts::Receipts;
 use super::rejection::Rejection;
 use super::submissions::Submissions;
@@ -13,10 +16,11 @@ use super::topic_indexes::TopicIndexes;
 use crate::reading::Reader;
 use bytes::Bytes;
 use parking_lot::RwLock;
+use prost::Message;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use tidelog_api::{Overview, ReceiptKind, State, Status};
-use tidelog_core::{Quota, Slot, Verifier};
+use tidelog_api::{Handovers, Overview, Proposed, ReceiptKind, State, Status};
+use tidelog_core::{ApprovedCharter, Quota, Slot};
 use tidelog_daemon::DiskWatch;
 use tokio::sync::watch;
 
@@ -24,7 +28,8 @@ use tokio::sync::watch;
 pub struct Services {
     pub submissions: Submissions,
     pub streams: Arc<Streams>,
-    pub verifier: Arc<dyn Verifier>,
+    pub epochs: Epochs,
+    pub proposals: Proposals,
     /// Whether unsigned payments have ceased to count (rule X17).
     pub is_cut_over: Arc<AtomicBool>,
     /// How many slots are ordered here. Whatever is submitted from now on gets a later one.
@@ -33,15 +38,12 @@ pub struct Services {
     pub log: Reader,
     pub order: OrderProofs,
     pub topics: TopicIndexes,
-    pub is_mirror: bool,
-    /// For the readers that have this node among their signers.
-    pub attesting_key: Arc<AttestingKey>,
 }
 
 impl Services {
     /// What messages call this node.
     pub fn role(&self) -> &'static str {
-        if self.is_mirror { "mirror" } else { "validator" }
+        if self.epochs.is_mirror() { "mirror" } else { "validator" }
     }
 
     /// Whether `slot` is, or will be, in this node's own log.
@@ -74,7 +76,40 @@ impl Shared {
 
     /// The same for a submission, which a mirror has no lane for.
     pub fn services_with_lane(&self) -> Result<Arc<Services>, Rejection> {
-        Some(self.services()?).filter(|it| !it.is_mirror).ok_or(Rejection::Mirror)
+        let services =
+            Some(self.services()?).filter(|it| !it.epochs.is_mirror()).ok_or(Rejection::Mirror)?;
+        services.epochs.require_member().map(|()| services)
+    }
+
+    /// The proofs that a client in `from_epoch` lacks, or as many as fit an answer.
+    pub async fn handovers(
+        &self,
+        permit: &Permit,
+        from_epoch: u64,
+    ) -> Result<(Handovers, ReceiptRoom), Rejection> {
+        let page = Handovers::page(&self.services()?.epochs.newest().handovers, from_epoch);
+        // Pages that fill the client's budget may be waiting for these very proofs, so this may take its reserve.
+        let room = permit.receipt_room(2 * page.encoded_len()).await;
+        Ok((page, room))
+    }
+
+    /// Has `approved` ordered, unless it is refused or has been.
+    pub async fn propose(
+        &self,
+        permit: &Permit,
+        approved: ApprovedCharter,
+    ) -> Result<Proposed, Rejection> {
+        let services = self.services()?;
+        let propose = async {
+            self.services_with_lane()?;
+            self.require_at_work()?;
+            services.proposals.propose(approved.clone(), permit).await
+        };
+        // It is asked afterwards, since the charter may take effect while it is being checked.
+        match (propose.await, services.proposals.is_in_force(&approved)) {
+            (Err(why), false) => Err(why),
+            (_, in_force) => Ok(Proposed { in_force }),
+        }
     }
 
     /// Fails, and says where to read, unless this node downloads the log `from` that slot on. What a validator
@@ -111,7 +146,13 @@ impl Shared {
     }
 
     /// Why this node's prefix may be shorter than one that it has served before, if it may.
-    pub fn why_not_caught_up(&self, log: &Reader) -> Option<&'static str> {
+    pub fn why_not_caught_up(
+        &self,
+        Services { log, epochs, .. }: &Services,
+    ) -> Option<&'static str> {
+        if epochs.require_member().is_err() {
+            return Some("taking no part in its epoch");
+        }
         let status = (self.status)();
         let is_restoring =
             status.retrieved < status.ordered.min(log.stores().prefix_before_loss().0);

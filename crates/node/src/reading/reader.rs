@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
-use tidelog_core::{Body, CheckpointProof, Slot, ValidatorId};
+use tidelog_core::{Ack, Body, CheckpointProof, Slot, ValidatorId};
 use tidelog_protocol::retrieval::{
     Certified, Entry, Event, Input, Storage, download_overhead, slot_bytes,
 };
@@ -77,6 +77,8 @@ struct State {
     with_evidence: Entries,
     proofs: CLruCache<Slot, CheckpointProof>,
     certified: Option<Arc<Certified>>,
+    /// Checkpoints whose acks are of an earlier epoch are not kept.
+    epoch: u64,
     behind_since: Option<Instant>,
     bytes_read: u64,
     useful_download_bytes: u64,
@@ -104,6 +106,7 @@ impl Shared {
             with_evidence: Entries::with_scale(EVIDENCE_BYTES, ByLength),
             proofs: CLruCache::new(PROOFS),
             certified: None,
+            epoch: 0,
             behind_since: None,
             bytes_read: 0,
             useful_download_bytes: 0,
@@ -136,6 +139,12 @@ impl Shared {
                 // With their evidence, they might not all fit.
                 let bare = entries.into_iter().map(|entry| Entry { evidence: None, ..entry });
                 bare.for_each(|entry| remember(&mut state.recalled, entry));
+            }
+            Event::Certified(Certified { acks, .. })
+            | Event::Proved(CheckpointProof { acks, .. })
+                if acks.iter().any(|it| it.epoch < state.epoch) =>
+            {
+                return;
             }
             Event::Certified(certified) => state.certified = Some(Arc::new(certified)),
             Event::Proved(proof) => _ = state.proofs.put(proof.leaf.slot, proof),
@@ -377,6 +386,14 @@ impl Reader {
             self.request(Input::Prove(slot))?;
             let _ = tokio::time::timeout(REPEAT, news.changed()).await;
         }
+    }
+
+    /// From now on, proofs rest only on acks of `epoch` or a later one (rule H9).
+    pub fn forget_checkpoints_before(&self, epoch: u64) {
+        let (mut state, is_stale) = (self.0.state.lock(), |ack: &Ack| ack.epoch < epoch);
+        state.epoch = epoch;
+        state.certified.take_if(|it| it.acks.iter().any(is_stale));
+        state.proofs.retain(|_, it| !it.acks.iter().any(is_stale));
     }
 
     /// Waits for what proves `entry` to a reader (rule O7). For an unclean batch whose chunks are not

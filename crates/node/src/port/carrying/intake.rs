@@ -39,7 +39,9 @@ pub struct Intake<'a> {
 impl Intake<'_> {
     /// Ends when the client has closed its side.
     pub async fn run(self, mut requests: Messages) -> Result<(), Rejection> {
-        let counting = Counting::of(&*self.services.verifier);
+        // This only makes digests, which are the same in every epoch.
+        let verifier = self.services.epochs.verifier();
+        let counting = Counting::of(&*verifier);
         let places = Arc::new(Semaphore::new(StreamId::MOST_WAITING));
         // What follows a batch that had not counted has hardly counted either, and is not looked for.
         let mut uncounted_end = None;
@@ -106,7 +108,8 @@ impl Intake<'_> {
     ) -> Result<bool, Rejection> {
         let services = self.services.clone();
         let judge = move || {
-            let (counting, store) = (Counting::of(&*services.verifier), &services.order.store);
+            let verifier = services.epochs.verifier();
+            let (counting, store) = (Counting::of(&*verifier), &services.order.store);
             let checked = CheckedBatch::new(&counting, &batch).map_err(|why| {
                 tracing::debug!("dropped a signed batch: {why}");
                 CarryNews::Dropped(digest, DropReason::Invalid)

@@ -30,7 +30,8 @@ pub async fn chain(
 ) -> Result<Option<ChainPage>, Rejection> {
     let (turn, shared) = (permit.turn_to_list().await, services.clone());
     let list = move || {
-        let (_turn, counting, start) = (turn, Counting::of(&*shared.verifier), Instant::now());
+        let verifier = shared.epochs.verifier();
+        let (_turn, counting, start) = (turn, Counting::of(&*verifier), Instant::now());
         let mut batches = list_chain(&shared.order.store, &counting, query);
         let newest = batches.next().transpose()?;
         let earlier = batches.map_while(Result::ok).take_while(|_| start.elapsed() < LISTING_TIME);

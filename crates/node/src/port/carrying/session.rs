@@ -56,11 +56,12 @@ pub async fn serve(
         unanswered,
         proofs,
     };
+    let work = futures::future::try_join(intake, session.run(notices, all_taken));
     let ending = tokio::select! {
         biased;
         () = answers.closed() => Ok(()),
         () = services.streams.ended() => Err(Rejection::away()),
-        ending = futures::future::try_join(intake, session.run(notices, all_taken)) => ending.map(drop),
+        ending = services.epochs.while_member(work) => ending.map(drop),
     };
     services.streams.close(stream).await;
     if let Err(why) = ending {
@@ -170,7 +171,7 @@ impl Session<'_> {
         let (services, permit) = (self.services.clone(), self.permit.clone());
         self.proofs.spawn(async move {
             let came = async { timeout(ACKS_OVERDUE, coming?).await.ok()?.ok() };
-            let mut proof = match came.await {
+            let mut proof = match came.await.filter(|it| !services.epochs.are_stale(&it.acks)) {
                 Some(proof) => proof,
                 None => services.order.slot(slot, &permit).await?,
             };
@@ -178,7 +179,11 @@ impl Session<'_> {
             if proof.before.is_none() {
                 let (shared, header) = (services.clone(), batch.header);
                 let find = move || {
-                    find_counted(&shared.order.store, &Counting::of(&*shared.verifier), &header)
+                    find_counted(
+                        &shared.order.store,
+                        &Counting::of(&*shared.epochs.verifier()),
+                        &header,
+                    )
                 };
                 if let Some(slot) = off_runtime(find).await? {
                     proof = services.order.slot(slot, &permit).await?;

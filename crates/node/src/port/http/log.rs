@@ -135,6 +135,7 @@ pub async fn read(
             return Err(Rejection::Invalid(BEFORE_CUT_OVER.into()));
         }
         charges.push(charge);
+        let verifier = services.epochs.verifier();
         (answer.next, answer.retrieved) = (page.next, page.retrieved);
         if let Some((pages, page)) = answer.topic_pages.as_mut().zip(page.topic) {
             bytes += page.encoded_len();
@@ -143,7 +144,7 @@ pub async fn read(
         for Match { slot, index, transaction, kind } in page.matches {
             bytes += transaction.len();
             answer.entries.extend(Entry::of(
-                &services.verifier.rules().payers,
+                &verifier.rules().payers,
                 slot,
                 index,
                 kind,
@@ -161,7 +162,7 @@ pub async fn read(
                 bytes += transaction.len();
                 let (slot, kind) = (content.slot, content.kind);
                 answer.entries.extend(Entry::of(
-                    &services.verifier.rules().payers,
+                    &verifier.rules().payers,
                     slot,
                     index,
                     kind,

@@ -2,6 +2,7 @@
 
 mod entry;
 mod failure;
+mod handovers;
 mod log;
 mod page;
 mod transactions;
@@ -28,7 +29,7 @@ use super::shared::Shared;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tidelog", description = "The HTTP side of a validator's client port."),
-    paths(transactions::submit, log::head, log::read, log::receipt, status, cluster, livez, readyz, metrics),
+    paths(transactions::submit, log::head, log::read, log::receipt, handovers::list, handovers::propose, status, cluster, livez, readyz, metrics),
     components(schemas(Problem)),
     security((), ("token" = [])),
 )]
@@ -48,6 +49,8 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
         .route("/v1/transactions", post(transactions::submit))
         .route("/v1/head", get(log::head))
         .route("/v1/log", get(log::read))
+        .route("/v1/handovers", get(handovers::list))
+        .route("/v1/charters", post(handovers::propose))
         .merge(without_parameters)
         .merge(page::routes())
         .method_not_allowed_fallback(async || Rejection::Method)

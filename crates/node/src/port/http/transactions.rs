@@ -125,7 +125,8 @@ async fn save(
         Ok((proof, room))
     };
     // The transaction is in the log by now, so no failure may say that nothing was done.
-    let (proof, room) = prove.await.map_err(|_: Rejection| Rejection::Timeout)?;
+    let (proof, room) =
+        services.epochs.while_member(prove).await.map_err(|_| Rejection::Timeout)?;
     permit.charge_proof(Right::Submit, codec::encode(&proof).len());
     Ok((Receipt { slot, index, transaction, proof }, room))
 }
@@ -143,7 +144,9 @@ async fn settle(
     services.submissions.submit(&mailbox, 0, vec![transaction], room).await?;
     drop(mailbox);
     loop {
-        match notices.recv().await.ok_or(Rejection::Timeout)? {
+        // A validator that loses its seat may have had the transaction ordered first.
+        let notice = services.epochs.while_member(async { Ok(notices.recv().await) }).await;
+        match notice.ok().flatten().ok_or(Rejection::Timeout)? {
             Notice::Refused(_, why) => return Err(why),
             Notice::Accepted { .. } => {}
             Notice::Settled(settled) => return Ok(settled),
