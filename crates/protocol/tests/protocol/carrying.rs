@@ -174,7 +174,8 @@ fn a_batch_beyond_the_quota_or_the_bound_of_its_stream_is_dropped_and_one_beyond
 #[test]
 fn busy_clients_and_the_validator_itself_have_equal_shares_however_many_streams_they_open() {
     let mut slow = rules();
-    slow.default_quota.batches_per_s = 4;
+    // With more bytes the lane would get spare batches, and its interval would change meanwhile.
+    (slow.default_quota.batches_per_s, slow.default_quota.bytes_per_s) = (4, 8000);
     let mut solo = Solo::with(slow);
     let alone = advice(&mut solo, STREAM).interval;
     let streams =
