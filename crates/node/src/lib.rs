@@ -22,6 +22,7 @@ mod reload;
 mod run;
 mod status;
 mod trail;
+mod vote_only;
 mod warnings;
 mod witnessing;
 

@@ -35,7 +35,7 @@ use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
 use crate::witnessing::Witnessing;
-use crate::{Config, Error, Hooks, observer, warnings};
+use crate::{Config, Error, Hooks, observer, vote_only, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -199,7 +199,6 @@ async fn serve(
         config.me.is_mirror().then_some(config.me.node.0),
     );
     tracing::info!(validator, mirror, cluster = %committee.id(), %peers_at, %clients_at, "starting");
-    warnings::check_archive(config);
 
     epochs::start(&epochs, &board);
     epochs.listed().await?;
@@ -254,6 +253,7 @@ async fn serve(
             None => Box::new(retriever),
         })?);
     board.watch_stores(store.clone(), reading.reader());
+    tokio::spawn(vote_only::follow_charters(config.clone(), epochs.clone(), reading.reader()));
     if let Some((hand_over, setup)) = hooks.mesh.zip(setup(config, &epochs)) {
         hand_over(mesh.clone(), &setup);
     }

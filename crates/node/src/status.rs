@@ -326,7 +326,7 @@ impl StatusBoard {
             disk_was_old: is_recent(notes.disk_was_old),
             halts: notes.halt_count,
             validator: self.me.0.into(),
-            vote_only: self.vote_only,
+            vote_only: self.log_stores().map_or(self.vote_only, LogStores::is_vote_only),
             mirror: self.seat.is_none(),
             catching_up: notes.is_catching_up,
             sent_bytes: traffic.bytes_sent,

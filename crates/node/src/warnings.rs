@@ -9,23 +9,12 @@ use tidelog_net::Mesh;
 use tidelog_store::{Archive, Store};
 use tokio::task::spawn_blocking;
 
-use crate::Config;
 use crate::port::{Port, PortError};
 use crate::status::StatusBoard;
 
 const OBJECT: &str = "probe";
 const RETRY: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-
-/// Warns once if the archive will fill the disk. It is no alarm, since a slow log may take years for that.
-pub(crate) fn check_archive(config: &Config) {
-    if config.is_vote_only() && config.file.archive.bucket.is_none() {
-        tracing::warn!(
-            "it only votes, so its archive grows by its chunk of every batch, and that archive is on its \
-             own disk: set `archive.bucket`"
-        );
-    }
-}
 
 /// Has a mirror say when its payers are not those of the validators. Up to f of them may lie about theirs.
 pub(crate) async fn watch_payers(mesh: Mesh, thresholds: Thresholds, board: Arc<StatusBoard>) {

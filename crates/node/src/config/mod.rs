@@ -176,6 +176,7 @@ impl Config {
         let keys = changed.filter(|key| !RELOADED.contains(key));
         let keys = keys.chain(quota_changed.then_some("quota"));
         let is_by_agree = self.file.vote_only == new_config.file.vote_only
+            && new_config.cluster.epoch() == 0
             && self.is_vote_only() != new_config.is_vote_only();
         let keys = keys.chain(is_by_agree.then_some("agree"));
         keys.chain((old.payers != new.payers).then_some("payer"))
@@ -190,8 +191,13 @@ impl Config {
 
     /// Whether it is a validator that does not download the log (rule U6).
     pub fn is_vote_only(&self) -> bool {
+        self.is_vote_only_in(&self.cluster)
+    }
+
+    /// The same under the newest charter of `cluster`.
+    pub(crate) fn is_vote_only_in(&self, cluster: &Cluster) -> bool {
         !self.me.is_mirror()
-            && self.file.vote_only.unwrap_or(self.cluster.present_mirrors().agree().is_some())
+            && self.file.vote_only.unwrap_or(cluster.present_mirrors().agree().is_some())
     }
 
     /// The cluster, with each peer at the address that this validator dials.

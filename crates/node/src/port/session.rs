@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -18,6 +19,7 @@ use tidelog_api::{
 use tidelog_core::{Digest, Quota, Slot};
 use tidelog_listener::{Messages, grpc};
 use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::Right;
 use super::permit::Permit;
@@ -34,6 +36,10 @@ const GROUP_BYTES: u64 = 64 << 10;
 const GROUPS_PER_S: u64 = 8;
 /// The number of `SubmitRequest.transactions` in the schema.
 const TRANSACTIONS_FIELD: u32 = 2;
+/// How often a stream that waits for compact receipts looks whether they can still come (rule U6).
+const CHECKPOINTS_CHECKED: Duration = Duration::from_secs(2);
+const NO_CHECKPOINTS: &str =
+    "too few validators still download the log for compact receipts; ask for page receipts";
 
 pub struct Session {
     pub shared: Arc<Shared>,
@@ -55,8 +61,14 @@ impl Session {
         let mut unproven = Unproven::new(self.services.clone(), self.permit.clone());
         let mut wish: Option<ReceiptWish> = None;
         let mut windows = self.services.submissions.windows();
+        let mut checks = interval(CHECKPOINTS_CHECKED);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            let kind = wish.unwrap_or_default().kind();
             tokio::select! {
+                _ = checks.tick(), if !pending.is_empty() => {
+                    self.shared.require_receipts(kind).map_err(|_| Rejection::Unavailable(NO_CHECKPOINTS.into()))?;
+                }
                 Ok(()) = windows.changed(), if mailbox.is_some() => {
                     let window = *windows.borrow_and_update();
                     self.send(Outcome::Window(self.permit.narrow(window))).await;
@@ -74,7 +86,7 @@ impl Session {
                         unproven.add(it.order.slot, it.places);
                     }
                     Notice::Settled(settled) => {
-                        let wait = self.services.receipts.prepare(settled, wish.unwrap_or_default().kind(), &self.permit).await?;
+                        let wait = self.services.receipts.prepare(settled, kind, &self.permit).await?;
                         pending.push(wait);
                     }
                     Notice::Ordered(slot, places) => unproven.add(slot, places),
@@ -82,7 +94,7 @@ impl Session {
                 Some(proven) = unproven.next() => {
                     let (order, places) = proven?;
                     let settled = Settled::new(order.into(), places, &self.shared.metrics.save_seconds);
-                    let wait = self.services.receipts.prepare(settled, wish.unwrap_or_default().kind(), &self.permit).await?;
+                    let wait = self.services.receipts.prepare(settled, kind, &self.permit).await?;
                     pending.push(wait);
                 }
                 Some(due) = pending.next() => self.deliver(due?).await?,

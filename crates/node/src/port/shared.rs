@@ -19,7 +19,7 @@ use parking_lot::RwLock;
 use prost::Message;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use tidelog_api::{Handovers, Overview, Proposed, ReceiptKind, State, Status};
+use tidelog_api::{Handovers, Membership, Overview, Proposed, ReceiptKind, State, Status};
 use tidelog_core::{ApprovedCharter, Quota, Slot};
 use tidelog_daemon::DiskWatch;
 use tokio::sync::watch;
@@ -71,7 +71,12 @@ pub struct Shared {
 
 impl Shared {
     pub fn services(&self) -> Result<Arc<Services>, Rejection> {
-        self.services.read().clone().ok_or_else(Rejection::away)
+        let why_not = || match (self.status)() {
+            it if it.membership() == Membership::Newcomer => Rejection::Unavailable(it.detail),
+            _ => Rejection::away(),
+        };
+        let services = self.services.read().clone();
+        services.ok_or_else(why_not)
     }
 
     /// The same for a submission, which a mirror has no lane for.

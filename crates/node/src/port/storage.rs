@@ -11,9 +11,8 @@ pub fn retrieved(log: &Reader) -> Slot {
 }
 
 pub async fn wait_until_retrieved(log: &Reader, slot: Slot) -> Result<Slot, Rejection> {
-    let mut retrieved = log.retrieved();
-    let reached = retrieved.wait_for(|retrieved| *retrieved > slot).await;
-    reached.map(|retrieved| *retrieved).map_err(|_| Rejection::away())
+    let stopped = || Rejection::VoteOnly("a mirror".into());
+    Some(log.wait_for_download(slot).await?).filter(|end| *end > slot).ok_or_else(stopped)
 }
 
 /// Runs `work` where it cannot hold up other connections. If nobody waits for it any more when its

@@ -258,10 +258,20 @@ impl Reader {
     /// The entry at an ordered `slot`. A validator that only votes fetches that one slot from its peers,
     /// and does not keep it (rule S8). Any other waits until it is retrieved.
     pub async fn entry(&self, slot: Slot, payer: Payer<'_>) -> Result<Entry, Stopped> {
-        if !self.0.stores.is_vote_only() {
-            self.retrieved().wait_for(|end| *end > slot).await.map_err(|_| Stopped)?;
-        }
+        self.wait_for_download(slot).await?;
         self.fetch(slot, payer).await
+    }
+
+    /// Waits until `slot` is retrieved or the validator only votes, and returns the length of the prefix.
+    pub async fn wait_for_download(&self, slot: Slot) -> Result<Slot, Stopped> {
+        let is_over = |end: &Slot| *end > slot || self.0.stores.is_vote_only();
+        self.retrieved().wait_for(is_over).await.map(|end| *end).map_err(|_| Stopped)
+    }
+
+    /// Stops or resumes the download, and wakes those who wait for it.
+    pub(crate) fn set_vote_only(&self, is_vote_only: bool) {
+        self.0.stores.store().set_vote_only(is_vote_only);
+        self.0.retrieved.send_modify(|_| ());
     }
 
     /// The entry at an ordered `slot`. If the download has not come that far, the slot is rebuilt from the peers'

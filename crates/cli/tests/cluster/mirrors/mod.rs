@@ -1,5 +1,6 @@
 //! Mirrors as processes, beside validators that only vote (rules U1 to U7).
 
+mod charters;
 mod outages;
 mod payees;
 mod refusals;

@@ -1,0 +1,102 @@
+//! Charters add and remove mirrors, and mirrors follow the validators into each epoch.
+
+use std::fs;
+
+use super::{json, log_at, slot_of};
+use crate::harness::{Cluster, Process, get, until};
+
+/// Drafts a charter with these `changes`, as `next.charter`.
+fn draft(cluster: &Cluster, changes: &[&str]) {
+    let text = cluster.ok(&[&["charter", "draft"], changes].concat());
+    fs::write(cluster.path("next.charter"), text).unwrap();
+}
+
+/// Passes `next.charter`, and waits until every validator votes in its epoch.
+fn pass(cluster: &Cluster) {
+    let _ = fs::remove_dir_all(cluster.path("approvals"));
+    for node in 0..4 {
+        cluster.ok(&["charter", "approve", "next.charter", "--config", &cluster.config(node)]);
+    }
+    let epoch = cluster.status(0)["epoch"].as_u64().unwrap() + 1;
+    cluster.ok(&["charter", "submit", "next.charter", "approvals"]);
+    for node in 0..4 {
+        until("the next epoch", || cluster.status(node)["epoch"] == epoch);
+        cluster.until_voting(node);
+    }
+}
+
+fn rotate(cluster: &Cluster, node: usize) {
+    let member = cluster.ok(&["charter", "rotate", "--config", &cluster.config(node)]);
+    draft(cluster, &["--seat", &format!("{node}={}", member.trim())]);
+    pass(cluster);
+}
+
+/// A current read by topic at mirrors needs their attestations in the newest epoch, even if it finds nothing.
+fn assert_attested(cluster: &Cluster, from: u64) {
+    assert_eq!(
+        cluster.ok(&["read", "--topic", "nobody", "--current", "--from", &from.to_string()]),
+        ""
+    );
+}
+
+#[test]
+fn mirrors_serve_the_whole_log_after_all_keys_have_changed_though_one_has_slept_through_it() {
+    let mut cluster = Cluster::mirrored(2);
+    let mut log = vec![cluster.submit(0, "before")];
+    cluster.kill(5);
+    for node in 0..4 {
+        rotate(&cluster, node);
+        log.push(cluster.submit(node, &format!("after {node}")));
+    }
+    assert_eq!(log_at(&cluster, 4, 0), log);
+    cluster.kill(4);
+    for mirror in [4, 5] {
+        cluster.start(mirror);
+        cluster.until_ready(mirror);
+        assert_eq!(log_at(&cluster, mirror, 0), log);
+        let (_, receipt) = json(&cluster, mirror, &format!("/v1/receipts/{}/0", slot_of(&log[0])));
+        assert_eq!(receipt["proof"]["pages"]["order"]["acks"][0]["epoch"], 4, "{receipt}");
+    }
+    assert_attested(&cluster, 0);
+}
+
+#[test]
+fn validators_only_vote_from_the_charter_that_sets_agree_to_the_one_that_clears_it() {
+    let cluster = Cluster::running(4);
+    let mut log = vec![cluster.submit(0, "early"), cluster.submit(0, "late")];
+    let (port, from) = (cluster.spare_port() + 2, slot_of(&log[1]));
+    let (client, peer) = (format!("http://127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
+    cluster.ok(&["charter", "enrol", "m1", "--mirror", "--peer", &peer, "--client", &client]);
+    draft(&cluster, &["--add-mirror", "m1.member", "--agree", "1"]);
+    let mut mirror =
+        cluster.command(&["mirror", "--config", "m1/node.toml", "--charter", "next.charter"]);
+    let its_log = fs::File::create(cluster.path("m1.log")).unwrap();
+    let _mirror =
+        Process(mirror.args(["--from", &from.to_string()]).stderr(its_log).spawn().unwrap());
+    until("the mirror to wait", || get(port, "/v1/log").1.contains("waits for the handover"));
+
+    pass(&cluster);
+    until("it to only vote", || cluster.status(0)["vote_only"] == true);
+    let (status, refusal) = cluster.get(0, "/v1/log");
+    assert!(status == 421 && refusal.contains("read at a mirror: m1"), "{refusal}");
+    log.push(cluster.submit(1, "while they only vote"));
+    until("the mirror to be ready", || get(port, "/readyz").0 == 200);
+    let read = cluster.ok(&["read", "--current", "--via", "m1", "--from", &from.to_string()]);
+    assert_eq!(Vec::from_iter(read.lines()), log[1..]);
+    assert_attested(&cluster, from);
+    assert!(cluster.status(0)["retrieved"].as_u64().unwrap() <= slot_of(&log[2]));
+
+    draft(&cluster, &["--remove-mirror", "m1", "--agree", "0"]);
+    pass(&cluster);
+    until("it to download", || cluster.status(0)["vote_only"] == false);
+    log.push(cluster.submit(2, "without the mirror"));
+    assert_eq!(cluster.log(0), log);
+    until("the mirror to have left", || {
+        get(port, "/v1/status").1.contains(r#""membership":"left""#)
+    });
+    until("it to refuse", || {
+        get(port, &format!("/v1/log?from={from}&proofs=true")).1.contains("does not list")
+    });
+    let status: serde_json::Value = serde_json::from_str(&get(port, "/v1/status").1).unwrap();
+    assert!(status["ordered"].as_u64().unwrap() <= slot_of(&log[3]), "{status}");
+}
