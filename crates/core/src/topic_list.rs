@@ -37,9 +37,12 @@ impl<'a> TopicList<'a> {
     /// Moves `rest` past the list that it starts with, or fails if that is malformed.
     pub fn skip(rest: &mut &[u8]) -> Option<()> {
         let count = rest.try_get_u8().ok().filter(|it| usize::from(*it) <= Envelope::MAX_TOPICS)?;
-        let mut last: &[u8] = &[];
+        // Not `&[]`: its address is unmapped, which makes glibc's `memcmp` very slow with AVX-512.
+        let mut last = None;
         for _ in 0..count {
-            last = take(rest).filter(|it| *it > last && Envelope::check_topic(it).is_ok())?;
+            last = Some(
+                take(rest).filter(|it| Some(*it) > last && Envelope::check_topic(it).is_ok())?,
+            );
         }
         Some(())
     }
