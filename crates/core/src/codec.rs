@@ -8,6 +8,8 @@ use bytes::Bytes;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
+const KNOWN_LENGTHS: &str = "our types have sequences of known length";
+
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -21,7 +23,15 @@ pub enum DecodeError {
 
 /// The wire and disk form of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect("our types have sequences of known length").into()
+    postcard::to_stdvec(value).expect(KNOWN_LENGTHS).into()
+}
+
+/// The same behind so many `zeros`, in which the caller can put a head. A large value is copied only once.
+pub fn encode_behind<T: Serialize + ?Sized>(zeros: usize, value: &T) -> Vec<u8> {
+    let length = postcard::experimental::serialized_size(value).expect(KNOWN_LENGTHS);
+    let mut bytes = Vec::with_capacity(zeros + length);
+    bytes.resize(zeros, 0);
+    postcard::to_io(value, bytes).expect(KNOWN_LENGTHS)
 }
 
 /// The most memory that decoding `length` bytes from a peer may take. Tests and fuzzing hold every

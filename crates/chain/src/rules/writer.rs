@@ -7,6 +7,7 @@
 //! A key gets its outcome only from a batch that is proven to count. That a batch is dead settles nothing,
 //! since another copy may hold the same key.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -174,7 +175,7 @@ impl Writer {
         let first = keys.peek()?.0;
         let (mut bytes, most_bytes) = (0, size.bytes.min(MAX_BATCH_BYTES));
         let fitting = keys.take(size.count.max(1)).take_while(|(number, request)| {
-            bytes += Batch::LENGTH_BYTES + envelope(*number, request, cancels_below).bytes().len();
+            bytes += Batch::LENGTH_BYTES + envelope(*number, request, cancels_below).len();
             *number == first || bytes <= most_bytes
         });
         let numbers = first..fitting.last()?.0 + 1;
@@ -239,8 +240,7 @@ impl Writer {
 
     fn batch_of(&self, numbers: Range<Number>, cancels_below: Number) -> Batch {
         let keys = self.pending.within(numbers);
-        let envelopes =
-            keys.map(|(number, it)| envelope(number, it, cancels_below).bytes().clone());
+        let envelopes = keys.map(|(number, it)| envelope(number, it, cancels_below));
         Batch::of(envelopes).expect("an envelope is a transaction")
     }
 
@@ -265,11 +265,12 @@ impl Writer {
     }
 }
 
-fn envelope(number: Number, request: &Request, cancels_below: Number) -> Envelope {
+fn envelope(number: Number, request: &Request, cancels_below: Number) -> Cow<'_, [u8]> {
     if number >= cancels_below {
-        return request.envelope().clone();
+        return request.envelope().bytes()[..].into();
     }
-    Envelope::cancellation(request.envelope().key()).expect("it is the key of an envelope")
+    let cancellation = Envelope::cancellation(request.envelope().key());
+    cancellation.expect("it is the key of an envelope").bytes().to_vec().into()
 }
 
 /// What readers take from another's batch, which a thief may have filled with anything.

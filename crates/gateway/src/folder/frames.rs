@@ -101,9 +101,11 @@ pub fn checksum(name: &[u8], offset: u64, bytes: &[u8]) -> [u8; 4] {
 
 /// The bytes of a record that is to lie at `offset` of `path`.
 pub fn encode(path: &str, offset: u64, record: &impl Serialize) -> Vec<u8> {
-    let body = codec::encode(record);
-    let fields = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes).concat();
-    [&fields[..], &checksum(path.as_bytes(), offset, &fields), &body].concat()
+    let mut bytes = codec::encode_behind(HEAD_BYTES, record);
+    let (head, body) = bytes.split_at_mut(HEAD_BYTES);
+    let fields = [body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes).concat();
+    head.copy_from_slice(&[&fields[..], &checksum(path.as_bytes(), offset, &fields)].concat());
+    bytes
 }
 
 fn parse_head(path: &str, offset: u64, bytes: &[u8]) -> Option<(usize, u32)> {
