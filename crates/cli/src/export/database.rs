@@ -174,8 +174,10 @@ impl Session {
             .keepalives_interval(SILENCE / 3)
             .keepalives_retries(2);
         let (client, connection) = host.connect(tls.clone()).await?;
-        // If it fails, so does the client's next call.
-        let _driver = JoinSet::from_iter([connection]);
+        // If it fails, so does the client's next call. It runs on the caller's thread, since a `COPY` waits for it
+        // after each 4 KB (journal/costs-of-each-interface.md).
+        let mut _driver = JoinSet::new();
+        _driver.spawn_local(connection);
         // An exporter that is cut off in a transaction would otherwise block its successor for hours.
         let (seconds, third) = (SILENCE.as_secs(), SILENCE.as_secs() / 3);
         let settings = format!(

@@ -17,12 +17,13 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
-use futures::stream::{self, LocalBoxStream, StreamExt};
+use anyhow::{Context, Result};
 use serde_json::json;
 use tidelog_client::{Client, Entries, Error, Options, Right, Select};
 use tidelog_core::{Envelope, Slot, Validity};
 use tidelog_daemon::log::STDERR;
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access::{self, Access};
@@ -76,6 +77,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    LocalSet::new().run_until(connect_and_export(args)).await
+}
+
+async fn connect_and_export(args: Args) -> Result<()> {
     let Args { database, table: names, topic, unsigned, from, follow, state, access, mirrors } =
         args;
     start_log(WARNINGS, false)?;
@@ -207,18 +212,22 @@ impl Export<'_> {
         let Self { follow, unsigned, .. } = *self;
         let select = Select { from, topic, follow, current: !follow, unsigned, verify: true };
         let rows = Rows { from, next: from, entries: Vec::new() };
-        let pages = stream::unfold(self.client.entries(select), async |mut reader| {
-            Some((reader.next().await?, reader))
-        });
-        Feed { pages: pages.boxed_local(), rows, bytes: 0, ended: false }
+        let (mut reader, (sender, pages)) = (self.client.entries(select), mpsc::channel(1));
+        let _reader = JoinSet::from_iter([async move {
+            while let Ok(room) = sender.reserve().await {
+                room.send(reader.next().await);
+            }
+        }]);
+        Feed { pages, _reader, rows, bytes: 0, ended: false }
     }
 }
 
 /// A read, and what it has brought since the last write began.
 struct Feed {
-    /// As a stream, a wait for a page outlives being interrupted by a write. Otherwise the reader's
-    /// timeout would start anew each time, and it would never leave a frozen validator.
-    pages: LocalBoxStream<'static, Result<Entries, Error>>,
+    /// `None` is the end of the read.
+    pages: mpsc::Receiver<Option<Result<Entries, Error>>>,
+    /// It verifies pages on another thread, so that the database never waits for that. Dropping it ends the read.
+    _reader: JoinSet<()>,
     rows: Rows,
     bytes: usize,
     ended: bool,
@@ -230,7 +239,8 @@ impl Feed {
     }
 
     async fn gather(&mut self) -> Result<()> {
-        let Some(page) = self.pages.next().await.transpose().map_err(access::with_remedy)? else {
+        let page = self.pages.recv().await.context("the reader has stopped")?;
+        let Some(page) = page.transpose().map_err(access::with_remedy)? else {
             self.ended = true;
             return Ok(());
         };
