@@ -8,6 +8,13 @@ use commonware_cryptography::reed_solomon::{Decoder, Encoder};
 use reed_solomon_simd::{ReedSolomonDecoder as Decoder, ReedSolomonEncoder as Encoder};
 
 use crate::Thresholds;
+use crate::layout::GROUP_BYTES;
+
+/// How much of all n chunks is decoded at once. The decoder works in two to four times as much, which should stay in
+/// the processor's cache (journal/costs-of-each-interface.md).
+const STRIPE_BYTES: usize = 384 << 10;
+/// With less of each chunk, the decoder's work for each stripe outweighs that.
+const LEAST_STRIPE_WIDTH: usize = 2 << 10;
 
 const SUPPORTED: &str = "the code supports every committee size and any whole number of groups";
 
@@ -35,26 +42,33 @@ pub(crate) fn decode(
     if chosen.len() < k {
         return None;
     }
-    let mut bytes = Vec::with_capacity(k * size);
     if held[..k].iter().all(Option::is_some) {
-        chosen.iter().for_each(|(_, data)| bytes.extend_from_slice(data));
-        return Some(bytes);
+        return Some(Vec::from_iter(chosen.iter().map(|(_, data)| *data)).concat());
     }
-    let mut decoder = Decoder::new(k, n - k, size).expect(SUPPORTED);
-    for (index, data) in chosen {
-        match index.checked_sub(k) {
-            None => decoder.add_original_shard(index, data),
-            Some(parity) => decoder.add_recovery_shard(parity, data),
+    // Each group of the chunks is coded by itself, so they can be decoded one stripe after another.
+    let stripes = size.div_ceil((STRIPE_BYTES / n).max(LEAST_STRIPE_WIDTH));
+    let width = size.div_ceil(stripes).next_multiple_of(GROUP_BYTES);
+    let (mut bytes, mut decoder) =
+        (vec![0; k * size], Decoder::new(k, n - k, width).expect(SUPPORTED));
+    for start in (0..size).step_by(width) {
+        let end = size.min(start + width);
+        decoder.reset(k, n - k, end - start).expect(SUPPORTED);
+        for (index, data) in &chosen {
+            match index.checked_sub(k) {
+                None => decoder.add_original_shard(*index, &data[start..end]),
+                Some(parity) => decoder.add_recovery_shard(parity, &data[start..end]),
+            }
+            .expect(SUPPORTED);
         }
-        .expect(SUPPORTED);
-    }
-    let restored = decoder.decode().expect(SUPPORTED);
-    #[cfg(feature = "validator")]
-    let original = |index| restored.as_ref()?.original(index);
-    #[cfg(not(feature = "validator"))]
-    let original = |index| restored.restored_original(index);
-    for (index, data) in held[..k].iter().enumerate() {
-        bytes.extend_from_slice(data.or_else(|| original(index))?);
+        let restored = decoder.decode().expect(SUPPORTED);
+        #[cfg(feature = "validator")]
+        let original = |index| restored.as_ref()?.original(index);
+        #[cfg(not(feature = "validator"))]
+        let original = |index| restored.restored_original(index);
+        for (index, chunk) in bytes.chunks_mut(size).enumerate() {
+            let stripe = held[index].map(|data| &data[start..end]).or_else(|| original(index))?;
+            chunk[start..end].copy_from_slice(stripe);
+        }
     }
     Some(bytes)
 }

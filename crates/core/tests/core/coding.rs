@@ -264,3 +264,17 @@ fn the_largest_batch_is_valid_and_one_byte_more_is_not() {
         assert_eq!([verdict.is_ok(), chunk.is_some()], [extra == 0; 2]);
     }
 }
+
+#[test]
+fn a_batch_that_is_decoded_in_several_stripes_is_rebuilt() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for (n, count) in [(4, 1000), (16, 2000), (128, 3000), (1000, 5000)] {
+        let (thresholds, batch) = (Thresholds::of(n), random_batch(&mut rng, count));
+        let (header, encoding) = header_of(thresholds, &batch);
+        let verify =
+            |id: &ValidatorId| encoding.chunk(*id).verify(thresholds, &header, *id).unwrap();
+        let holders = Vec::from_iter(thresholds.validators());
+        let chosen = Vec::from_iter(holders.sample(&mut rng, thresholds.k).map(verify));
+        assert!(rebuild(thresholds, &header, &chosen) == Some(Ok(batch)), "with {n} validators");
+    }
+}
