@@ -14,7 +14,7 @@ use tokio::sync::{Notify, Semaphore};
 use crate::budget::Budget;
 use crate::input::Input;
 
-/// How long a client may leave an answer untaken, or a message unfinished.
+/// How long a client may leave an answer untaken, or an upload stalled.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// Pieces of answers that may wait for the socket, besides one for each answer.
 const SHARED_PIECES: usize = 16;

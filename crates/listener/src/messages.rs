@@ -2,19 +2,19 @@
 //!
 //! A message is charged before its first byte is kept, and the charge lives in its bytes. The
 //! transactions in it are slices of those, so it counts until the last of them is in a batch. A
-//! message that was begun must be complete within [`TIMEOUT`].
+//! message that was begun must keep a [`Pace`].
 
 use std::sync::Arc;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::{Buf, Bytes};
-use futures::StreamExt;
+use futures::TryStreamExt;
 use tidelog_core::MAX_TRANSACTION_BYTES;
-use tokio::time::timeout;
 
 use crate::budget::{Budget, Charge};
 use crate::connection::TIMEOUT;
 use crate::error::Denial;
+use crate::pace::Pace;
 
 /// What precedes each gRPC message: a byte that is 1 if it is compressed, and four for its length.
 pub(crate) const PREFIX_BYTES: usize = 5;
@@ -29,6 +29,8 @@ pub struct Messages {
     body: BodyDataStream,
     /// What is left of the body's last frame.
     rest: Bytes,
+    /// `None` between the messages of a stream, which may be idle for any time.
+    pace: Option<Pace>,
     budget: Arc<Budget>,
     client: Arc<str>,
 }
@@ -36,43 +38,36 @@ pub struct Messages {
 impl Messages {
     /// Reads `body` at the expense of `budget`. A refusal names `client`.
     pub fn new(body: Body, budget: Arc<Budget>, client: Arc<str>) -> Self {
-        Self { body: body.into_data_stream(), rest: Bytes::new(), budget, client }
+        let pace = Some(Pace::new(TIMEOUT));
+        Self { body: body.into_data_stream(), rest: Bytes::new(), pace, budget, client }
     }
 
     /// The whole body. If that is larger than a transaction may be, it is cut off one byte too long.
     pub async fn transaction(mut self) -> Result<Bytes, Denial> {
         let announced = self.body.size_hint().exact().unwrap_or(u64::MAX);
         let length = announced.min(MAX_TRANSACTION_BYTES as u64 + 1) as usize;
-        let receive = async {
-            let transaction = self.charged(length, self.room(length)?).await?;
-            self.drain().await.map(|()| transaction)
-        };
-        in_time(receive).await
+        let transaction = self.charged(length, self.room(length)?).await?;
+        self.discard().await.map(|()| transaction)
     }
 
     /// Reads a body that is refused, and keeps none of it.
     pub async fn discard(mut self) -> Result<(), Denial> {
-        in_time(self.drain()).await
-    }
-
-    /// The next gRPC message, which may have `limit` bytes. It is refused if its client has no room.
-    pub async fn next(&mut self, limit: usize) -> Result<Option<Bytes>, Denial> {
-        if !self.has_more().await? {
-            return Ok(None);
-        }
-        let receive = async {
-            let length = self.length(limit).await?;
-            self.message(length, self.room(length)?).await
-        };
-        in_time(receive).await.map(Some)
-    }
-
-    async fn drain(&mut self) -> Result<(), Denial> {
         let mut drained = 0;
         while drained < DRAINED_BYTES && self.has_more().await? {
             drained += std::mem::take(&mut self.rest).len();
         }
         Ok(())
+    }
+
+    /// The next gRPC message, which may have `limit` bytes. It is refused if its client has no room.
+    pub async fn next(&mut self, limit: usize) -> Result<Option<Bytes>, Denial> {
+        self.pace = None;
+        if !self.has_more().await? {
+            return Ok(None);
+        }
+        self.pace = Some(Pace::new(TIMEOUT));
+        let length = self.length(limit).await?;
+        self.message(length, self.room(length)?).await.map(Some)
     }
 
     fn room(&self, length: usize) -> Result<Charge, Denial> {
@@ -119,16 +114,17 @@ impl Messages {
     async fn has_more(&mut self) -> Result<bool, Denial> {
         while self.rest.is_empty() {
             self.rest = Bytes::new();
-            let Some(frame) = self.body.next().await else { return Ok(false) };
-            self.rest = frame.map_err(|error| Denial::Invalid(error.to_string()))?;
+            let frame = match &mut self.pace {
+                Some(pace) => pace.next(&mut self.body).await,
+                None => Ok(self.body.try_next().await),
+            };
+            let frame = frame.map_err(|stalled| Denial::Unavailable(stalled.to_string()))?;
+            let frame = frame.map_err(|error| Denial::Invalid(error.to_string()))?;
+            let Some(frame) = frame else { return Ok(false) };
+            self.rest = frame;
         }
         Ok(true)
     }
-}
-
-async fn in_time<T>(receive: impl Future<Output = Result<T, Denial>>) -> Result<T, Denial> {
-    let late = |_| format!("a message took more than {} s to arrive", TIMEOUT.as_secs());
-    timeout(TIMEOUT, receive).await.map_err(late).map_err(Denial::Unavailable)?
 }
 
 fn invalid(why: &str) -> Denial {

@@ -27,7 +27,7 @@ use crate::payments::{Status, Wait};
 use crate::reads::{self, Page};
 use crate::rights::Right;
 
-/// How long a payment's request waits for its body, and then for its outcome.
+/// How long a payment's request waits for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// After this, a read that has found little so far is answered with that, unless it has yet to become current.
 const SEARCH_TIME: Duration = Duration::from_secs(10);
@@ -109,9 +109,7 @@ async fn submit(
         let _ = permit.messages(body).discard().await;
         return Err(refusal);
     }
-    let too_slow = |_| Refusal::Interrupted("the body did not arrive in time".into());
-    let (data, room) =
-        timeout(TIMEOUT, receive(body, &shared.bodies)).await.map_err(too_slow)??;
+    let (data, room) = receive(body, &shared.bodies).await?;
     let payments = shared.payments()?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
     let topics = Parameters::new(query, &["topic"])?.all("topic");

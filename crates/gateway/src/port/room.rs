@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use futures::TryStreamExt;
 use tidelog_core::{MAX_TRANSACTION_BYTES, Proof, Receipt};
-use tidelog_listener::{Budget, Charge};
+use tidelog_listener::{Budget, Charge, Pace, Stalled};
 use tokio::time::timeout;
 
 use super::listener::Permit;
@@ -17,6 +16,8 @@ use crate::Refusal;
 
 /// A payment of up to this size is small. That is about what its connection takes anyway.
 const SMALL_BYTES: usize = 16 << 10;
+/// How long a body may stall.
+const BODY_WAIT: Duration = Duration::from_secs(15);
 /// How long a read waits for the pages before it to be taken.
 const PAGE_WAIT: Duration = Duration::from_secs(5);
 
@@ -24,9 +25,11 @@ const PAGE_WAIT: Duration = Duration::from_secs(5);
 /// is too large is cut off one byte too long.
 pub async fn receive(body: Body, bodies: &Arc<Budget>) -> Result<(Vec<u8>, Charge), Refusal> {
     let incomplete = |error| Refusal::Interrupted(format!("the body is incomplete: {error}"));
+    let (mut pace, stalled) =
+        (Pace::new(BODY_WAIT), |why: Stalled| Refusal::Interrupted(why.to_string()));
     let (mut parts, mut kept) = (body.into_data_stream(), Some((Vec::new(), bodies.overdraw(0))));
     // It is read to its end in any case, or its sender would not see the refusal.
-    while let Some(part) = parts.try_next().await.map_err(incomplete)? {
+    while let Some(part) = pace.next(&mut parts).await.map_err(stalled)?.map_err(incomplete)? {
         kept = kept.and_then(|(mut data, mut charge)| {
             data.extend_from_slice(&part[..part.len().min(MAX_TRANSACTION_BYTES + 1 - data.len())]);
             (data.len() <= SMALL_BYTES || charge.try_resize(data.capacity()))
@@ -52,4 +55,23 @@ pub fn check_room_for_receipt(permit: &Permit, receipt: &Receipt) -> Result<(), 
         Proof::Pages { .. } | Proof::Compact { .. } => receipt.transaction.len(),
     };
     if bytes <= SMALL_BYTES { Ok(()) } else { check_room(permit) }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_body_is_waited_for_and_a_trickle_is_not() {
+        for (bytes_per_s, expected) in [(4000, Some(400_000)), (1000, None)] {
+            let parts = stream::iter(0..100).then(move |_| async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                std::io::Result::Ok(vec![0; bytes_per_s])
+            });
+            let received = receive(Body::from_stream(parts), &Budget::new(1 << 20)).await;
+            assert_eq!(received.ok().map(|(data, _)| data.len()), expected);
+        }
+    }
 }

@@ -20,13 +20,20 @@ fn connect(app: &App) -> TcpStream {
 
 /// Announces a payment of 1 MB. Once the gateway has begun to read it, it sends `sent` bytes of that.
 fn stall(app: &App, sent: usize) -> TcpStream {
+    let mut socket = announce(app, 1_000_000);
+    socket.write_all(&vec![0; sent]).unwrap();
+    socket
+}
+
+fn announce(app: &App, length: usize) -> TcpStream {
     let mut socket = connect(app);
-    let head = "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: slow\r\n\
-                Expect: 100-continue\r\nContent-Length: 1000000\r\n\r\n";
+    let head = format!(
+        "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: slow\r\n\
+                Expect: 100-continue\r\nContent-Length: {length}\r\n\r\n"
+    );
     socket.write_all(head.as_bytes()).unwrap();
     let mut answer = *b"HTTP/1.1 100 Continue\r\n\r\n";
     socket.read_exact(&mut answer).unwrap();
-    socket.write_all(&vec![0; sent]).unwrap();
     socket
 }
 
@@ -145,18 +152,18 @@ async fn a_stream_that_is_half_closed_keeps_its_place_until_it_is_answered() {
     assert_eq!(submit(64).await.unwrap_err().code(), tonic::Code::ResourceExhausted);
 }
 
-/// It cannot tell such an application from a stranger that stalls.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_payment_of_1_mb_gets_in_over_a_link_of_40_kb_a_second() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_of_1_mb_gets_in_over_a_link_of_40_kb_a_second() {
     let cluster = Cluster::running(4);
     let (_gateway, app) = start(&cluster, &[]);
-    let mut socket = stall(&app, 0);
-    for _ in 0..25 {
+    // With its envelope, that is nearly the largest transaction.
+    let data = "x".repeat(999_000);
+    let mut socket = announce(&app, data.len());
+    for part in data.as_bytes().chunks(40_000) {
         std::thread::sleep(std::time::Duration::from_secs(1));
-        assert!(socket.write_all(&[0; 40_000]).is_ok(), "known issue: it was cut off");
+        assert!(socket.write_all(part).is_ok(), "it was cut off");
     }
-    let mut status = *b"HTTP/1.1 200";
-    let is_paid = socket.read_exact(&mut status).is_ok() && status.ends_with(b"200");
-    assert!(is_paid, "known issue: its body did not arrive in time");
+    // The gateway knows the key only if it has taken the whole body, which a retry then does not conflict with.
+    app.state("slow").await;
+    app.pay("slow", "", &data).await;
 }
