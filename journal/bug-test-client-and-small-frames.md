@@ -11,9 +11,15 @@ The tests' client has a larger budget for such frames. The test is unchanged, an
 The client library has the same default, and no way to change it. It loses that connection as it may any other: it sends again what is not yet saved, and a reader goes on where it was.
 `a_pinned_reader_that_pauses_under_very_many_tiny_pages_misses_none` shows the latter.
 
-## What is left
-The ports have the same limit, at 8,000 to 13,000 frames of under 256 bytes. A developer showed it on real processes: a gateway with too much pending stops reading a `Submit` stream, and if each request is one small payment, it ends that connection.
-The application gets an error and sends again, which is safe. `so_is_a_stream_of_very_many_tiny_requests` is expected to fail.
+## The same limit at a gateway's port
+A gateway with too much pending stops reading a `Submit` stream. If each request was one small payment, it ended the connection at 8,000 to 13,000 unread frames of under 256 bytes.
+hyper does not pass h2's setting on, and h2 then takes half of the connection's window as its budget.
 
-No fix was made. hyper does not pass that setting on, and h2 then takes half of the connection's window. A window that is large enough, about 400 MB, would give up a bound on memory.
-To stop reading the socket instead would hold up the connection's other calls, and its pings, which end it too.
+We first left that open, believing that a larger window would give up a bound on memory. It does not: the listener already charges unread bytes and frames to their client, and stops reading the socket beyond its budgets.
+But that also holds up the connection's other calls, and its pings, which end it after a minute. So flow control has to stop the sender first.
+
+A gateway's connection now has a window of 256 MiB, which puts h2's limit beyond the listener's. Each stream has 768 KiB in place of 4 MiB. That is 60,000 of the smallest requests, where a credential has room for 65,536 frames,
+and all 64 streams together stay within its 64 MiB. The price is that one stream carries 768 KiB in a round trip. A gateway stands beside its applications, and several streams on one connection now add up.
+Several stalled streams of tiny requests under one credential can still use up its frames, which is a stated limit. Validators' ports keep their windows, since their clients are far away.
+
+`a_stream_of_very_many_tiny_requests_is_held_back` is the test.

@@ -41,6 +41,12 @@ impl Rights {
 }
 
 impl Role for Rights {
+    /// This holds a `Submit` stream back before its tiniest requests have used up an application's room for frames.
+    const STREAM_WINDOW_BYTES: u32 = 768 << 10;
+    /// `h2` ends a connection once it has an unread small frame for each 512 bytes of this. Each application's
+    /// budgets bound the memory instead (journal/bug-test-client-and-small-frames.md).
+    const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
+
     fn update(&self, new: &Self) -> bool {
         let mut rights = self.0.lock();
         let keeps_all = rights.iter().all(|right| new.has(*right));

@@ -22,8 +22,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const PING_EVERY: Duration = Duration::from_secs(30);
 const STREAMS: u32 = 256;
-/// The HTTP/2 flow-control window. Enough for 160 Mbps across an ocean.
-const WINDOW_BYTES: u32 = 4 << 20;
 /// The usual limit of gRPC servers. Split into tiny fields, it takes six times as much memory.
 const HEADER_LIST_BYTES: u32 = 8 << 10;
 /// What an HTTP/1 connection buffers each way, and so the largest head of a request.
@@ -79,8 +77,8 @@ async fn serve_http<R: Role>(
         // With fewer, a client that cancels many requests before they are read would lose its connection.
         .max_pending_accept_reset_streams(NEW_REQUESTS)
         .max_header_list_size(HEADER_LIST_BYTES)
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES);
+        .initial_stream_window_size(R::STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(R::CONNECTION_WINDOW_BYTES);
     let service = service_fn(|request: hyper::Request<_>| {
         // This comes first, or another connection of its client could evict this one as idle.
         let open = connection.begin_request();

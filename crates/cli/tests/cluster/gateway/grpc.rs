@@ -93,24 +93,24 @@ async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
 
 /// Each request has a frame of its own, as most of gRPC's libraries send them.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn a_stream_of_very_many_tiny_requests_is_held_back() {
-    /// They fit in the window of HTTP/2, and in no buffer before it.
     const OFFERED: usize = 80_000;
+    /// They fit in the window of HTTP/2, and in no buffer before it.
+    const UNREAD: usize = 20_000;
     let mut cluster = Cluster::created(4);
     let (_gateway, app) = start(&cluster, &["--pending-mb", "1"]);
-    let (ended, end) = tokio::sync::oneshot::channel::<()>();
+    let (counter, mut sent) = tokio::sync::watch::channel(0);
     let requests = stream::iter(0..OFFERED).then(move |number| {
-        let _dropped_with_the_stream = &ended;
+        counter.send_replace(number);
         let (key, data) = (number.to_string(), vec![b'x'; 20].into());
         let request = SubmitRequest { payments: vec![Payment { key, data, topics: vec![] }] };
         async { (tokio::task::yield_now().await, request).1 }
     });
     let responses = app.grpc().submit(requests).await;
-    _ = end.await;
+    _ = sent.wait_for(|it| *it >= UNREAD).await;
     cluster.start_all();
     let all = async { responses?.into_inner().try_collect::<Vec<_>>().await };
-    assert_eq!(all.await.expect("known issue: the stream broke").len(), OFFERED);
+    assert_eq!(all.await.expect("the stream broke").len(), OFFERED);
 }
 
 /// The states in the response to each of `requests`, which go on one stream.
