@@ -24,7 +24,7 @@ pub struct Load {
     #[arg(long)]
     rate: Option<f64>,
     #[arg(long, default_value_t = 20.0)]
-    seconds: f64,
+    pub seconds: f64,
     /// The data of a payment
     #[arg(long, default_value_t = 250)]
     pub bytes: usize,

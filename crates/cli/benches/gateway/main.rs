@@ -19,15 +19,20 @@ mod reading;
 mod usage;
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use clap::Parser;
+use futures::FutureExt;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tempfile::TempDir;
 use tidelog_core::Position;
+use tokio::task::JoinHandle;
 
 use crate::gateway::App;
 use crate::harness::{Cluster, Process};
 use crate::load::Load;
+use crate::paying::ANSWERED;
 use crate::postgres::Postgres;
 use crate::reading::Expected;
 use crate::usage::{Spender, Stopwatch};
@@ -38,6 +43,9 @@ const RECEIPTS_CHECKED: usize = 20;
 struct Args {
     #[command(flatten)]
     load: Load,
+    /// So many of the first seconds are left out. A validator takes about 5 to find that its link has over 200 Mbps
+    #[arg(long, default_value_t = 6.0)]
+    warm_up: f64,
     /// Post each payment by itself, and take its receipt, instead of using gRPC
     #[arg(long, group = "interface")]
     http: bool,
@@ -77,9 +85,10 @@ fn main() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         assert_eq!(gateway::insist(bench.app.get("/readyz")).await.0, 200);
         if bench.args.library {
-            let watch = Stopwatch::start(Spender::Process(std::process::id()));
-            let count = paying::library(&bench.cluster, bench.args.load).await;
-            println!("saved by the library: {}", watch.report(count));
+            let warm = bench.after_warm_up(Spender::Process(std::process::id()));
+            paying::library(&bench.cluster, bench.args.load).await;
+            let (watch, early) = warm.await.unwrap();
+            println!("saved by the library: {}", watch.report(ANSWERED.load(Relaxed) - early));
         } else {
             let positions = bench.pay().await;
             bench.check_receipts(&positions).await;
@@ -111,17 +120,24 @@ impl Bench {
 
     async fn pay(&self) -> Vec<Position> {
         let Self { args, gateway, app, folder, cluster } = self;
-        let [watch, commands] = [self.spender(), Spender::Commands].map(Stopwatch::start);
+        let (warm, commands) =
+            (self.after_warm_up(self.spender()), Stopwatch::start(Spender::Commands));
         let (positions, mut latencies) = match args {
             Args { http: true, .. } => paying::http(app, args.load).await,
             Args { submit: true, .. } => paying::command(cluster, app, args.load).await,
             _ => paying::grpc(app, args.load).await,
         };
         let (count, (busiest, thread)) = (positions.len(), usage::busiest_thread(gateway.0.id()));
-        print!("saved {}, {:.2} on {thread}, ", watch.report(count), 1e6 * busiest / count as f64);
+        let (watch, early) = warm.await.unwrap();
+        print!(
+            "saved {}, {:.2} on {thread}, ",
+            watch.report(count - early),
+            1e6 * busiest / count as f64
+        );
         if args.submit {
-            print!("the command {}, ", commands.report(count));
+            print!("{:.2} more in the command, ", commands.cost(count));
         } else {
+            latencies.drain(..early / args.load.group);
             latencies.sort();
             let [p50, p99] = [50, 99].map(|it| latencies[latencies.len() * it / 100].as_millis());
             print!("p50 {p50} ms, p99 {p99} ms, ");
@@ -164,6 +180,13 @@ impl Bench {
             println!("exported: {}", watch.report(count));
             reading::check_table(&postgres, expected());
         }
+    }
+
+    /// A stopwatch that starts when the warm-up ends, and how many payments were answered before that.
+    fn after_warm_up(&self, spender: Spender) -> JoinHandle<(Stopwatch, usize)> {
+        assert!(self.args.warm_up < self.args.load.seconds, "--seconds must exceed --warm-up");
+        let warm_up = tokio::time::sleep(Duration::from_secs_f64(self.args.warm_up));
+        tokio::spawn(warm_up.map(move |()| (Stopwatch::start(spender), ANSWERED.load(Relaxed))))
     }
 
     fn spender(&self) -> Spender {

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::pin::pin;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -16,13 +17,17 @@ use crate::load::{KEY, Load};
 /// The position of each payment, and the latency of each request if the interface shows that.
 pub type Answers = (Vec<Position>, Vec<Duration>);
 
+/// How many payments have been answered so far.
+pub static ANSWERED: AtomicUsize = AtomicUsize::new(0);
+
 #[derive(serde::Deserialize)]
 struct Saved {
     slot: Slot,
     index: u32,
 }
 
-fn position(json: &[u8]) -> Position {
+fn take_answer(json: &[u8]) -> Position {
+    ANSWERED.fetch_add(1, Relaxed);
     let Saved { slot, index } = serde_json::from_slice(json).unwrap();
     Position { slot, index }
 }
@@ -39,6 +44,7 @@ pub async fn grpc(app: &App, load: Load) -> Answers {
     let (mut positions, mut latencies) = (Vec::new(), Vec::new());
     while let Some(response) = responses.message().await.unwrap() {
         latencies.push(unanswered.recv().await.unwrap().elapsed());
+        ANSWERED.fetch_add(response.outcomes.len(), Relaxed);
         for outcome in response.outcomes {
             assert_eq!(outcome.state(), State::Saved);
             positions.push(Position { slot: Slot(outcome.slot), index: outcome.index });
@@ -55,7 +61,7 @@ pub async fn http(app: &App, load: Load) -> Answers {
         tokio::spawn(async move {
             let request = app.post(&key, &format!("?topic={}", topics[0]), data);
             let body = request.send().await.unwrap().error_for_status().unwrap().bytes().await;
-            (position(&body.unwrap()), due.elapsed())
+            (take_answer(&body.unwrap()), due.elapsed())
         })
     });
     answers.buffered(load.open).map(Result::unwrap).unzip().await
@@ -67,7 +73,7 @@ pub async fn command(cluster: &Cluster, app: &App, load: Load) -> Answers {
     command.args(["--topic", "firm-0", "--gateway", &app.address]);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let lines = BufReader::new(child.stdout.take().unwrap()).split(b'\n');
-    let answers = std::thread::spawn(|| lines.map(|it| position(&it.unwrap())).collect());
+    let answers = std::thread::spawn(|| lines.map(|it| take_answer(&it.unwrap())).collect());
     let (mut input, mut requests) =
         (BufWriter::new(child.stdin.take().unwrap()), pin!(load.requests()));
     while let Some((_, payments)) = requests.next().await {
@@ -80,8 +86,8 @@ pub async fn command(cluster: &Cluster, app: &App, load: Load) -> Answers {
     (answers.join().unwrap(), Vec::new())
 }
 
-/// The Rust library's pipeline, which takes only the data, and itself verifies each answer. Returns their number.
-pub async fn library(cluster: &Cluster, load: Load) -> usize {
+/// The Rust library's pipeline, which takes only the data, and itself verifies each answer.
+pub async fn library(cluster: &Cluster, load: Load) {
     let (mut sender, mut saves) = gateway::direct(cluster, 0).pipeline();
     let sending = tokio::spawn(async move {
         let (mut requests, mut sent) = (pin!(load.requests()), 0);
@@ -94,10 +100,8 @@ pub async fn library(cluster: &Cluster, load: Load) -> usize {
         }
         sent
     });
-    let mut count = 0;
     while let Some(saved) = saves.next().await {
-        count += saved.unwrap().numbers.count();
+        ANSWERED.fetch_add(saved.unwrap().numbers.count(), Relaxed);
     }
-    assert_eq!(count as u64, sending.await.unwrap());
-    count
+    assert_eq!(ANSWERED.load(Relaxed) as u64, sending.await.unwrap());
 }

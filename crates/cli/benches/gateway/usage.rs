@@ -38,8 +38,12 @@ impl Stopwatch {
     /// The rate and the cost of `count` payments since the start.
     pub fn report(&self, count: usize) -> String {
         let rate = count as f64 / self.start.elapsed().as_secs_f64();
-        let cost = 1e6 * (self.spender.seconds() - self.spent) / count as f64;
-        format!("{rate:.0} tx/s, {cost:.2} µs each")
+        format!("{rate:.0} tx/s, {:.2} µs each", self.cost(count))
+    }
+
+    /// The microseconds of processor time for each of them.
+    pub fn cost(&self, count: usize) -> f64 {
+        1e6 * (self.spender.seconds() - self.spent) / count as f64
     }
 }
 

@@ -1,0 +1,3 @@
+# What each interface costs
+
+The measurements are under way.
