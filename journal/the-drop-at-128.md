@@ -11,6 +11,8 @@ The second question, also written beforehand: what do quicker moves, a higher qu
 
 The third, likewise: with those changes, roll calls, relays and mirrors that fetch early, where do the drop, the good day and the payee stand?
 
+The fourth, likewise: do the mends for the stragglers and for lagging mirrors work at 128, and where do `liars-128`, `peak-128` and `million-128` stand, which have never run?
+
 Each question had a cluster of its own, of 131 machines. **Every figure is one run, and figures from different clusters do not compare well.** Other tenants took 4 to 10% of the median machine, and up to 62% of the worst.
 No promise broke in any run.
 

@@ -45,6 +45,9 @@ impl Socket {
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES);
+        // CUBIC takes each lost packet for congestion, which can hold a far reader below the rate of its topic.
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"bbr");
         Self { stream, input, traffic, _descriptor: descriptor }
     }
 

@@ -162,7 +162,10 @@ impl Members {
                 None => self.retire(member),
             }
         }
-        self.local.pacer.with(|pacing, _| pacing.set_nodes(&holders, &ids(&roster.seatless)));
+        self.local.pacer.with(|pacing, _| {
+            pacing.set_nodes(&holders, &ids(&roster.seatless));
+            pacing.set_seated(holders.contains(&self.me));
+        });
 
         // Senders must find a new link before it can connect, or they would lose messages unawares.
         let links = |(id, peer): (&NodeId, &&Peer)| match self.members.get(id) {

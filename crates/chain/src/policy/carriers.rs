@@ -112,11 +112,8 @@ impl Carriers {
 
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
         let spread = self.takeover.iter_mut().flat_map(|it| &mut it.streams);
-        let others = self
-            .rival
-            .iter_mut()
-            .chain(&mut self.probes.probe)
-            .chain(&mut self.failover.candidates);
+        let others =
+            self.rival.iter_mut().chain(&mut self.probes.open).chain(&mut self.failover.candidates);
         self.carrier.iter_mut().chain(others).chain(spread)
     }
 
@@ -173,7 +170,7 @@ impl Carriers {
         if carrier.as_ref().is_some_and(|it| it.waits_since().is_some()) {
             self.note_move(now, network, carrier.as_ref().map(|it| it.validator));
         }
-        let other = self.rival.take_if(is_it).or(self.probes.probe.take_if(is_it));
+        let other = self.rival.take_if(is_it).or(self.probes.open.extract_if(.., is_it).next());
         let candidate = self.failover.candidates.extract_if(.., is_it).next();
         let Some(stream) = carrier.or(spread).or(other).or(candidate) else { return };
         network.close(call);
@@ -384,7 +381,7 @@ impl Carriers {
         // Keys that did not fit the last batch do not wait for the advised interval. The carrier's queue paces them.
         let is_behind = unsigned.is_some_and(|it| Some(it.since) < self.signed_at);
         let interval = if is_behind { Duration::ZERO } else { self.carrier.as_ref()?.interval() };
-        Some(self.signed_at? + interval.max(spacing))
+        Some(self.signed_at? + interval.max(spacing)).max(self.probes.holds_until())
     }
 
     /// The times at which something may become due. Past ones are among them.

@@ -25,11 +25,16 @@ pub const MOST_TAKEOVER_CARRIERS: usize = 6;
 /// After how long the chain tries its home validator again. That doubles whenever it soon had to leave.
 pub const HOME_AFTER: Duration = Duration::from_secs(20);
 pub const LONGEST_AWAY: Duration = Duration::from_secs(640);
-/// How many times the load home must then offer. An idle validator overrates its link, and going back too soon costs seconds.
-pub const WORTH_GOING_HOME: f64 = 8.0;
-/// How often a chain whose carrier cannot take its load asks another for advice, and how much more that must offer.
+/// How many times the load an offer must be to leave no doubt. An idle validator overrates its link, and a wrong move costs seconds.
+pub const AMPLE: f64 = 8.0;
+/// How often a chain whose carrier cannot take its load asks others for advice, and how much more they must offer.
 pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
 pub const WORTH_MOVING: f64 = 2.0;
+/// How long an offer that is not ample waits for a better one.
+pub const OTHER_OFFERS_WAIT: Duration = Duration::from_millis(400);
+/// The longest that signing waits for those answers. Each batch for a lane whose link has collapsed takes several times
+/// its size on that link, which is mostly the gateway's too.
+pub const LONGEST_HOLD: Duration = Duration::from_secs(1);
 /// How long keys wait beyond their interval before that, if the carrier's own advice is below their rate.
 pub const OVERLOAD_AFTER: Duration = Duration::from_millis(300);
 /// A lane whose batch has waited about this long advises less for that reason alone (rule D4).
@@ -40,7 +45,7 @@ pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
 pub const DISTRUST_AFTER: Duration = Duration::from_secs(20);
 
 /// How many validators are asked in order to find near ones, and how often.
-pub const SURVEYED: usize = 12;
+pub const SURVEYED: usize = 24;
 pub const SURVEY_EVERY: Duration = Duration::from_secs(600);
 /// By how much connecting and advice, which take about three round trips, must be quicker to be worth a move.
 pub const MUCH_NEARER: Duration = Duration::from_millis(150);

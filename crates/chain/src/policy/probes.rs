@@ -1,5 +1,5 @@
 //! When to leave a carrier that works (rule X7). A *probe* asks another validator for its advice: home after a
-//! while, or anybody while keys pile up.
+//! while, or several near ones while keys pile up. Those are asked at once, since neighbours' links often fail together.
 
 use std::time::Duration;
 
@@ -34,11 +34,14 @@ struct Wanted {
     mean_bytes: Option<usize>,
     /// Whether the way to the carrier is what is slow. Whichever of the two is not chosen is then struck off.
     is_other_way: bool,
+    /// Whether the carrier has just admitted that it cannot take the load.
+    is_urgent: bool,
 }
 
 #[derive(Clone, Debug)]
 pub struct Probes {
-    pub probe: Option<Stream>,
+    /// Nearest first.
+    pub open: Vec<Stream>,
     wanted: Wanted,
     probed_at: Duration,
     /// How many validators have been probed in the present overload.
@@ -54,7 +57,7 @@ pub struct Probes {
 impl Probes {
     pub fn new(now: Duration) -> Self {
         Self {
-            probe: None,
+            open: Vec::new(),
             wanted: Wanted::default(),
             probed_at: now,
             tries: 0,
@@ -81,10 +84,10 @@ impl Probes {
     }
 
     pub fn close(&mut self, network: &mut Network) {
-        self.probe.take().inspect(|it| network.close(it.id));
+        self.open.drain(..).for_each(|it| network.close(it.id));
     }
 
-    /// Opens a probe if one is due, and returns it once it has proved better than `carrier`.
+    /// Opens probes if they are due, and returns one once it has proved better than `carrier`.
     pub fn advance(
         &mut self,
         now: Duration,
@@ -93,26 +96,47 @@ impl Probes {
         carrier: &Stream,
         unsigned: Option<Unsigned>,
     ) -> Option<Stream> {
-        let Some(probe) = &self.probe else {
-            self.probe = self
-                .choose(now, network, survey, carrier, unsigned)
-                .map(|validator| Stream::open(now, network, validator));
-            return None;
-        };
-        if probe.advice.is_none() && now < probe.opened_at + ANSWER_PATIENCE {
+        if self.open.is_empty() {
+            let chosen = self.choose(now, network, survey, carrier, unsigned).unwrap_or_default();
+            self.open.extend(chosen.into_iter().map(|it| Stream::open(now, network, it)));
             return None;
         }
-        let is_better = probe.advised_rate(self.wanted.mean_bytes) >= Some(self.wanted.bytes_per_s);
+        let ample = self.open.iter().position(|it| self.surplus(it) >= AMPLE / WORTH_MOVING);
+        let is_awaited = self.open.iter().any(|it| it.advice.is_none());
+        if ample.is_none() && is_awaited && Some(now) < self.decides_at() {
+            return None;
+        }
+        let offers = self.open.iter().map(|it| self.surplus(it)).enumerate().rev();
+        let best = offers.filter(|it| it.1 >= 1.0).max_by(|a, b| a.1.total_cmp(&b.1));
+        let better = ample.or(best.map(|it| it.0)).map(|place| self.open.remove(place));
         if self.wanted.is_other_way {
-            survey.strike_off(if is_better { carrier.validator } else { probe.validator });
+            survey.strike_off(self.open.first().unwrap_or(carrier).validator);
         }
-        if !is_better {
-            self.close(network);
-        }
-        self.probe.take()
+        self.close(network);
+        better
     }
 
-    /// Whom to probe now, if anybody. It notes what is wanted of that one.
+    /// How many times what is wanted `probe` offers.
+    fn surplus(&self, probe: &Stream) -> f64 {
+        let offer = probe.advised_rate(self.wanted.mean_bytes);
+        offer.map_or(0.0, |it| it / self.wanted.bytes_per_s.max(1.0))
+    }
+
+    /// When it stops waiting for the probes that have not answered.
+    fn decides_at(&self) -> Option<Duration> {
+        let wait = |it: &Stream| match self.surplus(it) >= 1.0 {
+            true => it.latency + OTHER_OFFERS_WAIT,
+            false => ANSWER_PATIENCE,
+        };
+        self.open.iter().map(|it| it.opened_at + wait(it)).min()
+    }
+
+    /// Until when nothing more should be signed for the carrier.
+    pub fn holds_until(&self) -> Option<Duration> {
+        Some(self.open.first().filter(|_| self.wanted.is_urgent)?.opened_at + LONGEST_HOLD)
+    }
+
+    /// Whom to probe now, if anybody. It notes what is wanted of them.
     fn choose(
         &mut self,
         now: Duration,
@@ -120,7 +144,7 @@ impl Probes {
         survey: &Survey,
         carrier: &Stream,
         unsigned: Option<Unsigned>,
-    ) -> Option<ValidatorId> {
+    ) -> Option<Vec<ValidatorId>> {
         // In a stall a busy lane advises little, and an idle one much. A race tells whether it is one.
         if carrier.waits_since().is_some_and(|since| since + LATE_ORDER <= now) {
             self.settled_at = now;
@@ -135,15 +159,12 @@ impl Probes {
         let (advised, sent) = (carrier.advised_rate(mean_bytes)?, carrier.sent_rate(now));
         let good_enough = (WORTH_MOVING * sent).min(advised / WORTH_MOVING);
         if carrier.validator != network.home() && self.tried_home_at + self.home_after <= now {
-            let bytes_per_s = (WORTH_GOING_HOME * sent).min(advised / WORTH_MOVING);
-            self.wanted = Wanted { bytes_per_s, mean_bytes, is_other_way: false };
+            let bytes_per_s = (AMPLE * sent).min(advised / WORTH_MOVING);
+            self.wanted = Wanted { bytes_per_s, mean_bytes, ..Wanted::default() };
             self.tried_home_at = now;
-            return Some(network.home());
+            return Some(vec![network.home()]);
         }
-        // Neighbours' links often fail together, so the first few are tried without a pause.
-        let is_due =
-            (1..CANDIDATES).contains(&self.tries) || self.probed_at + OVERLOAD_PROBE_EVERY <= now;
-        let unsigned = overload.filter(|_| is_due)?;
+        let unsigned = overload.filter(|_| self.probed_at + OVERLOAD_PROBE_EVERY <= now)?;
         let waited = now - unsigned.since.max(self.settled_at);
         // A carrier can feign a full link, or advise more than it takes.
         let distrusts =
@@ -161,9 +182,14 @@ impl Probes {
         if distrusts {
             self.distrust_after = (self.distrust_after * 2).min(LONGEST_AWAY);
         }
-        self.wanted = Wanted { bytes_per_s, mean_bytes, is_other_way: is_link_full };
-        (self.probed_at, self.tries) = (now, self.tries + 1);
-        survey.another(now, network, carrier.validator, self.tries - 1)
+        let is_urgent = is_too_thin && self.tries == 0 && survey.nearest().next().is_some();
+        self.wanted = Wanted { bytes_per_s, mean_bytes, is_other_way: is_link_full, is_urgent };
+        let mut known = survey.nearest().filter(|it| *it != carrier.validator).skip(self.tries);
+        let (count, mut busy) =
+            (if is_link_full { 1 } else { CANDIDATES }, vec![carrier.validator]);
+        (0..count).for_each(|_| busy.extend(network.choose(now, known.next(), &busy)));
+        (self.probed_at, self.tries) = (now, self.tries + count);
+        Some(busy.split_off(1))
     }
 
     /// Whether keys pile up through the fault of the carrier, or of the way there.
@@ -175,7 +201,6 @@ impl Probes {
 
     /// The times at which something may become due. The carrier's advice wakes it for the rest.
     pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
-        let answer = self.probe.as_ref().map(|it| it.opened_at + ANSWER_PATIENCE);
-        answer.into_iter().chain([self.tried_home_at + self.home_after])
+        self.decides_at().into_iter().chain([self.tried_home_at + self.home_after])
     }
 }

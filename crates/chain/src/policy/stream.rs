@@ -43,8 +43,6 @@ pub struct Stream {
     pub validator: ValidatorId,
     pub opened_at: Duration,
     pub advice: Option<Advice>,
-    /// The rate that the advice before that named.
-    earlier_bytes_per_s: u64,
     /// What connecting and the first advice took.
     pub latency: Duration,
     heard_at: Duration,
@@ -64,7 +62,6 @@ impl Stream {
             validator,
             opened_at: now,
             advice: None,
-            earlier_bytes_per_s: u64::MAX,
             latency: Duration::ZERO,
             heard_at: now,
             window: UploadWindow::default(),
@@ -99,7 +96,6 @@ impl Stream {
         self.heard_at = now;
         match event {
             CarryEvent::Advice(advice) => {
-                self.earlier_bytes_per_s = self.advice.map_or(u64::MAX, |it| it.bytes_per_s);
                 if self.advice.replace(*advice).is_none() {
                     self.latency = now - self.opened_at;
                     self.window.note_round_trip(self.latency);
@@ -117,7 +113,7 @@ impl Stream {
     }
 
     fn note_received(&mut self, now: Duration, bytes: u64) {
-        let before = self.received_bytes;
+        let (before, interval) = (self.received_bytes, self.interval());
         self.received_bytes = bytes.max(before);
         let mut allowed = Duration::ZERO;
         for sending in self.sendings.iter_mut().filter(|it| it.end > before && bytes > before) {
@@ -125,7 +121,7 @@ impl Stream {
             allowed += Duration::from_secs_f64(sending.bytes as f64 / SLOWEST_UPLOAD);
             sending.waits_since = now.min(sending.first_sent_at + allowed).max(sending.waits_since);
             if let Some((sent_at, on_the_way)) = sending.upload.take_if(|_| sending.end <= bytes) {
-                self.window.measure(on_the_way, now - sent_at);
+                self.window.measure(on_the_way, now - sent_at, interval);
             }
         }
     }
@@ -239,9 +235,9 @@ impl Stream {
         Some((size / self.interval().max(SHORTEST_INTERVAL).as_secs_f64()).min(bytes_per_s as f64))
     }
 
-    /// What the carrier's link and quota allow, by the better of its last two words. A stall does not lower it.
+    /// What the carrier's link and quota allow. A stall does not lower it.
     pub fn capacity(&self) -> f64 {
-        self.advice.map_or(0, |it| it.bytes_per_s).max(self.earlier_bytes_per_s) as f64
+        self.advice.map_or(u64::MAX, |it| it.bytes_per_s) as f64
     }
 
     /// The bytes a second that it has been sent, on average.

@@ -40,9 +40,10 @@ impl UploadWindow {
     }
 
     /// Notes that a batch was received after `time`, and that `bytes` were on their way once it was sent.
-    pub fn measure(&mut self, bytes: usize, time: Duration) {
+    /// A batch may take the link for the whole `interval` between two turns, or a backlog would never shrink.
+    pub fn measure(&mut self, bytes: usize, time: Duration, interval: Duration) {
         self.note_round_trip(time);
-        let allowed = self.round_trip + UPLOAD_TIME * UPLOADS as u32;
+        let allowed = self.round_trip + UPLOAD_TIME.max(interval) * UPLOADS as u32;
         let fitting = (bytes as f64 * allowed.div_duration_f64(time)) as usize / UPLOADS;
         // A few bytes that were on time do not show what the link takes.
         if time > allowed || (bytes >= self.batch_bytes / 2 && fitting > self.batch_bytes) {

@@ -292,3 +292,34 @@ fn batches_that_a_takeover_has_killed_are_not_sent_again_while_the_chain_is_read
     world.run_until(&mut copy, is_done);
     assert!(copy.sent[before..].iter().all(|it| it.header.part.term >= term));
 }
+
+#[test]
+fn a_chain_behind_a_thin_link_fills_it_however_rare_its_turns_are() {
+    let mut world = World::new();
+    let rare = Advice { interval: 12 * TICK, bytes: 4_000_000, count: 10_000, ..world.advice[0] };
+    world.advice = [rare; 4];
+    let mut copy = writer(&mut world, config(0));
+    world.link_bytes_per_s = 250_000.0;
+    let data = "x".repeat(10_000);
+    (0..400).for_each(|number| _ = copy.pay(world.now, &number.to_string(), &data));
+    // The link needs 16 s for these.
+    assert!(world.run_until(&mut copy, is_done) < seconds(18));
+}
+
+#[test]
+fn a_chain_whose_lane_has_collapsed_signs_nothing_until_it_has_found_an_ample_one() {
+    let mut world = World::new();
+    world.latency = [Duration::ZERO, TICK, TICK, 5 * TICK];
+    let mut copy = writer(&mut world, config(0));
+    stream(&mut world, &mut copy, seconds(3));
+    let load = copy.sent.last().unwrap().bytes.len() as u64 * 10 / 3;
+    for (advice, rate) in world.advice.iter_mut().zip([1, 1, 3 * load]) {
+        advice.bytes_per_s = rate;
+    }
+    stream(&mut world, &mut copy, 2 * TICK);
+    let sent = copy.sent.len();
+    stream(&mut world, &mut copy, 3 * TICK);
+    assert_eq!(copy.sent.len(), sent);
+    stream(&mut world, &mut copy, 4 * TICK);
+    assert_eq!((copy.payer.moves(), copy.payer.carrier()), (1, Some(ValidatorId(3))));
+}

@@ -15,6 +15,8 @@ use super::parameters::*;
 
 pub(super) struct Capacity {
     pub rate: f64,
+    /// Up to this the estimate grows without being tested.
+    pub untested: f64,
     pub queue: Duration,
     /// How long ago there last was a queue. It is very long if there never was one.
     pub since_full: Duration,
@@ -66,6 +68,7 @@ impl Capacity {
     pub fn new() -> Self {
         Self {
             rate: UNTESTED,
+            untested: UNTESTED,
             queue: Duration::ZERO,
             since_full: Duration::MAX,
             clear_for: 0.0,
@@ -111,7 +114,7 @@ impl Capacity {
 
     fn grow(&mut self, seconds: f64, is_used_up: bool) {
         self.clear_for += seconds;
-        if is_used_up || self.rate < UNTESTED {
+        if is_used_up || self.rate < self.untested {
             let boldness =
                 if is_used_up { (self.clear_for / CAUTION - 0.5).clamp(0.0, 1.0) } else { 0.0 };
             self.rate *= (seconds * (GROWTH.0 + (GROWTH.1 - GROWTH.0) * boldness * boldness)).exp();

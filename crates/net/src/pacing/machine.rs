@@ -32,6 +32,8 @@ pub struct Pacing {
     /// Since when and until when it exchanges regular stamps with everybody.
     busy_since: Duration,
     busy_until: Duration,
+    /// So much of a delay on all paths is not taken for a queue.
+    tolerated: Duration,
 }
 
 /// What is known of the way to one peer and back.
@@ -130,6 +132,7 @@ impl Default for Pacing {
             ticked_at: Duration::ZERO,
             busy_since: Duration::ZERO,
             busy_until: Duration::ZERO,
+            tolerated: Duration::ZERO,
         }
     }
 }
@@ -147,9 +150,16 @@ impl Pacing {
         (self.up.peers, self.down.peers) = (peers, peers);
     }
 
-    /// For a node that starts without a seat. It is there to download, and has no votes that a queue could delay.
-    pub(crate) fn expect_fast_downlink(&mut self) {
-        self.down.capacity.rate = SEATLESS_DOWNLINK;
+    /// A node without a seat is there to download, and has no votes that a queue could delay.
+    pub fn set_seated(&mut self, is_seated: bool) {
+        let (untested, tolerated) = if is_seated {
+            (UNTESTED, Duration::ZERO)
+        } else {
+            (SEATLESS_DOWNLINK, SEATLESS_DELAY)
+        };
+        if mem::replace(&mut self.tolerated, tolerated) != tolerated {
+            (self.down.capacity.rate, self.down.capacity.untested) = (untested, untested);
+        }
     }
 
     fn forget(&mut self, peer: NodeId) {
@@ -343,7 +353,8 @@ impl Pacing {
         let due = if are_owed { now.saturating_sub(interval + TICK) } else { Duration::ZERO };
         let queue = |delay: fn(&Path) -> Delay| {
             let paths = self.seated_paths().map(|it| (delay(it), it.is_peer_full));
-            is_measured.then(|| queue::common(paths, due, f)).flatten()
+            let delay = is_measured.then(|| queue::common(paths, due, f)).flatten();
+            delay.unwrap_or_default().saturating_sub(self.tolerated)
         };
         let (up, down) = (queue(|it| it.out), queue(|it| it.back));
         for (_, path) in self.paths.iter_mut() {
@@ -358,8 +369,8 @@ impl Pacing {
         };
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
         let held_up = overflow(|it| it.is_held_up);
-        let up = up.unwrap_or_default().max(overflow(Path::overflows)).max(3 * held_up);
-        let down = down.unwrap_or_default().max(overflow(|it| it.heavy_loss_back));
+        let up = up.max(overflow(Path::overflows)).max(3 * held_up);
+        let down = down.max(overflow(|it| it.heavy_loss_back));
         self.up.tick(seconds, up);
         self.down.tick(seconds, down);
         self.votes.tick(seconds);

@@ -44,6 +44,9 @@ pub const USED_UP: f64 = 0.8;
 pub const UNTESTED: f64 = 200.0 * MBPS;
 /// That of the downlink of a node without a seat. From `UNTESTED`, a mirror began 4 s behind a log of 360 Mbps.
 pub const SEATLESS_DOWNLINK: f64 = 1000.0 * MBPS;
+/// Such a node takes no shorter delay for a queue. Its own busy processors delay every path alike, and a link that
+/// is really full soon has a longer queue, or loses packets.
+pub const SEATLESS_DELAY: Duration = Duration::from_millis(150);
 /// The limits of the estimate.
 pub const CAPACITIES: (f64, f64) = (1.0 * MBPS, 100_000.0 * MBPS);
 

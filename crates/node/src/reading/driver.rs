@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use tidelog_core::{Epoch, FullBlock, Peer, codec};
 use tidelog_net::pacing::Upload;
@@ -19,6 +20,8 @@ use super::workers::Workers;
 
 /// How many inputs of each kind are taken before the state machine is polled.
 const BURST: usize = 64;
+/// How often it is told of the peers' links, at most.
+const LINKS_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) struct Driver {
     pub retriever: Box<dyn Retrieving>,
@@ -44,6 +47,7 @@ impl Driver {
 
     async fn run(&mut self, mut stopped: oneshot::Receiver<()>) {
         let start = Instant::now();
+        let mut links_due = Duration::ZERO;
         self.blocks.mark_changed();
         loop {
             let first = tokio::select! {
@@ -65,6 +69,10 @@ impl Driver {
             let requests = std::iter::from_fn(|| self.requests.try_recv().ok()).take(BURST);
             let now = start.elapsed();
             self.retriever.handle(now, Input::Budget(self.mesh.download_budget()));
+            if now >= links_due {
+                links_due = now + LINKS_EVERY;
+                self.retriever.handle(now, Input::Links(self.mesh.bandwidth().downlinks));
+            }
             for input in first.into_iter().chain(messages.filter_map(|it| input(&self.mesh, it))) {
                 self.retriever.handle(now, input);
             }

@@ -28,6 +28,8 @@ pub enum Input {
     Uploaded(Peer, u64),
     /// The downlink has so many bytes a second for downloads. This affects only speed.
     Budget(f64),
+    /// What the holder of each seat says that its link carries, in bytes a second. This affects only speed.
+    Links(Vec<Option<f64>>),
     /// The stores have just taken this validator's chunk of this batch. This affects only speed.
     Stored(Box<Header>),
     /// A block is decided and in [`Storage`]. There may be a gap before it.

@@ -27,6 +27,11 @@ pub mod sources {
     /// A late source rests for the first time, and twice as long at each failure that follows within
     /// the second. That is also how long a liar rests.
     pub const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(64));
+    /// A mirror spares a validator whose link is below this share of the median one, or was within `THIN_MEMORY`.
+    pub const THIN_SHARE: f64 = 0.2;
+    pub const THIN_MEMORY: Duration = Duration::from_secs(10);
+    /// It prefers any source that would answer at most this much later.
+    pub const THIN_HANDICAP: Duration = Duration::from_millis(600);
     /// A batch may come whole if that is at most this many times the bytes of its missing chunks.
     pub const WHOLE_BYTES: f64 = 1.03;
     /// A reader keeps up while it asks for slots that were ordered within this time.

@@ -58,6 +58,11 @@ impl RetrievalPolicy {
         self.sources.budget = bytes_per_s;
     }
 
+    /// What each validator says that its link carries.
+    pub fn handle_links(&mut self, now: Duration, rates: &[Option<f64>]) {
+        self.sources.handle_links(now, rates);
+    }
+
     /// A new connection to `peer` is up, and all that was under way on the old one is lost.
     pub fn handle_connected(&mut self, now: Duration, peer: Peer) {
         self.sources.handle_connected(now, peer);

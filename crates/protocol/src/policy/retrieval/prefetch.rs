@@ -219,7 +219,7 @@ impl Prefetch {
             let (distance, waited) = sources.distance_and_wait(now, seat);
             let kept = (-(now - at).div_duration_f64(MEMORY)).exp();
             let delay = (distance + took.saturating_sub(distance).mul_f64(kept)).max(waited);
-            let cost = distance + (delay - distance) * QUEUE_WEIGHT;
+            let cost = distance + (delay - distance) * QUEUE_WEIGHT + forecast.handicap;
             Some(Draft { seat, forecast, delay, cost, names: Vec::new(), bytes: 0 })
         };
         let mut drafts = Vec::from_iter(sources.forecasts(now).into_iter().filter_map(draft));
@@ -289,5 +289,14 @@ mod tests {
         assert_eq!(requests(policy, 140, 0..0), 0);
         assert_eq!(requests(policy, 300, 0..0), 3);
         assert_eq!(requests(policy, 900, 0..0), 0);
+    }
+
+    #[test]
+    fn validators_on_thin_links_are_asked_only_once_the_others_have_not_been_enough() {
+        let policy = &mut RetrievalPolicy::new(Peer::Mirror(NodeId(16)), Thresholds::of(16));
+        policy.handle_links(Duration::ZERO, &[vec![Some(1e6); 6], vec![Some(25e6); 10]].concat());
+        assert_eq!(requests(policy, 0, 0..10), 4);
+        assert_eq!(requests(policy, 40, 0..0), 0);
+        assert!(requests(policy, 700, 0..0) >= 2);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A source is expected to go on at the rate that it has lately shown, and each question goes to the
 //! one that would finish it first. So a reader keeps to the sources that serve it well, and turns to
-//! farther ones as the near ones fill up. Nothing that a peer says of its own speed is used.
+//! farther ones as the near ones fill up. All that a peer can do by its word on its own link is to be asked less.
 //!
 //! A source that falls below half its share of the pace is *late*. All its requests are cancelled,
 //! and it becomes *suspect*: it is asked only for what nobody else can give. After a rest it is sent a
@@ -71,6 +71,8 @@ struct Source {
     is_suspect: bool,
     rest: Duration,
     rest_until: Duration,
+    /// Until when it is spared, because its link was far thinner than most.
+    thin_until: Duration,
     /// What it says that it has whole.
     whole: Range<Slot>,
 }
@@ -94,6 +96,8 @@ pub(super) struct Forecast {
     /// In seconds: when it will have answered all that it has been asked.
     busy_for: f64,
     rate: f64,
+    /// How much later than it another source may answer, and still be asked first.
+    pub handicap: Duration,
     pub is_suspect: bool,
     /// Whether it is a suspect that has rested.
     pub is_due_for_trial: bool,
@@ -106,7 +110,10 @@ impl Forecast {
     /// those with, and a suspect after all others.
     pub fn time_for(&self, bytes: usize) -> f64 {
         let rank = 2 * u8::from(self.is_suspect) + u8::from(self.room == 0);
-        self.busy_for + bytes as f64 / self.rate + 1e6 * f64::from(rank)
+        self.handicap.as_secs_f64()
+            + self.busy_for
+            + bytes as f64 / self.rate
+            + 1e6 * f64::from(rank)
     }
 
     /// Whether it is trusted and owes nothing.
@@ -186,6 +193,7 @@ impl Sources {
                 peer,
                 busy_for: source.distance.unwrap_or(0.0) + source.owed() as f64 / rate,
                 rate,
+                handicap: if now < source.thin_until { THIN_HANDICAP } else { Duration::ZERO },
                 is_suspect: source.is_suspect,
                 is_due_for_trial: source.is_suspect
                     && now >= source.rest_until
@@ -250,6 +258,20 @@ impl Sources {
 
     pub fn has_whole(&self, peer: Peer, slot: Slot) -> bool {
         self.sources[&peer].whole.contains(&slot)
+    }
+
+    /// A thin link answers small requests promptly, and so looks as good as any. But its firm needs it for payments.
+    pub fn handle_links(&mut self, now: Duration, rates: &[Option<f64>]) {
+        let mut known = Vec::from_iter(rates.iter().flatten().copied());
+        known.sort_unstable_by(f64::total_cmp);
+        let Some(median) = known.get(known.len() / 2).filter(|_| self.me.is_mirror()) else {
+            return;
+        };
+        for (source, rate) in self.sources.values_mut().zip(rates) {
+            if rate.is_some_and(|it| it < THIN_SHARE * median) {
+                source.thin_until = now + THIN_MEMORY;
+            }
+        }
     }
 
     pub fn handle_progress(&mut self, peer: Peer, whole: Range<Slot>) {
