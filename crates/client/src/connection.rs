@@ -21,6 +21,7 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use tower::{BoxError, service_fn};
 
 use crate::Error;
+use crate::congestion::with_bbr;
 use crate::dialer::Dialer;
 use crate::meter::{Arrived, Metered, Observer};
 use crate::tls::{Handshake, Identity, OwnTls, Tls, Trust, server_name};
@@ -189,7 +190,7 @@ impl Connection {
             let (dialer, uri, tls, sent, received) = way.clone();
             async move {
                 let (socket, mut probation) = dialer.connect(uri?).await?;
-                let socket = InspectReader::new(socket, add_lengths_to(received));
+                let socket = InspectReader::new(with_bbr(socket), add_lengths_to(received));
                 let socket = InspectWriter::new(socket, add_lengths_to(sent));
                 let socket = match tls {
                     Some(tls) => {

@@ -51,10 +51,6 @@ impl Dialer {
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let socket = tcp.oneshot(uri).await?.into_inner();
-        // CUBIC takes each lost packet for congestion, which holds a long way to a few MB a second. Where BBR
-        // is not to be had, the connection is only slower.
-        #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"bbr");
         let address = socket.peer_addr().ok().map(|it| it.ip());
         Ok((socket, Probation { dialer: self.clone(), address }))
     }

@@ -76,12 +76,14 @@ impl<'a, T> Race<'a, T> {
         loop {
             let until = match sources.poll(clock.now()) {
                 Action::Ask(source) => {
+                    tracing::trace!(%source, "a read asks a source");
                     let ((stub, arrived), asked) = (validators.open(source), Some(clock.now()));
                     let answers = ask(source, stub);
                     open.push(Open { source, answers, arrived, asked, has_answered: false });
                     continue;
                 }
                 Action::Cancel(source) => {
+                    tracing::trace!(%source, "a read gives a source up");
                     if open[0].source == source {
                         ranking.on_setback(source);
                     }

@@ -64,6 +64,11 @@ impl Budget {
         self.rate = self.capacity.usable();
     }
 
+    /// Whether the estimate is several times what the link has lately delivered.
+    pub fn is_overrated(&self) -> bool {
+        self.capacity.rate > OVERRATED * self.delivered.per_second
+    }
+
     /// Charges bytes that did not wait for a turn.
     pub fn charge(&mut self, now: Duration, bytes: usize) {
         self.unasked.add(bytes);

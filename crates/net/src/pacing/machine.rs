@@ -369,8 +369,10 @@ impl Pacing {
         };
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
         let held_up = overflow(|it| it.is_held_up);
-        let up = up.max(overflow(Path::overflows)).max(3 * held_up);
-        let down = down.max(overflow(|it| it.heavy_loss_back));
+        let up =
+            queue::combined(up, overflow(Path::overflows), self.up.is_overrated()).max(3 * held_up);
+        let down =
+            queue::combined(down, overflow(|it| it.heavy_loss_back), self.down.is_overrated());
         self.up.tick(seconds, up);
         self.down.tick(seconds, down);
         self.votes.tick(seconds);

@@ -64,6 +64,12 @@ pub(super) fn overflow(paths: impl ExactSizeIterator<Item = (bool, bool)>, f: us
     if is_own { 4 * FULL } else { Duration::ZERO }
 }
 
+/// The queue that a common `delay` and an [`overflow`] show together. A link that has both, and delivers so little
+/// that it `is_overrated`, has collapsed. Its queue is short only because it holds no more.
+pub(super) fn combined(delay: Duration, overflow: Duration, is_overrated: bool) -> Duration {
+    delay.max(if is_overrated && delay > 2 * FULL { 3 * overflow } else { overflow })
+}
+
 impl Delay {
     pub fn add(&mut self, now: Duration, delay_us: u32) {
         let least = self.0.map_or(delay_us, |known| {
