@@ -52,7 +52,7 @@ pub enum Role {
     Writer,
     /// It has just lost the chain to another copy. It should be given no new key for some seconds (rule X8).
     Yielding,
-    /// A spare signing key has cut its own off, so it can never write again.
+    /// A spare signing key has cut its own off, or a charter has dropped it, so it can never write again.
     CutOff,
 }
 
@@ -140,6 +140,12 @@ impl Payer {
         self.handle_timeout(now);
         self.network.set_home(home);
         self.carriers.prefer(self.network.home());
+    }
+
+    /// Tells it that the newest charter lacks its key. It goes on reading the chain.
+    pub fn handle_struck_off(&mut self, now: Duration) {
+        self.handle_timeout(now);
+        self.writer.strike_off();
     }
 
     /// Takes news of a stream of batches.
@@ -305,6 +311,11 @@ impl Payer {
 
     /// Signs and sends what is due.
     fn write(&mut self) {
+        if self.writer.is_struck_off() {
+            let nothing = Outstanding { batches: Vec::new(), takeover: None, unsigned: None };
+            self.carriers.advance(self.now, &mut self.network, &nothing, None);
+            return self.carriers.stand_by(&mut self.network);
+        }
         self.carry();
         let newest = self.reader.newest().map(|it| it.header.part.term);
         let term = newest.or(self.tip().and_then(|it| it.term));
@@ -358,7 +369,8 @@ impl Payer {
 
     fn poll(&mut self) {
         if self.reader.is_idle() {
-            let (query, is_idle) = (self.reader.poll(self.tip()), self.unanswered() == 0);
+            let query = self.reader.poll(self.tip());
+            let is_idle = self.unanswered() == 0 || self.writer.is_struck_off();
             let failure_at = self.carriers.failure_at().max(self.asked_to_poll_at);
             self.polls.advance(self.now, &mut self.network, query, is_idle, failure_at);
         }

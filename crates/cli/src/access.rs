@@ -415,6 +415,7 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::Unavailable { .. } | Error::Timeout { .. } | Error::LostProof(_) => &format!(
             "make sure that enough validators run; `tidelog dev` starts a local cluster; {STALE_FILE_ADVICE}"
         ),
+        Error::Forged(_) => "do not count this transaction as saved; retired keys have leaked",
         Error::OtherEpoch { .. } => "try again, or at another --node",
         Error::FalseAnswer { .. } => {
             "check that --cluster is this cluster's file, or try another --node"

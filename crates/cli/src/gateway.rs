@@ -132,7 +132,7 @@ pub async fn run(args: Args) -> Result<()> {
         deadline: args.deadline,
         stolen_since: args.stolen_since.map(Slot),
     });
-    let gateway = Gateway::open(cluster.committee, client, Config { listen, paying }).await?;
+    let gateway = Gateway::open(client, Config { listen, paying }).await?;
     STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));
     tokio::select! {
         () = stop => Ok(()),

@@ -105,7 +105,7 @@ fn run(command: Command) -> Result<()> {
         Command::Mirror(args) => mirror::run(args),
         Command::Gateway(args) => block_on_threads(gateway::workers(), gateway::run(args)),
         Command::Submit(args) => block_on(submit::run(args)),
-        Command::Verify(args) => verify::run(args),
+        Command::Verify(args) => block_on(verify::run(args)),
         Command::Read(args) => unless_output_closed(block_on(read::run(args))),
         Command::Status(args) => unless_output_closed(block_on(status::run(args))),
         Command::Export(args) => block_on(export::run(args)),

@@ -1,15 +1,19 @@
-//! `tidelog verify`: judges receipts with nothing but the cluster file.
+//! `tidelog verify`: judges receipts with nothing but the cluster file and its handover proofs.
+//!
+//! It asks the validators only for the proofs of an epoch that it does not know yet, and with `--renew`.
 
 use std::io::{self, BufReader, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use serde_json::value::RawValue;
-use tidelog_client::{Error, text};
-use tidelog_core::{Account, Digest, Meaning, Receipt, Verifier};
+use tidelog_client::{Client, Error, Options, Right, text};
+use tidelog_core::{Account, Cluster, Digest, Meaning, Receipt};
+use tidelog_store::durable::replace_file;
 
-use crate::access::Access;
+use crate::access::{Access, with_remedy};
 use crate::read::{describe, describe_unsigned, one_word, printable};
 use crate::submit::open;
 
@@ -17,13 +21,18 @@ use crate::submit::open;
 pub struct Args {
     /// A file with one receipt, or with several in a row; - is standard input
     receipt: PathBuf,
+    /// Replace the acks of retired keys in the file by fresh ones, which shows that the receipts are not forged
+    // Gains a verdict that does not rest on retired keys. Off because it needs the validators, and rewrites the
+    // file. Turn it on for a stranger's receipt of a former epoch. See journal/clients-across-epochs.md.
+    #[arg(long)]
+    renew: bool,
     #[command(flatten)]
     access: Access,
 }
 
-pub fn run(args: Args) -> Result<()> {
-    let cluster = args.access.load()?;
-    let (name, n) = (args.receipt.display(), cluster.addresses.len());
+pub async fn run(args: Args) -> Result<()> {
+    let mut judge = Judge { cluster: Arc::new(args.access.load()?), args: &args, client: None };
+    let name = args.receipt.display();
     let not_a_receipt = |problem: &dyn std::fmt::Display| {
         // The parser quotes what it does not know, and a liar may have written that.
         let problem = text::reason(&problem.to_string());
@@ -33,29 +42,108 @@ pub fn run(args: Args) -> Result<()> {
         )
     };
     let text = BufReader::new(open(&args.receipt)?);
+    if args.renew {
+        ensure!(
+            args.receipt.is_file(),
+            "--renew rewrites a file, and {name} is none\nremedy: save the receipts in one"
+        );
+        judge.updated_client().await.context("cannot learn the present epoch")?;
+    }
     let mut receipts =
         serde_json::Deserializer::from_reader(text).into_iter::<Box<RawValue>>().peekable();
     ensure!(receipts.peek().is_some(), not_a_receipt(&"it is empty"));
 
-    let payers = &cluster.committee.rules().payers;
-    let payer = |account: Account| payers.name(account).ok_or(Error::UnknownPayer(account));
+    let (mut rewritten, mut has_renewed) = (Vec::new(), false);
     for receipt in receipts {
-        let receipt =
+        let mut receipt =
             receipt.and_then(|it| parse(it.get())).map_err(|error| not_a_receipt(&error))?;
-        let (position, acks) = (receipt.position(), receipt.acks().len());
-        let meaning = receipt.verify(&*cluster.committee).and_then(|()| receipt.meaning());
-        let meaning = meaning.map_err(|error| {
+        let meaning = judge.verify(&receipt).await?;
+        if args.renew {
+            if receipt.epoch() < judge.cluster.epoch() {
+                (receipt, has_renewed) = (judge.renew(receipt).await?, true);
+            }
+            writeln!(rewritten, "{}", serde_json::to_string(&receipt)?)?;
+        }
+        writeln!(io::stdout(), "{}", judge.verdict(receipt, meaning)?)?;
+    }
+    if has_renewed {
+        let replaced = args.receipt.canonicalize().and_then(|it| replace_file(&it, &rewritten));
+        replaced.with_context(|| format!("cannot rewrite {name}"))?;
+    }
+    Ok(())
+}
+
+struct Judge<'a> {
+    args: &'a Args,
+    cluster: Arc<Cluster>,
+    client: Option<Client>,
+}
+
+impl Judge<'_> {
+    /// A client that has asked the validators for the newest epoch.
+    async fn updated_client(&mut self) -> Result<Client> {
+        if let Some(client) = &self.client {
+            return Ok(client.clone());
+        }
+        let client = self
+            .args
+            .access
+            .client(&self.cluster, Options::default(), &[Right::Read], false)
+            .await?;
+        self.cluster = client.update().await.map_err(with_remedy)?;
+        Ok(self.client.insert(client).clone())
+    }
+
+    async fn verify(&mut self, receipt: &Receipt) -> Result<Meaning> {
+        let (name, file) = (self.args.receipt.display(), self.args.access.cluster.display());
+        let (position, epoch) = (receipt.position(), receipt.epoch());
+        if epoch > self.cluster.epoch()
+            && let Err(error) = self.updated_client().await
+        {
+            let why = error.to_string();
+            return Err(anyhow!(
+                "{name} is of epoch {epoch}, which {file} does not reach, and the proofs cannot be fetched: {}\n\
+                 remedy: run `tidelog charter update` on that file where a validator can be reached",
+                why.lines().next().unwrap_or_default()
+            ));
+        }
+        self.cluster.verify(receipt).and_then(|()| receipt.meaning()).map_err(|error| {
             anyhow!(
                 "{name} does not prove position {position}: {error}\n\
-                 remedy: if {} is the right cluster, do not count this transaction as saved",
-                args.access.cluster.display()
+                 remedy: if {file} is the right cluster, do not count this transaction as saved"
             )
-        })?;
+        })
+    }
+
+    async fn renew(&mut self, receipt: Receipt) -> Result<Receipt> {
+        let client = self.updated_client().await?;
+        let renewed = client.renew(receipt).await.map_err(with_remedy);
+        self.cluster = client.cluster();
+        renewed.with_context(|| {
+            format!("cannot renew {}, which is unchanged", self.args.receipt.display())
+        })
+    }
+
+    /// The line that says what a verified `receipt` proves.
+    fn verdict(&self, receipt: Receipt, meaning: Meaning) -> Result<String> {
+        let (name, n) = (self.args.receipt.display(), self.cluster.addresses.len());
+        let payer = |account: Account| {
+            self.cluster.payers().name(account).ok_or(Error::UnknownPayer(account))
+        };
+        let (position, acks, epoch) = (receipt.position(), receipt.acks().len(), receipt.epoch());
         let Receipt { slot, index, transaction, .. } = receipt;
-        let id = Digest::of(&transaction);
-        let mut object =
-            json!({"valid": true, "id": id, "slot": slot, "index": index, "acks": acks});
-        let saved = format!("saved at {position} with {acks} of {n} acks");
+        let (id, retired) = (Digest::of(&transaction), epoch < self.cluster.epoch());
+        let mut object = json!({
+            "valid": true, "id": id, "slot": slot, "index": index, "acks": acks, "epoch": epoch, "retired": retired,
+        });
+        let keys = match (epoch, retired) {
+            (0, false) => String::new(),
+            (_, false) => format!(" of epoch {epoch}"),
+            (_, true) => {
+                format!(" of epoch {epoch}, whose keys are retired (--renew gets fresh acks)")
+            }
+        };
+        let saved = format!("saved at {position} with {acks} of {n} acks{keys}");
         let sentence = match meaning {
             Meaning::Plain => format!("valid: {saved}: {}", start_of(&transaction)),
             Meaning::Payment(account, envelope) => {
@@ -82,10 +170,8 @@ pub fn run(args: Args) -> Result<()> {
                 format!("valid: payment {id}, which counts once, {saved}: {data}")
             }
         };
-        let line = if args.access.json { object.to_string() } else { sentence };
-        writeln!(io::stdout(), "{line}")?;
+        Ok(if self.args.access.json { object.to_string() } else { sentence })
     }
-    Ok(())
 }
 
 fn start_of(data: &[u8]) -> String {

@@ -53,6 +53,11 @@ impl Chains {
     pub(crate) fn new(validators: Validators) -> Self {
         let mut validators = validators.separate();
         validators.recent = Some(Arc::default());
+        Self::sharing(validators)
+    }
+
+    /// The same calls on the connections that `validators` has.
+    pub(crate) fn sharing(validators: Validators) -> Self {
         Self { validators, proven: Arc::default() }
     }
 

@@ -23,7 +23,7 @@ use crate::recent_head::Head;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{
     Alerts, EntryReader, Error, Options, Read, Reader, Receipts, Saved, Saves, Scan, Select,
-    Sender, Traffic, audit, charters, pipeline, text,
+    Sender, Traffic, audit, charters, fresh_acks, pipeline, text,
 };
 
 /// What a validator may let a client do.
@@ -155,6 +155,12 @@ impl Client {
         position: Position,
     ) -> Result<Receipt, Error> {
         self.find_receipt(Some(NodeId::founder(first)), position).await
+    }
+
+    /// The same `receipt` with acks of the newest epoch, or [`Error::Forged`]. Any f + 1 keys of a former epoch can
+    /// forge a receipt of that epoch. A compact one is renewed only while validators sign checkpoints.
+    pub async fn renew(&self, receipt: Receipt) -> Result<Receipt, Error> {
+        fresh_acks::renew(&self.validators, receipt).await
     }
 
     async fn find_receipt(

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidelog_core::{Account, Meaning, NodeId, Payment, Slot, ValidatorId, Verifier};
+use tidelog_core::{Account, Meaning, NodeId, Payment, Slot, ValidatorId};
 use tokio::time::Instant;
 
 use crate::counting::Counter;
@@ -236,10 +236,8 @@ impl EntryReader {
         if let Some(name) = self.names.get(&account) {
             return Ok(name.clone());
         }
-        // Every charter keeps all earlier accounts under their names (rule H1).
         let members = self.source.validators.epochs.members();
-        let name =
-            members.committee.rules().payers.name(account).ok_or(Error::UnknownPayer(account))?;
+        let name = members.cluster.payers().name(account).ok_or(Error::UnknownPayer(account))?;
         Ok(self.names.entry(account).or_insert(name.into()).clone())
     }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
-use tidelog_core::{Account, HandoverError, MAX_TRANSACTION_BYTES, ProofError, ValidatorId};
+use tidelog_core::{
+    Account, HandoverError, MAX_TRANSACTION_BYTES, Position, ProofError, ValidatorId,
+};
 use tonic::Code;
 
 use crate::sources::Failure;
@@ -96,6 +98,9 @@ pub enum Error {
     /// The client has been in this epoch before, and takes no answer until it has fetched the proof again.
     #[error("the stored proof of epoch {0} is damaged, and no validator has sent it again")]
     LostProof(u64),
+    /// The present validators prove that a receipt is false.
+    #[error("the log has something else at {0}, so the receipt is forged")]
+    Forged(Position),
     /// No receipt came in time, or before access was denied. [`RETRY_ADVICE`] says when sending it again
     /// is safe. With failover, more than one validator may have it already.
     #[error(

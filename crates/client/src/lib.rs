@@ -42,6 +42,7 @@ mod entry;
 mod epochs;
 mod error;
 mod findings;
+mod fresh_acks;
 mod key;
 mod look_back;
 mod members;

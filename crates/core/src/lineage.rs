@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Addresses, Charter, Cluster, Epoch, Handover, HandoverError, Mirrors, Node, NodeId, ProofError,
-    Receipt,
+    Addresses, Charter, Cluster, Epoch, Handover, HandoverError, Mirrors, Node, NodeId, Payers,
+    ProofError, Receipt,
 };
 
 /// What has happened since the founding, checked.
@@ -107,6 +107,12 @@ impl Cluster {
             }
         }
         self.epoch() > before
+    }
+
+    /// The payers of the newest epoch. They include every earlier account, under the same name.
+    pub fn payers(&self) -> &Payers {
+        let founders = &self.committee.membership().rules.payers;
+        self.lineage.charters.last().map_or(founders, |it| &it.terms().payers)
     }
 
     /// The holders of the seats in the newest epoch.

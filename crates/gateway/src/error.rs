@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
+use tidelog_client::STALE_FILE_ADVICE;
 use tidelog_core::{Account, Digest, FileError};
 
 /// Something that the operator has to see to.
@@ -42,10 +43,22 @@ pub enum Error {
     Descriptors(tidelog_listener::Error),
 
     #[error(
-        "the cluster file lists no payer with this key\n\
-         remedy: check --payer-key and --cluster; `tidelog found add-payers` lists new payers"
+        "the cluster lists no payer with this key in epoch {0}\n\
+         remedy: check --payer-key and --cluster; `tidelog charter draft --add-payer` lists new payers"
     )]
-    UnknownPayer,
+    UnknownPayer(u64),
+
+    #[error(
+        "the cluster file lists no payer with this key, and no validator says whether a later charter does: {0}\n\
+         remedy: check --payer-key and --cluster, and that a validator runs; {STALE_FILE_ADVICE}"
+    )]
+    UnconfirmedPayer(tidelog_client::Error),
+
+    #[error(
+        "the charter of epoch {0} has struck this key off\n\
+         remedy: give a key that the account still has as --payer-key, with the same --dir"
+    )]
+    StruckOff(u64),
 
     #[error(
         "--dir belongs to cluster {found}, and this is {expected}\n\

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidelog_chain::Retention;
 use tidelog_client::Client;
-use tidelog_core::{Committee, Counting, Digest, PayerKey, PayerSigner, Slot, Verifier};
+use tidelog_core::{Charter, Counting, Digest, PayerKey, PayerSigner, Slot, Verifier};
 use tidelog_daemon::DiskWatch;
 use tidelog_store::FolderDisk;
 use tokio::signal::unix::Signal;
@@ -61,17 +61,16 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Opens the socket, and the folder, which blocks for a moment. It needs no validator for that.
-    pub async fn open(
-        committee: Arc<Committee>,
-        client: Client,
-        config: Config,
-    ) -> Result<Self, Error> {
+    /// Opens the socket, and the folder, which blocks for a moment. It needs no validator for that, unless
+    /// its key is newer than all the charters that `client` knows.
+    pub async fn open(client: Client, config: Config) -> Result<Self, Error> {
         let Config { listen, paying } = config;
         let access = listen.load()?;
         // Before the socket, which a gateway that was just killed may hold for as long.
-        let disk = match &paying {
-            Some(paying) => Some(lock(&paying.folder).await?),
+        let means = match &paying {
+            Some(paying) => {
+                Some((signer(&client, &paying.key).await?, lock(&paying.folder).await?))
+            }
             None => None,
         };
         let listener = Listener::bind(listen, access)?;
@@ -81,8 +80,8 @@ impl Gateway {
             tidelog_daemon::log::register(registry);
             tidelog_daemon::release::register(registry);
         });
-        let start = |(paying, disk)| start_paying(committee, &client, paying, disk, &metrics);
-        let payments = paying.zip(disk).map(start).transpose()?;
+        let start = |(paying, means)| start_paying(&client, paying, means, &metrics);
+        let payments = paying.zip(means).map(start).transpose()?;
         Ok(Self { listener, shared: Shared::new(payments, client, metrics) })
     }
 
@@ -105,14 +104,13 @@ impl Gateway {
 }
 
 fn start_paying(
-    committee: Arc<Committee>,
     client: &Client,
     paying: Paying,
-    disk: FolderDisk,
+    (signer, disk): (PayerSigner, FolderDisk),
     metrics: &Metrics,
 ) -> Result<Payments, Error> {
-    let Paying { key, limits, pending_bytes, deadline, stolen_since, .. } = paying;
-    let signer = PayerSigner::new(&Counting::of(&*committee), &key).ok_or(Error::UnknownPayer)?;
+    let Paying { limits, pending_bytes, deadline, stolen_since, .. } = paying;
+    let committee = client.cluster().charter().signers().clone();
     metrics.gauges.keep_seconds.set(limits.keep.as_secs() as i64);
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.
@@ -146,6 +144,19 @@ fn start_paying(
         metrics: metrics.clone(),
     })?;
     Ok(Payments { driver, chain_end, receipts, import, disk: watch, metrics: metrics.clone() })
+}
+
+/// Finds `key` in the newest charter. The validators are asked for later ones only if no known one lists it.
+async fn signer(client: &Client, key: &PayerKey) -> Result<PayerSigner, Error> {
+    let under = |charter: &Charter| PayerSigner::new(&Counting::of(&**charter.signers()), key);
+    if client.cluster().charters().iter().all(|it| under(it).is_none()) {
+        client.update().await.map_err(Error::UnconfirmedPayer)?;
+    }
+    let cluster = client.cluster();
+    under(&cluster.charter()).ok_or_else(|| {
+        let last = cluster.charters().iter().rposition(|it| under(it).is_some());
+        last.map_or(Error::UnknownPayer(cluster.epoch()), |it| Error::StruckOff(it as u64 + 1))
+    })
 }
 
 async fn lock(folder: &Path) -> Result<FolderDisk, tidelog_store::Error> {

@@ -119,7 +119,7 @@ impl Gauges {
             halted: gauge("halted", "1 while its disk fails"),
             full: gauge("full", "1 while its folder is full of keys that are too young to forget"),
             writer: gauge("writer", "1 while it is the one that writes its account's chain"),
-            cut_off: gauge("cut_off", "1 once a spare key has taken its account over"),
+            cut_off: gauge("cut_off", "1 once a spare key or a charter has cut its key off"),
             behind_seconds: gauge(
                 "behind_seconds",
                 "For how long it has had batches of its account to read",

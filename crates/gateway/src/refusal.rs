@@ -90,6 +90,11 @@ pub enum Refusal {
          key at a gateway that has the spare as its --payer-key"
     )]
     CutOff,
+    #[error(
+        "a charter has struck this gateway's key off, so it can never pay again; retry with the same key at a \
+         gateway whose --payer-key the charter lists"
+    )]
+    StruckOff,
     #[error("this gateway cannot pay: {0}")]
     NotReady(Box<Self>),
     #[error("the folder is halted; try again later with the same key. The reason: {0}")]
@@ -132,6 +137,7 @@ impl Refusal {
             | Self::Skipped
             | Self::Yielding
             | Self::CutOff
+            | Self::StruckOff
             | Self::NotReady(_)
             | Self::Halted(_)
             | Self::ReadFailed(_)

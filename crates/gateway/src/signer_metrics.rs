@@ -1,4 +1,5 @@
-//! The metrics of reads by topic that rest on attestations (rule X15). They are taken from the client at each scrape.
+//! The metrics of whose signatures count: the epoch, and the signers of reads by topic (rule X15).
+//! They are taken from the client at each scrape.
 
 use std::fmt;
 
@@ -41,6 +42,8 @@ impl Collector for SignerMetrics {
         for (name, help, value) in gauges {
             show(name, help, &ConstGauge::new(value as i64))?;
         }
+        let epoch = self.0.cluster().epoch() as i64;
+        show("epoch", "The newest epoch that it has proof of.", &ConstGauge::new(epoch))?;
         let help = "Reads by topic that have failed for lack of attestations.";
         show("unattested_reads", help, &ConstCounter::new(unattested_reads))
     }

@@ -4,7 +4,7 @@ from .client import Client
 from .cluster import Cluster
 from .entries import Counted
 from .envelopes import SignedPayment
-from .errors import Expired, Refused, UnknownPayer, Unproven
+from .errors import Expired, LaterEpoch, Refused, UnknownPayer, Unproven
 from .gateway import Gateway, Paid, Status
 from .proofs import Entry, Saved, verify, verify_payment
 from .unsigned import UnsignedPayment
@@ -16,6 +16,7 @@ __all__ = [
     "Entry",
     "Expired",
     "Gateway",
+    "LaterEpoch",
     "Paid",
     "UnsignedPayment",
     "Refused",

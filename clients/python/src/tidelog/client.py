@@ -97,6 +97,13 @@ class Client:
             refuse_ports_that_can_pose(context)
         Thread(target=serve, args=(jobs, contexts), name="tidelog-tls", daemon=True).start()
 
+    @property
+    def cluster(self) -> Cluster:
+        """The cluster with all the handovers that this client has followed. It verifies its receipts."""
+        cluster = self._cluster
+        self._cluster = cluster = cluster.follow(self._native.handovers(cluster.epoch))
+        return cluster
+
     # `compact` gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off
     # because it waits for f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were
     # saved. Turn it on for receipts that are archived or shown to outsiders, while validators keep
@@ -125,7 +132,8 @@ class Client:
         """The transaction at any position, with its receipt."""
         _check_position(slot, index)
         with running(self._native.receipt(slot, index)) as answers:
-            return by_receipt(self._cluster, json.loads(next(answers)))
+            receipt = json.loads(next(answers))
+        return by_receipt(self.cluster, receipt)
 
     def follow(self, slot: int = 0) -> Iterator[Entry]:
         """Yields the log as it is from `slot` on, whether it counts or not, and waits for more at the end.

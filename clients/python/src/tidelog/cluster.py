@@ -1,4 +1,4 @@
-"""The cluster file: whose signatures count, and where to ask."""
+"""The cluster file: whose signatures count in each epoch (rules F7 and H9), and where to ask."""
 
 import tomllib
 from base64 import b64decode
@@ -8,29 +8,42 @@ from os import PathLike
 from pathlib import Path
 from typing import Any
 
-from .errors import UnknownPayer
+from nacl.exceptions import CryptoError
+from nacl.signing import VerifyKey
+
+from .errors import LaterEpoch, UnknownPayer, Unproven
+from .handovers import SIGNATURE_BYTES, LastBlock, parse_handover
 from .hashing import digest
+from .untrusted import Json, as_base64, as_hex, as_list, as_number, as_object, require, untrusted
 
 FILE_VERSION = 2
+HANDOVER = 11
 
 
 @dataclass(frozen=True)
 class Cluster:
-    """A cluster, as far as a client needs to know it."""
+    """A cluster, in the newest epoch that it knows of, as far as a client needs to know it."""
 
     id: bytes
     epoch: int
     signing_keys: list[bytes]
+    # Those of the founders.
     addresses: list[str]
     # The name of each account's payer (rule X1).
     payers: dict[int, str] = field(default_factory=dict)
     payers_fingerprint: bytes | None = None
     # The file that it was loaded from, of which a `Client` needs more than a verifier does.
     text: str = field(default="", repr=False, compare=False)
+    # The hash of its charter, unless that is the founders'.
+    charter: bytes | None = None
+    # The cluster as it was in each former epoch, and where that ended.
+    retired: dict[int, tuple["Cluster", LastBlock]] = field(
+        default_factory=dict, repr=False, compare=False
+    )
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
-        """Reads a cluster file."""
+        """Reads a cluster file, and verifies the handover proofs in it."""
         text = Path(path).read_bytes()
         is_wide = text.startswith((BOM_UTF16_LE, BOM_UTF16_BE))
         contents = tomllib.loads(decoded := text.decode("utf-16" if is_wide else "utf-8-sig"))
@@ -40,7 +53,13 @@ class Cluster:
         cluster = cls.of(contents, contents["validator"])
         if cluster.id.hex() != contents["fingerprint"]:
             raise ValueError(f"{path} does not match its fingerprint: get a fresh copy")
-        return replace(cluster, text=decoded)
+        try:
+            return replace(cluster.follow(decoded), text=decoded)
+        except Unproven as error:
+            raise ValueError(
+                f"a `[[handover]]` in {path} is refused, since {error}: delete those tables, "
+                "and run `tidelog charter update`"
+            ) from None
 
     @classmethod
     def of(cls, charter: dict[str, Any], validators: list[dict[str, Any]]) -> "Cluster":
@@ -57,6 +76,43 @@ class Cluster:
         payers = {it["account"]: it["name"] for it in listed}
         addresses = [validator.get("client", "") for validator in validators]
         return cls(cluster_id, charter["epoch"], signing, addresses, payers, _fingerprint(listed))
+
+    def follow(self, tables: str) -> "Cluster":
+        """The cluster after the `[[handover]]` tables in this text, which may come from anybody.
+
+        Those of known epochs are passed over. Raises `Unproven` if another does not hold.
+        """
+        cluster = self
+        with untrusted():
+            for table in tomllib.loads(tables).get("handover", []):
+                if as_number(as_object(table, ["epoch", "proof"])["epoch"]) > self.epoch:
+                    require(table["epoch"] == cluster.epoch + 1, "an epoch is out of order")
+                    cluster = cluster._after(table["proof"])
+        return cluster
+
+    def without_retired_keys(self) -> "Cluster":
+        """The same cluster, for which only receipts of the newest epoch hold."""
+        return replace(self, retired={})
+
+    def _after(self, proof: str) -> "Cluster":
+        """The next epoch. That its charter is a sound one is the word of the quorum that has signed."""
+        last, charter, signatures = parse_handover(as_base64(proof))
+        statement = self.statement(HANDOVER, last.hash, charter.hash)
+        self._check_signatures([statement], signatures, self.n - self.f)
+        named = charter.cluster, charter.epoch, charter.previous, len(charter.signing_keys)
+        follows = named == (self.id, self.epoch + 1, self.charter or self.id, self.n)
+        require(follows, f"its charter cannot follow that of epoch {self.epoch}")
+        table = f'\n[[handover]]\nepoch = {charter.epoch}\nproof = "{proof}"\n'
+        return replace(
+            self,
+            epoch=charter.epoch,
+            signing_keys=charter.signing_keys,
+            payers={it["account"]: it["name"] for it in charter.payers},
+            payers_fingerprint=_fingerprint(charter.payers),
+            text=self.text and self.text + table,
+            charter=charter.hash,
+            retired={**self.retired, self.epoch: (replace(self, text="", retired={}), last)},
+        )
 
     @property
     def n(self) -> int:
@@ -91,6 +147,48 @@ class Cluster:
         if self.payers_fingerprint is None:
             return [statement]
         return [digest(b"tidelog/with-payers/", statement, self.payers_fingerprint), statement]
+
+    def check_acks(self, acks: list[Json], kind: int, *fields: bytes | int) -> LastBlock | None:
+        """Requires that f + 1 validators of one epoch ack the statement, and that no ack is false.
+
+        If that epoch is over, it returns its last block, beyond which they may have signed nothing.
+        """
+        epoch = as_number(acks[0].get("epoch", 0)) if as_list(acks) else self.epoch
+        if epoch > self.epoch:
+            raise LaterEpoch(
+                f"it is of epoch {epoch}, and the cluster file ends with epoch {self.epoch}: "
+                "use `Gateway.update` or `Client.cluster`, or run `tidelog charter update`"
+            )
+        is_known = epoch == self.epoch or epoch in self.retired
+        require(is_known, f"the keys of epoch {epoch} are retired")
+        signers, last = self.retired.get(epoch, (self, None))
+        signers._check_signatures(
+            signers.ack_messages(signers.statement(kind, *fields)), acks, signers.f + 1
+        )
+        return last
+
+    def _check_signatures(self, messages: list[bytes], acks: list[Json], needed: int) -> None:
+        fields = ["signer", "signature", *(["epoch"] if self.epoch else [])]
+        signers = {as_number(as_object(ack, fields)["signer"]) for ack in acks}
+        require(len(signers) >= needed, f"{len(signers)} validators ack it, and {needed} must")
+        require(len(signers) == len(acks), "an ack is repeated")
+        for ack in acks:
+            require(as_number(ack.get("epoch", 0)) == self.epoch, "its acks are of two epochs")
+            key = VerifyKey(self.signing_keys[ack["signer"]])
+            signature = as_hex(ack["signature"], SIGNATURE_BYTES)
+            require(
+                any(_has_signed(key, message, signature) for message in messages),
+                f"the ack of validator {ack['signer']} does not verify: it is forged, or the cluster "
+                "file has other validators or `[[payer]]` tables than that validator's",
+            )
+
+
+def _has_signed(key: VerifyKey, message: bytes, signature: bytes) -> bool:
+    try:
+        key.verify(message, signature)
+    except CryptoError:
+        return False
+    return True
 
 
 def _fingerprint(payers: list[dict[str, Any]]) -> bytes | None:

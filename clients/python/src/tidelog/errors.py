@@ -13,6 +13,10 @@ class Unproven(Exception):
     """A receipt, or a validator's answer, does not prove what it claims."""
 
 
+class LaterEpoch(Unproven):
+    """A receipt names an epoch that the `Cluster` has no handover proof for."""
+
+
 class UnknownPayer(Exception):
     """A payment is proven to come from an account that is newer than the cluster file."""
 

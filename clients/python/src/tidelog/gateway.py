@@ -8,6 +8,7 @@ from ssl import SSLContext
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
+from .cluster import Cluster
 from .entries import Counted
 from .envelopes import Envelope, SignedPayment
 from .errors import Expired, Refused
@@ -113,6 +114,11 @@ class Gateway:
             if refusal.status == 404:
                 return None
             raise
+
+    def update(self, cluster: Cluster) -> Cluster:
+        """`cluster` with the later handovers that the gateway has followed, each of them verified here."""
+        path = f"/v1/handovers?after={cluster.epoch}"
+        return self._port.ask(path, lambda answer: cluster.follow(answer["tables"]))
 
     # `unsigned` is off, and worth turning on, for the same reasons as in `Client.entries`.
     # `current` gains a read that cannot be stale. Off because it takes about as long as saving, and

@@ -1,15 +1,13 @@
 """Headers (rule F5), blocks (rule F9), marks (rule X5) and acks (rule F7)."""
 
-from nacl.exceptions import CryptoError
-from nacl.signing import VerifyKey
-
 from .cluster import Cluster
+from .handovers import SIGNATURE_BYTES
 from .hashing import digest, join, path_root
 from .kinds import kind_of
-from .untrusted import Json, as_digest, as_hex, as_list, as_number, as_object, as_path, require
+from .untrusted import Json, as_digest, as_hex, as_number, as_object, as_path, require
 
 ORDER_ACK = 1
-SIGNATURE_BYTES = 64
+BEYOND_EPOCH = "its acks are of an epoch that had ended before that part of the log"
 HEADER = "lane generation height parent length count root prints nonce".split()
 BLOCK = "number parent first_slot slot_count slots_root tips_root cut".split()
 PAYER = "account term previous elapsed topics signature".split()
@@ -40,7 +38,7 @@ def ordered_header(cluster: Cluster, proof: Json) -> tuple[int, Json, int]:
     """The slot of an order proof, the header that it shows to be there, and the slot's kind."""
     as_object(proof, ["block", "acks", "slot", "header", "path"], ["before"])
     slot, block, header = as_number(proof["slot"]), proof["block"], proof["header"]
-    check_order_acks(cluster, block_hash(block), proof["acks"])
+    check_order_acks(cluster, block, proof["acks"])
     leaf = header_digest(header)
     if is_marked := "before" in proof:
         payer = header["part"]["payer"]
@@ -63,36 +61,11 @@ def barrier_slot(cluster: Cluster, challenge: bytes, proof: Json) -> int:
     return slot
 
 
-def check_order_acks(cluster: Cluster, block: bytes, acks: list[Json]) -> None:
-    """Requires f + 1 order acks on the block with this hash."""
-    check_acks(cluster, cluster.statement(ORDER_ACK, block), acks)
-
-
-def check_acks(cluster: Cluster, statement: bytes, acks: list[Json]) -> None:
-    """Requires that f + 1 validators have signed `statement`, and that no ack is false."""
-    signers = {
-        as_number(as_object(ack, ["signer", "signature"])["signer"]) for ack in as_list(acks)
-    }
-    needed = cluster.f + 1
-    require(len(signers) >= needed, f"{len(signers)} validators ack it, and {needed} must")
-    require(len(signers) == len(acks), "an ack is repeated")
-    messages = cluster.ack_messages(statement)
-    for ack in acks:
-        key = VerifyKey(cluster.signing_keys[ack["signer"]])
-        signature = as_hex(ack["signature"], SIGNATURE_BYTES)
-        require(
-            any(_has_signed(key, message, signature) for message in messages),
-            f"the ack of validator {ack['signer']} does not verify: it is forged, or the cluster "
-            "file has other validators or `[[payer]]` tables than that validator's",
-        )
-
-
-def _has_signed(key: VerifyKey, message: bytes, signature: bytes) -> bool:
-    try:
-        key.verify(message, signature)
-    except CryptoError:
-        return False
-    return True
+def check_order_acks(cluster: Cluster, block: Json, acks: list[Json]) -> None:
+    """Requires f + 1 order acks on `block`, of an epoch that had not ended before it."""
+    if last := cluster.check_acks(acks, ORDER_ACK, block_hash(block)):
+        end_slot = block["first_slot"] + block["slot_count"]
+        require(block["number"] <= last.number and end_slot <= last.end_slot, BEYOND_EPOCH)
 
 
 def _fields(fields: Json, names: list[str]) -> bytes:

@@ -15,7 +15,7 @@ from .envelopes import Envelope, SignedPayment
 from .errors import Unproven
 from .hashing import ZERO, Branch, join, path_root, whole_branch
 from .kinds import COUNTED, LEGACY, kind_in, meaning
-from .order import check_acks, ordered_header
+from .order import BEYOND_EPOCH, ordered_header
 from .pages import Pages
 from .unsigned import UnsignedPayment
 from .untrusted import (
@@ -212,7 +212,8 @@ def acked_checkpoint(cluster: Cluster, proof: Json) -> tuple[int, bytes]:
     """The size and the root of a proof's `checkpoint`, if its `acks` sign that."""
     checkpoint = as_object(proof["checkpoint"], ["slots", "root"])
     slots, root = as_number(checkpoint["slots"]), as_digest(checkpoint["root"])
-    check_acks(cluster, cluster.statement(CHECKPOINT_ACK, slots, root), proof["acks"])
+    if last := cluster.check_acks(proof["acks"], CHECKPOINT_ACK, slots, root):
+        require(slots <= last.end_slot, BEYOND_EPOCH)
     return slots, root
 
 

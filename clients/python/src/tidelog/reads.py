@@ -85,5 +85,5 @@ def _ordered(cluster: Cluster, chain: Json) -> dict[int, Ordered]:
             ordered[block["first_slot"] + at] = Ordered(header, block, str(at) in marks)
     if last is None:
         raise Unproven("the chain has no block")
-    check_order_acks(cluster, last, chain["acks"])
+    check_order_acks(cluster, block, chain["acks"])
     return ordered

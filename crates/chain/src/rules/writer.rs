@@ -64,6 +64,7 @@ pub struct Writer {
     takeover: Option<(Digest, SignedBatch)>,
     /// When the newest batch was signed or learned of.
     last_batch_at: Duration,
+    is_struck_off: bool,
 }
 
 impl Writer {
@@ -76,8 +77,16 @@ impl Writer {
     ) -> Self {
         let pending = Pending::restore(backlog.requests, backlog.next_number);
         let (unanswered, takeover) = Default::default();
-        let mut writer =
-            Self { cluster, signer, tip, pending, unanswered, takeover, last_batch_at: now };
+        let mut writer = Self {
+            cluster,
+            signer,
+            tip,
+            pending,
+            unanswered,
+            takeover,
+            last_batch_at: now,
+            is_struck_off: false,
+        };
         for signing in backlog.signings {
             writer.restore(signing);
         }
@@ -125,9 +134,19 @@ impl Writer {
         self.tip.is_some_and(|tip| tip.is_own && tip.term.is_some_and(is_ours))
     }
 
+    /// Notes that a charter has dropped its key, so that nothing more that it signs can count (rule H1).
+    pub fn strike_off(&mut self) {
+        (self.is_struck_off, self.takeover) = (true, None);
+    }
+
+    pub fn is_struck_off(&self) -> bool {
+        self.is_struck_off
+    }
+
     /// The counter with which its key can take over from `term`, if it can.
     pub fn counter_after(&self, term: Option<Term>) -> Option<u64> {
         match term.filter(|term| term.key >= self.signer.number()) {
+            _ if self.is_struck_off => None,
             None => Some(0),
             Some(term) if term.key == self.signer.number() => term.counter.checked_add(1),
             Some(_) => None,

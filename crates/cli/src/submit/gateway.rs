@@ -8,8 +8,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use tidelog_core::{Cluster, read_text};
 use tidelog_gateway::api::gateway_client::GatewayClient;
+use tidelog_gateway::api::{HandoversRequest, Transaction, TransactionRequest};
 use tidelog_gateway::api::{Outcome, Payment, State, SubmitRequest, SubmitResponse};
-use tidelog_gateway::api::{Transaction, TransactionRequest};
 use tokio::time::{sleep, timeout};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
@@ -103,6 +103,14 @@ impl Gateway {
             }
             Err(_) => bail!("no answer from the gateway at {url} after {after:?}{trouble}"),
         }
+    }
+
+    /// The `[[handover]]` tables of the epochs `after` that one.
+    pub async fn handovers(&self, after: u64) -> Result<String> {
+        let ask = async || {
+            self.stub.clone().get_handovers(self.request(HandoversRequest { after })).await
+        };
+        Ok(self.insist(ask).await?.into_inner().tables)
     }
 
     /// What has become of `key`, if the gateway knows it.

@@ -10,14 +10,16 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_client::check_key;
-use tidelog_core::{Cluster, Envelope, Position, Receipt, Slot, Verifier};
+use tidelog_core::{Cluster, Envelope, Position, Receipt, Slot};
 use tidelog_gateway::api::{Outcome, Payment, State};
+use tokio::sync::Mutex;
 
 use super::earlier_keys::EarlierKeys;
 use super::gateway::{Address, Gateway, Submissions};
 use super::input::{Groups, Input};
 use super::output::Output;
 use crate::read::describe;
+use crate::state;
 
 /// How many groups of lines may be unanswered, and how many receipts are fetched at once.
 const MOST_GROUPS: usize = 32;
@@ -46,7 +48,8 @@ impl Terms {
 }
 
 pub(super) struct Payer {
-    cluster: Cluster,
+    /// It grows when a receipt is of a later epoch.
+    cluster: Mutex<Cluster>,
     gateway: Gateway,
     earlier: EarlierKeys,
     key: String,
@@ -63,7 +66,7 @@ impl Payer {
             earlier: EarlierKeys::load(cluster.committee.id())?,
             is_repeatable: key.is_some(),
             key: key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
-            cluster,
+            cluster: Mutex::new(cluster),
             topics,
         })
     }
@@ -90,8 +93,8 @@ impl Payer {
             )
         };
         let receipt = self.receipt(&envelope, position).await?;
-        let payers = &self.cluster.committee.rules().payers;
-        let payer = receipt.kind().account().and_then(|account| payers.name(account));
+        let cluster = self.cluster.lock().await;
+        let payer = receipt.kind().account().and_then(|account| cluster.payers().name(account));
         output.one(&receipt, |line| payer.into_iter().for_each(|it| describe(it, &envelope, line)))
     }
 
@@ -188,15 +191,24 @@ impl Payer {
             let found =
                 self.gateway.look_up(key(envelope)).await?.context("it does not know the key")?;
             let receipt: Receipt = serde_json::from_str(&found.receipt)?;
-            receipt
-                .verify(&*self.cluster.committee)
-                .context("is it a gateway of this --cluster?")?;
+            self.verify(&receipt).await.context("is it a gateway of this --cluster?")?;
             ensure!(receipt.position() == position, "its receipt is for another position");
             Ok(receipt)
         };
         fetch.await.with_context(|| {
             format!("the gateway says it is saved at {position}, but gives no receipt")
         })
+    }
+
+    async fn verify(&self, receipt: &Receipt) -> Result<()> {
+        let mut cluster = self.cluster.lock().await;
+        if receipt.epoch() > cluster.epoch() {
+            let text = cluster.to_toml() + &self.gateway.handovers(cluster.epoch()).await?;
+            *cluster = Cluster::parse("the gateway's handovers".as_ref(), &text)?;
+            // If they cannot be kept, the next run asks for them again.
+            state::proofs(None).inspect(|store| drop(store.save(&cluster)));
+        }
+        Ok(cluster.verify(receipt)?)
     }
 
     fn in_doubt(&self, error: anyhow::Error) -> anyhow::Error {

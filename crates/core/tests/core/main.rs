@@ -10,6 +10,7 @@ mod epochs;
 mod erasure_code;
 mod fixture;
 mod golden;
+mod handover_vectors;
 mod handovers;
 mod pages;
 mod payments;

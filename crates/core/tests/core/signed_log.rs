@@ -30,6 +30,7 @@ pub fn unsigned_payment() -> Bytes {
 
 pub struct SignedLog {
     pub committee: Arc<Committee>,
+    pub secrets: Vec<SecretKeys>,
     keys: Vec<Keyring>,
     pub blocks: Vec<FullBlock>,
     /// By slot.
@@ -44,7 +45,7 @@ impl SignedLog {
         let committee = Arc::new(committee);
         let keys = secrets.iter().map(|it| Keyring::new(committee.clone(), it).unwrap()).collect();
         let blocks = vec![FullBlock::genesis(committee.thresholds())];
-        Self { committee, keys, blocks, batches: Vec::new() }
+        Self { committee, secrets, keys, blocks, batches: Vec::new() }
     }
 
     /// Slots of every kind, across a cut-over. Each plain or signed batch has the same three transactions,

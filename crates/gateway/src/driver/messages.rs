@@ -78,6 +78,8 @@ pub type Condition = Result<State, String>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct State {
     pub role: Role,
+    /// Whether the newest charter lacks its key.
+    pub is_struck_off: bool,
     pub usage: Usage,
     pub pending: usize,
     pub pending_bytes: u64,
@@ -101,6 +103,7 @@ impl State {
         match self.role {
             Role::Starting => Some(Refusal::Starting(self.next_slot)),
             Role::Yielding => Some(Refusal::Yielding),
+            Role::CutOff if self.is_struck_off => Some(Refusal::StruckOff),
             Role::CutOff => Some(Refusal::CutOff),
             Role::Standby | Role::Writer if self.usage.is_full => Some(Refusal::Full),
             Role::Standby | Role::Writer => None,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidelog_chain::{Admission, CallId, Config, KeyHash, Link, Output, Payer, Request, Role};
 use tidelog_client::{Chains, Client};
-use tidelog_core::{Digest, Slot, ValidatorId};
+use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId};
 use tidelog_store::Disk;
 use tokio::sync::{mpsc, watch};
 
@@ -45,6 +45,8 @@ pub struct Session {
     merge: Option<MergeThread>,
     client: Client,
     home: ValidatorId,
+    key: (Account, KeyNumber),
+    is_struck_off: bool,
     metrics: Metrics,
     pending_limit: u64,
     /// The folder's clock at this instant.
@@ -67,6 +69,8 @@ impl Session {
         let home = validators[0];
         let config = Config { validators, seed: Digest(rand::random()), ..config.clone() };
         Ok(Self {
+            key: (config.signer.account(), config.signer.number()),
+            is_struck_off: false,
             payer: Payer::new(now, config, folder.tip(), backlog),
             folder,
             calls: Calls::new(chains.clone(), runtime.clone()),
@@ -279,6 +283,12 @@ impl Session {
         if let (None, Some(merge)) = (&self.merge, self.folder.plan_merge()) {
             self.merge = Some(MergeThread::start(merge)?);
         }
+        if !self.is_struck_off
+            && self.client.cluster().payers().key(self.key.0, self.key.1).is_none()
+        {
+            self.is_struck_off = true;
+            self.payer.handle_struck_off(now);
+        }
         if std::mem::replace(&mut self.home, self.client.home()) != self.home {
             self.payer.handle_home(now, self.home);
         }
@@ -302,6 +312,7 @@ impl Session {
         let pending = self.payer.pending();
         State {
             role: self.payer.role(),
+            is_struck_off: self.is_struck_off,
             usage: self.folder.usage(),
             pending: pending.len(),
             pending_bytes: pending.bytes() as u64,

@@ -23,7 +23,7 @@ use tonic_health::pb::health_server::HealthServer;
 use super::health::Health;
 use super::intake::{self, without_position};
 use super::listener::{Permit, require};
-use super::room::check_room_for_receipt;
+use super::room::{check_room, check_room_for_receipt};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
@@ -50,6 +50,7 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
             post(|shared, permit, body| submit(shared, permit, body, Some(Sequence::default()))),
         )
         .route(&method("GetTransaction"), post(get_transaction))
+        .route(&method("GetHandovers"), post(get_handovers))
         .route(&method("Read"), post(read))
         .route(&method("{*other}"), post(async || Failed(Refusal::Method)))
         .with_state(shared.clone());
@@ -89,6 +90,17 @@ async fn get_transaction(
         }
     };
     Ok(respond_with(api::Transaction { outcome: Some(outcome), receipt }))
+}
+
+async fn get_handovers(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    body: Body,
+) -> Result<Response, Failed> {
+    let api::HandoversRequest { after } = only_message(permit.messages(body)).await?;
+    check_room(&permit)?;
+    let (epoch, tables) = shared.handovers(after);
+    Ok(respond_with(api::Handovers { epoch, tables }))
 }
 
 async fn read(

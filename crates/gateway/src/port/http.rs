@@ -34,11 +34,12 @@ const SEARCH_TIME: Duration = Duration::from_secs(10);
 const DEFAULT_LIMIT: u64 = 1000;
 const OPENAPI: &str = include_str!("../../openapi.json");
 
-fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 7] {
+fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 8] {
     [
         ("/v1/transactions", post(submit)),
         ("/v1/transactions/{*key}", get(transaction)),
         ("/v1/log", get(read)),
+        ("/v1/handovers", get(handovers)),
         ("/livez", get(async || "alive\n")),
         ("/readyz", get(readyz)),
         ("/metrics", get(metrics)),
@@ -206,6 +207,17 @@ async fn read(
         Entry { slot: entry.position.slot, index: entry.position.index, data, topics, payer, key }
     });
     Ok(Json(Entries { entries: entries.collect(), next: next.slot, retrieved, current }))
+}
+
+async fn handovers(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    RawQuery(query): RawQuery,
+) -> Result<impl IntoResponse, Refusal> {
+    let after = Parameters::new(query, &["after"])?.one("after")?;
+    check_room(&permit)?;
+    let (epoch, tables) = shared.handovers(after.unwrap_or(0));
+    Ok(Json(serde_json::json!({"epoch": epoch, "tables": tables})))
 }
 
 async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refusal> {

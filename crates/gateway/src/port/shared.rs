@@ -55,6 +55,12 @@ impl Shared {
         Ok(())
     }
 
+    /// The newest epoch, and the tables that take a cluster file there from the epoch `after`.
+    pub fn handovers(&self, after: u64) -> (u64, String) {
+        let cluster = self.client.cluster();
+        (cluster.epoch(), cluster.handover_tables(after))
+    }
+
     pub fn render_metrics(&self) -> String {
         self.payments.iter().for_each(Payments::measure);
         self.metrics.render()

@@ -146,7 +146,7 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
 
     api.check_methods_and_parameters(&app).await;
     let guarded = || {
-        let paths = ["/openapi.json", "/v1/transactions/k", "/v1/log", "/metrics"];
+        let paths = ["/openapi.json", "/v1/transactions/k", "/v1/log", "/v1/handovers", "/metrics"];
         paths.map(|path| app.get(path)).into_iter().chain([app.post("k", "", "")])
     };
     expect_all(guarded().map(|it| (401, it)).collect()).await;
@@ -166,6 +166,7 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
         (200, get("/v1/transactions/paid")),
         (200, get("/v1/log?current=true")),
         (200, get("/metrics")),
+        (200, app.get("/v1/handovers?after=0").bearer_auth("none")),
         (200, app.get("/openapi.json").bearer_auth("none")),
         (200, app.get("/livez")),
         (200, hasty.get("/readyz")),

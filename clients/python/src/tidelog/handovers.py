@@ -1,0 +1,91 @@
+"""Reading a handover proof (rule H5) and its charter (rule H1). `Cluster` verifies what they say."""
+
+from typing import Any, NamedTuple
+
+from .hashing import ZERO, digest, join
+from .postcard import Reader
+from .untrusted import Json, require
+
+SIGNATURE_BYTES = 64
+# What a number has added if an optional part follows: a block's table, and an ack's epoch.
+HAS_TABLE, HAS_EPOCH = 1 << 32, 1 << 16
+
+
+class Charter(NamedTuple):
+    """What a verifier needs of a charter."""
+
+    hash: bytes
+    cluster: bytes
+    epoch: int
+    previous: bytes
+    signing_keys: list[bytes]
+    # As the cluster file lists them.
+    payers: list[dict[str, Any]]
+
+
+class LastBlock(NamedTuple):
+    """The block with which an epoch ends."""
+
+    hash: bytes
+    number: int
+    end_slot: int
+
+
+class Handover(NamedTuple):
+    """A proof whose signatures are not verified yet."""
+
+    block: LastBlock
+    charter: Charter
+    # As a receipt has its acks.
+    signatures: list[Json]
+
+
+def parse_handover(data: bytes) -> Handover:
+    """The `proof` of a `[[handover]]` table."""
+    it = Reader(data)
+    number, parent, first_slot = it.number(), it.fixed(), it.number()
+    has_table, slot_count = divmod(it.number(), HAS_TABLE)
+    roots, table = it.fixed(3 * len(ZERO)), it.fixed(has_table * len(ZERO))
+    block = digest(b"tidelog/block/", number, parent, first_slot, slot_count, roots, table)
+    charter, signatures = _charter(it.blob()), it.several(lambda: _ack(it))
+    rows = it.several(lambda: join(*(it.number() for _ in range(4)), it.fixed()))
+    names = it.fixed()
+    root = digest(b"tidelog/accounts/", len(rows), *rows, names)
+    is_its_table = table == root if table else (rows, names) == ([], ZERO)
+    require(is_its_table, "the table of accounts is not that of the last block")
+    require(it.is_done, "something follows the proof")
+    return Handover(LastBlock(block, number, first_slot + slot_count), charter, signatures)
+
+
+def _ack(it: Reader) -> Json:
+    signer = it.number()
+    ack: Json = {"signer": signer & ~HAS_EPOCH, "signature": it.fixed(SIGNATURE_BYTES).hex()}
+    return {**ack, "epoch": it.number()} if signer & HAS_EPOCH else ack
+
+
+def _charter(data: bytes) -> Charter:
+    it = Reader(data)
+
+    def node() -> bytes:
+        _id, _name, _contact, _peer, _client = it.number(), *(it.blob() for _ in range(4))
+        return it.fixed()
+
+    def seat() -> bytes:
+        key, _voting_key, _possession, _share = node(), it.fixed(96), it.fixed(48), it.number()
+        return key
+
+    def payer() -> dict[str, Any]:
+        account, name = it.number(), it.blob().decode()
+        keys = it.several(lambda: {"number": it.number(), "public": it.fixed().hex()})
+        return {"account": account, "name": name, "key": keys}
+
+    cluster, epoch, previous = it.fixed(), it.number(), it.fixed()
+    _protocol, _window_and_leader_views = it.number(), it.fixed(2)
+    signing_keys, _coin_key, payers = it.several(seat), it.blob(), it.several(payer)
+    _mirrors, _agree = it.several(node), it.fixed(1)
+    _last_node, _first_leader, _keep_from = (it.number() for _ in range(3))
+    _extension = it.blob()
+    require(it.is_done, "something follows the charter")
+    return Charter(
+        digest(b"tidelog/charter/", data), cluster, epoch, previous, signing_keys, payers
+    )

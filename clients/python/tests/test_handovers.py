@@ -1,0 +1,64 @@
+"""docs/vectors/handovers.json: cluster files with handover proofs, and receipts of each epoch."""
+
+import json
+import tomllib
+from base64 import b64decode, b64encode
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tidelog import Cluster, LaterEpoch, Unproven, verify
+
+VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors/handovers.json").read_text())
+RECEIPTS = {it["name"]: it for it in VECTORS["receipts"]}
+
+
+@pytest.fixture
+def founders(tmp_path: Path) -> Cluster:
+    (tmp_path / "cluster.toml").write_text(VECTORS["founding_file"])
+    return Cluster.load(tmp_path / "cluster.toml")
+
+
+@pytest.mark.parametrize("name", RECEIPTS)
+def test_a_receipt_holds_by_the_keys_of_its_own_epoch(founders: Cluster, name: str) -> None:
+    cluster, case = founders.follow(VECTORS["tables"]), RECEIPTS[name]
+    if case["holds"]:
+        assert verify(cluster, case["receipt"]).slot == case["receipt"]["slot"]
+    else:
+        with pytest.raises(Unproven):
+            verify(cluster, case["receipt"])
+
+
+@pytest.mark.parametrize("case", VECTORS["refused_tables"], ids=lambda it: it["name"])
+def test_a_false_handover_is_refused(founders: Cluster, case: dict[str, Any]) -> None:
+    with pytest.raises(Unproven):
+        founders.follow(case["tables"])
+
+
+def test_a_file_with_its_tables_has_the_newest_epoch_and_its_payers(tmp_path: Path) -> None:
+    text = VECTORS["founding_file"] + VECTORS["tables"]
+    (tmp_path / "cluster.toml").write_text(text.rstrip(), encoding="utf-8-sig", newline="\r\n")
+    cluster = Cluster.load(tmp_path / "cluster.toml")
+    assert (cluster.epoch, cluster.payer(9)) == (2, "newco")
+    assert cluster.follow(VECTORS["tables"]).text == cluster.text
+
+
+def test_a_receipt_of_an_unknown_epoch_says_where_to_get_the_proofs(founders: Cluster) -> None:
+    with pytest.raises(LaterEpoch, match="charter update"):
+        verify(founders, RECEIPTS["pages, slot 4, by epoch 2"]["receipt"])
+
+
+def test_retired_keys_prove_nothing_to_whoever_forgets_them(founders: Cluster) -> None:
+    cluster = founders.follow(VECTORS["tables"]).without_retired_keys()
+    verify(cluster, RECEIPTS["pages, slot 0, by epoch 2"]["receipt"])
+    with pytest.raises(Unproven, match="retired"):
+        verify(cluster, RECEIPTS["pages, slot 0, by epoch 1"]["receipt"])
+
+
+def test_no_changed_byte_of_a_handover_is_accepted(founders: Cluster) -> None:
+    proof = b64decode(tomllib.loads(VECTORS["tables"])["handover"][0]["proof"])
+    for at in range(len(proof)):
+        changed = b64encode(proof[:at] + bytes([proof[at] ^ 1]) + proof[at + 1 :]).decode()
+        with pytest.raises(Unproven):
+            founders.follow(f'[[handover]]\nepoch = 1\nproof = "{changed}"')
