@@ -145,13 +145,16 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     };
 
     api.check_methods_and_parameters(&app).await;
+    let need_no_right = ["/openapi.json", "/v1/handovers"];
     let guarded = || {
-        let paths = ["/openapi.json", "/v1/transactions/k", "/v1/log", "/v1/handovers", "/metrics"];
-        paths.map(|path| app.get(path)).into_iter().chain([app.post("k", "", "")])
+        let paths = need_no_right.into_iter().chain(["/v1/transactions/k", "/v1/log", "/metrics"]);
+        paths.map(|path| app.get(path)).chain([app.post("k", "", "")])
     };
     expect_all(guarded().map(|it| (401, it)).collect()).await;
-    expect_all(guarded().skip(1).map(|it| (403, it.bearer_auth("none"))).collect()).await;
-    api.expect(403, hasty.get("/openapi.json").header("Origin", "https://example.com")).await;
+    expect_all(guarded().skip(2).map(|it| (403, it.bearer_auth("none"))).collect()).await;
+    for path in need_no_right {
+        api.expect(403, hasty.get(path).header("Origin", "https://example.com")).await;
+    }
 
     cluster.start_all();
     let mut upload = TcpStream::connect(app.address.trim_start_matches("http://")).unwrap();
