@@ -32,6 +32,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-mesh-that-can-change](a-mesh-that-can-change.md) | The mesh goes by node id, takes new peers and keys while it runs, and agrees on a wire version, so upgrades can roll. |
 | [pinning-the-payers](pinning-the-payers.md) | A validator orders once q have pinned its list of payers, because a pin on q hellos still lets it sign a wrong block. |
 | [entering-an-epoch-in-place](entering-an-epoch-in-place.md) | The running orderer enters the next epoch in one step, so no receipt is forgotten. In the simulator, the slowest takes 1.3 s. |
+| [the-port-and-mirrors-across-epochs](the-port-and-mirrors-across-epochs.md) | The port looks its epoch up for each answer, mirrors enter in place, and a charter locks out a former member's clients. |
 | [attacking-the-handover](attacking-the-handover.md) | A review found no fork. A failed commit could leave a validator in the old epoch, and a leaver loses what it has only accepted. |
 | [the-bytes-of-a-charter](the-bytes-of-a-charter.md) | A charter's fields never change, so a voter can check the one that raises the protocol beyond its own. |
 
