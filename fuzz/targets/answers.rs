@@ -44,4 +44,5 @@ libfuzzer_sys::fuzz_target!(|answer: Answer| {
     decode::<api::BarrierProof>(&bytes);
     decode::<api::Status>(&bytes);
     decode::<api::Overview>(&bytes);
+    decode::<api::Handovers>(&bytes);
 });

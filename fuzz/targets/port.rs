@@ -15,7 +15,7 @@ use cap::Cap;
 use cluster::{Cluster, payments, save};
 use prost::Message;
 use tidelog_api::tidelog_client::TidelogClient;
-use tidelog_api::{ReadRequest, ReceiptRequest, SubmitRequest};
+use tidelog_api::{Ack, ApprovedCharter, ReadRequest, ReceiptRequest, SubmitRequest};
 use tidelog_fuzz::{Edit, RUNTIME, bend};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -28,7 +28,9 @@ static HEAP: Cap<System> = Cap::new(System, usize::MAX);
 const MEMORY_PER_REQUEST: usize = 64 << 20;
 /// Many requests rightly wait for ever.
 const TIMEOUT: Duration = Duration::from_millis(40);
-const HTTP: [&str; 6] = [
+const HTTP: [&str; 8] = [
+    "GET /v1/handovers?from_epoch=1 HTTP/1.1\r\nHost: [::1]\r\n\r\n",
+    "POST /v1/charters HTTP/1.1\r\nHost: [::1]\r\nContent-Length: 33\r\n\r\n{\"charter\":\"AAAA\",\"approvals\":[]}",
     "POST /v1/transactions HTTP/1.1\r\nHost: [::1]\r\nContent-Length: 3\r\n\r\npay",
     "GET /v1/log?from=1.1&limit=5&proofs=true&current=false&follow=false HTTP/1.1\r\nHost: [::1]\r\n\r\n",
     "GET /v1/receipts/1.0 HTTP/1.1\r\nHost: [::1]\r\nAuthorization: Bearer t\r\n\r\n",
@@ -48,6 +50,7 @@ enum Request {
     Submit(Vec<Vec<Edit>>),
     Read(Vec<Edit>),
     Receipt(Vec<Edit>),
+    Propose(Vec<Edit>),
     Http(u8, Vec<Edit>),
 }
 
@@ -73,6 +76,14 @@ async fn send(address: &str, request: Request) -> Option<()> {
         Request::Receipt(edits) => {
             let request = bent(ReceiptRequest { slot: 1, index: 1 }, &edits)?;
             stub().await?.get_receipt(request).await.ok()?;
+        }
+        Request::Propose(edits) => {
+            let approval = |signer| Ack { signer, signature: vec![1; 64].into(), epoch: 0 };
+            let usual = ApprovedCharter {
+                charter: "terms".into(),
+                approvals: (0..3).map(approval).collect(),
+            };
+            assert!(stub().await?.propose_charter(bent(usual, &edits)?).await.is_err());
         }
         Request::Http(which, edits) => {
             let mut tcp = TcpStream::connect(address).await.ok()?;
