@@ -53,6 +53,13 @@ A mirror that a charter drops is disconnected before it could be told. It learns
 - A reader that follows a validator, or a stream that waits for compact receipts, would have hung when `agree` was set. Both now end with the reason.
 - A client that meets a new epoch stops taking pages until it has the proof. Those pages can fill its budget for answers, so the proof may use the reserve for receipts.
 
+## A bug that the seeds found
+
+Of seeds 0 to 639 with `--mirrors --handovers`, one failed, and not over epochs. In seed 280, a mirror that had begun at slot 13 fetched slot 318 again every second, and its store refused it each time.
+A power cut had lost a leaf of its tree. The tree recomputes such a leaf from the slot's row, but took the row by the leaf's index, and so that of a slot 13 earlier. It stored that hash with a good checksum.
+When the batch rotted too, no true copy could match it. A late mirror's tree proves nothing, so no reader got a wrong answer. The test that deleted each of a late mirror's files had deleted only one kind at a time.
+`a_late_mirror_repairs_a_batch_whose_hash_it_has_lost_too` fails without the fix.
+
 ## What is not known
 
 - A mirror that sleeps in an old epoch relies on that epoch's keys until it has the proof. With f + 1 of them stolen, it can be fed false blocks, and then needs an empty folder. Readers that know the newest epoch accept none of that.

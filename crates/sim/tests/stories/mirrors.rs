@@ -179,6 +179,17 @@ fn a_late_mirror_begins_with_the_block_of_its_slot_and_keeps_all_later_batches_w
 }
 
 #[test]
+fn a_late_mirror_repairs_a_batch_whose_hash_it_has_lost_too() {
+    let mut cluster = Cluster::of(shape(4, 1, 0));
+    let from = cluster.run_for_blocks(0, 3).ordered();
+    fill(cluster.wipe_mirror(4, from).start_mirror(4), 80, 10_000);
+    let disk = cluster.run_until_mirrored().kill_mirror(4).mirror_disk(4);
+    disk.remove("log/tree").unwrap();
+    disk.remove("log/0000000015").unwrap();
+    cluster.start_mirror(4).run_until_mirrored();
+}
+
+#[test]
 fn a_late_mirror_gets_its_log_back_whichever_of_its_files_are_lost() {
     for lost in
         ["losses", "log/index", "log/tree", "log/manifest", "log/0", "log", "blocks", "archive"]

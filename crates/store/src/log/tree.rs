@@ -175,7 +175,7 @@ impl Tree {
         }
         self.nodes.report_damage();
         let hash = match height.checked_sub(1) {
-            None => self.rows.get(end - 1)?.map(|row| row.leaf.hash()),
+            None => self.rows.get(self.origin.get() + end - 1)?.map(|row| row.leaf.hash()),
             Some(below) => {
                 let Some(left) = self.node(end - (1 << below), below)? else { return Ok(None) };
                 self.node(end, below)?.map(|right| merkle::node(&left, &right))
