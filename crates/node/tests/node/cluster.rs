@@ -29,7 +29,8 @@ pub struct Cluster {
     pub addresses: Vec<String>,
     configs: Vec<PathBuf>,
     running: Vec<Option<Running>>,
-    _folder: TempDir,
+    ip: Ipv4Addr,
+    folder: TempDir,
 }
 
 struct Running {
@@ -59,12 +60,8 @@ impl Cluster {
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Self {
         let folder = TempDir::new().unwrap();
-        let at = |port: u16| SocketAddr::from((ip, port));
-        let listen = |id: u16| Listen { peers: at(17500 + id), clients: at(17400 + id) };
-        let addresses = (0..4).map(listen).map(|Listen { peers, clients }| Addresses {
-            peer: peers.to_string(),
-            client: format!("http://{clients}"),
-        });
+        let listen = |id| ports_of(ip, id).0;
+        let addresses = (0..4).map(|id| ports_of(ip, id).1);
         let dealt = Dealt::new(addresses.collect(), rules, SEED).unwrap();
         dealt.write_cluster_file(&folder.path().join("cluster.toml")).unwrap();
         let create = |id| {
@@ -78,7 +75,8 @@ impl Cluster {
             addresses: (0..4).map(|id| listen(id).clients.to_string()).collect(),
             configs: (0..4).map(create).collect(),
             running: (0..4).map(|_| None).collect(),
-            _folder: folder,
+            ip,
+            folder,
         };
         cluster.run_with(0, Hooks { port: tamper, ..Hooks::default() });
         (1..4).for_each(|id| cluster.run(id));
@@ -90,8 +88,26 @@ impl Cluster {
     }
 
     pub fn run_with(&mut self, id: usize, hooks: Hooks) {
-        let (config, (stop, stopped)) =
-            (Config::load(&self.configs[id]).unwrap(), oneshot::channel());
+        self.run_from(id, Config::load(&self.configs[id]).unwrap(), hooks);
+    }
+
+    pub fn is_running(&self, id: usize) -> bool {
+        self.running[id].is_some()
+    }
+
+    /// Makes room for one more node, and returns its id, its folder and its ports.
+    pub fn add_node(&mut self) -> (usize, PathBuf, Listen, Addresses) {
+        let id = self.configs.len();
+        let folder = self.folder.path().join(format!("node-{id}"));
+        let (listen, addresses) = ports_of(self.ip, id as u16);
+        self.addresses.push(listen.clients.to_string());
+        self.configs.push(folder.join("node.toml"));
+        self.running.push(None);
+        (id, folder, listen, addresses)
+    }
+
+    pub fn run_from(&mut self, id: usize, config: Config, hooks: Hooks) {
+        let (stop, stopped) = oneshot::channel();
         let stopped = stopped.map(|_| Ok(()));
         let thread =
             std::thread::spawn(|| tidelog_node::run_until(config, hooks, stopped).unwrap());
@@ -137,6 +153,11 @@ impl Cluster {
     /// Restarts a validator, with `vote_only` set or not.
     pub fn restart_as(&mut self, id: usize, vote_only: bool) {
         self.stop(id);
+        self.set_vote_only(id, vote_only);
+        self.run(id);
+    }
+
+    pub fn set_vote_only(&self, id: usize, vote_only: bool) {
         let (key, budget) = ("vote_only = true\n", "[limits]\nwhole_log_mb = 1024");
         let text = std::fs::read_to_string(&self.configs[id]).unwrap();
         let text = match vote_only {
@@ -144,7 +165,6 @@ impl Cluster {
             false => text.replace(key, "").replace(budget, "[limits]"),
         };
         std::fs::write(&self.configs[id], text).unwrap();
-        self.run(id);
     }
 
     /// Restarts a validator that has had no budget for its whole log.
@@ -187,8 +207,16 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        (0..4).for_each(|id| self.end(id));
+        (0..self.running.len()).for_each(|id| self.end(id));
     }
+}
+
+fn ports_of(ip: Ipv4Addr, id: u16) -> (Listen, Addresses) {
+    let [peers, clients] = [17500, 17400].map(|first| SocketAddr::from((ip, first + id)));
+    (
+        Listen { peers, clients },
+        Addresses { peer: peers.to_string(), client: format!("http://{clients}") },
+    )
 }
 
 /// Long enough that only a test that hangs runs into it.

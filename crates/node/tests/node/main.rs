@@ -3,6 +3,7 @@
 mod cluster;
 mod commits;
 mod config;
+mod members;
 mod payers;
 mod port;
 mod slow_disk;

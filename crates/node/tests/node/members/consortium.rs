@@ -1,0 +1,196 @@
+//! A cluster of four seats, and what its operators do to change who holds them. Validators go by node id.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidelog_api::tidelog_client::TidelogClient;
+use tidelog_api::{Membership, State, Status, StatusRequest};
+use tidelog_client::{Client, Options, Read};
+use tidelog_core::{
+    Ack, ApprovedCharter, Charter, Node, NodeId, Operator, Position, Signer, Statement, Terms,
+};
+use tidelog_node::config::{KeyFile, NodeFile};
+use tidelog_node::found::create_newcomer;
+use tidelog_node::{Config, Hooks};
+use tidelog_protocol::{Input, Ordering, Step, Summary};
+
+use crate::cluster::{Cluster, LONG, eventually, payments, pinned, positions, read, save};
+
+pub struct Consortium {
+    pub nodes: Cluster,
+    /// The cluster file with every handover so far. The nodes have only the founding one.
+    pub file: tidelog_core::Cluster,
+    /// All that has been saved.
+    log: Vec<(Position, Bytes)>,
+}
+
+impl Consortium {
+    pub async fn start() -> Self {
+        Self::of(Cluster::start()).await
+    }
+
+    pub async fn of(nodes: Cluster) -> Self {
+        let file = Config::load(nodes.config_file(0)).unwrap().cluster().clone();
+        let mut consortium = Self { nodes, file, log: Vec::new() };
+        consortium.save_at(1).await;
+        consortium
+    }
+
+    pub fn config(&self, node: usize) -> Config {
+        Config::load(self.nodes.config_file(node)).unwrap()
+    }
+
+    pub fn keys(&self, node: usize) -> KeyFile {
+        KeyFile::read(&self.nodes.config_file(node).with_file_name("node.key")).unwrap()
+    }
+
+    pub fn members(&self) -> Vec<usize> {
+        self.file.validators().iter().map(|it| it.id.0.into()).collect()
+    }
+
+    pub fn draft(&self) -> Terms {
+        self.file.charter().draft_next()
+    }
+
+    /// A draft that gives `node` new keys.
+    pub fn rotate(&self, node: usize) -> Terms {
+        let (config, mut terms) = (self.config(node), self.draft());
+        terms.seats[config.me().seat().unwrap().index()].keys = config.rotate_key().unwrap();
+        terms
+    }
+
+    /// Makes the folder of a newcomer, with the leaver's share of the coin. Returns it with a draft that gives it `seat`.
+    pub fn enrol(&mut self, seat: usize) -> (usize, Terms) {
+        let mut terms = self.draft();
+        let (node, folder, listen, addresses) = self.nodes.add_node();
+        let (_, keys) = create_newcomer(&folder, &NodeFile::new(listen)).unwrap();
+        let share = self.keys(self.members()[seat]).coin_share().unwrap();
+        KeyFile::add_coin_share(&folder.join("node.key"), share).unwrap();
+        let operator = Operator { name: format!("node-{node}"), contact: String::new() };
+        terms.last_node = NodeId(node as u16);
+        terms.seats[seat].node = Node { id: terms.last_node, operator, addresses };
+        terms.seats[seat].keys = keys;
+        (node, terms)
+    }
+
+    pub fn run_newcomer(&mut self, node: usize, terms: &Terms) {
+        let handovers = self.file.handovers().iter().map(|it| (**it).clone()).collect();
+        let charter = Charter::new(terms.clone()).unwrap();
+        let config = Config::load_newcomer(self.nodes.config_file(node), charter, handovers);
+        self.nodes.run_from(node, config.unwrap(), Hooks::default());
+    }
+
+    /// Gives `seat` to a newcomer, and destroys the leaver's disk as soon as it says that it may go.
+    pub async fn replace(&mut self, seat: usize, vote_only: bool) {
+        let (leaver, (newcomer, terms)) = (self.members()[seat], self.enrol(seat));
+        self.nodes.set_vote_only(newcomer, vote_only);
+        self.run_newcomer(newcomer, &terms);
+        self.pass(terms).await;
+        self.wait_for(leaver, |it| it.membership() == Membership::Left).await;
+        self.wipe(leaver);
+    }
+
+    pub fn wipe(&mut self, node: usize) {
+        self.nodes.stop(node);
+        std::fs::remove_dir_all(self.nodes.data_folder(node)).unwrap();
+    }
+
+    /// Has all members approve `terms`, and waits until one that is running has entered their epoch.
+    pub async fn pass(&mut self, terms: Terms) {
+        let (present, next) = (self.file.charter(), Charter::new(terms).unwrap());
+        let approve = |node| {
+            let keys = self.keys(node).keyring(&present).unwrap();
+            let signature = keys.sign(&Statement::Approve { charter: next.hash() });
+            Ack { signer: keys.id(), signature, epoch: self.file.epoch() }
+        };
+        let approvals = self.members().into_iter().map(approve).collect();
+        let approved = ApprovedCharter { charter: next.bytes().clone(), approvals };
+        let proposer = self.members().into_iter().find(|it| self.nodes.is_running(*it)).unwrap();
+        //PROPOSE
+        self.nodes.stop(proposer);
+        let _ = (mpsc::channel::<()>(), Mutex::new(()));
+        struct P(Box<dyn Ordering>, Option<Arc<ApprovedCharter>>);
+        impl Ordering for P {
+            fn handle(&mut self, now: Duration, input: Input) {
+                self.0.handle(now, input)
+            }
+            fn poll(&mut self, now: Duration) -> Step {
+                if let Some(it) = self.1.take() {
+                    self.0.handle(now, Input::Propose(it))
+                }
+                self.0.poll(now)
+            }
+            fn deadline(&self) -> Duration {
+                self.0.deadline()
+            }
+            fn summary(&self) -> Summary {
+                self.0.summary()
+            }
+        }
+        self.nodes.run_with(
+            proposer,
+            Hooks {
+                ordering: Some(Box::new(move |it, _| {
+                    Box::new(P(it, Some(Arc::new(approved.clone()))))
+                })),
+                ..Hooks::default()
+            },
+        );
+        let entered = async || {
+            Some(self.config(proposer).cluster().clone())
+                .filter(|it| it.epoch() > self.file.epoch())
+        };
+        //END
+        self.file = eventually(entered).await;
+    }
+
+    async fn port(&self, node: usize) -> Option<TidelogClient<tonic::transport::Channel>> {
+        TidelogClient::connect(format!("http://{}", self.nodes.addresses[node])).await.ok()
+    }
+
+    pub async fn wait_for(&self, node: usize, holds: impl Fn(&Status) -> bool) -> Status {
+        eventually(async || {
+            let status = self.port(node).await?.get_status(StatusRequest::default()).await.ok()?;
+            Some(status.into_inner()).filter(&holds)
+        })
+        .await
+    }
+
+    /// Waits until `node` votes in the newest epoch with all its peers, owes no share, and has no complaint.
+    pub async fn wait_until_sound(&self, node: usize) -> Status {
+        self.wait_for(node, |it| {
+            (it.epoch, it.state(), it.unrestored_slots) == (self.file.epoch(), State::Voting, 0)
+                && it.detail.is_empty()
+        })
+        .await
+    }
+
+    /// A client that has only the newest keys, and uses only `node`.
+    fn client(&self, node: usize) -> Client {
+        let seat = self.members().iter().position(|it| *it == node).unwrap();
+        let addresses = self.members().into_iter().map(|it| self.nodes.addresses[it].clone());
+        let options = Options { timeout: LONG, ..pinned(seat as u16) };
+        Client::new(self.file.charter().signers().clone(), addresses.collect(), options).unwrap()
+    }
+
+    pub async fn save_at(&mut self, node: usize) {
+        self.wait_for(node, |it| (it.epoch, it.state()) == (self.file.epoch(), State::Voting))
+            .await;
+        let sent = payments(self.log.len()..self.log.len() + 50);
+        let saved = positions(&save(&self.client(node), &sent).await);
+        self.log.extend(saved.into_iter().zip(sent));
+    }
+
+    /// Saves at `node` while `other` is down, which takes the votes of all the rest.
+    pub async fn save_without(&mut self, node: usize, other: usize) {
+        self.nodes.stop(other);
+        self.save_at(node).await;
+    }
+
+    pub async fn assert_whole_log_at(&self, node: usize) {
+        let (client, current) = (self.client(node), Read { current: true, ..Read::default() });
+        assert_eq!(eventually(async || read(&client, current).await.ok()).await, self.log);
+    }
+}

@@ -1,0 +1,6 @@
+//! Real validators change their keys and hand their seats over (rules H1 to H8, H14 and M9).
+
+mod absences;
+mod consortium;
+mod keys;
+mod seats;

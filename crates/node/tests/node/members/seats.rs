@@ -1,0 +1,70 @@
+//! Seats change hands.
+
+use tidelog_api::Membership;
+use tidelog_node::Config;
+
+use super::consortium::Consortium;
+use crate::cluster::Cluster;
+
+#[tokio::test]
+async fn a_leaver_stays_until_its_successor_is_restored_which_then_restarts_without_its_charter() {
+    let mut cluster = Consortium::start().await;
+    let (newcomer, terms) = cluster.enrol(1);
+    let refusal = Config::load(cluster.nodes.config_file(newcomer)).err().unwrap();
+    assert!(refusal.remedy.contains("--charter"), "{refusal}");
+    cluster.pass(terms.clone()).await;
+    cluster.save_at(0).await;
+    assert_eq!(cluster.wait_for(1, |it| it.epoch == 1).await.membership(), Membership::Leaving);
+
+    // A recovery would need all three others.
+    cluster.run_newcomer(newcomer, &terms);
+    cluster.save_without(newcomer, 3).await;
+    cluster.wait_for(1, |it| it.membership() == Membership::Left).await;
+    let status = cluster.wait_for(newcomer, |_| true).await;
+    assert_eq!((status.validator, status.unrestored_slots, status.lacks_coin_share), (4, 0, false));
+
+    cluster.wipe(1);
+    cluster.nodes.stop(newcomer);
+    cluster.nodes.run(newcomer);
+    cluster.save_at(newcomer).await;
+    cluster.assert_whole_log_at(newcomer).await;
+}
+
+async fn where_nobody_downloads() -> Consortium {
+    let mut nodes = Cluster::start();
+    (0..4).for_each(|node| nodes.restart_as(node, true));
+    Consortium::of(nodes).await
+}
+
+#[tokio::test]
+async fn every_slot_is_read_after_all_founders_have_gone_with_their_disks() {
+    let mut cluster = where_nobody_downloads().await;
+    for seat in 0..4 {
+        cluster.replace(seat, true).await;
+        cluster.save_at(4 + seat).await;
+    }
+    cluster.nodes.stop(4);
+    cluster.nodes.restart_as(7, false);
+    cluster.assert_whole_log_at(7).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_gets_from_its_leaver_the_shares_that_it_cannot_rebuild() {
+    let mut cluster = where_nobody_downloads().await;
+    cluster.save_without(2, 3).await;
+    // Its lane offers the batch no more.
+    cluster.nodes.stop(2);
+    cluster.nodes.run(2);
+    let (newcomer, terms) = cluster.enrol(1);
+    cluster.nodes.set_vote_only(newcomer, true);
+    cluster.pass(terms.clone()).await;
+    // Of the two chunks that the last batch needs, only validator 0's is left among the members.
+    cluster.wipe(2);
+    cluster.wait_for(1, |it| it.epoch == 1).await;
+    cluster.nodes.run(3);
+    cluster.run_newcomer(newcomer, &terms);
+    cluster.wait_for(1, |it| it.membership() == Membership::Left).await;
+    cluster.wipe(1);
+    cluster.nodes.restart_as(3, false);
+    cluster.assert_whole_log_at(3).await;
+}
