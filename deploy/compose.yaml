@@ -13,8 +13,7 @@ services:
     volumes:
       - type: bind
         source: /etc/tidelog
-        target: /etc/tidelog
-        read_only: true
+        target: /etc/tidelog # writable, so that it can delete a former secret from its key file
       - type: bind
         source: /var/lib/tidelog
         target: /var/lib/tidelog

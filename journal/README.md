@@ -33,6 +33,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [pinning-the-payers](pinning-the-payers.md) | A validator orders once q have pinned its list of payers, because a pin on q hellos still lets it sign a wrong block. |
 | [entering-an-epoch-in-place](entering-an-epoch-in-place.md) | The running orderer enters the next epoch in one step, so no receipt is forgotten. In the simulator, the slowest takes 1.3 s. |
 | [the-port-and-mirrors-across-epochs](the-port-and-mirrors-across-epochs.md) | The port looks its epoch up for each answer, mirrors enter in place, and a charter locks out a former member's clients. |
+| [calls-beside-the-mesh](calls-beside-the-mesh.md) | A node that the mesh does not admit gets handover proofs from peer ports, by its node key. A leaver gives its shares to its successor in the same way. |
 | [attacking-the-handover](attacking-the-handover.md) | A review found no fork. A failed commit could leave a validator in the old epoch, and a leaver loses what it has only accepted. |
 | [the-bytes-of-a-charter](the-bytes-of-a-charter.md) | A charter's fields never change, so a voter can check the one that raises the protocol beyond its own. |
 

@@ -378,3 +378,36 @@ tests:
             exp_annotations:
               summary: "bad hears too few mirrors keep up"
               description: Payees get no new payments, though saving goes on. The status page shows whom to call.
+
+  - name: a release that is too old, a leaver that may go, and a newcomer without its share of the coin
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_membership{membership="outdated",instance="bad"}', values: 1x70 }
+      - { series: 'tidelog_membership{membership="outdated",instance="good"}', values: 0x70 }
+      - { series: 'tidelog_membership{membership="left",instance="bad"}', values: 1x70 }
+      - { series: 'tidelog_membership{membership="left",instance="good"}', values: 0x70 }
+      - { series: 'tidelog_membership{membership="leaving",instance="good"}', values: 1x70 }
+      - { series: 'tidelog_lacks_coin_share{instance="bad"}', values: 1x70 }
+      - { series: 'tidelog_lacks_coin_share{instance="good"}', values: 0x70 }
+    alert_rule_test:
+      - alertname: TidelogReleaseTooOld
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page, membership: outdated }
+            exp_annotations:
+              summary: "bad does not speak the charter's protocol"
+              description: "It takes no part until it is upgraded. Install the new release, and restart it."
+      - alertname: TidelogMaySwitchOff
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket, membership: left }
+            exp_annotations:
+              summary: "bad has left, and is no longer needed"
+              description: "Stop it, and destroy its key file with every backup."
+      - alertname: TidelogNoCoinShare
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad has no share of the coin"
+              description: 'It counts as one of the f when leaders fail. See "A new coin" in docs/members.md.'

@@ -47,7 +47,9 @@ groups:
           description: If other members see the same, more than f validators are away. If not, this one is cut off.
 
       - alert: TidelogQuorumAtRisk
-        expr: tidelog_peers + 1 <= tidelog_quorum unless tidelog_mirror == 1
+        expr: >
+          tidelog_peers + 1 <= tidelog_quorum unless tidelog_mirror == 1
+          unless ignoring (state, membership) tidelog_membership{membership=~"newcomer|leaving|left"} == 1
         for: 2m
         labels: { severity: page }
         annotations:
@@ -55,7 +57,9 @@ groups:
           description: One more loss stops the log here. The status page shows who is unreachable.
 
       - alert: TidelogNotVoting
-        expr: tidelog_state{state=~"starting|recovering"} == 1
+        expr: >
+          tidelog_state{state=~"starting|recovering"} == 1
+          unless ignoring (state, membership) tidelog_membership{membership=~"newcomer|leaving|left"} == 1
         for: 5m
         labels: { severity: page }
         annotations:
@@ -193,3 +197,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hears too few mirrors keep up"
           description: Payees get no new payments, though saving goes on. The status page shows whom to call.
+
+      - alert: TidelogReleaseTooOld
+        expr: tidelog_membership{membership="outdated"} == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not speak the charter's protocol"
+          description: It takes no part until it is upgraded. Install the new release, and restart it.
+
+      - alert: TidelogMaySwitchOff
+        expr: tidelog_membership{membership="left"} == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has left, and is no longer needed"
+          description: Stop it, and destroy its key file with every backup.
+
+      - alert: TidelogNoCoinShare
+        expr: tidelog_lacks_coin_share == 1
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has no share of the coin"
+          description: It counts as one of the f when leaders fail. See "A new coin" in docs/members.md.

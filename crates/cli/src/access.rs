@@ -147,7 +147,7 @@ impl Access {
             let scout =
                 self.connect(cluster, Options { via: url.clone(), proofs, ..Options::default() })?;
             let id = match scout.status(ValidatorId(0)).await {
-                Ok(status) => ValidatorId(status.validator.try_into()?),
+                Ok(status) => number_of(&scout.cluster(), status.validator),
                 Err(Error::Unavailable { reason, .. }) if stays && !reason.contains(UNTRUSTED) => {
                     STDERR.line(format_args!(
                         "waiting for {via}: {reason}\n\
@@ -431,4 +431,14 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         _ => return error.into(),
     };
     anyhow!("{error}\nremedy: {remedy}")
+}
+
+/// What clients call the node with this `id`: the seat that it holds or held, or a mirror's id. A newcomer has neither yet.
+fn number_of(cluster: &Cluster, id: u32) -> ValidatorId {
+    let is_it = |node: &tidelog_core::Node| u32::from(node.id.0) == id;
+    let charters = cluster.charters();
+    let seat =
+        charters.iter().find_map(|it| it.terms().seats.iter().position(|it| is_it(&it.node)));
+    let mirror = cluster.present_mirrors().iter().find(|it| is_it(&it.node)).map(|it| it.node.id.0);
+    ValidatorId(seat.map(|it| it as u16).or(mirror).unwrap_or(0))
 }

@@ -13,7 +13,7 @@ pub fn reason(text: &str) -> String {
 
 /// Makes all text in `status` harmless.
 pub(crate) fn clean_status(status: &mut Status) {
-    clean(&mut status.detail);
+    [&mut status.detail, &mut status.charter, &mut status.release].into_iter().for_each(clean);
     status.channels.iter_mut().for_each(|channel| clean(&mut channel.name));
     status.reloads.retain(|outcome, _| outcome.chars().all(|it| harmless(it) == it));
 }

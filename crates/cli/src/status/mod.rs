@@ -3,19 +3,20 @@
 //! A validator that does not answer this client may only be closed to it. Its row then has the figures
 //! that it next sends to one that does answer. The command fails if there is no quorum.
 
+mod epochs;
 mod quorum;
 mod table;
 
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use tidelog_client::{Client, Error, Options, Status};
+use tidelog_client::{Client, Error, Membership, Options, Status};
 use tidelog_core::{Cluster, Operator, ValidatorId, Verifier};
 
-use self::table::{Row, table};
+use self::table::{Row, shortened, table};
 use crate::access::{Access, with_remedy};
 
 /// Connections open at once, well within the usual limit of 1,024 descriptors.
@@ -32,22 +33,63 @@ pub struct Args {
 
 pub type Answer = (ValidatorId, Result<Status, Error>);
 
-pub async fn run(Args { access }: Args) -> Result<()> {
-    let cluster = access.load()?;
-    let thresholds = cluster.committee.thresholds();
-    let mirrors = cluster.mirrors.iter().map(|it| ValidatorId(it.node.id.0));
+/// What the members of one epoch have said.
+struct Survey {
+    client: Client,
+    answers: Vec<Answer>,
+    /// Those that get a row, and the other validators that `client` may ask.
+    shown: Vec<ValidatorId>,
+    others: Vec<ValidatorId>,
+}
+
+async fn survey(access: &Access, cluster: &Cluster) -> Result<Survey> {
+    let (thresholds, mirrors) = (cluster.committee.thresholds(), cluster.present_mirrors());
+    let mirrors = mirrors.iter().map(|it| ValidatorId(it.node.id.0));
     let nodes = thresholds.validators().chain(mirrors);
     let shown: Vec<_> = nodes.filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
-    let (client, asked, others) = match access.via(&cluster, Options::default(), false).await? {
+    let (client, asked, others) = match access.via(cluster, Options::default(), false).await? {
         Some((via, client)) => (client, vec![via], Vec::new()),
         None => {
             let options =
                 Options { home: ValidatorId(access.node.unwrap_or(0)), ..Options::default() };
             let others = thresholds.validators().filter(|id| !shown.contains(id)).collect();
-            (access.client_of_all(&cluster, options)?, shown.clone(), others)
+            (access.client_of_all(cluster, options)?, shown.clone(), others)
         }
     };
     let answers = ask(&client, asked.into_iter()).await;
+    Ok(Survey { client, answers, shown, others })
+}
+
+pub async fn run(Args { access }: Args) -> Result<()> {
+    let mut cluster = access.load()?;
+    let thresholds = cluster.committee.thresholds();
+    let Survey { client, answers, shown, others } = loop {
+        let survey = survey(&access, &cluster).await?;
+        if survey
+            .answers
+            .iter()
+            .any(|(_, it)| it.as_ref().is_ok_and(|it| it.epoch > cluster.epoch()))
+        {
+            // The claim may be a liar's, who then has no proof.
+            _ = survey.client.update().await;
+        }
+        if survey.client.cluster().epoch() <= cluster.epoch() {
+            break survey;
+        }
+        cluster.catch_up_with(&survey.client.cluster());
+    };
+    if let [(_, Ok(status))] = &answers[..] {
+        if let Some(leaver) = epochs::leaver_row(&cluster, status) {
+            return print(&access, &cluster, &[leaver], &[], None);
+        }
+        if status.membership() == Membership::Newcomer {
+            bail!(
+                "node {} has no seat, and knows nothing of the members: {}\nremedy: ask a member",
+                status.validator,
+                shortened(&status.detail)
+            );
+        }
+    }
     let mut rows: Vec<_> = shown.into_iter().map(|id| row(&cluster, id, &answers)).collect();
     let witness = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
     let witness = witness
@@ -57,16 +99,30 @@ pub async fn run(Args { access }: Args) -> Result<()> {
         fill_in(&mut rows, &client, witness).await;
     }
 
-    let text = if access.json {
-        json!(rows.iter().map(as_json).collect::<Vec<_>>()).to_string()
-    } else {
-        table(&rows, &cluster.operators, cluster.mirrors.agree().filter(|_| access.node.is_none()))
-    };
-    writeln!(io::stdout(), "{text}")?;
+    let asks_all = answers.len() > 1;
+    let leavers =
+        if asks_all { epochs::ask_leavers(&access, &cluster, &rows).await } else { Vec::new() };
+    let agree = cluster.present_mirrors().agree().filter(|_| access.node.is_none());
+    print(&access, &cluster, &rows, &leavers, agree)?;
     match total_failure(answers) {
         Some(error) => Err(with_remedy(error)),
         None => quorum::require(&rows, others, &client, thresholds).await,
     }
+}
+
+fn print(
+    access: &Access,
+    cluster: &Cluster,
+    rows: &[Row],
+    leavers: &[Row],
+    agree: Option<usize>,
+) -> Result<()> {
+    let all = [rows, leavers].concat();
+    let text = match access.json {
+        true => json!(all.iter().map(as_json).collect::<Vec<_>>()).to_string(),
+        false => format!("{}\n{}", table(&all, cluster, agree), epochs::summary(cluster, rows)),
+    };
+    Ok(writeln!(io::stdout(), "{text}")?)
 }
 
 pub async fn ask(client: &Client, validators: impl Iterator<Item = ValidatorId>) -> Vec<Answer> {
@@ -93,13 +149,12 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
         views.filter_map(|(_, it)| it.quota_used_percent.get(id.index()).copied()).collect();
     views.sort_unstable();
     let quota_percent = views.get(views.len() / 2).copied();
-    let mirror = cluster.mirrors.iter().find(|it| it.node.id.0 == id.0);
+    let (charter, mirrors) = (cluster.charter(), cluster.present_mirrors());
+    let mirror = mirrors.iter().find(|it| it.node.id.0 == id.0);
     Row {
         id,
         is_mirror: mirror.is_some(),
-        operator: mirror
-            .map_or_else(|| &cluster.operators[id.index()], |it| &it.node.operator)
-            .clone(),
+        node: mirror.map_or_else(|| &charter.terms().seats[id.index()].node, |it| &it.node).clone(),
         status,
         heard_by: None,
         quota_percent,
@@ -116,7 +171,7 @@ async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
         let Ok(overview) = client.overview(witness).await else { return };
         let role = overview.own_status().map_or("validator", Status::role);
         awaited.retain_mut(|row| {
-            let Some(member) = overview.node(row.id.0.into()) else { return false };
+            let Some(member) = overview.node(row.node.id.0.into()) else { return false };
             let news =
                 member.fresh_status().filter(|_| Duration::from_millis(member.age_ms) <= waited);
             row.heard_by = news.map(|_| witness);
@@ -139,8 +194,9 @@ fn as_json(row: &Row) -> serde_json::Value {
         Ok(status) => json!(status),
         Err(why) => json!({"state": "unreachable", "detail": why}),
     };
-    let Operator { name, contact } = &row.operator;
+    let Operator { name, contact } = &row.node.operator;
     object["validator"] = json!(row.id);
+    object["node"] = json!(row.node.id);
     object["mirror"] = json!(row.is_mirror);
     object["name"] = json!(name);
     object["contact"] = json!(contact);

@@ -1,8 +1,8 @@
 //! The table that `tidelog status` prints for people.
 
 use indicatif::DecimalBytes;
-use tidelog_client::Status;
-use tidelog_core::{Operator, ValidatorId};
+use tidelog_client::{Membership, Status};
+use tidelog_core::{Cluster, Node, ValidatorId};
 
 const HEADINGS: [&str; 12] = [
     "NODE",
@@ -22,10 +22,12 @@ const HEADINGS: [&str; 12] = [
 type Cells = [String; HEADINGS.len()];
 
 /// What is known of one validator or mirror.
+#[derive(Clone)]
 pub struct Row {
+    /// A validator's seat, or a mirror's node id.
     pub id: ValidatorId,
     pub is_mirror: bool,
-    pub operator: Operator,
+    pub node: Node,
     /// Its own account, or why there is none.
     pub status: Result<Status, String>,
     /// The validator that passed the status on, unless it came directly.
@@ -35,9 +37,10 @@ pub struct Row {
 }
 
 /// It ends with a warning if fewer than `agree` of the rows are those of mirrors that keep up.
-pub fn table(rows: &[Row], operators: &[Operator], agree: Option<usize>) -> String {
+pub fn table(rows: &[Row], cluster: &Cluster, agree: Option<usize>) -> String {
+    let validators = cluster.validators();
     let mut all = vec![HEADINGS.map(String::from)];
-    all.extend(rows.iter().map(|row| cells(row, operators)));
+    all.extend(rows.iter().map(|row| cells(row, &validators, cluster.epoch())));
     let width = |column: usize| all.iter().map(|row| row[column].len()).max().unwrap_or(0);
     let widths: [usize; HEADINGS.len()] = std::array::from_fn(width);
     let line = |row: &Cells| {
@@ -57,10 +60,10 @@ pub fn table(rows: &[Row], operators: &[Operator], agree: Option<usize>) -> Stri
     all.iter().map(line).chain(footnote).chain(warning).collect::<Vec<_>>().join("\n")
 }
 
-fn cells(row: &Row, operators: &[Operator]) -> Cells {
+fn cells(row: &Row, validators: &[Node], epoch: u64) -> Cells {
     let mbps = |bits: u64| format!("{:.1} Mbps", bits as f64 / 1e6);
     let id = format!("{}{}", row.id, if row.heard_by.is_some() { "*" } else { "" });
-    let (name, note) = (row.operator.name.clone(), notes(row, operators).join("; "));
+    let (name, note) = (row.node.operator.name.clone(), notes(row, validators, epoch).join("; "));
     let quota = row.quota_percent.map_or("-".into(), |percent| format!("{percent}%"));
     let Ok(status) = &row.status else {
         let [ordered, retrieved, lag, up, down, peers, disk] = ["-"; 7].map(String::from);
@@ -84,7 +87,10 @@ fn cells(row: &Row, operators: &[Operator]) -> Cells {
     [
         id,
         name,
-        status.state().name().into(),
+        match status.membership() {
+            Membership::Member => status.state().name().into(),
+            other => other.name().into(),
+        },
         status.ordered.to_string(),
         if_reading(status.retrieved.to_string()),
         if_reading(format!("{:.1} s", status.lag_ms as f64 / 1e3)),
@@ -97,9 +103,9 @@ fn cells(row: &Row, operators: &[Operator]) -> Cells {
     ]
 }
 
-fn notes(row: &Row, operators: &[Operator]) -> Vec<String> {
+fn notes(row: &Row, validators: &[Node], epoch: u64) -> Vec<String> {
     let mut notes = match &row.status {
-        Ok(status) => own_notes(status, operators),
+        Ok(status) => own_notes(status, validators, epoch),
         Err(why) => vec![shortened(why)],
     };
     let is_at_quota = row.quota_percent.is_some_and(Status::is_at_quota);
@@ -109,22 +115,24 @@ fn notes(row: &Row, operators: &[Operator]) -> Vec<String> {
             || it.is_lagging_mirror()
             || it.keys_used_twice.contains(&row.id.0.into())
     };
-    if !row.operator.contact.is_empty()
+    if !row.node.operator.contact.is_empty()
         && (is_at_quota || row.status.as_ref().map_or(true, is_troubled))
     {
-        notes.push(format!("call {}", row.operator.contact));
+        notes.push(format!("call {}", row.node.operator.contact));
     }
     notes
 }
 
-fn own_notes(status: &Status, operators: &[Operator]) -> Vec<String> {
+fn own_notes(status: &Status, validators: &[Node], epoch: u64) -> Vec<String> {
     let Status { detail, accused, keys_used_twice, unrestored_slots, stalled_ms, .. } = status;
     let names = |ids: &[u32]| {
-        let names = ids.iter().filter_map(|id| Some(&*operators.get(*id as usize)?.name));
+        let names = ids.iter().filter_map(|id| Some(&*validators.get(*id as usize)?.operator.name));
         shortened(&names.collect::<Vec<_>>().join(", "))
     };
     let notes = [
         status.vote_only.then(|| "vote-only".into()),
+        (status.epoch != epoch).then(|| format!("it is in epoch {}", status.epoch)),
+        status.lacks_coin_share.then(|| "it has no share of the coin".into()),
         status.catching_up.then(|| "catching up".into()),
         (status.first_slot > 0).then(|| format!("its log begins at slot {}", status.first_slot)),
         (!keys_used_twice.is_empty())
@@ -142,6 +150,6 @@ fn own_notes(status: &Status, operators: &[Operator]) -> Vec<String> {
 }
 
 /// The library has made a validator's text harmless. It must not flood the table either.
-fn shortened(text: &str) -> String {
+pub fn shortened(text: &str) -> String {
     text.chars().take(300).collect()
 }

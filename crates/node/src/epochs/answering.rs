@@ -1,4 +1,4 @@
-//! Who is told what in a call (rules H14 and M9).
+//! Who is told what in a call (rules H15 and M9).
 //!
 //! A former key gets the proofs up to the one that retired it, and whether its seat is restored. It learns nothing else.
 

@@ -1,4 +1,4 @@
-//! Calling validators for what the mesh cannot tell: a missed handover, or that a leaver may go (rules H5 and H14).
+//! Calling validators for what the mesh cannot tell: a missed handover, or that a leaver may go (rules H5 and H15).
 //!
 //! A node cannot tell a peer that is down from one that has entered a later epoch, and no longer takes its key or has
 //! another. So whenever the log does not move, it asks the peers that it has no connection to.
@@ -123,7 +123,7 @@ struct Release {
 
 impl Release {
     /// Returns whether the leaver of `seat` may go. An honest member must have the proof, and the successor must have
-    /// said that it is restored. If that is a lie, the seat is one of the f faulty ones (rule H14).
+    /// said that it is restored. If that is a lie, the seat is one of the f faulty ones (rule H15).
     fn hear(&mut self, word: Word, seat: ValidatorId, Thresholds { f, .. }: Thresholds) -> bool {
         self.entered.insert(word.from);
         if word.is_seat_restored {

@@ -1,4 +1,4 @@
-//! A newcomer copies its seat's shares from its leaver (rule H14).
+//! A newcomer copies its seat's shares from its leaver (rule H15).
 //!
 //! Retrieval rebuilds them meanwhile, oldest first, at k times the bytes, and each share is taken from whichever is
 //! quicker. The leaver is not trusted: a chunk counts only with both paths.

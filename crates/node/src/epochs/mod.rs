@@ -1,4 +1,4 @@
-//! A running node from one epoch to the next (rules H5, H7, H14 and M9).
+//! A running node from one epoch to the next (rules H5, H7, H15 and M9).
 //!
 //! ```text
 //! files, SIGHUP, calls, the orderer ──proofs──▶ Epochs ──▶ the mesh's roster, the status, the copy on disk

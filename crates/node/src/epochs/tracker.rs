@@ -25,7 +25,7 @@ pub(crate) struct Epochs {
     /// Held from reading `known` until the mesh has the roster that follows from its change.
     changing: Mutex<()>,
     durable: watch::Sender<Epoch>,
-    /// Whether it is a leaver that nobody needs any more (rule H14).
+    /// Whether it is a leaver that nobody needs any more (rule H15).
     pub(super) is_released: AtomicBool,
 }
 
@@ -172,6 +172,11 @@ impl Epochs {
                     Protocol::KNOWN.end().0
                 ),
             ),
+            Role::Waiting if self.config.coming.is_none() => (
+                Membership::Member,
+                "it is asking its former peers for the handovers that it has lost: if they have all gone, run \
+                 `tidelog charter update` on its cluster file, and reload it".into(),
+            ),
             Role::Waiting if is_overtaken => (
                 Membership::Newcomer,
                 "another charter has been passed in place of its own: draft that again".into(),
@@ -181,7 +186,7 @@ impl Epochs {
                 "it waits for the handover to a charter that lists its keys".into(),
             ),
             Role::Keyless => (
-                Membership::Newcomer,
+                Membership::Member,
                 format!(
                     "epoch {epoch} lists other keys for it than its key file has: put back the file that \
                      `tidelog charter rotate` wrote, and restart it"

@@ -14,6 +14,7 @@ use prometheus_client::registry::Registry;
 use tidelog_api::{ChannelTraffic, State, Status};
 use tidelog_listener::{PortMetrics, Role};
 
+use super::epoch_metrics;
 use super::member_metrics::{Members, OverviewSource};
 use super::submissions::Place;
 use super::timing::{STAGES, Timing, WeightedHistogram};
@@ -133,6 +134,8 @@ impl Collector for Snapshot {
             states.encode_family(&[("state", state.name())])?.encode_gauge(&value)?;
         }
 
+        epoch_metrics::encode(&mut encoder, &status)?;
+
         let seconds = |ms: u64| ms as f64 / 1000.0;
         let gauges = [
             ("block", "The newest block that it knows.", status.block as f64),
@@ -193,7 +196,11 @@ impl Collector for Snapshot {
             ),
         ];
         let free = |bytes| ("disk_free_bytes", "Room on its disk.", bytes as f64);
-        for (name, help, value) in gauges.into_iter().chain(status.disk_free_bytes.map(free)) {
+        for (name, help, value) in gauges
+            .into_iter()
+            .chain(epoch_metrics::gauges(&status))
+            .chain(status.disk_free_bytes.map(free))
+        {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
 

@@ -19,6 +19,7 @@ mod attesting_key;
 mod batch_cache;
 mod carrying;
 mod config;
+mod epoch_metrics;
 mod epochs;
 mod error;
 mod events;

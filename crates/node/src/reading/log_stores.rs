@@ -184,7 +184,7 @@ impl LogStores {
         Some(Entry { header, leaf, batch, outline, recoding, evidence, downloaded: 0 })
     }
 
-    /// A validator's own chunk of `slot`, for its successor: as it was stored, or else coded again (rule H14).
+    /// A validator's own chunk of `slot`, for its successor: as it was stored, or else coded again (rule H15).
     pub fn own_share(&self, slot: Slot) -> Option<Chunk> {
         let (seat, header) = (self.me.seat()?, self.ordered_header(slot)?);
         let stored = or_later(self.store.chunk(&header, slot));

@@ -1,4 +1,4 @@
-//! Real validators change their keys and hand their seats over (rules H1 to H8, H14 and M9).
+//! Real validators change their keys and hand their seats over (rules H1 to H8, H15 and M9).
 
 mod absences;
 mod consortium;

@@ -25,7 +25,7 @@ function bytes(value) {
   return power ? `${figure(value / 1e3 ** power)} ${" kMGT"[power]}B` : `${value} B`;
 }
 
-/** A word or two for how node `id` is doing, and its colour. `here` is this node's status. */
+/** A word or two for how the holder of seat `id`, or that mirror, is doing, and its colour. `here` is this node's status. */
 function condition({ connected, age_ms, status }, id, here) {
   if (here.keys_used_twice.includes(id)) return ["key used twice", "bad"];
   if (here.accused.includes(id)) return ["proven liar", "bad"];
@@ -33,6 +33,7 @@ function condition({ connected, age_ms, status }, id, here) {
   if (!status) return ["connecting", "wary"];
   if (age_ms >= SILENT_MS) return ["silent", "bad"];
   if (status.state === "halted") return ["halted", "bad"];
+  if (status.membership === "outdated") return ["release too old", "bad"];
   if (!["voting", "mirroring"].includes(status.state)) return [status.state, "wary"];
   if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
   if (here.quota_used_percent[id] >= AT_QUOTA_PERCENT) return ["at its quota", "wary"];
@@ -114,24 +115,35 @@ class Row {
 
 const rows = new Map();
 
-function showRow(member, role, here) {
-  if (!rows.has(member.id)) rows.set(member.id, new Row(member.id, role));
-  rows.get(member.id).show(member, here);
+/** A validator's row goes by its seat, and a mirror's by its node id. */
+function showRow(id, member, role, here) {
+  if (!rows.has(id)) rows.set(id, new Row(id, role));
+  rows.get(id).show(member, here);
+}
+
+/** A newcomer or a leaver hears no member, so it has only its own status to show. */
+function showOutsider({ validator, epoch, membership, detail }) {
+  $("#viewpoint").textContent = `at node ${validator}, in epoch ${epoch}`;
+  label($("#health"), membership === "left" ? ["may be switched off", "good"] : [membership, "wary"]);
+  notice(`Node ${validator}: ${detail}.`);
+  $("main").hidden = true;
 }
 
 function show({ validator, quorum, members, mirrors, agree }) {
-  const nodes = new Map([...members, ...mirrors].map((node) => [node.id, node]));
-  const { name, status: here } = nodes.get(validator);
-  // A reload may have taken a mirror off the list.
+  const nodes = new Map([...members.entries(), ...mirrors.map((mirror) => [mirror.id, mirror])]);
+  const [ownId, { name, status: here }] = [...nodes].find(([, node]) => node.id === validator);
+  // A reload or a charter may have taken a mirror off the list.
   for (const [id, row] of rows) if (!nodes.has(id) && rows.delete(id)) row.remove();
-  members.forEach((member) => showRow(member, "validator", here));
-  mirrors.forEach((mirror) => showRow(mirror, "mirror", here));
+  members.forEach((member, seat) => showRow(seat, member, "validator", here));
+  mirrors.forEach((mirror) => showRow(mirror.id, mirror, "mirror", here));
   showCalls([...rows.values()].map((row) => row.call).filter(Boolean));
   const voting = members.filter((member) => isHeard(member) && member.status.state === "voting");
-  const own = rows.get(validator);
+  const own = rows.get(ownId);
   const ready = mirrors.filter((mirror) => condition(mirror, mirror.id, here)[1] === "good").length;
   const texts = {
-    viewpoint: `as ${name}, ${here.mirror ? "mirror" : "validator"} ${validator}, sees it`,
+    viewpoint: `as ${name}, ${here.mirror ? "mirror" : "validator"} ${ownId}, sees it`,
+    epoch: `epoch ${here.epoch}`,
+    versions: `has protocol ${here.protocol}; release ${here.release} speaks up to ${here.newest_protocol}`,
     voting: `${voting.length} of ${members.length}`,
     quorum: `validators vote, and ${quorum} must`,
     mirrors: `${ready} of ${mirrors.length}`,
@@ -148,7 +160,7 @@ function show({ validator, quorum, members, mirrors, agree }) {
   else if (here.stalled_ms >= STALLED_MS) label($("#health"), ["stalled", "bad"]);
   else if (ready < agree) label($("#health"), ["too few mirrors", "bad"]);
   else label($("#health"), troubled ? ["degraded", "wary"] : ["healthy", "good"]);
-  notice(here.detail && `${here.mirror ? "Mirror" : "Validator"} ${validator}: ${here.detail}.`);
+  notice(here.detail && `${here.mirror ? "Mirror" : "Validator"} ${ownId}: ${here.detail}.`);
   $("main").hidden = false;
 }
 
@@ -169,13 +181,16 @@ async function poll() {
   const token = sessionStorage.getItem("token");
   let shown = false;
   try {
-    const answer = await fetch("v1/cluster", {
+    const request = {
       headers: token ? { Authorization: `Bearer ${token}` } : {},
       signal: AbortSignal.timeout(PATIENCE_MS),
-    });
+    };
+    const answer = await fetch("v1/cluster", request);
     const body = await answer.json();
     $("#login").hidden = answer.status !== 401;
-    if (answer.ok) show(body);
+    const isListed = answer.ok && [...body.members, ...body.mirrors].some(({ id }) => id === body.validator);
+    if (isListed) show(body);
+    else if (answer.ok) showOutsider(await (await fetch("v1/status", request)).json());
     else label($("#health"), [answer.status === 401 ? "locked" : "refused", "wary"]);
     if (!answer.ok) notice(token || answer.status !== 401 ? body.detail : "");
     shown = answer.ok;

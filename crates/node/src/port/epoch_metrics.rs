@@ -1,0 +1,36 @@
+//! The metrics about a node's epoch, and what the charter makes of the node.
+
+use std::fmt;
+
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
+use tidelog_api::Membership::{Leaving, Left, Member, Newcomer, Outdated};
+use tidelog_api::Status;
+
+pub fn encode(encoder: &mut DescriptorEncoder, status: &Status) -> fmt::Result {
+    let help = "1 for what the charter makes of it, and 0 for the rest. One that has left may be switched off.";
+    let mut family = encoder.encode_descriptor("membership", help, None, MetricType::Gauge)?;
+    for membership in [Member, Newcomer, Leaving, Left, Outdated] {
+        let value = i64::from(membership == status.membership());
+        family.encode_family(&[("membership", membership.name())])?.encode_gauge(&value)?;
+    }
+    Ok(())
+}
+
+/// Each with its name and its help.
+pub fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 4] {
+    [
+        ("epoch", "The epoch that it is in.", status.epoch as f64),
+        ("protocol", "The protocol of that epoch.", status.protocol.into()),
+        (
+            "newest_protocol",
+            "The newest protocol that its release speaks.",
+            status.newest_protocol.into(),
+        ),
+        (
+            "lacks_coin_share",
+            "1 if it holds a seat without a share of the coin.",
+            status.lacks_coin_share.into(),
+        ),
+    ]
+}
