@@ -105,11 +105,13 @@ tests:
               summary: "bad has no peer to spare"
               description: "One more loss stops the log here. The status page shows who is unreachable."
 
-  - name: a long start, but not a short recovery
+  - name: a long start, but not a short recovery or a newcomer that waits for its epoch
     interval: 1m
     input_series:
       - { series: 'tidelog_state{state="starting",instance="bad"}', values: 1x9 }
       - { series: 'tidelog_state{state="recovering",instance="good"}', values: 0x4 1x4 }
+      - { series: 'tidelog_state{state="starting",instance="new"}', values: 1x9 }
+      - { series: 'tidelog_membership{membership="newcomer",instance="new"}', values: 1x9 }
     alert_rule_test:
       - alertname: TidelogNotVoting
         eval_time: 6m

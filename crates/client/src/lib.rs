@@ -88,5 +88,5 @@ pub use proof_store::ProofStore;
 pub use read::{Read, Reader};
 pub use saved::Saved;
 pub use scan::Scan;
-pub use tidelog_api::{Overview, RETRY_ADVICE, State, Status};
+pub use tidelog_api::{Membership, Overview, RETRY_ADVICE, State, Status};
 pub use tls::{Handshake, Identity, OwnTls, Socket};

@@ -36,8 +36,6 @@ const LARGEST_QUESTION: usize = 64 << 10;
 const CALL_TIME: Duration = Duration::from_secs(60);
 /// The least time between two handshakes in one node's place.
 const CALL_GAP: Duration = Duration::from_millis(50);
-/// How many calls a node makes at once. Further ones wait.
-pub(crate) const MOST_OUTGOING: usize = 32;
 
 /// A question that has come in. Dropping it hangs up.
 pub struct Call {
@@ -54,7 +52,6 @@ pub struct Calls {
     me: NodeId,
     keys: Mutex<Option<Arc<Keys>>>,
     places: Mutex<BTreeMap<NodeId, Place>>,
-    outgoing: sync::Semaphore,
     arrived: (mpsc::Sender<Call>, sync::Mutex<mpsc::Receiver<Call>>),
 }
 
@@ -75,8 +72,7 @@ struct Place {
 impl Calls {
     pub(crate) fn new(me: NodeId) -> Arc<Self> {
         let ((keys, places), (arrive, arrived)) = (Default::default(), mpsc::channel(1));
-        let outgoing = sync::Semaphore::new(MOST_OUTGOING);
-        Arc::new(Self { me, keys, places, outgoing, arrived: (arrive, arrived.into()) })
+        Arc::new(Self { me, keys, places, arrived: (arrive, arrived.into()) })
     }
 
     /// Proves the key `own` from now on, and answers `callers`, among which a node's later keys come later.
@@ -102,7 +98,8 @@ impl Calls {
     }
 
     /// Puts `question` to whoever is at `address`, where the `expected` node and key were last known to be.
-    /// Returns the key that was proven there, and an answer of at most `largest` bytes.
+    /// Returns the key that was proven there, and an answer of at most `largest` bytes. Make only one call to
+    /// a node at a time, since the next displaces it.
     pub async fn ask(
         &self,
         expected: (NodeId, VerifyingKey),
@@ -110,7 +107,6 @@ impl Calls {
         question: &[u8],
         largest: usize,
     ) -> io::Result<([u8; 32], Bytes)> {
-        let _turn = self.outgoing.acquire().await;
         let keys = self.keys.lock().clone().ok_or(ErrorKind::NotConnected)?;
         let tokens = TokenKeys::new(self.me, &keys.own, [expected].into_iter());
         let call = async {

@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::calls::{Calls, MOST_OUTGOING};
+use crate::calls::Calls;
 use crate::connection::carry;
 use crate::handshake::{Caller, Established, HANDSHAKE_TIME, Identity};
 use crate::hello::Failure;
@@ -45,13 +45,10 @@ const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
 /// The most file descriptors that the mesh of so many `nodes` holds, whatever peers and strangers do.
 ///
 /// A link has at most four sockets: its connection, a handshake, and one waiting to replace each.
-/// Each node, present or former, has one place for a [call](crate::calls). The rest are this node's own calls, the
-/// listener, and the callers that have proven nothing yet.
+/// There is also at most one [call](Calls) to each node, and one from it. The rest are the
+/// listener and the callers that have proven nothing yet.
 pub fn max_descriptors(nodes: usize) -> usize {
-    1 + PENDING_SOCKETS
-        + 4 * Channel::ALL.len() * nodes.saturating_sub(1)
-        + nodes
-        + MOST_OUTGOING.min(nodes)
+    1 + PENDING_SOCKETS + 4 * Channel::ALL.len() * nodes.saturating_sub(1) + 2 * nodes
 }
 
 pub(crate) struct Listener {

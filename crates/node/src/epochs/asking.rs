@@ -69,7 +69,7 @@ fn worth_calling<'a>(epochs: &Epochs, known: &'a Known, board: &StatusBoard) -> 
 /// Takes the proof that `callee` has. If this is a leaver, returns what a member has said instead.
 async fn ask(epochs: &Arc<Epochs>, known: Arc<Known>, callee: Listing) -> (NodeId, Option<Word>) {
     let mut word = None;
-    match call(&epochs.mesh, &callee, &Request::News(known.epoch())).await {
+    match call(epochs, &callee, &Request::News(known.epoch())).await {
         Ok((_, Answer::Proof(handover))) => {
             let epochs = epochs.clone();
             if let Ok(Err(why)) = spawn_blocking(move || epochs.learn(handover)).await {

@@ -6,15 +6,16 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Handover, Slot, codec};
-use tidelog_net::Mesh;
+use tidelog_core::{Charter, Chunk, Handover, Slot, codec};
 
 use super::known::Listing;
+use super::tracker::Epochs;
 
 /// The most bytes of chunks that one answer is asked to hold. It may end with one chunk more.
 pub(super) const MOST_SHARE_BYTES: u32 = 4 << 20;
-/// That leaves room for the largest chunk, and for the largest charter with its table and signatures.
-const LARGEST_ANSWER: usize = 8 << 20;
+/// What an answer may hold besides those bytes: that chunk, or a proof's block, table and signatures beside its charter.
+const LAST_CHUNK_BYTES: usize = tidelog_core::MAX_BATCH_BYTES;
+const PROOF_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
@@ -41,12 +42,18 @@ pub(super) enum Answer {
 
 /// Calls the address of `callee`. Returns the answer, and the key of whoever gave it.
 pub(super) async fn call(
-    mesh: &Mesh,
+    epochs: &Epochs,
     callee: &Listing,
     request: &Request,
 ) -> io::Result<([u8; 32], Answer)> {
     let (expected, address) = ((callee.node.id, callee.key), &callee.node.addresses.peer);
+    let largest = match request {
+        Request::News(_) => {
+            Charter::most_bytes(epochs.config.cluster.addresses.len()) + PROOF_BYTES
+        }
+        Request::Shares(_, bytes) => *bytes as usize + LAST_CHUNK_BYTES,
+    };
     let (key, answer) =
-        mesh.calls().ask(expected, address, &codec::encode(request), LARGEST_ANSWER).await?;
+        epochs.mesh.calls().ask(expected, address, &codec::encode(request), largest).await?;
     Ok((key, codec::decode(&answer).map_err(io::Error::other)?))
 }

@@ -41,7 +41,7 @@ pub(super) async fn run(epochs: Arc<Epochs>, store: Weak<Store>) -> Option<()> {
             let bytes = epochs.mesh.download_budget() * ROUND.as_secs_f64();
             let bytes = bytes.clamp(LEAST_BYTES, MOST_SHARE_BYTES.into()) as u32;
             let request = Request::Shares(wanted.iter().map(|it| it.0).collect(), bytes);
-            if let Ok((_, Answer::Shares(shares))) = call(&epochs.mesh, &leaver, &request).await {
+            if let Ok((_, Answer::Shares(shares))) = call(&epochs, &leaver, &request).await {
                 asked.extend(wanted.iter().take(shares.len()).map(|it| it.0));
                 let store = store.upgrade()?;
                 spawn_blocking(move || keep(&store, seat, wanted, shares)).await.ok()?;
