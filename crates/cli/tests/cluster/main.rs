@@ -11,6 +11,7 @@ mod gateway;
 mod harness;
 mod homes;
 mod liars;
+mod members;
 mod mirrors;
 mod old_disks;
 mod operators;

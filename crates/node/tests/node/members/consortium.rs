@@ -1,22 +1,17 @@
 //! A cluster of four seats, and what its operators do to change who holds them. Validators go by node id.
 
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
-
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Membership, State, Status, StatusRequest};
-use tidelog_client::{Client, Options, Read};
+use tidelog_client::{Client, Read};
 use tidelog_core::{
     Ack, ApprovedCharter, Charter, Node, NodeId, Operator, Position, Signer, Statement, Terms,
 };
 use tidelog_node::config::{KeyFile, NodeFile};
 use tidelog_node::found::create_newcomer;
 use tidelog_node::{Config, Hooks};
-use tidelog_protocol::{Input, Ordering, Step, Summary};
 
-use crate::cluster::{Cluster, LONG, eventually, payments, pinned, positions, read, save};
+use crate::cluster::{Cluster, eventually, payments, pinned, positions, read, save};
 
 pub struct Consortium {
     pub nodes: Cluster,
@@ -108,41 +103,15 @@ impl Consortium {
         let approvals = self.members().into_iter().map(approve).collect();
         let approved = ApprovedCharter { charter: next.bytes().clone(), approvals };
         let proposer = self.members().into_iter().find(|it| self.nodes.is_running(*it)).unwrap();
-        //PROPOSE
-        self.nodes.stop(proposer);
-        let _ = (mpsc::channel::<()>(), Mutex::new(()));
-        struct P(Box<dyn Ordering>, Option<Arc<ApprovedCharter>>);
-        impl Ordering for P {
-            fn handle(&mut self, now: Duration, input: Input) {
-                self.0.handle(now, input)
-            }
-            fn poll(&mut self, now: Duration) -> Step {
-                if let Some(it) = self.1.take() {
-                    self.0.handle(now, Input::Propose(it))
-                }
-                self.0.poll(now)
-            }
-            fn deadline(&self) -> Duration {
-                self.0.deadline()
-            }
-            fn summary(&self) -> Summary {
-                self.0.summary()
-            }
-        }
-        self.nodes.run_with(
-            proposer,
-            Hooks {
-                ordering: Some(Box::new(move |it, _| {
-                    Box::new(P(it, Some(Arc::new(approved.clone()))))
-                })),
-                ..Hooks::default()
-            },
-        );
         let entered = async || {
+            _ = self
+                .port(proposer)
+                .await?
+                .propose_charter(tidelog_api::ApprovedCharter::from(&approved))
+                .await;
             Some(self.config(proposer).cluster().clone())
                 .filter(|it| it.epoch() > self.file.epoch())
         };
-        //END
         self.file = eventually(entered).await;
     }
 
@@ -171,7 +140,7 @@ impl Consortium {
     fn client(&self, node: usize) -> Client {
         let seat = self.members().iter().position(|it| *it == node).unwrap();
         let addresses = self.members().into_iter().map(|it| self.nodes.addresses[it].clone());
-        let options = Options { timeout: LONG, ..pinned(seat as u16) };
+        let options = pinned(seat as u16);
         Client::new(self.file.charter().signers().clone(), addresses.collect(), options).unwrap()
     }
 
