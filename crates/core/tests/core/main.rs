@@ -12,6 +12,7 @@ mod fixture;
 mod golden;
 mod handover_vectors;
 mod handovers;
+mod lineage;
 mod pages;
 mod payments;
 mod reads;

@@ -1,6 +1,7 @@
 //! The mesh on real loopback sockets.
 
 mod budgets;
+mod calls;
 mod delivery;
 mod distance;
 #[cfg(target_os = "linux")]
