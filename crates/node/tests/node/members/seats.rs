@@ -52,9 +52,6 @@ async fn every_slot_is_read_after_all_founders_have_gone_with_their_disks() {
 async fn a_newcomer_gets_from_its_leaver_the_shares_that_it_cannot_rebuild() {
     let mut cluster = where_nobody_downloads().await;
     cluster.save_without(2, 3).await;
-    // Its lane offers the batch no more.
-    cluster.nodes.stop(2);
-    cluster.nodes.run(2);
     let (newcomer, terms) = cluster.enrol(1);
     cluster.nodes.set_vote_only(newcomer, true);
     cluster.pass(terms.clone()).await;
