@@ -8,12 +8,12 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{
-    Client, Credentials, Error, Identity, Options, ProofStore, Right, STALE_FILE_ADVICE, Via,
+    Client, Credentials, Error, Options, ProofStore, Right, STALE_FILE_ADVICE, Via,
 };
-use tidelog_core::{Cluster, ValidatorId, Verifier, read_text};
+use tidelog_core::{Cluster, ValidatorId, Verifier};
 use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep};
 
@@ -250,17 +250,9 @@ impl Access {
              remedy: name the ports' certificates, or their authorities, with --ca; or give a port on \
              loopback that is not yet locked, as in --via http://127.0.0.1:7400"
         );
-        let token = self.token_file.as_deref().map(read).transpose()?;
-        let identity = self.identity.as_deref().map(read).transpose()?;
-        let mut credentials = Credentials {
-            token: token.map(|token| token.trim().to_owned()),
-            identity: identity.map(|pem| Identity::from_pem(&pem, &pem)),
-            ..Credentials::default()
-        };
-        match self.ca.as_deref() {
-            Some(folder) if folder.is_dir() => credentials.ca_folder = Some(folder.into()),
-            file => credentials.ca_pem = file.map(read).transpose()?.map(String::into_bytes),
-        }
+        let Self { token_file, identity, ca, .. } = self;
+        let credentials =
+            Credentials::read(token_file.as_deref(), identity.as_deref(), ca.as_deref())?;
         let proofs = options.proofs.or_else(|| state::proofs(None));
         Ok(Client::of(cluster.clone(), Options { credentials, proofs, ..options })?)
     }
@@ -393,10 +385,6 @@ fn needed_addresses(cluster: &Cluster, options: &Options) -> Vec<String> {
         None => {}
     }
     nodes.into_iter().map(|it| it.addresses.client).collect()
-}
-
-fn read(path: &Path) -> Result<String> {
-    read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Adds what a user of the command line can do about `error`.

@@ -1,7 +1,7 @@
 //! Connections to validators. None is made before it is needed.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -52,6 +52,27 @@ pub struct Credentials {
     pub ca_folder: Option<PathBuf>,
     /// If this is given, the program does TLS itself, with its own certificates.
     pub own_tls: Option<OwnTls>,
+}
+
+impl Credentials {
+    /// Those in these files. `identity` holds a certificate with its key, and `ca` may be a [folder](Self::ca_folder).
+    pub fn read(
+        token: Option<&Path>,
+        identity: Option<&Path>,
+        ca: Option<&Path>,
+    ) -> Result<Self, Error> {
+        let read = |path: &Path| {
+            tidelog_core::read_text(path)
+                .map_err(|why| Error::Setup(format!("cannot read {}: {why}", path.display())))
+        };
+        Ok(Self {
+            token: token.map(read).transpose()?.map(|token| token.trim().to_owned()),
+            identity: identity.map(read).transpose()?.map(|pem| Identity::from_pem(&pem, &pem)),
+            ca_pem: ca.filter(|it| !it.is_dir()).map(read).transpose()?.map(String::into_bytes),
+            ca_folder: ca.filter(|it| it.is_dir()).map(PathBuf::from),
+            ..Self::default()
+        })
+    }
 }
 
 /// What a client has exchanged with one validator. Bytes include TLS, but not TCP/IP.

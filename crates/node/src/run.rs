@@ -378,6 +378,12 @@ impl LongLived<'_> {
         let is_cut_over = Arc::new(AtomicBool::new(orderer.summary().is_cut_over));
         let (store, board) = (self.store.clone(), self.board.clone());
         let on_its_own_threads = self.clients.enter();
+        tokio::spawn(epochs::hand_on(
+            self.epochs.clone(),
+            board.clone(),
+            store.clone(),
+            inputs.clone(),
+        ));
         self.port.attach(Backend {
             inputs,
             events,

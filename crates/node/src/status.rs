@@ -149,6 +149,11 @@ impl StatusBoard {
         notes.summary.as_ref().is_some_and(|(it, _)| it.epoch == epoch && it.left_over.is_empty())
     }
 
+    /// The roots of the batches that it does hold so.
+    pub fn left_over(&self) -> Vec<tidelog_core::Digest> {
+        self.notes.lock().summary.as_ref().map(|(it, _)| it.left_over.clone()).unwrap_or_default()
+    }
+
     pub fn log_stores(&self) -> Option<&LogStores> {
         self.stores.get().map(|(_, reader)| reader.stores())
     }

@@ -164,8 +164,9 @@ impl Audit {
 
     /// Notes that a `leaver` submits a `batch` that it has accepted `to` another validator.
     pub fn hand_on(&mut self, leaver: ValidatorId, to: ValidatorId, batch: &Batch) -> Request {
-        for number in batch.transactions().filter_map(|it| self.by_bytes.get(it)?.get(&leaver)) {
-            self.outcomes[*number].is_handed_on = true;
+        // A liar's batch can hold copies of what others were handed.
+        for (at, number) in batch.transactions().filter_map(|it| self.by_bytes.get(it)).flatten() {
+            self.outcomes[*number].is_handed_on |= *at == leaver || self.liars.contains(leaver);
         }
         self.outcomes.push(Outcome { validator: to, is_second: true, ..Outcome::default() });
         Request(Ticket(self.outcomes.len() as u64 - 1))

@@ -14,12 +14,14 @@ mod answering;
 mod asking;
 mod calls;
 mod files;
+mod handing_on;
 mod inheriting;
 mod keys;
 mod known;
 mod tasks;
 mod tracker;
 
+pub(crate) use handing_on::hand_on;
 pub(crate) use known::Known;
 pub(crate) use tasks::{start, start_with_stores};
 pub(crate) use tracker::Epochs;

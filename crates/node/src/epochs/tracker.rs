@@ -155,7 +155,13 @@ impl Epochs {
         status.lacks_coin_share = known.lacks_coin_share;
         let (membership, detail) = self.membership(&known);
         status.set_membership(membership);
-        detail
+        match summary.map_or(0, |it| it.left_over.len()) {
+            count @ 1.. if known.role == Role::Leaver => Some(format!(
+                "it has left, but must keep running until a member has saved {count} batches that it accepted. If \
+                 this lasts, give it a client's credentials under `[hand_on]`, and restart it"
+            )),
+            _ => detail,
+        }
     }
 
     pub(super) fn membership(&self, known: &Known) -> (Membership, Option<String>) {
