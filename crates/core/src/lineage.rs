@@ -157,9 +157,14 @@ impl Cluster {
             return false;
         };
         change(&mut addresses);
+        self.set_addresses(id, addresses);
+        true
+    }
+
+    /// Gives the node `id` an `[[address]]` table, even if no charter lists it yet.
+    pub fn set_addresses(&mut self, id: NodeId, addresses: Addresses) {
         self.addresses_mut(id).into_iter().for_each(|own| own.clone_from(&addresses));
         self.lineage.overrides.insert(id, addresses);
-        true
     }
 
     fn own_table(&self, id: NodeId) -> Option<&Addresses> {

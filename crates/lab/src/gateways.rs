@@ -54,7 +54,7 @@ pub fn install(
     logs: &Path,
 ) -> Result<Vec<Gateway>> {
     let mut gateways = Vec::new();
-    for Source { client, load, node, account, .. } in
+    for source @ Source { client, load, node, account, .. } in
         Traffic::new(scenario).sources().iter().copied()
     {
         let Some(access) = accesses.clients.get(&client) else { continue };
@@ -66,7 +66,10 @@ pub fn install(
 
         let mut arguments = write_files(access, &own)?;
         let home = if scenario.loads[load].failover { "--node" } else { "--via" };
-        arguments.extend([format!("{home}={node}").into(), format!("--listen={address}").into()]);
+        arguments.extend([
+            format!("{home}={}", source.seat(scenario).0).into(),
+            format!("--listen={address}").into(),
+        ]);
         arguments.extend(["--dir".into(), resident.data.clone().into()]);
         arguments.extend(["--payer-key".into(), payers.write(account, &own)?.into()]);
         gateways.push(Gateway { resident, arguments, address, runtime: access.runtime.clone() });

@@ -38,6 +38,8 @@ enum Command {
         #[arg(long)]
         config: PathBuf,
         #[arg(long)]
+        charter: Option<PathBuf>,
+        #[arg(long)]
         seed: u64,
         #[arg(long)]
         mirror: bool,
@@ -84,8 +86,8 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Report { dirs, out } => {
             return report::publish(&dirs, out.as_ref().unwrap_or(&dirs[0]));
         }
-        Command::Misbehave { config, seed, mirror } => {
-            validators::misbehave(&config, seed, mirror)?
+        Command::Misbehave { config, charter, seed, mirror } => {
+            validators::misbehave(&config, charter.as_deref(), seed, mirror)?
         }
         Command::Tether { parent, namespace, command } => {
             children::tether(parent, namespace.as_deref(), &command)?;

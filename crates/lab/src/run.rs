@@ -28,8 +28,8 @@ use crate::gauges::Residents;
 use crate::links::{self, Links, Ports};
 use crate::machines::{Machine, Rendezvous};
 use crate::record::{Outside, Record, Seen, Setting};
-use crate::scenario::{Place, Scenario};
-use crate::validators::{self, Authority, Supervisor, Validator};
+use crate::scenario::{Node, Place, Scenario};
+use crate::validators::{self, Authority, Operators, Supervisor};
 use crate::{gauges, report};
 
 /// How long the other machines, and then the validators, may take to be ready.
@@ -150,13 +150,19 @@ impl Run<'_> {
         let tuning = toml::from_str(&options.ordering.join("\n")).context("in --ordering")?;
         let remarks = options.ordering.iter().map(|line| format!("run with --ordering {line}"));
         self.outside.lock().remarks.extend(remarks);
-        let (cluster, validators) =
+        let (cluster, charters, validators) =
             validators::found(rules, tuning, &local, &links, authority, scratch.path(), &logs)?;
         let accesses = Accesses::new(&cluster, &links, authority)?;
         let gateways = gateways::install(scenario, &payers, &accesses, scratch.path(), &logs)?;
+        let direct = accesses.direct.clone();
+        let connect = &|node: Option<Node>| {
+            node.map_or_else(|| direct.client(Default::default()), |node| direct.pinned(node))
+        };
+        let (charters, validators, outside) = (Arc::new(charters), &validators[..], &self.outside);
+        let operators = Operators { scenario, charters, validators, connect, outside };
         let stage = Stage { scenario: scenario.clone(), start: Instant::now(), accesses, local };
 
-        let seen = self.play(stage, &validators, &gateways, &mut links, &rendezvous).await;
+        let seen = self.play(stage, &operators, &gateways, &mut links, &rendezvous).await;
         let share = u64::from(options.log_mb) * 1_000_000 / u64::from(self.scenario.nodes);
         validators.iter().try_for_each(|validator| validator.resident.trim_log(share))?;
         let share = share * validators.len() as u64 / gateways.len().max(1) as u64;
@@ -167,12 +173,13 @@ impl Run<'_> {
     async fn play(
         &self,
         mut stage: Stage,
-        validators: &[Validator],
+        operators: &Operators<'_>,
         gateways: &[Gateway],
         links: &mut Links,
         rendezvous: &Rendezvous,
     ) -> Result<Seen> {
         let Self { scenario, programs, outside, .. } = self;
+        let (validators, first_charter) = (operators.validators, operators.prepare().await?);
         let supervisors =
             validators.iter().map(|it| Supervisor::begin(it, scenario, programs, outside));
         let mut supervisors = supervisors.collect::<Result<Vec<_>>>()?;
@@ -194,7 +201,7 @@ impl Run<'_> {
         stage.start = start;
 
         let clients = async {
-            let seen = clients::observe(stage, rendezvous).await?;
+            let seen = clients::observe(stage, rendezvous, operators.done()).await?;
             rendezvous.meet(0, start + scenario.length + scenario.settle + AUDITS).await;
             Ok(seen)
         };
@@ -206,6 +213,7 @@ impl Run<'_> {
             tokio::try_join!(
                 try_join_all(supervisors.iter_mut().map(|supervisor| supervisor.live(start))),
                 try_join_all(keepers.iter_mut().map(|keeper| keeper.live(start, outside))),
+                operators.act(first_charter, start),
                 gauges::watch_links(links, outside),
                 gauges::watch_processes(&residents, scenario, start, outside),
             )
@@ -238,7 +246,7 @@ impl Run<'_> {
     /// A validator refuses a chunk store that is too small for the quota. So the founders choose
     /// the largest quota that fits, as its error message advises.
     fn fit_quota(&self, quota: &mut Quota, chunk_store_mb: u64) {
-        let thresholds = Thresholds::of(self.scenario.validators.into());
+        let thresholds = Thresholds::of(self.scenario.membership.seats.into());
         let store = Settings {
             chunk_budget: chunk_store_mb.saturating_mul(1_000_000),
             ..Settings::new(Digest::ZERO, ValidatorId(0), thresholds)
@@ -257,7 +265,7 @@ impl Run<'_> {
 
     /// The cluster's settings. The report names those that the scenario's file does not explain.
     fn rules(&self) -> Rules {
-        let mut rules = Rules::for_size(self.scenario.validators.into());
+        let mut rules = Rules::for_size(self.scenario.membership.seats.into());
         if let Some(batches_per_s) = self.scenario.limits.lane_batches_per_s {
             rules.default_quota.batches_per_s = batches_per_s;
         }
@@ -310,12 +318,12 @@ impl Run<'_> {
     }
 }
 
-/// Waits until every node here votes or follows, and is connected to all validators.
+/// Waits until every founder and mirror here votes or follows, and is connected to all validators.
 async fn await_validators(stage: &Stage, deadline: Instant) -> Result<()> {
-    let validators = u32::from(stage.scenario.validators);
-    for &node in &stage.local {
+    let validators = u32::from(stage.scenario.membership.seats);
+    for &node in stage.local.iter().filter(|it| !stage.scenario.membership.is_spare(**it)) {
         let client = stage.accesses.direct.pinned(node)?;
-        let ready = match stage.scenario.is_mirror(node) {
+        let ready = match stage.scenario.membership.is_mirror(node) {
             true => (State::Mirroring, validators),
             false => (State::Voting, validators - 1),
         };

@@ -1,6 +1,6 @@
 //! Numbers and sets, written for people.
 
-use crate::scenario::Node;
+use crate::scenario::{Change, Node};
 
 /// A whole number with its thousands set apart: `14,980`.
 pub fn count(value: u64) -> String {
@@ -46,4 +46,11 @@ pub fn nodes(nodes: &[Node]) -> String {
 /// To six decimals, which is finer than anything is measured and spares readers the noise.
 pub fn rounded(value: f64) -> f64 {
     (value * 1e6).round() / 1e6
+}
+
+/// What a change of the committee does, such as `0,1 leave; 7,8 join`.
+pub fn change(Change { leave, join, rekey, .. }: &Change) -> String {
+    let parts = [(leave, "leave"), (join, "join"), (rekey, "get new keys")];
+    let parts = parts.iter().filter(|(who, _)| !who.is_empty());
+    Vec::from_iter(parts.map(|(who, what)| format!("{} {what}", nodes(who)))).join("; ")
 }

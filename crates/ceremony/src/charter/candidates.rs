@@ -18,8 +18,10 @@ use crate::signatures::{is_signed, sign};
 /// Sets the signature of this file apart from all else that its key signs.
 const NAMESPACE: &[u8] = b"tidelog/charter/1/member";
 
+/// What a `.member` file asks for.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Candidate {
+#[allow(missing_docs, reason = "the fields are those of a charter")]
+pub enum Candidate {
     /// A validator that keeps its seat under new keys.
     Rotation {
         cluster: Digest,
@@ -61,7 +63,7 @@ pub struct Enrolment {
 }
 
 impl Candidate {
-    pub fn load(path: &Path) -> Result<Self, FileError> {
+    pub(super) fn load(path: &Path) -> Result<Self, FileError> {
         let MemberFile { candidate, signature } = MemberFile::load(path)?;
         if !is_signed(&candidate.signing_key(), NAMESPACE, &codec::encode(&candidate), &signature) {
             let problem = "it is not signed by its own key, or was changed since";
@@ -77,6 +79,12 @@ impl Candidate {
         }
     }
 
+    /// Writes its `file`, signed by the new key with this `seed`.
+    pub fn write(self, seed: &[u8; 32], file: &Path) -> Result<(), FileError> {
+        let signature = sign(seed, NAMESPACE, &codec::encode(&self));
+        write_file(file, MemberFile { candidate: self, signature }.armor())
+    }
+
     fn publish(
         self,
         seed: &[u8; 32],
@@ -84,8 +92,7 @@ impl Candidate {
         config: &Path,
     ) -> Result<Enrolment, FileError> {
         let signing_key = Digest(self.signing_key());
-        let signature = sign(seed, NAMESPACE, &codec::encode(&self));
-        write_file(&file, MemberFile { candidate: self, signature }.armor())?;
+        self.write(seed, &file)?;
         Ok(Enrolment { file, config: config.to_owned(), signing_key })
     }
 }

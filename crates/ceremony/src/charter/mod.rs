@@ -19,7 +19,7 @@ mod payer_changes;
 mod proposal;
 
 pub use approvals::{Gathered, approve, gather, inherit};
-pub use candidates::{Enrolment, enrol, rotate};
+pub use candidates::{Candidate, Enrolment, enrol, rotate};
 pub use differences::{cautions, differences};
 pub use draft::{Change, draft};
 pub use node_files::{NodeFiles, append_handovers};

@@ -11,16 +11,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use nix::sched::{CloneFlags, setns};
-use tidelog_client::{Client, Credentials, Error, Identity, Options};
-use tidelog_core::{Cluster, NodeId, ValidatorId};
+use tidelog_client::{Client, Credentials, Error, Identity, Options, Via};
+use tidelog_core::{Cluster, ValidatorId};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::traffic::{Source, Traffic};
 use crate::links::{Dialer, Links, Ports, Route};
-use crate::scenario::Node;
+use crate::scenario::{Membership, Node};
 use crate::validators::Authority;
 
 /// One client's way to all nodes.
+#[derive(Clone)]
 pub struct Access {
     /// The URL of each node's client port.
     addresses: Vec<String>,
@@ -50,27 +51,19 @@ pub struct Accesses {
 impl Access {
     /// A client that goes this way.
     pub fn client(&self, options: Options) -> Result<Client, Error> {
-        self.client_of(self.addresses[..self.cluster.addresses.len()].to_vec(), options)
-    }
-
-    /// A client that asks only `node`, which is its home.
-    pub fn pinned(&self, node: Node) -> Result<Client, Error> {
-        // The library's home is always a validator, so a mirror stands in for the last.
-        let validators = self.cluster.addresses.len();
-        let home = ValidatorId(node.min(validators as Node - 1));
-        let mut addresses = self.addresses[..validators].to_vec();
-        addresses[usize::from(home.0)].clone_from(&self.addresses[usize::from(node)]);
-        self.client_of(addresses, Options { home, failover: false, ..Options::default() })
-    }
-
-    fn client_of(&self, addresses: Vec<String>, options: Options) -> Result<Client, Error> {
         let credentials = Credentials {
             ca_pem: self.pems.as_ref().map(|(trusted, _)| trusted.clone().into()),
             identity: self.pems.as_ref().map(|(_, own)| Identity::from_pem(own, own)),
             ..Credentials::default()
         };
-        let options = Options { credentials, ..options };
-        Client::new(self.cluster.committee.clone(), addresses, options)
+        Client::of(self.cluster.clone(), Options { credentials, ..options })
+    }
+
+    /// A client that asks only `node`, which it takes for its home.
+    pub fn pinned(&self, node: Node) -> Result<Client, Error> {
+        let via = Some(Via::Url(self.addresses[usize::from(node)].clone()));
+        let home = ValidatorId(node.min(self.cluster.addresses.len() as Node - 1));
+        self.client(Options { home, via, failover: false, ..Options::default() })
     }
 
     /// A request for `path` at the port of `node`. Its clones share a connection.
@@ -99,7 +92,7 @@ impl Accesses {
                 authority.map(|it| anyhow::Ok((it.pem(), it.identity(client)?))).transpose()?;
             let addresses: Vec<_> = (0..scenario.nodes).map(address).collect();
             anyhow::Ok(Access {
-                cluster: readdressed(cluster, &addresses),
+                cluster: readdressed(cluster, &scenario.membership, &addresses),
                 addresses,
                 pems,
                 namespace: links.namespace(from),
@@ -152,11 +145,11 @@ impl Accesses {
     }
 }
 
-/// `cluster` with these `urls` for its validators' and then its mirrors' client ports.
-fn readdressed(cluster: &Cluster, urls: &[String]) -> Cluster {
+/// `cluster` with these `urls` for the client ports of all who are ever listed.
+fn readdressed(cluster: &Cluster, members: &Membership, urls: &[String]) -> Cluster {
     let mut cluster = cluster.clone();
-    for (id, url) in (0..).map(NodeId).zip(urls) {
-        cluster.addresses_mut(id).expect("the lab lists every node").client.clone_from(url);
+    for (node, id) in members.ids() {
+        cluster.redirect(id, |it| it.client.clone_from(&urls[usize::from(node)]));
     }
     cluster
 }

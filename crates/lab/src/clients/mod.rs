@@ -6,7 +6,7 @@
 //!
 //! 1. **Load.** Clients submit, readers read, and every node is asked for its status and its
 //!    metrics each second.
-//! 2. **Settling.** Clients wait for their last receipts, the machines agree where the log ends,
+//! 2. **Settling.** Clients wait for their last receipts, leavers go, the machines agree where the log ends,
 //!    and the honest nodes get there. All this must happen within the scenario's `settle_seconds`.
 //! 3. **Audit.** Every honest node's log is read again.
 
@@ -49,8 +49,9 @@ use traffic::Traffic;
 const LATECOMERS: Duration = Duration::from_secs(2);
 
 /// Plays the clients and readers of this machine from the start of the load to the end of the
-/// audit, meeting the other machines once. Dropping the future stops them all.
-pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
+/// audit, meeting the other machines once. The audit waits until the committee has `changed`.
+/// Dropping the future stops them all.
+pub async fn observe(stage: Stage, rendezvous: &Rendezvous, changed: impl Future) -> Result<Seen> {
     let traffic = Arc::new(Traffic::new(&stage.scenario));
     let scene = Arc::new(Scene { stage, traffic, tally: Mutex::default() });
     let Stage { scenario, local, accesses, .. } = &scene.stage;
@@ -70,7 +71,7 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     }
     let mut followed = followed(scenario);
     followed.retain(|it| local.contains(&it.node));
-    let witness = followed.iter().find(|it| !scenario.liars.contains(&it.node)).copied();
+    let witness = followed.iter().find(|it| scenario.must_catch_up(it.node)).copied();
     for it in followed {
         let ((scene, client), end) = (reader(it.node)?, log_end.clone());
         let witness = witness == Some(it);
@@ -114,6 +115,7 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     tokio::time::sleep_until(scene.stage.start + scenario.length).await;
     scene.say("the load is over, and faults end");
     busy.join_all().await;
+    _ = tokio::time::timeout_at(scene.deadline(), changed).await;
     let own_end = scene.tally.lock().saved_end;
     let end = Slot(rendezvous.meet(own_end.0, scene.deadline() + LATECOMERS).await);
     scene.tally.lock().saved_end = end;
@@ -154,7 +156,7 @@ fn followed(scenario: &Scenario) -> BTreeSet<Followed> {
             reader.nodes.iter().map(|&node| Followed { node, verify: reader.verify })
         })
         .collect();
-    if nodes.iter().all(|it| scenario.liars.contains(&it.node)) {
+    if nodes.iter().all(|it| !scenario.must_catch_up(it.node)) {
         let episodes = |node: &Node| {
             scenario.episodes.iter().filter(|episode| episode.nodes.contains(node)).count()
         };

@@ -23,18 +23,20 @@ pub fn client(
     access: &Access,
     (reader, node): (usize, Node),
 ) -> anyhow::Result<Client> {
-    let (named, is_mirror) = (&scenario.readers[reader].signers, scenario.is_mirror(node));
+    let members = &scenario.membership;
+    let (named, is_mirror) = (&scenario.readers[reader].signers, members.is_mirror(node));
     if named.is_none() && !is_mirror {
         return Ok(access.pinned(node)?);
     }
     let signers = named.as_ref().map(|it| {
-        let names = Vec::from_iter(it.nodes.iter().map(Node::to_string));
+        let names =
+            Vec::from_iter(it.nodes.iter().filter_map(|it| Some(members.id(*it)?.0.to_string())));
         Signers::named(&access.cluster, &names, Some(it.agree))
     });
     let mirrors = access.cluster.mirrors.clone();
-    let mirror = mirrors.iter().find(|it| it.node.id.0 == node);
+    let mirror = mirrors.iter().find(|it| Some(it.node.id) == members.id(node));
     Ok(access.client(Options {
-        home: ValidatorId(node % scenario.validators),
+        home: members.seat(node).unwrap_or(ValidatorId(node % members.seats)),
         failover: is_mirror,
         mirror: mirror.map(|it| it.node.operator.name.clone()),
         signers: signers.transpose()?,

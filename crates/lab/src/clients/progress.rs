@@ -29,6 +29,10 @@ pub async fn show(scene: &Scene) {
                 format!("{} {nodes} until {until} s  {}", fault.name(), fault.detail()).trim(),
             );
         }
+        let changes = scene.stage.scenario.membership.changes.iter();
+        for change in changes.filter(|change| change.at.as_secs() == second as u64) {
+            scene.say(&format!("change: {}", words::change(change)));
+        }
         let over = |seconds| {
             let window = Window { from: second - second.min(seconds), until: second };
             line(

@@ -56,8 +56,9 @@ impl Scene {
         self.stage.start + self.stage.scenario.length + self.stage.scenario.settle
     }
 
+    /// The nodes here that never lie, and do not leave.
     pub fn honest_here(&self) -> impl Iterator<Item = Node> {
-        self.stage.local.iter().copied().filter(|node| !self.stage.scenario.liars.contains(node))
+        self.stage.local.iter().copied().filter(|node| self.stage.scenario.must_catch_up(*node))
     }
 
     pub fn fail(&self, failure: String) {
@@ -85,7 +86,7 @@ impl Scene {
         mut reached: watch::Receiver<Slot>,
     ) {
         let end = end.wait_for(Option::is_some).await.ok().and_then(|end| *end);
-        if let Some(end) = end.filter(|_| !self.stage.scenario.liars.contains(&node)) {
+        if let Some(end) = end.filter(|_| self.stage.scenario.must_catch_up(node)) {
             // If it does not get there, the report says how much was covered.
             let latest = Instant::now() + GRACE;
             while *reached.borrow_and_update() < end

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use super::Scene;
 use super::tally::{next_second_ms, second_between};
 use crate::record::{Reconnects, STAGES, Scraped, grown};
-use crate::scenario::Node;
+use crate::scenario::{Membership, Node};
 
 /// A paused validator takes the connection and never answers.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -20,6 +20,7 @@ const RECONNECTS: &str = "reconnects_total";
 pub async fn scrape(scene: &Scene, node: Node, mut end: watch::Receiver<Option<Slot>>) {
     let every_second = async {
         let request = scene.stage.accesses.direct.get(node, "/metrics")?.timeout(TIMEOUT);
+        let members = &scene.stage.scenario.membership;
         let mut last: Option<(u32, Page)> = None;
         scene.sleep_until(0).await;
         loop {
@@ -29,7 +30,7 @@ pub async fn scrape(scene: &Scene, node: Node, mut end: watch::Receiver<Option<S
                 let mut tally = scene.tally.lock();
                 let scraped = tally.seen.scraped.entry(node).or_default();
                 if let Some((last_ms, before)) = &last {
-                    page.since(before).note(scraped, second_between(*last_ms, now_ms))?;
+                    page.since(before).note(scraped, second_between(*last_ms, now_ms), members)?;
                 }
                 last = Some((now_ms, page));
             } else {
@@ -99,7 +100,7 @@ impl Page {
     }
 
     /// Adds these rises to `second`.
-    fn note(&self, scraped: &mut Scraped, second: usize) -> Result<()> {
+    fn note(&self, scraped: &mut Scraped, second: usize, members: &Membership) -> Result<()> {
         let Scraped { votes, chunks, bulk, useful_download_bytes, receipts, stage_ms, reconnects } =
             scraped;
         for (channel, bytes) in [("control", votes), ("chunks", chunks), ("bulk", bulk)] {
@@ -119,6 +120,7 @@ impl Page {
         for ((_, labels), rise) in again {
             let label = |key| labels.get(key).with_context(|| format!("{RECONNECTS} has no {key}"));
             let (peer, channel) = (label("peer")?.parse()?, label("channel")?.clone());
+            let peer = members.ids().find(|(_, id)| id.0 == peer).map_or(peer, |(node, _)| node);
             reconnects.push(Reconnects { second, peer, channel, count: *rise as u64 });
         }
         Ok(())

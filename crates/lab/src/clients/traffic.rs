@@ -178,6 +178,11 @@ impl Traffic {
 }
 
 impl Source {
+    /// The seat of its first validator, by which the library and the gateway name that.
+    pub fn seat(&self, scenario: &Scenario) -> tidelog_core::ValidatorId {
+        scenario.membership.seat(self.node).expect("a load names only nodes that get a seat")
+    }
+
     /// Its transactions, in the order in which they are due.
     pub fn arrivals(&self, scenario: &Scenario) -> impl Iterator<Item = Arrival> + use<> {
         let Self { client, load, tx_per_s, .. } = *self;

@@ -12,6 +12,7 @@ mod seen;
 mod series;
 mod sum;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -31,6 +32,7 @@ pub use series::grown;
 pub use sum::Sum;
 
 use crate::scenario::{Expect, Fault, Node, Scenario};
+use crate::words;
 
 const SUFFIX: &str = ".record.json.gz";
 
@@ -58,6 +60,12 @@ pub struct Setting {
     pub nodes: u16,
     /// How many of those, the last ones, are mirrors.
     pub mirrors: u16,
+    /// How many, before those, start outside the committee.
+    #[serde(default)]
+    pub spares: u16,
+    /// The nodes that are no part of the cluster in the end: leavers, and spares that never join.
+    #[serde(default)]
+    pub absent: Vec<Node>,
     /// On how many machines.
     pub machines: usize,
     /// The scenario's seed.
@@ -108,6 +116,8 @@ pub enum Stop {
     Kill,
     /// It is frozen, and goes on afterwards.
     Pause,
+    /// It runs on, but its keys or its seat change, which ends its connections.
+    Change,
 }
 
 impl Setting {
@@ -124,11 +134,28 @@ impl Setting {
                 fault => fault.kills().then_some(Stop::Kill),
             },
         });
+        let members = &scenario.membership;
+        let changes = members.changes.iter().map(|change| Mark {
+            from: change.at.as_secs_f64(),
+            until: change.at.as_secs_f64() + 1.0,
+            kind: "change".into(),
+            detail: words::change(change),
+            nodes: [&change.leave, &change.rekey, &change.join]
+                .into_iter()
+                .flatten()
+                .copied()
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect(),
+            stop: Some(Stop::Change),
+        });
         Self {
             name: name.into(),
             about: scenario.about.clone(),
             nodes: scenario.nodes,
-            mirrors: scenario.nodes - scenario.validators,
+            mirrors: members.mirrors,
+            spares: members.spares,
+            absent: (0..scenario.nodes).filter(|node| !members.stays(*node)).collect(),
             machines,
             seed: scenario.seed,
             seconds: scenario.length.as_secs_f64(),
@@ -137,7 +164,7 @@ impl Setting {
             payments: scenario.loads.iter().any(|load| load.payments.is_some()),
             liars: scenario.liars.clone(),
             vote_only: scenario.vote_only.clone(),
-            marks: marks.collect(),
+            marks: marks.chain(changes).collect(),
             expects: scenario.expects.clone(),
             remarks: scenario.remarks.clone(),
         }
@@ -151,6 +178,11 @@ impl Setting {
     /// The nodes that never lie.
     pub fn honest(&self) -> Vec<Node> {
         (0..self.nodes).filter(|&node| self.is_honest(node)).collect()
+    }
+
+    /// Those of them that are part of the cluster in the end.
+    pub fn honest_members(&self) -> Vec<Node> {
+        self.honest().into_iter().filter(|node| !self.absent.contains(node)).collect()
     }
 }
 

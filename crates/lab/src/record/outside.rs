@@ -19,6 +19,9 @@ pub struct Outside {
     /// Its gateways.
     #[serde(default)]
     pub gateways: Vec<GatewayProcess>,
+    /// The second at which this machine had verified the proof of each handover, if it looked.
+    #[serde(default)]
+    pub handovers: Vec<f64>,
     /// What went wrong that no event asked for, such as a validator that exited by itself.
     /// Any entry fails the run.
     pub accidents: Vec<String>,
@@ -92,6 +95,12 @@ pub struct Process {
     pub down_cap_kbps: Vec<Option<u64>>,
     /// For each lie that the scenario asks of it, how often it was told. Zero fails the run.
     pub lies: BTreeMap<String, u64>,
+    /// The second at which it last told each of them.
+    #[serde(default)]
+    pub last_lies: BTreeMap<String, f64>,
+    /// The second at which it was deleted, if it is a leaver and said that it may be.
+    #[serde(default)]
+    pub gone: Option<f64>,
 }
 
 /// One gateway's process and outbox.

@@ -23,25 +23,34 @@ fn place<T>(key: &Option<Spanned<T>>) -> Option<usize> {
 }
 
 impl Context<'_> {
-    pub fn event(&self, event: &file::Event) -> Result<Event, Mistake> {
+    pub fn start(&self, event: &file::Event) -> Result<Duration, Mistake> {
         let at = event.at.get_ref().seconds();
         if at >= self.length {
             let end = self.length.as_secs_f64();
             let expected = format!("expected a time before the load ends at {end} s");
             return Err(self.source.at(&event.at, expected));
         }
+        Ok(at)
+    }
+
+    /// Any event but a change.
+    pub fn event(&self, event: &file::Event) -> Result<Event, Mistake> {
+        let at = self.start(event)?;
+        let nodes = event.nodes.as_ref();
+        let nodes =
+            nodes.ok_or_else(|| self.source.at(&event.verb, "expected `nodes` with this"))?;
         if let Some(every) = &event.every
             && every.get_ref().seconds() < SHORTEST_REPEAT
         {
             return Err(self.source.at(every, "expected at least 0.1 s between repeats"));
         }
         let fault = self.fault(event, at)?;
-        self.refuse_foreign_keys(event, &fault)?;
+        self.refuse_foreign_keys(event, fault.name())?;
         Ok(Event {
             at,
             lasts: event.lasts.map(Amount::seconds),
             every: value(&event.every).map(Amount::seconds),
-            nodes: self.node_set(&event.nodes)?,
+            nodes: self.node_set(nodes)?,
             fault,
             victims: event.victims.as_ref().map(|victims| self.node_set(victims)).transpose()?,
         })
@@ -72,6 +81,7 @@ impl Context<'_> {
             Verb::Corrupt => Fault::Corrupt { files: value(&event.files).unwrap_or(1) },
             Verb::FillDisk => Fault::FillDisk,
             Verb::KillGateway => Fault::KillGateway,
+            Verb::Change => unreachable!("a change is no fault"),
             Verb::Lie => {
                 let how = event.how.as_ref().map(|how| how.get_ref().0.clone()).unwrap_or_default();
                 if how.is_empty() {
@@ -94,7 +104,7 @@ impl Context<'_> {
     }
 
     /// A key that would be ignored is a mistake: its author expects something that will not happen.
-    fn refuse_foreign_keys(&self, event: &file::Event, fault: &Fault) -> Result<(), Mistake> {
+    pub fn refuse_foreign_keys(&self, event: &file::Event, verb: &str) -> Result<(), Mistake> {
         let owners = [
             (place(&event.mbps), "throttle"),
             (place(&event.up_mbps), "throttle"),
@@ -107,8 +117,10 @@ impl Context<'_> {
             (place(&event.batches_per_s), "lie"),
             (place(&event.batch_bytes), "lie"),
             (place(&event.victims), "lie"),
+            (place(&event.join), "change"),
+            (place(&event.rekey), "change"),
         ];
-        match owners.into_iter().find(|(place, owner)| place.is_some() && *owner != fault.name()) {
+        match owners.into_iter().find(|(place, owner)| place.is_some() && *owner != verb) {
             Some((Some(place), owner)) => {
                 let expected = format!("expected this key only with do = \"{owner}\"");
                 Err(self.source.at_byte(place, expected))

@@ -88,11 +88,15 @@ pub enum Metric {
     GatewayDiskMb,
     /// The mean use of processors by the busiest of them.
     GatewayCpuCores,
+    /// How many changes of the committee took effect, by the end of settling.
+    ChangesDone,
+    /// How many leavers said by then that they may be switched off, and were deleted.
+    LeaversGone,
 }
 
 impl Metric {
     /// Every one of them.
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 31] = [
         Self::SavedTxPerS,
         Self::SavedP50Ms,
         Self::SavedP99Ms,
@@ -122,6 +126,8 @@ impl Metric {
         Self::GatewayRssMb,
         Self::GatewayDiskMb,
         Self::GatewayCpuCores,
+        Self::ChangesDone,
+        Self::LeaversGone,
     ];
 
     /// Whether it is a time from due until saved.
@@ -132,20 +138,26 @@ impl Metric {
         )
     }
 
+    /// Whether it counts what became of the changes of the committee, and so has no window.
+    pub fn counts_changes(self) -> bool {
+        matches!(self, Self::ChangesDone | Self::LeaversGone)
+    }
+
     /// Whether it is measured for each node, rather than over the clients.
     pub fn is_per_node(self) -> bool {
-        !matches!(
-            self,
-            Self::SavedTxPerS
-                | Self::SavedP50Ms
-                | Self::SavedP99Ms
-                | Self::SavedMaxMs
-                | Self::WorstNodeP99Ms
-                | Self::RepeatedShare
-                | Self::LongestStallMs
-                | Self::HomeShare
-                | Self::ReceiptBytesPerTx
-        )
+        !self.counts_changes()
+            && !matches!(
+                self,
+                Self::SavedTxPerS
+                    | Self::SavedP50Ms
+                    | Self::SavedP99Ms
+                    | Self::SavedMaxMs
+                    | Self::WorstNodeP99Ms
+                    | Self::RepeatedShare
+                    | Self::LongestStallMs
+                    | Self::HomeShare
+                    | Self::ReceiptBytesPerTx
+            )
     }
 }
 

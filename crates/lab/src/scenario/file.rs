@@ -16,6 +16,7 @@ pub struct File {
     #[serde(default)]
     pub about: String,
     pub nodes: Spanned<i64>,
+    pub spares: Option<Spanned<u16>>,
     pub mirrors: Option<Spanned<u16>>,
     pub seed: Option<u64>,
     pub seconds: Spanned<Amount>,
@@ -143,7 +144,7 @@ pub struct Event {
     #[serde(rename = "for")]
     pub lasts: Option<Amount>,
     pub every: Option<Spanned<Amount>>,
-    pub nodes: Spanned<String>,
+    pub nodes: Option<Spanned<String>>,
     #[serde(rename = "do")]
     pub verb: Spanned<Verb>,
     pub mbps: Option<Spanned<Amount>>,
@@ -159,6 +160,8 @@ pub struct Event {
     pub batches_per_s: Option<Spanned<Amount>>,
     pub batch_bytes: Option<Spanned<usize>>,
     pub victims: Option<Spanned<String>>,
+    pub join: Option<Spanned<String>>,
+    pub rekey: Option<Spanned<String>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -175,6 +178,7 @@ pub enum Verb {
     FillDisk,
     KillGateway,
     Lie,
+    Change,
 }
 
 #[derive(Deserialize)]

@@ -6,11 +6,13 @@
 //!
 //! Times count from the start of the load.
 
+mod changes;
 mod episode;
 mod events;
 mod expect;
 mod file;
 mod link;
+mod membership;
 mod mistake;
 mod node;
 mod node_set;
@@ -24,6 +26,7 @@ mod weather;
 pub use episode::{Episode, Fault, How, Lies};
 pub use expect::{Expect, Metric};
 pub use link::{Link, Network};
+pub use membership::{Change, Membership};
 pub use mistake::Mistake;
 pub use node::Node;
 pub use payments::{PayeeTerms, PayerTerms, Signers};

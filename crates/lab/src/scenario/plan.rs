@@ -8,17 +8,17 @@ use sha2::{Digest, Sha256};
 use tidelog_client::Receipts;
 
 use super::trace::Trace;
-use super::{Episode, Expect, Network, Node, PayeeTerms, PayerTerms, Signers};
+use super::{Episode, Expect, Membership, Network, Node, PayeeTerms, PayerTerms, Signers};
 
 /// A checked scenario file. Every list of nodes in it is sorted, and names no node twice.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// One line on what it shows.
     pub about: String,
-    /// How many nodes there are: the validators, and then the mirrors.
+    /// How many nodes there are: the founders, then the spares, and then the mirrors.
     pub nodes: u16,
-    /// How many of them are validators.
-    pub validators: u16,
+    /// Which of them have seats, and when.
+    pub membership: Membership,
     /// Fixes the keys, the load and every random choice.
     pub seed: u64,
     /// The length of the load. When it ends, faults end and caps lift.
@@ -153,9 +153,9 @@ pub enum ReadMode {
 }
 
 impl Scenario {
-    /// Whether `node` is a mirror.
-    pub fn is_mirror(&self, node: Node) -> bool {
-        node >= self.validators
+    /// Whether `node` must have the whole order when the run ends: it never lies, and has not left.
+    pub fn must_catch_up(&self, node: Node) -> bool {
+        !self.liars.contains(&node) && self.membership.stays(node)
     }
 
     /// The nodes that never lie.
@@ -163,9 +163,11 @@ impl Scenario {
         (0..self.nodes).filter(|node| !self.liars.contains(node)).collect()
     }
 
-    /// The honest nodes that download the log.
+    /// The honest nodes that download the log, and stay.
     pub fn readable(&self) -> Vec<Node> {
-        self.honest().into_iter().filter(|node| !self.vote_only.contains(node)).collect()
+        (0..self.nodes)
+            .filter(|node| self.must_catch_up(*node) && !self.vote_only.contains(node))
+            .collect()
     }
 
     /// The readers of payments: the place of each among all readers, its terms, and its nodes.

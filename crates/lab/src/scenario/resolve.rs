@@ -14,7 +14,8 @@ use super::timeline::Timeline;
 use super::trace::Trace;
 use super::weather::DEFAULT_QUEUE;
 use super::{
-    Expect, Limits, Load, Mistake, Network, Node, Place, ReadMode, Reader, Scenario, payments,
+    Expect, Limits, Load, Membership, Mistake, Network, Node, Place, ReadMode, Reader, Scenario,
+    payments,
 };
 
 const DEFAULT_SEED: u64 = 1;
@@ -29,10 +30,10 @@ pub struct Context<'a> {
     pub source: &'a Source<'a>,
     pub length: Duration,
     settle: Duration,
-    /// The validators and the mirrors.
-    nodes: u16,
-    validators: u16,
-    seed: u64,
+    /// The founders, the spares and the mirrors.
+    pub nodes: u16,
+    pub membership: Membership,
+    pub seed: u64,
     network: Option<Network>,
     /// Known once the events are expanded.
     liars: Vec<Node>,
@@ -63,12 +64,17 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
     {
         return Err(source.at(key, format!("expected at most {} mirrors", Mirrors::MAX)));
     }
+    if let Some(key) = file.spares.as_ref().filter(|it| *it.get_ref() > 1000 - validators) {
+        return Err(source.at(key, "expected at most 1000 nodes and spares together"));
+    }
+    let [spares, mirrors] =
+        [&file.spares, &file.mirrors].map(|key| key.as_ref().map_or(0, |it| *it.get_ref()));
     let mut context = Context {
         source,
         length: file.seconds.get_ref().seconds(),
         settle: file.settle_seconds.map_or(DEFAULT_SETTLE, Amount::seconds),
-        nodes: validators + file.mirrors.as_ref().map_or(0, |it| *it.get_ref()),
-        validators,
+        nodes: validators + spares + mirrors,
+        membership: Membership { seats: validators, spares, mirrors, changes: Vec::new() },
         seed: file.seed.unwrap_or(DEFAULT_SEED),
         network: file.network.as_ref().map(|table| network(source, table)).transpose()?,
         liars: Vec::new(),
@@ -78,13 +84,20 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         return Err(source.at(&file.seconds, "expected a load that lasts longer than 0 s"));
     }
 
-    let events = each(&file.event, |_, event| context.event(event.get_ref()))?;
+    let (changes, faults): (Vec<_>, Vec<_>) = file
+        .event
+        .iter()
+        .map(Spanned::get_ref)
+        .partition(|it| *it.verb.get_ref() == file::Verb::Change);
+    let events = each(&faults, |_, event| context.event(event))?;
+    context.membership = context.changes(changes, &events)?;
     let mut rng = seeded(context.seed, "events");
-    let timeline = Timeline::expand(&events, context.validators, context.length, &mut rng);
+    let timeline = Timeline::expand(&events, &context.membership, context.length, &mut rng);
     context.liars = timeline.liars;
     if let Some(text) = &file.vote_only {
         context.vote_only = context.validators(&file.vote_only, "vote_only")?;
         if (0..context.nodes)
+            .filter(|it| context.membership.stays(*it))
             .all(|it| context.liars.contains(&it) || context.vote_only.contains(&it))
         {
             return Err(
@@ -124,7 +137,7 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         loads,
         about: file.about,
         nodes: context.nodes,
-        validators: context.validators,
+        membership: context.membership,
         seed: context.seed,
         length: context.length,
         settle: context.settle,
@@ -221,7 +234,7 @@ impl Context<'_> {
     /// The nodes of a table that is not an event: all, unless it says otherwise.
     fn nodes(&self, text: &Option<Spanned<String>>, table: &str) -> Result<Vec<Node>, Mistake> {
         let Some(text) = text else { return Ok((0..self.nodes).collect()) };
-        let honest = (0..self.validators).filter(|node| !self.liars.contains(node)).collect();
+        let honest = (0..self.membership.seats).filter(|node| !self.liars.contains(node)).collect();
         let drawn = self.node_set(text)?.draw(honest, &mut seeded(self.seed, table));
         drawn.ok_or_else(|| self.source.at(text, "expected no more nodes than are honest"))
     }
@@ -233,12 +246,22 @@ impl Context<'_> {
         table: &str,
     ) -> Result<Vec<Node>, Mistake> {
         let mut nodes = self.nodes(text, table)?;
-        nodes.retain(|node| *node < self.validators);
+        nodes.retain(|node| !self.membership.is_mirror(*node));
         match text {
             Some(text) if nodes.is_empty() => {
                 Err(self.source.at(text, "expected validators, and not only mirrors"))
             }
             _ => Ok(nodes),
+        }
+    }
+
+    /// Where the clients of a load start. A spare is among those only if the file singles it out.
+    fn homes(&self, text: &Option<Spanned<String>>, table: &str) -> Result<Vec<Node>, Mistake> {
+        let nodes = self.validators(text, table)?;
+        match text.as_ref().filter(|it| it.get_ref().trim() != "all") {
+            None => Ok((0..self.membership.seats).collect()),
+            Some(_) if nodes.iter().all(|it| self.membership.seat(*it).is_some()) => Ok(nodes),
+            Some(text) => Err(self.source.at(text, "expected no spare that never joins")),
         }
     }
 
@@ -319,7 +342,7 @@ impl Context<'_> {
         };
         Ok(Load {
             name: load.name.get_ref().clone(),
-            nodes: self.validators(&load.nodes, &format!("load {index}"))?,
+            nodes: self.homes(&load.nodes, &format!("load {index}"))?,
             tx_per_s: load.tx_per_s.0,
             tx_bytes,
             zipf: load.zipf.map_or(0.0, |zipf| zipf.0),
@@ -369,6 +392,13 @@ impl Context<'_> {
         let file::Expect { metric, load, nodes, from, until, min, max } = table.get_ref();
         if min.is_none() && max.is_none() {
             return Err(self.source.at(table, "expected `min` or `max` in this table"));
+        }
+        if metric.counts_changes()
+            && (load.is_some() || nodes.is_some() || from.is_some() || until.is_some())
+        {
+            let expected =
+                format!("expected only `min` and `max` for {metric}, which is of the whole run");
+            return Err(self.source.at(table, expected));
         }
         if let Some(name) = load {
             if metric.is_per_node() {

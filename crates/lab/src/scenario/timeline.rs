@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::node_set::NodeSet;
-use super::{Episode, Fault, Node};
+use super::{Episode, Fault, Membership, Node};
 
 /// One `[[event]]` table, checked.
 pub struct Event {
@@ -35,6 +35,13 @@ impl Event {
             .take_while(move |start| *start < end)
     }
 
+    /// Whether it names `node` as a liar, or for something else that is on at `time`.
+    pub fn names(&self, node: Node, time: Duration, end: Duration) -> bool {
+        let is_on = |from| from <= time && self.lasts.is_none_or(|lasts| time < from + lasts);
+        matches!(&self.nodes, NodeSet::These(nodes) if nodes.contains(&node))
+            && (self.is_lie() || self.starts(end).any(is_on))
+    }
+
     fn is_lie(&self) -> bool {
         matches!(self.fault, Fault::Lie(_))
     }
@@ -45,8 +52,13 @@ impl Event {
 }
 
 impl Timeline {
-    /// Only the first `nodes`, the validators, are drawn at random and count against f.
-    pub fn expand(events: &[Event], nodes: u16, end: Duration, rng: &mut impl Rng) -> Self {
+    /// Only those that have a seat at the time are drawn at random and count against f.
+    pub fn expand(
+        events: &[Event],
+        members: &Membership,
+        end: Duration,
+        rng: &mut impl Rng,
+    ) -> Self {
         let mut repeats: Vec<_> = events
             .iter()
             .flat_map(|event| event.starts(end).map(move |from| (event, from)))
@@ -57,7 +69,7 @@ impl Timeline {
         let mut victims = Vec::new();
         for (event, from) in repeats {
             let until = event.lasts.map_or(end, |lasts| end.min(from + lasts));
-            if let Some(struck) = timeline.draw(event, from, nodes, rng) {
+            if let Some(struck) = timeline.draw(event, from, members, rng) {
                 timeline.episodes.push(Episode {
                     from,
                     until,
@@ -68,13 +80,14 @@ impl Timeline {
             }
         }
 
-        let honest: Vec<_> = (0..nodes).filter(|node| !timeline.liars.contains(node)).collect();
         for (episode, victims) in timeline.episodes.iter_mut().zip(victims) {
             if let (Fault::Lie(lies), Some(victims)) = (&mut episode.fault, victims) {
-                lies.victims = victims.draw(honest.clone(), rng).unwrap_or_else(|| honest.clone());
+                let mut honest = members.holders(episode.from);
+                honest.retain(|node| !timeline.liars.contains(node));
+                lies.victims = victims.draw(honest.clone(), rng).unwrap_or(honest);
             }
         }
-        let liars = timeline.lying_validators(nodes);
+        let (liars, nodes) = (timeline.lying_validators(members), members.seats);
         if liars > tolerated(nodes) {
             timeline
                 .remarks
@@ -84,23 +97,26 @@ impl Timeline {
         timeline
     }
 
-    fn lying_validators(&self, nodes: u16) -> usize {
-        self.liars.iter().filter(|liar| **liar < nodes).count()
+    /// The most liars that any one committee has.
+    fn lying_validators(&self, members: &Membership) -> usize {
+        let later = members.changes.iter().map(|change| members.holders(change.at));
+        let count = |nodes: Vec<Node>| nodes.iter().filter(|it| self.liars.contains(it)).count();
+        later.map(count).fold(count((0..members.seats).collect()), usize::max)
     }
 
     fn draw(
         &mut self,
         event: &Event,
         from: Duration,
-        nodes: u16,
+        members: &Membership,
         rng: &mut impl Rng,
     ) -> Option<Vec<Node>> {
         let is_free = |node: &Node| {
             !self.liars.contains(node)
                 && !self.episodes.iter().any(|episode| episode.holds(*node, from))
         };
-        let mut free: Vec<_> = (0..nodes).filter(is_free).collect();
-        let room = tolerated(nodes).saturating_sub(self.lying_validators(nodes));
+        let mut free: Vec<_> = members.holders(from).into_iter().filter(is_free).collect();
+        let room = tolerated(members.seats).saturating_sub(self.lying_validators(members));
         if event.is_lie() && matches!(event.nodes, NodeSet::Random(count) if count > room) {
             free.clear();
         }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::ValidatorId;
 use tidelog_sim::lies::{Lie, Misbehaviour};
 
-use crate::scenario::{Fault, How, Lies, Node};
+use crate::scenario::{Fault, How, Lies, Node, Scenario};
 
 /// Lies that were told since the last count are lost if the process is killed.
 const COUNT_EVERY: Duration = Duration::from_millis(100);
@@ -23,25 +23,31 @@ const COUNT_EVERY: Duration = Duration::from_millis(100);
 pub struct Orders {
     lies: Vec<Lie>,
     #[serde(default)]
-    accomplices: Vec<Node>,
+    accomplices: Vec<ValidatorId>,
     is_disk_full: bool,
 }
 
 impl Orders {
-    /// The orders that `faults` add up to, in a run with these `liars`.
-    pub fn of(faults: &[&Fault], liars: &[Node]) -> Self {
+    /// The orders that `faults` add up to, in a run of `scenario`.
+    pub fn of(faults: &[&Fault], scenario: &Scenario) -> Self {
         let events = faults.iter().filter_map(|fault| match fault {
             Fault::Lie(lies) => Some(lies),
             _ => None,
         });
-        let lies = events.flat_map(|lies| lies.how.iter().map(|how| lie(*how, lies)));
+        let seats =
+            |nodes: &[Node]| nodes.iter().filter_map(|it| scenario.membership.seat(*it)).collect();
+        let lies = events
+            .flat_map(|lies| lies.how.iter().map(|how| lie(*how, lies, seats(&lies.victims))));
         let is_disk_full = faults.contains(&&Fault::FillDisk);
-        Self { lies: lies.collect(), accomplices: liars.to_vec(), is_disk_full }
+        Self { lies: lies.collect(), accomplices: seats(&scenario.liars), is_disk_full }
     }
 }
 
-fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -> Lie {
-    let victims = victims.iter().copied().map(ValidatorId).collect();
+fn lie(
+    how: How,
+    &Lies { batches_per_s, batch_bytes, .. }: &Lies,
+    victims: Vec<ValidatorId>,
+) -> Lie {
     match how {
         How::BadEncoding => Lie::BadEncoding { batches_per_s, batch_bytes },
         How::Equivocate => Lie::Equivocate,
@@ -67,7 +73,12 @@ fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -
 }
 
 /// The main function of such a validator's process. `seed` fixes the random choices of its lies.
-pub fn misbehave(config: &Path, seed: u64, is_mirror: bool) -> anyhow::Result<()> {
+pub fn misbehave(
+    config: &Path,
+    charter: Option<&Path>,
+    seed: u64,
+    is_mirror: bool,
+) -> anyhow::Result<()> {
     tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(false).with_target(false).init();
     let misbehaviour = Misbehaviour::new(seed);
     let (obeying, counting) = (misbehaviour.clone(), misbehaviour.clone());
@@ -75,7 +86,7 @@ pub fn misbehave(config: &Path, seed: u64, is_mirror: bool) -> anyhow::Result<()
     thread::spawn(move || count(&counting));
     Ok(match is_mirror {
         true => tidelog_node::run_mirror(config, None, None, misbehaviour.hooks()),
-        false => tidelog_node::run(config, None, misbehaviour.hooks()),
+        false => tidelog_node::run(config, charter, misbehaviour.hooks()),
     }?)
 }
 
@@ -83,7 +94,7 @@ fn obey(misbehaviour: &Misbehaviour) {
     for orders in serde_json::Deserializer::from_reader(io::stdin()).into_iter() {
         let Orders { lies, accomplices, is_disk_full } =
             orders.expect("the lab writes whole orders");
-        misbehaviour.set_accomplices(accomplices.into_iter().map(ValidatorId));
+        misbehaviour.set_accomplices(accomplices);
         misbehaviour.set_lies(lies);
         misbehaviour.set_disk_full(is_disk_full);
     }

@@ -51,6 +51,9 @@ impl Process {
             command.arg(if validator.is_mirror { "mirror" } else { "node" });
             command.stdin(Stdio::null()).stdout(log.try_clone()?);
         }
+        if let Some(charter) = &validator.charter {
+            command.arg("--charter").arg(charter);
+        }
         command.arg("--config").arg(&validator.config).stderr(log);
         let mut child = command.spawn().context("cannot start a validator")?;
         let output = child.stdout.take().map(|output| BufReader::new(output).lines());

@@ -7,13 +7,15 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
+use super::founding::Tenure;
 use super::misbehaving::Orders;
 use super::process::{News, Process};
 use super::{Validator, disk};
@@ -30,10 +32,15 @@ pub struct Supervisor<'a> {
     outside: &'a Mutex<Outside>,
     episodes: Vec<&'a Episode>,
     process: Option<Process>,
+    tenure: Tenure,
+    /// When the load starts, once that is known.
+    start: Instant,
+    /// When one of its episodes last began or ended.
+    moment: Duration,
 }
 
 impl<'a> Supervisor<'a> {
-    /// Starts the validator.
+    /// Starts the validator, unless it is a spare whose charter is yet to be drafted.
     pub fn begin(
         validator: &'a Validator,
         scenario: &'a Scenario,
@@ -42,14 +49,26 @@ impl<'a> Supervisor<'a> {
     ) -> anyhow::Result<Self> {
         let own = scenario.episodes.iter().filter(|it| it.nodes.contains(&validator.resident.node));
         let episodes: Vec<_> = own.collect();
-        let mut supervisor =
-            Self { validator, scenario, programs, outside, episodes, process: None };
+        let (tenure, start, moment) = (*validator.tenure.borrow(), Instant::now(), Duration::ZERO);
+        let mut supervisor = Self {
+            validator,
+            scenario,
+            programs,
+            outside,
+            episodes,
+            process: None,
+            tenure,
+            start,
+            moment,
+        };
         for episode in &supervisor.episodes {
             if let Fault::Lie(lies) = &episode.fault {
                 supervisor.count_lies(lies.how.iter().map(|how| (how.to_string(), 0)));
             }
         }
-        supervisor.start()?;
+        if tenure == Tenure::Running {
+            supervisor.start()?;
+        }
         Ok(supervisor)
     }
 
@@ -69,25 +88,50 @@ impl<'a> Supervisor<'a> {
 
     /// Follows the scenario, for a load that starts at `start`. Returns only on failure.
     pub async fn live(&mut self, start: Instant) -> anyhow::Result<()> {
+        self.start = start;
         let copies = self.copy_times();
         let ends = self.episodes.iter().flat_map(|episode| [episode.from, episode.until]);
         let moments: BTreeSet<_> = ends.chain(copies.iter().copied()).collect();
         for time in moments {
-            while let Ok(accident) = timeout_at(start + time, self.accident()).await {
-                self.outside.lock().note_accident(accident?);
-            }
+            self.watch_until(sleep_until(start + time)).await?;
             let (node, second) = (self.validator.resident.node, time.as_secs_f64());
             self.act(time, copies.contains(&time))
                 .await
                 .with_context(|| format!("cannot act out node {node} at {second} s"))?;
         }
+        self.watch_until(std::future::pending()).await
+    }
+
+    /// Notes accidents, and starts or deletes the validator when its operator wants that.
+    async fn watch_until(&mut self, end: impl Future<Output = ()>) -> anyhow::Result<()> {
+        let (mut end, mut tenure) = (pin!(end), self.validator.tenure.subscribe());
         loop {
-            let accident = self.accident().await?;
-            self.outside.lock().note_accident(accident);
+            let before = self.tenure;
+            let changed = async { tenure.wait_for(|it| *it != before).await.map(|it| *it) };
+            tokio::select! {
+                () = &mut end => return Ok(()),
+                accident = self.accident() => self.outside.lock().note_accident(accident?),
+                changed = changed => self.enter(changed?).await?,
+            }
         }
     }
 
+    async fn enter(&mut self, tenure: Tenure) -> anyhow::Result<()> {
+        self.tenure = tenure;
+        if tenure != Tenure::Over {
+            return self.conform(true).await;
+        }
+        let (resident, time) = (&self.validator.resident, self.start.elapsed());
+        self.strike(&Fault::Wipe, time).await?;
+        self.outside.lock().nodes.entry(resident.node).or_default().gone = Some(time.as_secs_f64());
+        Ok(resident.log(time, "switched off and deleted, as it said that it may be")?)
+    }
+
     async fn act(&mut self, time: Duration, is_copied: bool) -> anyhow::Result<()> {
+        self.moment = time;
+        if self.tenure != Tenure::Running {
+            return Ok(());
+        }
         if is_copied {
             if let Some(process) = &mut self.process {
                 process.freeze().await?;
@@ -109,14 +153,18 @@ impl<'a> Supervisor<'a> {
             }
         }
 
+        self.conform(self.episodes.iter().any(|it| it.fault.kills() && it.until == time)).await
+    }
+
+    /// Brings the process into the state that the episodes ask for, after starting it if that `is_due`.
+    async fn conform(&mut self, is_due: bool) -> anyhow::Result<()> {
         let on: Vec<_> =
-            self.episodes.iter().filter(|it| it.is_on(time)).map(|it| &it.fault).collect();
-        let is_released = self.episodes.iter().any(|it| it.fault.kills() && it.until == time);
-        if is_released && !on.iter().any(|fault| fault.kills()) {
+            self.episodes.iter().filter(|it| it.is_on(self.moment)).map(|it| &it.fault).collect();
+        if is_due && !on.iter().any(|fault| fault.kills()) {
             self.start()?;
         }
         if let Some(process) = &mut self.process {
-            process.order(Orders::of(&on, &self.scenario.liars)).await;
+            process.order(Orders::of(&on, self.scenario)).await;
             process.set_paused(on.contains(&&Fault::Pause))?;
         }
         Ok(())
@@ -183,9 +231,12 @@ impl<'a> Supervisor<'a> {
 
     fn count_lies(&self, counts: impl IntoIterator<Item = (String, u64)>) {
         let mut outside = self.outside.lock();
-        let lies = &mut outside.nodes.entry(self.validator.resident.node).or_default().lies;
+        let process = outside.nodes.entry(self.validator.resident.node).or_default();
         for (lie, count) in counts {
-            *lies.entry(lie).or_default() += count;
+            if count > 0 {
+                process.last_lies.insert(lie.clone(), self.start.elapsed().as_secs_f64());
+            }
+            *process.lies.entry(lie).or_default() += count;
         }
     }
 }

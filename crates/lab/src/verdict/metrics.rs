@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Run, Window};
-use crate::record::{GatewayProcess, Group, Histogram, Purpose, Reading, Status, TICK_MS};
+use crate::record::{GatewayProcess, Group, Histogram, Purpose, Reading, Status, Stop, TICK_MS};
 use crate::scenario::{Metric, Node};
 
 /// What a measurement is narrowed to.
@@ -92,6 +92,18 @@ impl Run {
             Metric::GatewayCpuCores => of_gateways(&|gateway| cores(&gateway.cpu_percent)),
             Metric::InvalidBatchesPerS => self.rate(node?, window, |status| status.invalid_batches),
             Metric::Reconnects => Some(self.reconnects(node?, window)? as f64),
+            Metric::ChangesDone | Metric::LeaversGone
+                if self.setting().marks.iter().all(|it| it.stop != Some(Stop::Change)) =>
+            {
+                None
+            }
+            Metric::ChangesDone => {
+                Some(self.records().iter().map(|it| it.outside.handovers.len()).max()? as f64)
+            }
+            Metric::LeaversGone => {
+                let gone = self.setting().absent.iter().filter_map(|it| self.process(*it)?.gone);
+                Some(gone.count() as f64)
+            }
         }
     }
 

@@ -124,7 +124,7 @@ pub struct Told {
 /// What the figures were measured on.
 #[derive(Clone, Debug, Serialize)]
 pub struct Conditions {
-    /// How many validators ran.
+    /// How many seats there were.
     pub nodes: u16,
     /// How many mirrors ran beside them.
     pub mirrors: u16,
@@ -199,7 +199,7 @@ impl Verdict {
 fn overall(run: &Run, metric: Metric) -> Option<f64> {
     // A load may end inside a second, and what was due in that one counts too.
     let window = if metric.is_time_until_saved() { Window::ALWAYS } else { run.whole_load() };
-    let values = run.measure_each(metric, None, &run.setting().honest(), window);
+    let values = run.measure_each(metric, None, &run.setting().honest_members(), window);
     let values = values.into_iter().filter_map(|(_, value)| value);
     let more_is_better =
         matches!(metric, Metric::CurrentReadsAnswered | Metric::ReadMbps | Metric::ReadLinkShare);
@@ -210,7 +210,7 @@ fn outcome(run: &Run, expect: &Expect) -> Outcome {
     let setting = run.setting();
     let window = Window::within(expect.from.as_secs_f64(), expect.until.as_secs_f64());
     let load = setting.loads.iter().position(|name| Some(name) == expect.load.as_ref());
-    let nodes = expect.nodes.clone().unwrap_or_else(|| setting.honest());
+    let nodes = expect.nodes.clone().unwrap_or_else(|| setting.honest_members());
     let mut values = run.measure_each(expect.metric, load, &nodes, window);
     // A node that the file names must have a value. Otherwise those with no reader or no cap drop
     // out, and so do groups of clients that had nothing to send.
@@ -244,7 +244,7 @@ fn remarks(run: &Run) -> Vec<String> {
     if run.complete_followers().next().is_none() {
         remarks.insert("no follower read the whole log, so `repeated_share` is unknown".into());
     }
-    let mut silent = run.setting().honest();
+    let mut silent = run.setting().honest_members();
     silent.retain(|node| run.scraped(*node).is_none());
     if !silent.is_empty() {
         let nodes = words::nodes(&silent);
@@ -281,7 +281,7 @@ fn conditions(run: &Run, setting: &Setting) -> Conditions {
     let machines = || run.records().iter().map(|record| &record.outside.machine);
     let distinct = |names: BTreeSet<&str>| Vec::from_iter(names).join(", ");
     Conditions {
-        nodes: setting.nodes - setting.mirrors,
+        nodes: setting.nodes - setting.spares - setting.mirrors,
         mirrors: setting.mirrors,
         seconds: setting.seconds,
         seed: setting.seed,

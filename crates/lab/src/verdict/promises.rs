@@ -253,7 +253,7 @@ fn all_committed(run: &Run) -> Finding {
     let load_end = setting.seconds as usize;
     let deadline = (setting.seconds + setting.settle_seconds).ceil() as usize;
     let mut slowest = Some(0);
-    for node in setting.honest() {
+    for node in setting.honest_members() {
         let statuses = run.statuses(node);
         let mut settling = statuses.iter().take(deadline + 1).skip(load_end);
         let vote_only = setting.vote_only.contains(&node);

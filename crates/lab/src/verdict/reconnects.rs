@@ -40,7 +40,7 @@ fn explains(mark: &Mark, node: Node, made: &Reconnects) -> bool {
     match mark.stop {
         // The first connections of a node's own new process are not counted in the first place.
         Some(Stop::Kill) => struck(made.peer) && since_restart >= 0.0,
-        Some(Stop::Pause) => {
+        Some(Stop::Pause | Stop::Change) => {
             (struck(made.peer) || struck(node))
                 && (0.0..=SECONDS_AFTER_A_PAUSE).contains(&since_restart)
         }

@@ -1,6 +1,7 @@
 //! The lab's tests, as one program.
 
 mod breakdowns;
+mod changes;
 mod gateways;
 mod links;
 mod made_up;

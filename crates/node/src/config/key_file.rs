@@ -64,6 +64,11 @@ impl KeyFile {
         })
     }
 
+    /// Adds given `secrets` to the file at `path`, for a coming charter.
+    pub fn add_keys(path: &Path, secrets: SecretKeys) -> Result<(), FileError> {
+        Self::edit(path, |file| file.next.push(secrets))
+    }
+
     /// Adds new keys to the file at `path`, unless it has some that `cluster` has never listed. Returns their public half.
     pub(crate) fn rotate(path: &Path, cluster: &Cluster) -> Result<Member, FileError> {
         Self::edit(path, |file| {

@@ -63,6 +63,11 @@ impl Dealt {
         create_mirror(folder, file, &self.mirror_key(id))
     }
 
+    /// The secrets of the validators, by seat.
+    pub fn secrets(&self) -> &[SecretKeys] {
+        &self.secrets
+    }
+
     /// The secret of mirror `id`.
     pub fn mirror_key(&self, id: NodeId) -> MirrorKey {
         let hasher = Hasher::new(b"tidelog/dealt-mirrors/");

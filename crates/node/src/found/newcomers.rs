@@ -21,12 +21,21 @@ const MARK: &str = "newcomer";
 /// It goes on from wherever a crash has stopped it, and replaces no key. The mark comes before the key file and
 /// never after it, so a validator that lost its disk cannot get a second.
 pub fn create_newcomer(folder: &Path, file: &NodeFile) -> Result<(PathBuf, Member), FileError> {
+    let (signing, voting) = rand::random();
+    let secrets = SecretKeys { signing, voting, coin: SecretKeys::NO_COIN, archive: None };
+    create_newcomer_with(folder, file, &secrets)
+}
+
+/// The same with given `secrets`, which must never have signed anything.
+pub fn create_newcomer_with(
+    folder: &Path,
+    file: &NodeFile,
+    secrets: &SecretKeys,
+) -> Result<(PathBuf, Member), FileError> {
     let key = folder.join(&file.key);
     if !key.try_exists().map_err(|error| cannot_write(&key, error))? {
-        let (signing, voting) = rand::random();
-        let secrets = SecretKeys { signing, voting, coin: SecretKeys::NO_COIN, archive: None };
         write_file(&folder.join(&file.data).join(MARK), secrets.member().signing_key)?;
-        write_secret(&key, &secrets)?;
+        write_secret(&key, secrets)?;
     }
     let keys = KeyFile::read(&key)?.present().member();
     Ok((complete_folder(folder, file)?, keys))

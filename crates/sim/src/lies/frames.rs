@@ -53,7 +53,7 @@ pub(super) fn flood(mesh: Mesh, setup: &Setup, misbehaviour: Misbehaviour) {
                 rng.fill(&mut garbage[..]);
                 // A likely kind of message gets further. In ordering it follows the epoch.
                 let kind = usize::from(channel != Channel::Bulk);
-                garbage[..kind].fill(0);
+                garbage[..kind].fill(misbehaviour.switches.lock().epoch as u8);
                 garbage[kind] %= 4;
                 let garbage = Bytes::from(garbage);
                 peers.iter().for_each(|peer| mesh.send(*peer, channel, garbage.clone()));

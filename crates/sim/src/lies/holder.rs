@@ -198,6 +198,7 @@ fn made_up_decision(full: &FullBlock) -> Bytes {
 impl Retrieving for LyingHolder {
     fn handle(&mut self, now: Duration, mut input: Input) {
         match &mut input {
+            Input::Epoch(epoch) => self.signer.clone_from(&epoch.signer),
             Input::Connected(peer) => _ = self.peers.insert(*peer),
             Input::Message { from, envelope, .. } => {
                 if self.leech.takes(*from, &envelope.message) {

@@ -277,6 +277,7 @@ impl Ordering for Liar {
         (self.cx.now, self.cx.wake) = (now, now + POLL_EVERY);
         self.cx.extra_inputs.drain(..).for_each(|input| self.orderer.handle(now, input));
         let mut step = self.orderer.poll(now);
+        self.misbehaviour.switches.lock().epoch = step.epoch;
         step.entered.iter().for_each(|epoch| self.enter(epoch));
         for event in &step.events {
             if let Event::Block(full) = event {

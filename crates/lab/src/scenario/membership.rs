@@ -1,0 +1,99 @@
+//! Who holds which seat, and when.
+//!
+//! The file numbers the founders, then the spares, then the mirrors. The cluster gives out node ids in the order in
+//! which it lists nodes, so there the mirrors come before the spares.
+
+use std::time::Duration;
+
+use tidelog_core::{NodeId, ValidatorId};
+
+use super::Node;
+
+/// The founders, and all that changes later.
+#[derive(Clone, Debug, Default)]
+pub struct Membership {
+    /// How many seats there are, and so how many founders.
+    pub seats: u16,
+    /// How many validators start outside the committee.
+    pub spares: u16,
+    /// How many mirrors there are.
+    pub mirrors: u16,
+    /// By time. The first begins epoch 1.
+    pub changes: Vec<Change>,
+}
+
+/// One charter.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Change {
+    /// When the members approve it.
+    pub at: Duration,
+    /// Who gives up a seat.
+    pub leave: Vec<Node>,
+    /// Who takes each of those seats.
+    pub join: Vec<Node>,
+    /// Who keeps a seat under new keys.
+    pub rekey: Vec<Node>,
+}
+
+impl Membership {
+    /// The holder of each seat, once all that is approved by `time` is in force.
+    pub fn holders(&self, time: Duration) -> Vec<Node> {
+        let approved = || self.changes.iter().filter(|it| it.at <= time);
+        let holder = |founder| {
+            let successions = approved().flat_map(|it| it.leave.iter().zip(&it.join));
+            successions
+                .fold(founder, |holder, (old, new)| if holder == *old { *new } else { holder })
+        };
+        (0..self.seats).map(holder).collect()
+    }
+
+    /// The seat that `node` holds at some time.
+    pub fn seat(&self, node: Node) -> Option<ValidatorId> {
+        match self.newcomers().zip(self.leavers()).find(|(new, _)| *new == node) {
+            Some((_, old)) => self.seat(old),
+            None => (node < self.seats).then_some(ValidatorId(node)),
+        }
+    }
+
+    /// Those that give up a seat at some time.
+    pub fn leavers(&self) -> impl Iterator<Item = Node> {
+        self.changes.iter().flat_map(|it| it.leave.iter().copied())
+    }
+
+    /// Those that take one over.
+    pub fn newcomers(&self) -> impl Iterator<Item = Node> {
+        self.changes.iter().flat_map(|it| it.join.iter().copied())
+    }
+
+    /// Whether `node` starts outside the committee, and is no mirror.
+    pub fn is_spare(&self, node: Node) -> bool {
+        node >= self.seats && !self.is_mirror(node)
+    }
+
+    /// Whether `node` is a mirror.
+    pub fn is_mirror(&self, node: Node) -> bool {
+        node >= self.seats + self.spares
+    }
+
+    /// Whether `node` is part of the cluster when the run ends.
+    pub fn stays(&self, node: Node) -> bool {
+        self.is_mirror(node) || self.seat(node).is_some() && self.leavers().all(|it| it != node)
+    }
+
+    /// The nodes that the cluster ever lists, each with its node id.
+    pub fn ids(&self) -> impl Iterator<Item = (Node, NodeId)> {
+        let by_seat = |change: &Change| {
+            let mut join = change.join.clone();
+            join.sort_by_key(|node| self.seat(*node));
+            join
+        };
+        let mirrors = (self.seats + self.spares..).take(self.mirrors.into());
+        let all = (0..self.seats).chain(mirrors).chain(self.changes.iter().flat_map(by_seat));
+        all.zip((0..).map(NodeId))
+    }
+
+    /// That of `node`, unless it is a spare that never joins.
+    pub fn id(&self, node: Node) -> Option<NodeId> {
+        self.ids().find(|(it, _)| *it == node).map(|(_, id)| id)
+    }
+}
