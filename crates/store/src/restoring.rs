@@ -34,6 +34,9 @@ pub(crate) struct Restoring(Mutex<State>);
 #[derive(Default)]
 struct State {
     wanted: BTreeMap<Slot, Header>,
+    /// The slots that are [left to the log](Store::left_to_log). Their shares are wanted only if it `inherits`.
+    left_to_log: Range<Slot>,
+    inherits: bool,
     /// The shares that have been fetched, and are not in the archive yet.
     fetched: BTreeMap<Slot, ShareFrame>,
     fetched_bytes: u64,
@@ -41,12 +44,26 @@ struct State {
     steps_since_look: u32,
 }
 
+impl State {
+    fn wanted(&self) -> impl Iterator<Item = (Slot, Header)> {
+        let has_room = self.fetched_bytes < BYTES_AT_ONCE;
+        self.wanted.iter().filter(move |_| has_room).map(|(slot, header)| (*slot, *header))
+    }
+}
+
 impl Store {
     /// The slots whose shares are to be fetched now, rising. It waits for no disk.
     pub fn wanted_shares(&self) -> Vec<(Slot, Header)> {
         let state = self.restoring.0.lock();
-        let has_room = state.fetched_bytes < BYTES_AT_ONCE;
-        state.wanted.iter().filter(|_| has_room).map(|(slot, header)| (*slot, *header)).collect()
+        state.wanted().filter(|(slot, _)| !state.left_to_log.contains(slot)).collect()
+    }
+
+    /// The same for a newcomer that copies from its leaver. From the first call on, that includes the slots that the
+    /// log is about to download, since the download may need chunks that only leavers have.
+    pub fn shares_to_inherit(&self) -> Vec<(Slot, Header)> {
+        let mut state = self.restoring.0.lock();
+        state.inherits = true;
+        state.wanted().collect()
     }
 
     /// Takes the share of `slot`, if it is wanted: the own chunk with both paths, or k chunks that give
@@ -87,18 +104,27 @@ impl Store {
     pub(crate) fn review_owed_shares(&self) -> Result<bool> {
         let released = self.released();
         self.losses.strike(|lost| lost.shares.remove(0..released.0));
-        let mut owed = self.losses.look(|lost| lost.shares.clone());
-        let left_to_log = self.left_to_log();
-        owed.remove(left_to_log.start.0..left_to_log.end.0);
+        let mut to_fetch = self.losses.look(|lost| lost.shares.clone());
+        let (mut to_inherit, left_to_log) = (to_fetch.clone(), self.left_to_log());
+        to_fetch.remove(left_to_log.start.0..left_to_log.end.0);
+        to_fetch.iter().for_each(|range| to_inherit.remove(range.clone()));
 
         let mut state = self.restoring.0.lock();
-        state.wanted.retain(|slot, _| owed.contains(&slot.0));
+        let lists = [to_fetch, if state.inherits { to_inherit } else { Default::default() }];
+        state.wanted.retain(|slot, _| lists.iter().any(|owed| owed.contains(&slot.0)));
+        state.left_to_log = left_to_log;
         state.steps_since_look = (state.steps_since_look + 1) % STEPS_BETWEEN_LOOKS;
         let looks_again = state.steps_since_look == 0;
         drop(state);
 
+        lists.iter().try_fold(false, |struck_any, owed| {
+            Ok(self.review(owed.iter().cloned().flatten().map(Slot), looks_again)? || struck_any)
+        })
+    }
+
+    fn review(&self, owed: impl Iterator<Item = Slot>, looks_again: bool) -> Result<bool> {
         let (mut block, mut bytes, mut struck_any) = (None::<Arc<FullBlock>>, 0, false);
-        for slot in owed.iter().cloned().flatten().map(Slot).take(SLOTS_AT_ONCE) {
+        for slot in owed.take(SLOTS_AT_ONCE) {
             let mut has_share = self.log().can_encode(slot)?;
             if !has_share {
                 if !block.as_ref().is_some_and(|full| full.block.contains(slot)) {

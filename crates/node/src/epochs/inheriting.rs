@@ -29,15 +29,19 @@ pub(super) async fn run(epochs: Arc<Epochs>, store: Weak<Store>) -> Option<()> {
         let known = epochs.known();
         known.listings.iter().rfind(|it| it.seat == Some(seat) && it.node.id < me).cloned()
     };
-    let (mut asked, mut pause) = (BTreeSet::new(), PAUSES.0);
+    let (mut asked, mut asked_at, mut pause) = (BTreeSet::new(), Instant::now(), PAUSES.0);
     loop {
         let (leaver, began) = (leaver()?, Instant::now());
-        let mut wanted = store.upgrade()?.wanted_shares();
+        let mut wanted = store.upgrade()?.shares_to_inherit();
         asked.retain(|slot| wanted.binary_search_by_key(slot, |it| it.0).is_ok());
         wanted.retain(|(slot, _)| !asked.contains(slot));
         wanted.reverse();
         wanted.truncate(MOST_SLOTS);
-        if !wanted.is_empty() {
+        if wanted.is_empty() && asked_at.elapsed() >= PAUSES.1 {
+            // A read may have failed there, or it may have been inheriting too.
+            asked.clear();
+        } else if !wanted.is_empty() {
+            asked_at = began;
             let bytes = epochs.mesh.download_budget() * ROUND.as_secs_f64();
             let bytes = bytes.clamp(LEAST_BYTES, MOST_SHARE_BYTES.into()) as u32;
             let request = Request::Shares(wanted.iter().map(|it| it.0).collect(), bytes);

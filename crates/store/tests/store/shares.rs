@@ -280,6 +280,15 @@ fn a_validator_that_downloads_fetches_the_shares_that_lie_far_beyond_its_log() {
 }
 
 #[test]
+fn a_newcomer_that_downloads_also_inherits_the_shares_that_its_log_waits_for() {
+    let (machine, history) = (Machine::new(settings()), History::of(5, 10));
+    let store = new_disk(&machine, &history, false).unwrap();
+    store.shares_to_inherit();
+    tidy(&store).unwrap();
+    assert_eq!((store.shares_to_inherit().len(), wanted_slots(&store)), (10, Vec::new()));
+}
+
+#[test]
 fn while_the_archive_takes_nothing_shares_stay_owed_and_wait_within_a_bound() {
     let (machine, history) = (Machine::new(settings()), History::of(50, 1_000_000));
     let (store, mut given) = (new_disk(&machine, &history, true).unwrap(), 0);
