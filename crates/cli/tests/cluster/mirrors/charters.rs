@@ -31,6 +31,27 @@ fn rotate(cluster: &Cluster, node: usize) {
     pass(cluster);
 }
 
+/// Enrols the mirror m1, drafts a charter by which readers rely on it, and returns its client port.
+fn enrol(cluster: &Cluster) -> u16 {
+    let port = cluster.spare_port() + 2;
+    let (client, peer) = (format!("http://127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
+    cluster.ok(&["charter", "enrol", "m1", "--mirror", "--peer", &peer, "--client", &client]);
+    draft(cluster, &["--add-mirror", "m1.member", "--agree", "1"]);
+    port
+}
+
+fn start(cluster: &Cluster, flags: &[&str]) -> Process {
+    let mut mirror =
+        cluster.command(&["mirror", "--config", "m1/node.toml", "--charter", "next.charter"]);
+    Process(
+        mirror
+            .args(flags)
+            .stderr(fs::File::create(cluster.path("m1.log")).unwrap())
+            .spawn()
+            .unwrap(),
+    )
+}
+
 /// A current read by topic at mirrors needs their attestations in the newest epoch, even if it finds nothing.
 fn assert_attested(cluster: &Cluster, from: u64) {
     assert_eq!(
@@ -64,15 +85,8 @@ fn mirrors_serve_the_whole_log_after_all_keys_have_changed_though_one_has_slept_
 fn validators_only_vote_from_the_charter_that_sets_agree_to_the_one_that_clears_it() {
     let cluster = Cluster::running(4);
     let mut log = vec![cluster.submit(0, "early"), cluster.submit(0, "late")];
-    let (port, from) = (cluster.spare_port() + 2, slot_of(&log[1]));
-    let (client, peer) = (format!("http://127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
-    cluster.ok(&["charter", "enrol", "m1", "--mirror", "--peer", &peer, "--client", &client]);
-    draft(&cluster, &["--add-mirror", "m1.member", "--agree", "1"]);
-    let mut mirror =
-        cluster.command(&["mirror", "--config", "m1/node.toml", "--charter", "next.charter"]);
-    let its_log = fs::File::create(cluster.path("m1.log")).unwrap();
-    let _mirror =
-        Process(mirror.args(["--from", &from.to_string()]).stderr(its_log).spawn().unwrap());
+    let (port, from) = (enrol(&cluster), slot_of(&log[1]));
+    let _mirror = start(&cluster, &["--from", &from.to_string()]);
     until("the mirror to wait", || get(port, "/v1/log").1.contains("waits for the handover"));
 
     pass(&cluster);
@@ -99,4 +113,20 @@ fn validators_only_vote_from_the_charter_that_sets_agree_to_the_one_that_clears_
     });
     let status: serde_json::Value = serde_json::from_str(&get(port, "/v1/status").1).unwrap();
     assert!(status["ordered"].as_u64().unwrap() <= slot_of(&log[3]), "{status}");
+}
+
+#[test]
+fn a_mirror_that_starts_two_epochs_after_its_charter_gets_the_whole_log() {
+    let cluster = Cluster::running(4);
+    let mut log = vec![cluster.submit(0, "before")];
+    let port = enrol(&cluster);
+    pass(&cluster);
+    let its_charter = fs::read(cluster.path("next.charter")).unwrap();
+    rotate(&cluster, 0);
+    log.push(cluster.submit(0, "after"));
+    fs::write(cluster.path("next.charter"), its_charter).unwrap();
+    let _mirror = start(&cluster, &[]);
+    until("the mirror to be ready", || get(port, "/readyz").0 == 200);
+    assert_eq!(Vec::from_iter(cluster.ok(&["read", "--current", "--via", "m1"]).lines()), log);
+    assert_attested(&cluster, 0);
 }

@@ -92,16 +92,20 @@ impl Consortium {
         std::fs::remove_dir_all(self.nodes.data_folder(node)).unwrap();
     }
 
-    /// Has all members approve `terms`, and waits until one that is running has entered their epoch.
-    pub async fn pass(&mut self, terms: Terms) {
-        let (present, next) = (self.file.charter(), Charter::new(terms).unwrap());
+    /// These bytes, with the approvals of all members.
+    pub fn approve(&self, charter: Bytes) -> ApprovedCharter {
+        let bare = ApprovedCharter { charter, approvals: Vec::new() };
         let approve = |node| {
-            let keys = self.keys(node).keyring(&present).unwrap();
-            let signature = keys.sign(&Statement::Approve { charter: next.hash() });
+            let keys = self.keys(node).keyring(&self.file.charter()).unwrap();
+            let signature = keys.sign(&Statement::Approve { charter: bare.hash() });
             Ack { signer: keys.id(), signature, epoch: self.file.epoch() }
         };
-        let approvals = self.members().into_iter().map(approve).collect();
-        let approved = ApprovedCharter { charter: next.bytes().clone(), approvals };
+        ApprovedCharter { approvals: self.members().into_iter().map(approve).collect(), ..bare }
+    }
+
+    /// Has all members approve `terms`, and waits until one that is running has entered their epoch.
+    pub async fn pass(&mut self, terms: Terms) {
+        let approved = self.approve(Charter::new(terms).unwrap().bytes().clone());
         let proposer = self.members().into_iter().find(|it| self.nodes.is_running(*it)).unwrap();
         let entered = async || {
             _ = self
@@ -115,7 +119,7 @@ impl Consortium {
         self.file = eventually(entered).await;
     }
 
-    async fn port(&self, node: usize) -> Option<TidelogClient<tonic::transport::Channel>> {
+    pub async fn port(&self, node: usize) -> Option<TidelogClient<tonic::transport::Channel>> {
         TidelogClient::connect(format!("http://{}", self.nodes.addresses[node])).await.ok()
     }
 

@@ -3,4 +3,5 @@
 mod absences;
 mod consortium;
 mod keys;
+mod port;
 mod seats;

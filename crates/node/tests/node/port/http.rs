@@ -18,6 +18,10 @@ pub async fn get(cluster: &Cluster, path: &str) -> Response {
     send(cluster, Method::GET, path, &[]).await
 }
 
+pub async fn post(cluster: &Cluster, path: &str, body: &[u8]) -> Response {
+    send(cluster, Method::POST, path, body).await
+}
+
 pub async fn json(response: Response) -> Value {
     serde_json::from_slice(&response.bytes().await.unwrap()).unwrap()
 }
