@@ -30,6 +30,8 @@ It leaves no slack, though: with seven seats, two leavers and one liar, a batch 
 Listing the leaver as a helper on its successor's mesh would have reused retrieval and pacing, but would connect a former key. So the successor calls the leaver. That is not paced by the mesh, so each call asks for what the downlink has left for a quarter of a second.
 Retrieval rebuilds from the oldest wanted slot and the calls begin at the newest, so a leaver that is gone or lies costs nothing.
 
+The first requests named only slots. But a leaver can no longer fetch blocks, so one that had slept could not find the chunks of its last votes. They now name the header too.
+
 ## When a leaver may go
 
 Asking f + 1 members looked safer than asking the successor, but they only repeat the successor's word. And after several changes, fewer than f + 1 of the members that a leaver knows may be left. So either is enough.

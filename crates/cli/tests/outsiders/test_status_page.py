@@ -92,6 +92,25 @@ def test_the_page_has_a_row_for_each_mirror_and_says_when_too_few_keep_up(cluste
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_seat_keeps_its_row_under_a_new_holder_and_a_leaver_sees_when_it_may_go(cluster, page):
+    holders = [0, 1, 7, 3]
+
+    def hand_over(route):
+        overview = route.fetch().json()
+        for member, node in zip(overview["members"], holders, strict=True):
+            member |= dict(id=node, name=f"node-{node}")
+        route.fulfill(json=overview)
+
+    page.route("**/v1/cluster", hand_over)
+    page.route("**/v1/status", lambda it: it.fulfill(json=it.fetch().json() | dict(membership="left")))
+    page.goto(cluster.addresses[0])
+    expect(page.locator("#validator-2 .name")).to_have_text("node-7")
+    expect(page.locator("#epoch")).to_have_text("epoch 0")
+    holders[0] = 8
+    expect(page.locator("#health")).to_have_text("may be switched off")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_page_shows_lanes_grow_and_validators_go(cluster, page):
     page.goto(cluster.addresses[0])
     health, states = page.locator("#health"), page.locator("tbody .pill")

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_api::State;
-use tidelog_core::{Chunk, Slot, codec};
+use tidelog_core::{Chunk, Digest, Slot, codec};
 use tidelog_net::Call;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -77,10 +77,14 @@ fn decide(
     }
 }
 
-fn read_shares(stores: &LogStores, slots: Vec<Slot>, mut room: usize) -> Vec<Option<Chunk>> {
+fn read_shares(
+    stores: &LogStores,
+    slots: Vec<(Slot, Digest)>,
+    mut room: usize,
+) -> Vec<Option<Chunk>> {
     let (began, mut shares) = (std::time::Instant::now(), Vec::new());
-    for slot in slots {
-        let share = stores.own_share(slot);
+    for (slot, header) in slots {
+        let share = stores.own_share(slot, &header);
         room = room.saturating_sub(codec::encode(&share).len());
         shares.push(share);
         if room == 0 || began.elapsed() > READING_TIME {

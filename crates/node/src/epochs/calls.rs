@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Charter, Chunk, Handover, Slot, codec};
+use tidelog_core::{Charter, Chunk, Digest, Handover, Slot, codec};
 
 use super::known::Listing;
 use super::tracker::Epochs;
@@ -22,7 +22,8 @@ pub(super) enum Request {
     /// What has happened since this epoch, which is the newest that I know?
     News(u64),
     /// I hold the seat that you held. Give me your chunks of the first of these slots, up to about so many bytes.
-    Shares(Vec<Slot>, u32),
+    /// Each comes with the digest of its header, in case you lack its block.
+    Shares(Vec<(Slot, Digest)>, u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

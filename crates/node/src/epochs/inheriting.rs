@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tidelog_core::{Chunk, Header, Slot, ValidatorId};
+use tidelog_core::{Chunk, Header, Slot, ValidatorId, Verifier, chunk_size};
 use tidelog_store::Store;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -18,7 +18,8 @@ use super::tracker::Epochs;
 /// The mesh does not pace a call. So each asks for what the downlink has left for this long, and one is made in that time.
 const ROUND: Duration = Duration::from_millis(250);
 const LEAST_BYTES: f64 = 64e3;
-const MOST_SLOTS: usize = 4096;
+/// As many as fit in one question.
+const MOST_SLOTS: usize = 1500;
 /// The pause after a call has failed, which doubles up to the second figure. The leaver may be gone for good.
 const PAUSES: (Duration, Duration) = (ROUND, Duration::from_secs(10));
 
@@ -44,7 +45,14 @@ pub(super) async fn run(epochs: Arc<Epochs>, store: Weak<Store>) -> Option<()> {
             asked_at = began;
             let bytes = epochs.mesh.download_budget() * ROUND.as_secs_f64();
             let bytes = bytes.clamp(LEAST_BYTES, MOST_SHARE_BYTES.into()) as u32;
-            let request = Request::Shares(wanted.iter().map(|it| it.0).collect(), bytes);
+            let (thresholds, mut sum) = (epochs.config.cluster.committee.thresholds(), 0);
+            wanted.retain(|(_, header)| {
+                let has_room = sum < bytes as usize;
+                sum += chunk_size(thresholds, header.length);
+                has_room
+            });
+            let named = wanted.iter().map(|(slot, header)| (*slot, header.digest()));
+            let request = Request::Shares(named.collect(), bytes);
             if let Ok((_, Answer::Shares(shares))) = call(&epochs, &leaver, &request).await {
                 asked.extend(wanted.iter().take(shares.len()).map(|it| it.0));
                 let store = store.upgrade()?;

@@ -185,8 +185,11 @@ impl LogStores {
     }
 
     /// A validator's own chunk of `slot`, for its successor: as it was stored, or else coded again (rule H15).
-    pub fn own_share(&self, slot: Slot) -> Option<Chunk> {
-        let (seat, header) = (self.me.seat()?, self.ordered_header(slot)?);
+    /// Without the slot's block, it goes by the `digest` of the header.
+    pub fn own_share(&self, slot: Slot, digest: &Digest) -> Option<Chunk> {
+        let Some((seat, header)) = self.me.seat().zip(self.ordered_header(slot)) else {
+            return or_later(self.store.recent_chunk(digest));
+        };
         let stored = or_later(self.store.chunk(&header, slot));
         let is_share = |chunk: &Chunk| chunk.clone().has_both_paths(self.thresholds, &header, seat);
         stored.filter(is_share).or_else(|| self.code_share(seat, slot, &header))

@@ -53,11 +53,14 @@ async fn a_newcomer_gets_from_its_leaver_the_shares_that_it_cannot_rebuild() {
     let mut cluster = where_nobody_downloads().await;
     cluster.save_without(2, 3).await;
     let (newcomer, terms) = cluster.enrol(1);
-    cluster.nodes.set_vote_only(newcomer, true);
     cluster.pass(terms.clone()).await;
     // Of the two chunks that the last batch needs, only validator 0's is left among the members.
     cluster.wipe(2);
     cluster.wait_for(1, |it| it.epoch == 1).await;
+    // A leaver is cut off from the mesh, and so can never fetch blocks that it lacks.
+    cluster.nodes.stop(1);
+    std::fs::remove_dir_all(cluster.nodes.data_folder(1).join("blocks")).unwrap();
+    cluster.nodes.run(1);
     cluster.nodes.run(3);
     cluster.run_newcomer(newcomer, &terms);
     cluster.wait_for(1, |it| it.membership() == Membership::Left).await;
