@@ -3,7 +3,7 @@
 //! | step | who takes it | writes |
 //! | --- | --- | --- |
 //! | [`rotate`], [`enrol`] | the node concerned | `NAME.member`, its public keys |
-//! | [`draft`] | anybody | a `.charter` file, which the others open as a [`Proposal`] |
+//! | [`draft()`] | anybody | a `.charter` file, which the others open as a [`Proposal`] |
 //! | [`approve`] | each validator's operator | `NAME.approval`, which from a leaver also holds its share of the coin |
 //! | [`inherit`] | a newcomer | that share, into its key file |
 //! | [`gather`] | anybody | nothing. It gives the approved charter to propose. |
