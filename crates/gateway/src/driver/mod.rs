@@ -2,12 +2,13 @@
 //!
 //! It works in rounds: it takes all requests and news that are waiting, stores what follows from them, syncs,
 //! and only then sends and answers. So there is one sync for each batch and none for a payment, and nobody
-//! sees what a power cut could undo. If the disk fails, everything is refused, and the machine starts again
-//! from the folder once that works.
+//! sees what a power cut could undo. Another thread writes and syncs, while this one goes on with the next
+//! [`rounds`]. If the disk fails, everything is refused, and the machine starts again from the folder once that works.
 
 mod calls;
 mod merging;
 mod messages;
+mod rounds;
 mod sequence;
 mod session;
 mod waiting;
@@ -45,10 +46,11 @@ impl Handle {
         let session = Session::open(&setup)?;
         let (messages, inbox) = mpsc::channel(MESSAGES);
         let (report, condition) = watch::channel(Ok(session.state()));
-        // It only waits with this. Its calls run on the runtime of the port.
-        let timer = tokio::runtime::Builder::new_current_thread().enable_time().build();
-        let timer = timer.map_err(Error::Thread)?;
-        let work = move || timer.block_on(run(&setup, session, inbox, &report));
+        // It waits with this, whose one other thread makes the writes. Its calls run on the runtime of the port.
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().max_blocking_threads(1).thread_name("folder");
+        let runtime = runtime.build().map_err(Error::Thread)?;
+        let work = move || runtime.block_on(run(&setup, session, inbox, &report));
         std::thread::Builder::new().name("payer".into()).spawn(work).map_err(Error::Thread)?;
         Ok(Self { messages, condition })
     }

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use super::calls::{Calls, News};
 use super::merging::MergeThread;
 use super::messages::{Condition, Fit, Known, Message, Offered, State};
+use super::rounds::{Effects, Release, Rounds};
 use super::sequence::Sequence;
 use super::waiting::{Waiter, Waiting};
 use crate::folder::{Folder, Limits, Owner};
@@ -34,14 +35,12 @@ pub struct Setup {
     pub metrics: Metrics,
 }
 
-/// Hands a result to its caller.
-type Release = Box<dyn FnOnce() + Send>;
-
 pub struct Session {
     payer: Payer,
     folder: Folder,
     calls: Calls,
     waiting: Waiting,
+    rounds: Rounds,
     merge: Option<MergeThread>,
     client: Client,
     home: ValidatorId,
@@ -75,6 +74,7 @@ impl Session {
             folder,
             calls: Calls::new(chains.clone(), runtime.clone()),
             waiting: Waiting::default(),
+            rounds: Rounds::default(),
             merge: None,
             client: client.clone(),
             home,
@@ -97,25 +97,12 @@ impl Session {
     ) -> Result<(), Error> {
         loop {
             self.end_round()?;
-            let state = self.state();
-            let before = report.send_replace(Ok(state));
-            announce(before.ok(), state);
-            self.releases.drain(..).for_each(|release| release());
-            if state.role == Role::CutOff {
-                // Only a gateway that has the spare can end their keys.
-                self.waiting = Waiting::default();
-            }
-
-            let due =
-                self.payer.poll_timeout().into_iter().fold(self.ticked_at + TICK, Duration::min);
-            let pause = due.saturating_sub(self.now());
-            tokio::select! {
-                message = inbox.recv() => match message {
-                    Some(message) => self.handle(message)?,
-                    None => return Ok(()),
-                },
-                (id, news) = self.calls.next() => self.hear(id, news),
-                () = tokio::time::sleep(pause) => {}
+            if !self.wait_for_work(inbox, report).await? {
+                while !self.rounds.is_empty() {
+                    let effects = self.rounds.next().await?;
+                    self.apply(effects, report);
+                }
+                return Ok(());
             }
             for message in (0..inbox.len()).map_while(|_| inbox.try_recv().ok()) {
                 self.handle(message)?;
@@ -124,6 +111,44 @@ impl Session {
             for (id, news) in Vec::from_iter(self.calls.waiting()) {
                 self.hear(id, news);
             }
+        }
+    }
+
+    /// Lets rounds take effect until there is room for another, and a reason. False if there are no more callers.
+    async fn wait_for_work(
+        &mut self,
+        inbox: &mut mpsc::Receiver<Message>,
+        report: &watch::Sender<Condition>,
+    ) -> Result<bool, Error> {
+        let due = self.payer.poll_timeout().into_iter().fold(self.ticked_at + TICK, Duration::min);
+        loop {
+            let (pause, has_room) = (due.saturating_sub(self.now()), !self.rounds.is_full());
+            tokio::select! {
+                biased;
+                effects = self.rounds.next() => {
+                    self.apply(effects?, report);
+                    continue;
+                }
+                message = inbox.recv(), if has_room => match message {
+                    Some(message) => self.handle(message)?,
+                    None => return Ok(false),
+                },
+                (id, news) = self.calls.next(), if has_room => self.hear(id, news),
+                () = tokio::time::sleep(pause), if has_room => {}
+            }
+            return Ok(true);
+        }
+    }
+
+    fn apply(&mut self, effects: Effects, report: &watch::Sender<Condition>) {
+        let Effects { actions, settled, releases, state } = effects;
+        actions.into_iter().for_each(|action| self.calls.act(action));
+        announce(report.send_replace(Ok(state)).ok(), state);
+        settled.answer();
+        releases.into_iter().for_each(|release| release());
+        if state.role == Role::CutOff {
+            // Only a gateway that has the spare can end their keys.
+            self.waiting = Waiting::default();
         }
     }
 
@@ -146,6 +171,11 @@ impl Session {
             Message::Offer(.., reply) if reply.is_closed() => return Ok(()),
             Message::Offer(requests, sequence, reply) => {
                 let offered = self.offer(&requests, sequence)?;
+                if offered.as_ref().is_ok_and(|it| it.taken == requests.len()) {
+                    // No application hears of this, and its stream can prepare the next requests meanwhile.
+                    drop(reply.send(offered));
+                    return Ok(());
+                }
                 Box::new(|| drop(reply.send(offered)))
             }
             Message::Status(key, reply) => {
@@ -237,7 +267,7 @@ impl Session {
         }
     }
 
-    /// Stores what the machine has to store, and then does what it has to do.
+    /// Queues what the machine has to store, and behind that what it has to do.
     fn end_round(&mut self) -> Result<(), Error> {
         let now = self.now();
         self.payer.handle_timeout(now);
@@ -255,12 +285,16 @@ impl Session {
             }
         }
         self.folder.commit(now, self.payer.pending())?;
-        actions.into_iter().for_each(|action| self.calls.act(action));
         if std::mem::take(&mut self.has_shown_pending) {
-            self.folder.sync_pending()?;
+            self.folder.sync_pending();
         }
+        let mut settled = Waiting::default();
         if let Some(are_own) = links_are_own {
-            self.waiting.settle(self.payer.pending(), &self.folder, are_own.then_some(records))?;
+            settled = self.waiting.settle(
+                self.payer.pending(),
+                &self.folder,
+                are_own.then_some(records),
+            )?;
             self.folder.make_room(now)?;
         }
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
@@ -268,13 +302,18 @@ impl Session {
         }
         let moves = self.payer.moves();
         self.metrics.moves.inc_by(moves - std::mem::replace(&mut self.counted_moves, moves));
-        if now >= self.ticked_at + TICK { self.tick(now) } else { Ok(()) }
+        if now >= self.ticked_at + TICK {
+            self.tick(now)?;
+        }
+        let (releases, state) = (std::mem::take(&mut self.releases), self.state());
+        self.rounds.push(self.folder.take_writes(), Effects { actions, settled, releases, state });
+        Ok(())
     }
 
     fn tick(&mut self, now: Duration) -> Result<(), Error> {
         self.ticked_at = now;
         self.waiting.prune();
-        self.folder.sync_pending()?;
+        self.folder.sync_pending();
         if let Some(merged) = self.merge.take_if(|it| it.is_finished()).and_then(MergeThread::join)
         {
             self.folder.finish_merge(merged)?;

@@ -42,14 +42,14 @@ impl Waiting {
         receiver
     }
 
-    /// Answers the groups whose keys are all settled. If all new batches are this copy's, `own` has their records.
+    /// Takes out the groups whose keys are all settled. If all new batches are this copy's, `own` has their records.
     /// Those come in the order in which the keys were taken, so few keys have to be looked up.
     pub fn settle(
         &mut self,
         pending: &Pending,
         folder: &Folder,
         own: Option<Vec<(KeyHash, Record)>>,
-    ) -> Result<(), Error> {
+    ) -> Result<Self, Error> {
         let (in_order, mut own) = (own.is_some(), own.into_iter().flatten().peekable());
         for group in self.0.iter_mut().filter(|it| !in_order || pending.get(it.first).is_none()) {
             let ended = group.open.extract_if(.., |it| pending.get(it.number).is_none());
@@ -69,9 +69,16 @@ impl Waiting {
             }
             group.first = lowest(&group.open).unwrap_or_default();
         }
-        let done = self.0.extract_if(.., |it| it.open.is_empty());
-        done.for_each(|group| drop(group.reply.send(group.settled)));
-        Ok(())
+        Ok(Self(self.0.extract_if(.., |it| it.open.is_empty()).collect()))
+    }
+
+    /// Wakes the groups that [`settle`](Self::settle) has taken out.
+    pub fn answer(mut self) {
+        self.0.drain(..).for_each(|group| drop(group.reply.send(group.settled)));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Drops the groups whose applications have hung up. Their keys stay pending.

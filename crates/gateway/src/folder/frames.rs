@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use tidelog_core::codec;
 use tidelog_store::Disk;
 
+use super::write_queue::WriteQueue;
 use crate::Error;
 
 /// A record's length and checksum, and a checksum of those.
@@ -17,15 +18,40 @@ const HEAD_BYTES: usize = 12;
 
 /// A disk whose errors name their file, and on which a missing file is an empty one.
 #[derive(Clone)]
-pub struct Files(pub Arc<dyn Disk>);
+pub struct Files {
+    disk: Arc<dyn Disk>,
+    pub queue: Arc<WriteQueue>,
+}
 
 impl Files {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { queue: WriteQueue::new(disk.clone()), disk }
+    }
+
+    /// Queues a change of the file at `path`.
+    fn later(
+        &self,
+        path: &str,
+        change: impl FnOnce(&dyn Disk, &str) -> io::Result<()> + Send + 'static,
+    ) {
+        self.queue.push(path, Box::new(change));
+    }
+
+    pub fn remove_later(&self, path: &str) {
+        self.later(path, |disk, path| if_present(disk.remove(path)));
+    }
+
+    /// Makes the queued changes. Every other call here acts at once, and so overtakes them.
+    pub fn flush(&self) -> Result<(), Error> {
+        self.queue.writes().finish()
+    }
+
     pub fn call<T>(
         &self,
         path: &str,
         call: impl FnOnce(&dyn Disk) -> io::Result<T>,
     ) -> Result<T, Error> {
-        call(&*self.0).map_err(|cause| Error::Disk { path: path.into(), cause })
+        call(&*self.disk).map_err(|cause| Error::Disk { path: path.into(), cause })
     }
 
     fn call_if_present<T: Default>(
@@ -33,10 +59,7 @@ impl Files {
         path: &str,
         call: impl FnOnce(&dyn Disk) -> io::Result<T>,
     ) -> Result<T, Error> {
-        self.call(path, |disk| match call(disk) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
-            result => result,
-        })
+        self.call(path, |disk| if_present(call(disk)))
     }
 
     pub fn size(&self, path: &str) -> Result<u64, Error> {
@@ -81,6 +104,13 @@ impl Files {
     /// The bytes of a whole file, to be [scanned](Scan).
     pub fn scan<'a>(&self, path: &'a str) -> Result<Scan<'a>, Error> {
         Ok(Scan { path, bytes: self.read(path, 0, self.size(path)? as usize)?, offset: 0 })
+    }
+}
+
+fn if_present<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result,
     }
 }
 
@@ -141,7 +171,7 @@ impl Scan<'_> {
     }
 }
 
-/// The end of a file. After an error it must be dropped.
+/// The end of a file, whose writes and syncs are queued. After an error it must be dropped.
 pub struct Appender {
     files: Files,
     path: String,
@@ -161,25 +191,25 @@ impl Appender {
         self.size
     }
 
-    /// Writes a record, and returns its offset.
-    pub fn push(&mut self, record: &impl Serialize) -> Result<u64, Error> {
+    /// Adds a record, and returns its offset.
+    pub fn push(&mut self, record: &impl Serialize) -> u64 {
         let (offset, bytes) = (self.size, encode(&self.path, self.size, record));
-        self.files.call(&self.path, |disk| disk.write(&self.path, offset, &bytes))?;
         self.size += bytes.len() as u64;
-        Ok(offset)
+        self.files.later(&self.path, move |disk, path| disk.write(path, offset, &bytes));
+        offset
     }
 
-    pub fn sync(&mut self) -> Result<(), Error> {
-        if self.synced < self.size {
+    pub fn sync(&mut self) {
+        let synced = std::mem::replace(&mut self.synced, self.size);
+        if synced < self.size {
             // After a failed sync the bytes can still be read, and yet never reach the disk.
-            let undo = |_: &Error| drop(self.files.0.truncate(&self.path, self.synced));
-            self.files.call(&self.path, |disk| disk.sync(&self.path)).inspect_err(undo)?;
-            self.synced = self.size;
+            self.files.later(&self.path, move |disk, path| {
+                disk.sync(path).inspect_err(|_| drop(disk.truncate(path, synced)))
+            });
         }
-        if !self.is_named {
-            self.files.sync_folder(self.path.rsplit_once('/').map_or("", |(folder, _)| folder))?;
-            self.is_named = true;
+        if !std::mem::replace(&mut self.is_named, true) {
+            let folder = self.path.rsplit_once('/').map_or("", |(folder, _)| folder);
+            self.files.later(folder, |disk, folder| if_present(disk.sync_folder(folder)));
         }
-        Ok(())
     }
 }

@@ -143,22 +143,23 @@ impl History {
         let Link { proof, batch, keys, age, tip } = link;
         let answered_by = millis(clock).saturating_sub(millis(age)).max(self.end.answered_by);
         self.end = End { tip, answered_by };
-        let batch_offset = if keys.is_empty() { 0 } else { self.batches.push(batch.bytes())? };
+        let batch_offset = if keys.is_empty() { 0 } else { self.batches.push(batch.bytes()) };
         let stored = StoredLink { proof, keys, batch_offset, end: self.end };
-        let offset = self.links.push(&stored)?;
+        let offset = self.links.push(&stored);
         let open = self.segments.back_mut().expect("one is open");
         (open.link_bytes, open.batch_bytes) = (self.links.size(), self.batches.size());
         stored.add_to(&mut self.index, open.number, offset);
         Ok(stored.entries(open.number, offset).collect())
     }
 
-    pub fn sync(&mut self) -> Result<(), Error> {
-        self.batches.sync()?;
-        self.links.sync()
+    pub fn sync(&mut self) {
+        self.batches.sync();
+        self.links.sync();
     }
 
     fn roll(&mut self) -> Result<(), Error> {
-        self.sync()?;
+        self.sync();
+        self.files.flush()?;
         let open = self.segments.back().expect("one is open");
         self.index.close_segment(open.span(self.end))?;
         let (segment, links, batches) = Segment::create(&self.files, open.number + 1, self.end)?;
@@ -219,8 +220,9 @@ pub fn keep_acks(files: &Files, record: &Record, acks: Vec<Ack>) -> Result<Vec<A
         return Ok(kept);
     }
     let mut file = Appender::open(files, numbered(ACKS, record.place.0), end)?;
-    file.push(&(record.position.slot, &acks))?;
-    file.sync().map(|()| acks)
+    file.push(&(record.position.slot, &acks));
+    file.sync();
+    files.flush().map(|()| acks)
 }
 
 /// The acks that are kept for the block of a key, or else where the next record goes.
@@ -334,8 +336,9 @@ impl Segment {
     ) -> Result<(Self, Appender, Appender), Error> {
         let batches = Appender::open(files, numbered(BATCHES, number), 0)?;
         let mut links = Appender::open(files, numbered(LINKS, number), 0)?;
-        links.push(&opening)?;
-        links.sync()?;
+        links.push(&opening);
+        links.sync();
+        files.flush()?;
         Ok((Self { number, opening, link_bytes: links.size(), batch_bytes: 0 }, links, batches))
     }
 

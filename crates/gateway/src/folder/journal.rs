@@ -150,7 +150,8 @@ impl Journal {
         file_bytes: u64,
     ) -> Result<(), Error> {
         if self.open.as_ref().is_some_and(|it| it.size() >= file_bytes) {
-            self.sync()?;
+            self.sync();
+            self.files.flush()?;
             let bytes = self.open.take().map_or(0, |it| it.size());
             let (number, next_number) = (self.open_number, self.progress.next_number);
             self.closed.push_back(Closed { number, bytes, next_number });
@@ -165,19 +166,19 @@ impl Journal {
         let (taken, signings) =
             (std::mem::take(&mut self.taken), std::mem::take(&mut self.signings));
         let entry = Entry { owner: self.owner, clock, progress, taken, signings };
-        open.push(&entry)?;
+        open.push(&entry);
         (self.progress, self.clock) = (entry.progress, clock);
         let first_pending = self.progress.first_pending();
         // A batch is signed after its keys are taken, so its file is kept as long as theirs.
         while let Some(settled) = self.closed.pop_front_if(|it| it.next_number <= first_pending) {
-            open.sync()?;
-            self.files.remove(&numbered(FOLDER, settled.number))?;
+            open.sync();
+            self.files.remove_later(&numbered(FOLDER, settled.number));
         }
         Ok(())
     }
 
-    pub fn sync(&mut self) -> Result<(), Error> {
-        self.open.as_mut().map_or(Ok(()), Appender::sync)
+    pub fn sync(&mut self) {
+        self.open.iter_mut().for_each(Appender::sync);
     }
 }
 

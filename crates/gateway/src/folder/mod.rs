@@ -12,7 +12,8 @@
 //! One invariant makes all of that safe: **the index has every key from the history's beginning to its tip.**
 //! An old tip does no harm, since nothing that is signed on it counts.
 //!
-//! The folder has no thread or clock. After any error it must be dropped, and opened again.
+//! The folder has no thread or clock. It queues most of its [`Writes`], for its user to make on any thread.
+//! After any error it must be dropped, and opened again.
 
 mod frames;
 mod history;
@@ -20,6 +21,7 @@ mod index;
 mod journal;
 mod label;
 mod run;
+mod write_queue;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +37,7 @@ pub use self::index::{Merge, Merged};
 use self::journal::{Journal, Progress};
 pub use self::label::Owner;
 pub use self::run::Record;
+pub use self::write_queue::Writes;
 use crate::Error;
 
 /// A segment takes this part of the budget, within these bounds.
@@ -44,6 +47,8 @@ const SEGMENT_BYTES: std::ops::RangeInclusive<u64> = 64_000..=64_000_000;
 const MARGIN: u64 = 12;
 /// The pending keys take at most this part.
 const JOURNAL: u64 = 8;
+/// On a disk with less room than this, the queued writes are made before it is measured.
+const AMPLE_BYTES: u64 = 2_000_000_000;
 /// How often the clock is written down while nothing happens.
 const CLOCK_STEP: Duration = Duration::from_secs(10);
 
@@ -81,30 +86,39 @@ pub struct Folder {
     journal: Journal,
     history: Option<History>,
     usage: Usage,
+    /// How many changes [`Self::take_writes`] has handed out.
+    taken_writes: u64,
+}
+
+impl Drop for Folder {
+    /// A write that came later could damage what has been opened anew.
+    fn drop(&mut self) {
+        self.files.queue.abandon();
+    }
 }
 
 /// Has what receipts are made of, on any thread.
 #[derive(Clone)]
 pub struct Evidence {
-    files: Files,
+    disk: Arc<dyn Disk>,
     writing: Arc<parking_lot::Mutex<()>>,
 }
 
 impl Evidence {
     /// For the folder on `disk`.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { files: Files(disk), writing: Arc::default() }
+        Self { disk, writing: Arc::default() }
     }
 
     /// The order proof and the batch of a key, as far as the folder still has them.
     pub fn read(&self, record: &Record) -> Result<(Option<OrderProof>, Option<Bytes>), Error> {
-        history::evidence(&self.files, record)
+        history::evidence(&Files::new(self.disk.clone()), record)
     }
 
     /// Keeps `acks` for a key whose order proof has none. It returns those that were kept first.
     pub fn keep_acks(&self, record: &Record, acks: Vec<Ack>) -> Result<Vec<Ack>, Error> {
         let _turn = self.writing.lock();
-        history::keep_acks(&self.files, record, acks)
+        history::keep_acks(&Files::new(self.disk.clone()), record, acks)
     }
 }
 
@@ -115,7 +129,7 @@ impl Folder {
         owner: Owner,
         limits: Limits,
     ) -> Result<(Self, Backlog), Error> {
-        let files = Files(disk);
+        let files = Files::new(disk);
         loop {
             match Self::try_open(&files, owner, limits) {
                 // The run has been deleted, and is made again.
@@ -132,7 +146,7 @@ impl Folder {
         let run_bytes = limits.disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
         let history = History::open(files, owner, needed, run_bytes)?;
         let (files, usage) = (files.clone(), Usage::default());
-        let mut folder = Self { files, owner, limits, journal, history, usage };
+        let mut folder = Self { files, owner, limits, journal, history, usage, taken_writes: 0 };
         // The history can be ahead of the journal, which then lacks the withdrawals too.
         let mut has_conflict = false;
         for (number, request) in std::mem::take(&mut backlog.requests) {
@@ -198,10 +212,10 @@ impl Folder {
         )
     }
 
-    /// Makes the new links and signed batches durable. New keys then outlast the process, and a power cut
-    /// once they are [synced](Self::sync_pending) or signed.
+    /// Queues the writes that make the new links and signed batches durable. New keys then outlast the process, and a
+    /// power cut once they are [synced](Self::sync_pending) or signed.
     pub fn commit(&mut self, now: Duration, pending: &Pending) -> Result<(), Error> {
-        self.history.as_mut().map_or(Ok(()), History::sync)?;
+        self.history.iter_mut().for_each(History::sync);
         let last = self.journal.progress();
         let absent_before = self.tip().map_or(last.absent_before, |it| it.next_slot);
         let (pending, next_number) = (pending.ranges(), pending.next_number());
@@ -210,12 +224,21 @@ impl Folder {
         if has_signed || progress != *last || now >= self.journal.clock() + CLOCK_STEP {
             self.journal.write(now, progress, self.segment_bytes())?;
         }
-        if has_signed { self.journal.sync() } else { Ok(()) }
+        if has_signed {
+            self.journal.sync();
+        }
+        Ok(())
     }
 
-    /// Makes the keys durable that were pending at the last commit.
-    pub fn sync_pending(&mut self) -> Result<(), Error> {
-        self.journal.sync()
+    /// Queues the sync of the keys that were pending at the last commit.
+    pub fn sync_pending(&mut self) {
+        self.journal.sync();
+    }
+
+    /// The queued writes, if there are new ones. Nothing that rests on them may be shown or sent before they are made.
+    pub fn take_writes(&mut self) -> Option<Writes> {
+        let writes = self.files.queue.writes();
+        (std::mem::replace(&mut self.taken_writes, writes.count) < writes.count).then_some(writes)
     }
 
     /// Keeps to the budget, right after a commit. Batches go before their keys, and whatever is older than
@@ -227,7 +250,8 @@ impl Folder {
             if history.drop_batches(now, keep)? {
             } else if history.oldest_age(now).is_some_and(|age| age >= keep) {
                 // The journal must not fall back to a slot that the history no longer has.
-                self.journal.sync()?;
+                self.journal.sync();
+                self.files.flush()?;
                 history.forget_oldest()?;
             } else if !history.drop_batches(now, Duration::ZERO)? {
                 break;
@@ -252,7 +276,11 @@ impl Folder {
 
     fn measure(&mut self, now: Duration) -> Result<(), Error> {
         let bytes = self.journal.bytes() + self.history.as_ref().map_or(0, History::bytes);
-        let free_bytes = self.files.call("", |disk| disk.room())?;
+        let room = || self.files.call("", |disk| disk.room());
+        let free_bytes = match room()? {
+            ..AMPLE_BYTES => self.files.flush().and_then(|()| room())?,
+            ample => ample,
+        };
         let budget = self.limits.disk_bytes.min(bytes.saturating_add(free_bytes));
         let oldest_age = self.history.as_ref().and_then(|it| it.oldest_age(now));
         let batch_bytes = self.history.as_ref().map_or(0, History::batch_bytes);

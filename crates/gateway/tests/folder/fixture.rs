@@ -139,7 +139,12 @@ impl Gateway {
             }
         }
         self.round()?;
-        self.folder.sync_pending()
+        self.folder.sync_pending();
+        self.write()
+    }
+
+    fn write(&mut self) -> Result<(), Error> {
+        self.folder.take_writes().map_or(Ok(()), |writes| writes.finish())
     }
 
     /// Runs until it has read the chain and nothing is pending.
@@ -214,10 +219,10 @@ impl Gateway {
         }
         self.folder.commit(self.now, self.payer.pending())?;
         self.folder.make_room(self.now)?;
-        match self.folder.plan_merge() {
-            Some(merge) => self.folder.finish_merge(merge.run(&AtomicBool::new(false))),
-            None => Ok(()),
+        if let Some(merge) = self.folder.plan_merge() {
+            self.folder.finish_merge(merge.run(&AtomicBool::new(false)))?;
         }
+        self.write()
     }
 
     pub fn position(&self, key: u32) -> Result<Option<Position>, Error> {
