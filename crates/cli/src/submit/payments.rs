@@ -21,8 +21,12 @@ use super::output::Output;
 use crate::read::describe;
 use crate::state;
 
-/// How many groups of lines may be unanswered, and how many receipts are fetched at once.
-const MOST_GROUPS: usize = 32;
+/// The [`weight`] of the lines that may be unanswered. At one save a second, that is 60,000 of 250 bytes.
+const MOST_WEIGHT: usize = 32 << 20;
+/// About what a line and a group take in memory beside their envelopes.
+const LINE_WEIGHT: usize = 250;
+const GROUP_WEIGHT: usize = 8 << 10;
+/// How many receipts are fetched at once.
 const MOST_LOOK_UPS: usize = 16;
 
 #[derive(clap::Args)]
@@ -103,10 +107,10 @@ impl Payer {
         let ending = loop {
             let group = tokio::select! {
                 answers = run.submissions.next(&self.gateway), if !run.groups.is_empty() => {
-                    self.report(run.groups.pop_front(), answers, output).await?;
+                    self.report(run.pop(), answers, output).await?;
                     continue;
                 }
-                group = groups.recv(), if run.groups.len() < MOST_GROUPS => group,
+                group = groups.recv(), if run.weight < MOST_WEIGHT => group,
             };
             let Some(group) = group else { break Ok(()) };
             match group.and_then(|it| self.envelopes(output.progress.sent, &it)) {
@@ -127,6 +131,7 @@ impl Payer {
         if !group.is_empty() {
             output.progress.sent += group.len() as u64;
             run.submissions.push(group.iter().map(|envelope| self.request(envelope)).collect());
+            run.weight += weight(&group);
             run.groups.push_back(group);
         }
     }
@@ -134,7 +139,7 @@ impl Payer {
     async fn drain(&self, run: &mut Run, output: &mut Output) -> Result<()> {
         while !run.groups.is_empty() {
             let answers = run.submissions.next(&self.gateway).await;
-            self.report(run.groups.pop_front(), answers, output).await?;
+            self.report(run.pop(), answers, output).await?;
         }
         Ok(())
     }
@@ -228,6 +233,17 @@ impl Payer {
 struct Run {
     submissions: Submissions,
     groups: VecDeque<Vec<Envelope>>,
+    weight: usize,
+}
+
+impl Run {
+    fn pop(&mut self) -> Option<Vec<Envelope>> {
+        self.groups.pop_front().inspect(|group| self.weight -= weight(group))
+    }
+}
+
+fn weight(group: &[Envelope]) -> usize {
+    GROUP_WEIGHT + group.iter().map(|it| LINE_WEIGHT + it.bytes().len()).sum::<usize>()
 }
 
 fn key(envelope: &Envelope) -> &str {
