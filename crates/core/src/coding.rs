@@ -6,10 +6,13 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 
-use crate::erasure::parity;
+use crate::erasure::{STRIPE_BYTES, parity};
 use crate::fingerprint::{Fingerprinter, Row, code_rows, row_tree};
 use crate::merkle::{self, Tree};
 use crate::{Chunk, Commitment, Digest, Layout, Thresholds, ValidatorId, VerifiedChunk};
+
+/// Pages are hashed 16 at a time, and a stripe with fewer than this would leave many of those places idle.
+const LEAST_STRIPE_PAGES: usize = 64;
 
 /// All n chunks of a batch, with their trees. Fingerprints are taken only once they are asked for, so
 /// that checking a batch against its root does not pay for them.
@@ -37,9 +40,8 @@ impl Encoding {
         chunks.extend_from_slice(bytes);
         chunks.resize(thresholds.n * size, 0);
         let (data, rest) = chunks.split_at_mut(thresholds.k * size);
-        let mut rest = rest.chunks_mut(size);
-        parity(thresholds, size, data.chunks(size), |chunk| {
-            rest.next().expect("there is room for n − k").copy_from_slice(chunk);
+        parity(thresholds, size, data.chunks(size), |coded| {
+            rest.chunks_mut(size).zip(coded).for_each(|(room, chunk)| room.copy_from_slice(chunk));
         });
         let mut page_trees = page_trees(&layout, &chunks.chunks(size).collect::<Vec<_>>());
         let tree = tree_above(&layout, &page_trees);
@@ -94,34 +96,44 @@ impl Encoding {
     }
 }
 
-/// The same as [`Encoding::root`] for `bytes`, with less work: it keeps no chunks, and does not hash those
-/// that turn out equal to one of the `known`. Those must have been verified for a batch of the same length.
-pub(crate) fn coded_root(thresholds: Thresholds, bytes: &[u8], known: &[&VerifiedChunk]) -> Digest {
+/// Whether `root` is the [`Encoding::root`] of `bytes`, with less work. It codes one stripe of all chunks at a time,
+/// which stays in the cache, and compares the `known` chunks instead of hashing them. Those must have been verified
+/// under `root`, for a batch of the same length.
+pub(crate) fn codes_to(
+    thresholds: Thresholds,
+    bytes: &[u8],
+    root: Digest,
+    known: &[&VerifiedChunk],
+) -> bool {
     let (layout, Thresholds { n, k, .. }) =
         (Layout::new(thresholds, bytes.len() as u32), thresholds);
-    let size @ 1.. = layout.chunk_bytes else { return Digest::ZERO };
+    let size @ 1.. = layout.chunk_bytes else { return root == Digest::ZERO };
     let (full, rest) = bytes.split_at(bytes.len() / size * size);
     let mut padded = rest.to_vec();
     padded.resize(k * size - full.len(), 0);
-    let (data, mut coded) =
-        (full.chunks(size).chain(padded.chunks(size)), Vec::with_capacity((n - k) * size));
-    parity(thresholds, size, data.clone(), |chunk| coded.extend_from_slice(chunk));
-    let chunks = Vec::from_iter(data.chain(coded.chunks(size)));
 
     let mut leaves = vec![None; n];
-    for verified in known {
-        let at = verified.holder().index();
-        if chunks.get(at) == Some(&&verified.chunk().data[..]) {
-            leaves[at] = Some(verified.leaf);
+    known.iter().for_each(|it| leaves[it.holder().index()] = Some(it.leaf));
+    let others = Vec::from_iter((0..n).filter(|at| leaves[*at].is_none()));
+    let pages = (STRIPE_BYTES / layout.page_bytes).max(LEAST_STRIPE_PAGES);
+    let (width, mut hashes) = (pages.div_ceil(n) * layout.page_bytes, Vec::new());
+    for start in (0..size).step_by(width) {
+        let end = size.min(start + width);
+        let data = full.chunks(size).chain(padded.chunks(size)).map(|it| &it[start..end]);
+        let fits = parity(thresholds, end - start, data.clone(), |coded| {
+            let stripe = [Vec::from_iter(data), coded].concat();
+            hashes
+                .extend(page_hashes(&layout, &Vec::from_iter(others.iter().map(|at| stripe[*at]))));
+            known.iter().all(|it| it.chunk().data[start..end] == *stripe[it.holder().index()])
+        });
+        if !fits {
+            return false;
         }
     }
-    let others = Vec::from_iter((0..n).filter(|at| leaves[*at].is_none()));
-    let trees = page_trees(&layout, &Vec::from_iter(others.iter().map(|at| chunks[*at])));
-    others
-        .into_iter()
-        .zip(trees)
-        .for_each(|(at, pages)| leaves[at] = Some(layout.chunk_leaf(&pages.root())));
-    Tree::new(leaves.into_iter().flatten().collect()).root()
+    for (at, pages) in others.iter().zip(trees_over(&hashes, others.len())) {
+        leaves[*at] = Some(layout.chunk_leaf(&pages.root()));
+    }
+    Tree::new(leaves.into_iter().flatten().collect()).root() == root
 }
 
 /// The n rows of the codeword whose k data chunks, padding included, are at the start of `data`.
@@ -142,9 +154,19 @@ fn tree_above(layout: &Layout, page_trees: &[Tree]) -> Tree {
 
 /// The tree over the pages of each of `chunks`.
 fn page_trees(layout: &Layout, chunks: &[&[u8]]) -> Vec<Tree> {
-    // Pages at one place in their chunks have one size, and so can be hashed side by side.
-    let column = |page| chunks.iter().map(move |chunk| &chunk[layout.span(page)]);
-    let leaves = merkle::leaves((0..layout.width).flat_map(column));
-    let pages = |chunk| leaves[chunk..].iter().step_by(chunks.len()).copied().collect();
-    (0..chunks.len()).map(pages).map(Tree::new).collect()
+    trees_over(&page_hashes(layout, chunks), chunks.len())
+}
+
+/// The hashes of the first page of each of `chunks`, then those of the second, and so on. They have one size.
+fn page_hashes(layout: &Layout, chunks: &[&[u8]]) -> Vec<Digest> {
+    let size = chunks.first().map_or(0, |it| it.len());
+    let column =
+        |start| chunks.iter().map(move |it| &it[start..size.min(start + layout.page_bytes)]);
+    merkle::leaves((0..size).step_by(layout.page_bytes).flat_map(column))
+}
+
+/// The tree of each of so many `chunks`, from their [`page_hashes`].
+fn trees_over(hashes: &[Digest], chunks: usize) -> Vec<Tree> {
+    let pages = |chunk| hashes[chunk..].iter().step_by(chunks).copied().collect();
+    (0..chunks).map(pages).map(Tree::new).collect()
 }

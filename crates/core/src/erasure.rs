@@ -10,24 +10,24 @@ use reed_solomon_simd::{ReedSolomonDecoder as Decoder, ReedSolomonEncoder as Enc
 use crate::Thresholds;
 use crate::layout::GROUP_BYTES;
 
-/// How much of all n chunks is decoded at once. The decoder works in two to four times as much, which should stay in
+/// How much of all n chunks is decoded or checked at once. The decoder works in two to four times as much, which should stay in
 /// the processor's cache (journal/costs-of-each-interface.md).
-const STRIPE_BYTES: usize = 384 << 10;
+pub(crate) const STRIPE_BYTES: usize = 384 << 10;
 /// With less of each chunk, the decoder's work for each stripe outweighs that.
 const LEAST_STRIPE_WIDTH: usize = 2 << 10;
 
 const SUPPORTED: &str = "the code supports every committee size and any whole number of groups";
 
-/// Gives `take` each of the n − k parity chunks of `data`, which is k chunks of `size` bytes.
-pub(crate) fn parity<'a>(
+/// Gives `take` the n − k parity chunks of `data`, which is k chunks of `size` bytes.
+pub(crate) fn parity<'a, T>(
     Thresholds { n, k, .. }: Thresholds,
     size: usize,
     data: impl Iterator<Item = &'a [u8]>,
-    take: impl FnMut(&[u8]),
-) {
+    take: impl FnOnce(Vec<&[u8]>) -> T,
+) -> T {
     let mut encoder = Encoder::new(k, n - k, size).expect(SUPPORTED);
     data.for_each(|chunk| encoder.add_original_shard(chunk).expect(SUPPORTED));
-    encoder.encode().expect(SUPPORTED).recovery_iter().for_each(take);
+    take(encoder.encode().expect(SUPPORTED).recovery_iter().collect())
 }
 
 /// The k data chunks, joined, of the codeword through k of `held`, which has a place for each of the n

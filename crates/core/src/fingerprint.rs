@@ -110,9 +110,11 @@ pub fn code_rows(thresholds: Thresholds, mut rows: Vec<Row>) -> Vec<Row> {
     };
     let data: Vec<_> = rows.iter().map(to_groups).collect();
     let size = row_bytes.next_multiple_of(GROUP_BYTES);
-    parity(thresholds, size, data.iter().map(Vec::as_slice), |groups| {
-        let elements = groups.as_chunks().0.iter().flat_map(field::elements);
-        rows.push(elements.flat_map(Element::to_le_bytes).take(row_bytes).collect());
+    parity(thresholds, size, data.iter().map(Vec::as_slice), |coded| {
+        for groups in coded {
+            let elements = groups.as_chunks().0.iter().flat_map(field::elements);
+            rows.push(elements.flat_map(Element::to_le_bytes).take(row_bytes).collect());
+        }
     });
     rows
 }

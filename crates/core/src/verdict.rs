@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::coding::{coded_root, codeword_rows};
+use crate::coding::{codes_to, codeword_rows};
 use crate::{
     Batch, FingerprintedChunk, Header, Layout, Thresholds, VerifiedChunk, erasure, row_tree,
 };
@@ -43,7 +43,7 @@ fn check_knowing(
     known: &[&VerifiedChunk],
 ) -> Verdict {
     let batch = Batch::framed(header, bytes)?;
-    let is_clean = coded_root(thresholds, batch.bytes(), known) == header.root;
+    let is_clean = codes_to(thresholds, batch.bytes(), header.root, known);
     is_clean.then_some(batch).ok_or(Invalid::Root)
 }
 
