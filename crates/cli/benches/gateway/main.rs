@@ -179,6 +179,13 @@ impl Bench {
             cluster.ok(&["export", "--database", &postgres.address()]);
             println!("exported: {}", watch.report(count));
             reading::check_table(&postgres, expected());
+            let file = format!("'{}/rows' BINARY", postgres.query("SHOW data_directory"));
+            postgres.query(&format!(
+                "COPY tidelog TO {file}; CREATE TABLE same (LIKE tidelog INCLUDING ALL); CHECKPOINT"
+            ));
+            let watch = Stopwatch::start(Spender::Commands);
+            postgres.query(&format!("COPY same FROM {file}"));
+            println!("PostgreSQL alone, from a file: {}", watch.report(count));
         }
     }
 
