@@ -3,6 +3,7 @@
 mod disks;
 mod full_disk;
 mod installing;
+mod members;
 mod mirrors;
 mod settings;
 
