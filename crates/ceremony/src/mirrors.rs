@@ -12,7 +12,7 @@ use tidelog_core::{
 };
 use tidelog_node::config::MirrorKey;
 use tidelog_node::found::{cannot_write, create_mirror, write_file};
-use toml_edit::{DocumentMut, value};
+use toml_edit::{Array, DocumentMut, value};
 
 use crate::roster::Application;
 use crate::signatures::{is_signed, sign};
@@ -140,6 +140,9 @@ fn changed(
             "enrol the new mirror with an --id that no node has ever had",
         ));
     }
+    let mut former = cluster.former_mirrors.clone();
+    former.extend(cluster.mirrors.iter().map(|it| it.node.id));
+    former.retain(|id| list.iter().all(|it| it.node.id != *id));
     let agree = change.agree.unwrap_or(cluster.mirrors.agree().unwrap_or(0) as u8);
     let mirrors = cluster
         .with_mirrors(list, agree)
@@ -152,6 +155,13 @@ fn changed(
     match agree {
         0 => drop(document.remove("agree")),
         _ => document["agree"] = value(i64::from(agree)),
+    }
+    match former.is_empty() {
+        true => drop(document.remove("former_mirrors")),
+        false => {
+            document["former_mirrors"] =
+                value(Array::from_iter(former.iter().map(|id| i64::from(id.0))))
+        }
     }
     let tables = Tables { mirror: mirrors.iter().cloned().map(MirrorTable::from).collect() };
     let tables = toml::to_string(&tables).map_err(|error| cannot_write(path, error))?;

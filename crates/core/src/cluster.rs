@@ -105,6 +105,8 @@ pub struct Cluster {
     pub operators: Vec<Operator>,
     /// The nodes that serve reads and have no seat, and how many of them must agree (rule U2).
     pub mirrors: Mirrors,
+    /// The ids of the mirrors that were taken off that list, which no charter gives out again (rule J2).
+    pub former_mirrors: BTreeSet<NodeId>,
     pub(crate) lineage: Lineage,
 }
 
@@ -123,6 +125,8 @@ struct ClusterFile {
     coin_key: Bytes,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     agree: Option<u8>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    former_mirrors: BTreeSet<NodeId>,
     rules: SharedRules,
     validator: Vec<Entry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -211,6 +215,7 @@ impl Cluster {
             epoch,
             coin_key,
             agree,
+            former_mirrors,
             rules,
             validator,
             payer,
@@ -275,7 +280,7 @@ impl Cluster {
             return Err(FileError::new(path, problem, FRESH_COPY));
         }
         let mirrors = mirror.into_iter().map(Mirror::from).collect();
-        Self::new(Arc::new(committee), addresses, operators)
+        Self { former_mirrors, ..Self::new(Arc::new(committee), addresses, operators) }
             .with_mirrors(mirrors, agree.unwrap_or(0))
             .and_then(|cluster| cluster.with_tables(handover, address))
             .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))
@@ -292,6 +297,7 @@ impl Cluster {
             addresses,
             operators,
             mirrors: Mirrors::default(),
+            former_mirrors: BTreeSet::new(),
             lineage: Lineage::default(),
         }
     }
@@ -367,6 +373,7 @@ impl Cluster {
             epoch,
             coin_key,
             agree,
+            former_mirrors: self.former_mirrors.clone(),
             rules,
             validator,
             payer,

@@ -45,8 +45,9 @@ pub fn draft(
     if cluster.epoch() == 0 {
         terms.mirrors = cluster.mirrors.clone();
     }
-    // No charter's `last_node` need cover a mirror of epoch 0 that the first charter has dropped.
-    let last_id = cluster.mirrors.iter().map(|it| it.node.id).fold(terms.last_node, NodeId::max);
+    // No charter's `last_node` need cover a mirror of epoch 0 that no charter has listed.
+    let ids = cluster.mirrors.iter().map(|it| it.node.id).chain(cluster.former_mirrors.clone());
+    let last_id = ids.fold(terms.last_node, NodeId::max);
     let mirrors = terms.mirrors.iter().cloned().collect();
     let mut draft = Draft { cluster_file, terms, mirrors, last_id };
     draft.change_seats(&change.seats)?;

@@ -118,10 +118,10 @@ impl Proposal {
         }
         let validators = self.present.terms().seats.iter().map(|it| &it.node);
         let mut before = validators.chain(self.present_mirrors().iter().map(|it| &it.node));
-        let former =
-            self.cluster.mirrors.iter().find(|it| it.node.id == *id && it.signing_key != *key);
-        if let Some(former) = former.filter(|_| *id > self.present.terms().last_node) {
-            return Err(format!("{name} has the id of the mirror {}", former.node.operator.name));
+        let was_anothers = self.cluster.former_mirrors.contains(id)
+            || self.cluster.mirrors.iter().any(|it| it.node.id == *id && it.signing_key != *key);
+        if was_anothers && *id > self.present.terms().last_node {
+            return Err(format!("{name} has the id {id}, which a mirror has had before"));
         }
         if before.any(|it| it == node) {
             return Ok(());

@@ -38,7 +38,16 @@ fn the_id_of_a_mirror_that_the_first_charter_drops_is_never_given_out_again() {
     assert_eq!(proposal.next.terms().seats[2].node.id, NodeId(6));
     let reused =
         firms.bend(|terms| (terms.seats[2].node.id, terms.last_node) = (NodeId(5), NodeId(5)));
-    assert_refused(reused, "bank has the id of the mirror mirror-5");
+    assert_refused(reused, "bank has the id 5, which a mirror has had");
+}
+
+#[test]
+fn the_id_of_a_mirror_that_left_before_the_first_charter_is_never_given_out_again() {
+    let firms = Consortium::new();
+    let change = MirrorChange { remove: vec!["mirror-5".into()], agree: Some(1), add: vec![] };
+    change_mirrors(&firms.path("cluster.toml"), &change).unwrap();
+    let proposal = firms.draft(&firms.newcomer(2, "bank")).unwrap();
+    assert_eq!(proposal.next.terms().seats[2].node.id, NodeId(6));
 }
 
 #[test]

@@ -178,8 +178,14 @@ fn enrol(Enrol { name, peer, client, mirror, contact, cluster, dir, out }: Enrol
     if cluster.is_none() {
         eprintln!("Copy the cluster file to {}.", dir.join("cluster.toml").display());
     }
+    if !mirror {
+        eprintln!(
+            "Take the leaver's share of the coin: tidelog charter inherit next.charter approvals/ --config {}",
+            made.config.display()
+        );
+    }
     eprintln!(
-        "When you have the charter: tidelog {} --config {} --charter next.charter",
+        "Start it before the charter is submitted: tidelog {} --config {} --charter next.charter",
         if mirror { "mirror" } else { "node" },
         made.config.display()
     );
