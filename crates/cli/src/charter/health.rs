@@ -30,7 +30,7 @@ pub async fn warning(proposal: &Proposal, client: Result<Client>) -> Option<Stri
         Err(error) => return Some(format!("the validators' health is unknown: {error:#}")),
     };
     let faults = Vec::from_iter(proposal.seats().filter_map(|(seat, old, new)| {
-        let why = match overview.node(seat.0.into()).and_then(|it| it.fresh_status()) {
+        let why = match overview.node(old.node.id.0.into()).and_then(|it| it.fresh_status()) {
             _ if old.keys != new.keys => "changes",
             None => "is not heard from",
             Some(status) => trouble(status, proposal)?,

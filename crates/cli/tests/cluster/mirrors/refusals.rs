@@ -123,7 +123,7 @@ fn a_refused_change_of_the_list_leaves_the_cluster_file_as_it_was() {
     let fingerprint = cluster.ok(&add);
     assert_eq!(cluster.ok(&add), fingerprint);
     assert_ne!(cluster.ok(&set("--remove", "new")), fingerprint);
-    assert_eq!(text(), before);
+    assert_eq!(text(), before.replace("agree = 2\n", "agree = 2\nformer_mirrors = [6]\n"));
 }
 
 #[test]

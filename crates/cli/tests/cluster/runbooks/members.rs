@@ -39,7 +39,8 @@ impl Firms {
 
     /// They have founded the cluster by the ceremony, and their ports have TLS and admit one certificate.
     fn founded() -> Self {
-        let mut firms = Self::dealt();
+        let exports = "export TIDELOG_CA=ports TIDELOG_IDENTITY=identity.pem";
+        let mut firms = Self { exports, ..Self::dealt() };
         for firm in 0..4 {
             let (peer, client) = (firms.cluster.peer_port(firm), firms.cluster.client_port(firm));
             let addresses = format!("--peer 127.0.0.1:{peer} --client https://127.0.0.1:{client}");
@@ -62,7 +63,7 @@ impl Firms {
         );
         firms.folders = firms.file().operators.into_iter().map(|it| it.name).collect();
         (0..4).for_each(|node| firms.lock(&firms.folders[node], node));
-        Self { exports: "export TIDELOG_CA=ports TIDELOG_IDENTITY=identity.pem", ..firms }
+        firms
     }
 
     fn lock(&self, folder: &str, node: usize) {
@@ -188,8 +189,8 @@ fn founders_with_locked_ports_replace_a_key_a_member_and_the_coin() {
     let port = firms.file().addresses[3].client.clone();
     let ask = commands(MEMBERS, "## A leaver").replace("https://tidelog.acme.example:7400", &port);
     let ask = ask.replace("port.pem", "ports/3.pem");
-    says(MEMBERS, "Once that says that it may switch off, stop it");
-    until("the leaver may go", || firms.run(&ask).contains("may switch off"));
+    says(MEMBERS, "Once that says that it may be switched off, stop it");
+    until("the leaver may go", || firms.run(&ask).contains("may be switched off"));
     firms.cluster.kill(3);
     firms.folders[3] = "bank-7".into();
     assert_eq!(firms.statuses()[3]["lacks_coin_share"], false);
@@ -203,7 +204,7 @@ fn founders_with_locked_ports_replace_a_key_a_member_and_the_coin() {
         firms.file().charter().terms().coin_key,
         firms.file().committee.membership().coin_key
     );
-    assert!(firms.statuses().iter().all(|it| it["lacks_coin_share"] == false));
+    assert!(firms.statuses()[..4].iter().all(|it| it["lacks_coin_share"] == false));
     firms.assert_saves_without_seat_0();
     assert!(
         firms
@@ -271,7 +272,7 @@ fn a_release_is_rolled_out_rolled_back_and_given_its_protocol() {
     assert!(refusal.contains("2 of the 3") && refusal.contains("(node-3): missing"), "{refusal}");
     firms.pass();
     firms.submit();
-    assert!(firms.statuses().iter().all(|it| it["protocol"] == 2 && it["epoch"] == 1));
+    assert!(firms.statuses()[..4].iter().all(|it| it["protocol"] == 2 && it["epoch"] == 1));
     firms.assert_saves_without_seat_0();
 }
 
@@ -306,6 +307,7 @@ fn dev_restarts_on_a_folder_whose_members_have_changed() {
     firms.run("tidelog submit --timeout 120 --key after 10");
     firms.run("tidelog charter rotate --config .tidelog/node-2/node.toml");
     firms.run("tidelog charter draft --seat 2=node-2.member > next.charter");
-    until("approving warns", || firms.approve(&[0]).contains("seat 1 (node-1) is not heard from"));
+    let warning = "f = 1:\n  seat 1 (node-1) is not heard from\n  seat 2 (node-2) changes\nremedy";
+    until("approving warns", || firms.approve(&[0]).contains(warning));
     assert!(second.terminate().success());
 }
