@@ -132,7 +132,9 @@ fn own_notes(status: &Status, validators: &[Node], epoch: u64) -> Vec<String> {
     let notes = [
         status.vote_only.then(|| "vote-only".into()),
         (status.epoch != epoch).then(|| format!("it is in epoch {}", status.epoch)),
-        status.lacks_coin_share.then(|| "it has no share of the coin".into()),
+        status.lacks_coin_share.then(|| {
+            "it has no share of the coin, so it counts among the f when leaders fail".into()
+        }),
         status.catching_up.then(|| "catching up".into()),
         (status.first_slot > 0).then(|| format!("its log begins at slot {}", status.first_slot)),
         (!keys_used_twice.is_empty())

@@ -225,7 +225,7 @@ async fn a_payer_and_a_mirror_join_and_a_payers_keys_are_replaced() {
     says(MEMBERS, "restart the account's gateways with `--payer-key new-keys/payer.key`");
     assert!(old.terminate().success());
     let (_new, app) = gateway::start(cluster, &["--payer-key", "new-keys/payer.key"]);
-    assert_eq!(app.pay("first", "", "10").await["position"], first["position"]);
+    assert_eq!(gateway::position(&app.pay("first", "", "10").await), gateway::position(&first));
     app.pay("second", "", "20").await;
 
     firms.run(commands(MEMBERS, "## A new payer"));
