@@ -10,7 +10,9 @@ use tidelog_core::{
 };
 
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
-use crate::wire::{FeedAnswer, FeedRequest, Message, SharedBarrier, WitnessStamp};
+use crate::wire::{
+    DispersalMessage, FeedAnswer, FeedRequest, Message, SharedBarrier, WitnessStamp,
+};
 
 /// The ordering half of a validator, as its driver sees it. Time is any steadily rising duration.
 pub trait Ordering: Send {
@@ -171,6 +173,8 @@ pub struct Step {
     pub events: Vec<Event>,
     /// To give the witness once `writes` are durable, in place of any earlier one.
     pub stamp: Option<WitnessStamp>,
+    /// How long its votes on batches may wait, so that they share a sync with later steps.
+    pub vote_delay: Duration,
 }
 
 /// One change to the disk.
@@ -208,6 +212,19 @@ pub enum Write {
 }
 
 impl Step {
+    /// How long all that it does after `now` may wait.
+    pub fn allowed_delay(&self) -> Duration {
+        let can_wait = |it: &Outgoing| {
+            it.lazy || matches!(it.message, Message::Dispersal(DispersalMessage::Vote(..)))
+        };
+        let only_votes = self.stored_chunks().next().is_some()
+            && self.after_sync.iter().all(can_wait)
+            && self.to_mirrors.is_empty()
+            && self.events.is_empty()
+            && self.entered.is_none();
+        if only_votes { self.vote_delay } else { Duration::ZERO }
+    }
+
     /// The batches whose chunks it writes.
     pub fn stored_chunks(&self) -> impl Iterator<Item = Header> {
         self.writes.iter().filter_map(|write| match write {

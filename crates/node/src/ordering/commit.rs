@@ -25,13 +25,16 @@ const RETRY: Duration = Duration::from_millis(50);
 /// failure, the next incarnation of ordering takes no chunks until there is room.
 const RETRIES: usize = 40;
 
-/// A step, with its share of [`WAITING_BYTES`].
-type Waiting = (Step, OwnedSemaphorePermit);
+/// Some steps, with their share of [`WAITING_BYTES`].
+type Waiting = (Vec<Step>, OwnedSemaphorePermit);
 
 /// The ordering thread's end of the commit thread.
 pub(super) struct Committer {
     steps: mpsc::UnboundedSender<Waiting>,
     room: Arc<Semaphore>,
+    /// The steps that wait for others to share their sync, and until when.
+    held: Vec<Step>,
+    held_until: Duration,
     outlet: Outlet,
     thread: JoinHandle<Result<(), Error>>,
 }
@@ -44,30 +47,42 @@ impl Committer {
         let (steps, waiting) = mpsc::unbounded_channel();
         let writer = Writer { store, outlet: outlet.clone(), board, waiting };
         let thread = thread::Builder::new().name("commit".into()).spawn(move || writer.run())?;
-        Ok(Self { steps, room: Arc::new(Semaphore::new(WAITING_BYTES as usize)), outlet, thread })
+        let room = Arc::new(Semaphore::new(WAITING_BYTES as usize));
+        Ok(Self { steps, room, held: Vec::new(), held_until: Duration::MAX, outlet, thread })
     }
 
-    /// Carries out `step`. This waits only while too much is waiting for the disk.
-    pub async fn carry_out(&self, mut step: Step) -> Result<(), Failed> {
+    /// Carries out `step`, and returns by when it must be given the next. This waits only while too much is
+    /// waiting for the disk.
+    pub async fn carry_out(&mut self, now: Duration, mut step: Step) -> Result<Duration, Failed> {
         self.outlet.send(&mut step);
         let has_messages = !step.after_sync.is_empty() || !step.to_mirrors.is_empty();
-        if step.writes.is_empty()
-            && !has_messages
-            && step.events.is_empty()
-            && step.entered.is_none()
+        if !step.writes.is_empty()
+            || has_messages
+            || !step.events.is_empty()
+            || step.entered.is_some()
         {
-            return Ok(());
+            self.held_until = self.held_until.min(now + step.allowed_delay());
+            self.held.push(step);
         }
+        if self.held_until <= now {
+            self.held_until = Duration::MAX;
+            let steps = mem::take(&mut self.held);
+            self.hand_over(steps).await?;
+        }
+        Ok(self.held_until)
+    }
+
+    async fn hand_over(&self, steps: Vec<Step>) -> Result<(), Failed> {
         // A failure closes the channel before it gives back any room, so the order of these two
         // tests matters.
         let all_durable =
             self.room.available_permits() == WAITING_BYTES as usize && !self.steps.is_closed();
-        if step.writes.is_empty() && all_durable {
-            self.outlet.release([step]);
+        if all_durable && steps.iter().all(|step| step.writes.is_empty()) {
+            self.outlet.release(steps);
             return Ok(());
         }
-        let room = self.room.clone().acquire_many_owned(weight(&step)).await;
-        self.steps.send((step, room.map_err(|_| Failed)?)).map_err(|_| Failed)
+        let room = self.room.clone().acquire_many_owned(weight(&steps)).await;
+        self.steps.send((steps, room.map_err(|_| Failed)?)).map_err(|_| Failed)
     }
 
     pub async fn failed(&self) -> Result<Infallible, Failed> {
@@ -82,7 +97,7 @@ impl Committer {
     }
 }
 
-fn weight(step: &Step) -> u32 {
+fn weight(steps: &[Step]) -> u32 {
     let bytes = |write: &Write| match write {
         Write::Chunk(_, chunk) => chunk.data.len(),
         Write::OwnBatch(_, bytes) | Write::Record { value: bytes, .. } => bytes.len(),
@@ -92,7 +107,8 @@ fn weight(step: &Step) -> u32 {
         | Write::Bind
         | Write::TakeOverLosses(_) => 0,
     };
-    let total = STEP_BYTES + step.writes.iter().map(bytes).sum::<usize>();
+    let writes = steps.iter().flat_map(|step| &step.writes);
+    let total = STEP_BYTES * steps.len() + writes.map(bytes).sum::<usize>();
     total.min(WAITING_BYTES as usize) as u32
 }
 
@@ -107,7 +123,8 @@ impl Writer {
     fn run(mut self) -> Result<(), Error> {
         let mut group = Vec::new();
         while self.waiting.blocking_recv_many(&mut group, usize::MAX) > 0 {
-            let (mut steps, room): (Vec<Step>, Vec<_>) = group.drain(..).unzip();
+            let (steps, room): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+            let mut steps = Vec::from_iter(steps.into_iter().flatten());
             let mut commit = Commit::default();
             let chunks = Vec::from_iter(steps.iter().flat_map(Step::stored_chunks));
             let writes = steps.iter_mut().flat_map(|step| mem::take(&mut step.writes));

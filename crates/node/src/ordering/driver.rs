@@ -135,7 +135,7 @@ impl Driver {
             }
             trace::step(&step);
             let wake = self.orderer.deadline().min(self.summarise());
-            self.committer.carry_out(step).await?;
+            let wake = wake.min(self.committer.carry_out(self.start.elapsed(), step).await?);
             // Yields to Tokio now and then, so that a busy loop still notices a request to stop.
             tokio::task::consume_budget().await;
             tokio::select! {

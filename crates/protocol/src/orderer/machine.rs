@@ -439,7 +439,7 @@ impl Ordering for Orderer {
         if self.epochs.as_ref().is_some_and(Epochs::has_ended) {
             self.cx.env.wake_at(now);
         }
-        Step { stamp, entered, ..self.cx.take_step() }
+        Step { stamp, entered, vote_delay: self.policy.vote_delay(), ..self.cx.take_step() }
     }
 
     fn deadline(&self) -> Duration {

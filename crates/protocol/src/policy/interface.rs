@@ -17,8 +17,9 @@ use super::idle_link::IdleLink;
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
+use super::parameters::ordering::views::VOTE_DELAY;
 use super::proof_sources::ProofSources;
-use super::tuning::Tuning;
+use super::tuning::{Tuning, duration};
 use super::turns::Turns;
 use super::unfit::{OpenView, Unfit};
 use super::unordered::Unordered;
@@ -273,6 +274,12 @@ impl Policy {
 
 /// Agreement.
 impl Policy {
+    /// How long a vote on a batch may wait for others. With early tips (rule V5) no block waits for it.
+    pub fn vote_delay(&self) -> Duration {
+        let longest = duration(self.tuning.vote_delay_ms).unwrap_or(VOTE_DELAY);
+        longest.min(self.links.quorum_round_trip() / 8)
+    }
+
     /// Whether a view that nobody waits for may start now.
     pub fn may_start(&self, env: &mut Env, view: View) -> bool {
         self.view_timer.may_start(env, view)

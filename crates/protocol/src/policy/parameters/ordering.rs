@@ -149,6 +149,8 @@ pub mod views {
     pub const LONGEST_BAN: Duration = ms(640_000);
     /// A certificate or a quorum of votes that takes longer than this is never prompt.
     pub const PROMPT: Duration = ms(500);
+    /// Votes on batches wait this long for a shared sync, or an eighth of the round trip if that is shorter.
+    pub const VOTE_DELAY: Duration = ms(20);
     /// After slow votes, a leader proposes only certified batches for at least and at most this long.
     pub const EARLY_PAUSES: (Duration, Duration) = (ms(320), ms(5000));
     /// A pause that begins this soon after the last is four times as long.
