@@ -178,11 +178,11 @@ impl Lanes {
     }
 
     /// Votes on the offers that are ready. With no `room` for chunks, only on those that add none.
-    pub fn drive(&mut self, cx: &mut Context, room: bool) {
+    pub fn drive(&mut self, cx: &mut Context, room: impl Fn() -> bool) {
         let (head, _) = self.head();
         for owner in std::mem::take(&mut self.waiting).iter() {
             let voter = &mut self.lanes[owner.index()].voter;
-            self.version += u64::from(voter.drive(cx, head, room));
+            self.version += u64::from(voter.drive(cx, head, room()));
             if voter.is_waiting() {
                 self.waiting.insert(owner);
             }

@@ -307,7 +307,7 @@ impl Orderer {
             self.own_lane().drive(restoration.last_block(head).is_none() || is_ending);
         }
         if knows_the_order {
-            self.lanes.drive(&mut self.cx, self.ledger.storage().has_room_for_chunks());
+            self.lanes.drive(&mut self.cx, || self.ledger.storage().has_room_for_chunks());
         }
         let fit_to_lead = self.keeps_up(head) && self.recovery.state(head) == VotingState::Voting;
         let Self { cx, policy, owner, lanes, agreement, ledger, .. } = self;

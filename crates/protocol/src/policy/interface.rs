@@ -113,7 +113,7 @@ impl Policy {
         // Whoever does not lead yet has not tested its uplink either.
         self.links.on_uplink_rate(env, self.idle_link.rate);
         self.offers.uplink.set_rate(uplink);
-        self.batch_timer.uplink = uplink;
+        self.batch_timer.uplink = uplink.min(self.offers.bursts.rate);
         self.offers.peers.on_downlinks(downlinks);
     }
 
@@ -238,6 +238,9 @@ impl Policy {
 
     pub fn on_vote(&mut self, env: &Env, voter: ValidatorId, id: BatchId) {
         self.offers.peers.on_vote(env, &self.links, voter, id);
+        if self.tuning.pace_bursts != Some(false) {
+            self.offers.bursts.on_vote(env.now, id, voter, self.links.round_trip(voter));
+        }
     }
 
     /// The batches for which to ask everybody again now.

@@ -13,7 +13,7 @@
 //! | `links` | nothing: it measures round trips for the others |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `turns` | whose batch that is |
-//! | `offers`, `peer_selection` | whom to offer it to, and when |
+//! | `offers`, `peer_selection`, `bursts` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
 //! | `roll_call`, `unfit` | which leaders not to wait for at all |
 //! | `leader_election`, `ban` | whom to name as leader |
@@ -28,6 +28,7 @@ mod ack_schedule;
 mod ban;
 mod batch_limit;
 mod batch_timer;
+mod bursts;
 mod catch_up;
 mod complaints;
 mod early_tips;

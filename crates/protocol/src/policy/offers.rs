@@ -11,8 +11,9 @@ use std::time::Duration;
 use tidelog_core::{BatchId, Header, ValidatorId, ValidatorSet};
 
 use super::batch_limit::Dispersed;
+use super::bursts::Bursts;
 use super::links::Links;
-use super::parameters::ordering::batch_limit::BATCH_TIME;
+use super::parameters::ordering::batch_limit::{BATCH_TIME, OFFER_FRAME_BYTES};
 use super::parameters::ordering::offers::*;
 use super::peer_selection::{PeerSelection, Plan};
 use crate::backoff::Backoff;
@@ -37,6 +38,7 @@ pub(super) struct Offers {
     pub peers: PeerSelection,
     /// Offers leave at the rate of the uplink, or the own votes would queue behind them (rule D1).
     pub uplink: RateLimiter,
+    pub bursts: Bursts,
     /// Who is to lead the newest instance, if its chunk should go last.
     pub leader: Option<ValidatorId>,
     /// How often each peer's new connections may bring it its offers again.
@@ -74,6 +76,7 @@ impl Offers {
             batches: VecDeque::new(),
             peers: PeerSelection::new(env),
             uplink: RateLimiter::new(FIRST_RATE, BURST),
+            bursts: Bursts::default(),
             leader: None,
             reconnects: vec![RateLimiter::new(RECONNECTS_PER_S, RECONNECT_BURST); env.thresholds.n],
         }
@@ -96,6 +99,11 @@ impl Offers {
         let mut plan = self.peers.plan(env, links);
         // An uplink that is slow for this batch has no time for offers that nobody needs.
         let all_chunks = header.length as usize / env.thresholds.k * env.thresholds.n;
+        self.bursts.on_launched(
+            env.now,
+            header.id(),
+            all_chunks + env.thresholds.n * OFFER_FRAME_BYTES as usize,
+        );
         if all_chunks > self.uplink.amount_in(BATCH_TIME) {
             plan.optional.append(&mut plan.reserve);
             plan.reserve = std::mem::take(&mut plan.optional);
@@ -159,6 +167,7 @@ impl Offers {
 
     /// The next offer, if the uplink has room. Those that a quorum needs go first.
     pub fn next(&mut self, env: &mut Env, votes: &impl Votes) -> Option<PlannedOffer> {
+        let ready_at = self.uplink.ready_at().max(self.bursts.ready_at());
         [true, false].into_iter().find_map(|needed| {
             uncertified(&mut self.batches, votes).find_map(|(batch, _)| {
                 let queue = match needed {
@@ -166,7 +175,7 @@ impl Offers {
                     false if batch.plan.optional.is_empty() => &mut batch.repeats,
                     false => &mut batch.plan.optional,
                 };
-                let to = queue.pop_front_if(|_| env.reached(self.uplink.ready_at()))?;
+                let to = queue.pop_front_if(|_| env.reached(ready_at))?;
                 Some(PlannedOffer { id: batch.id, to, needed })
             })
         })
@@ -180,6 +189,7 @@ impl Offers {
             batch.times.sent_at = env.now;
         }
         self.uplink.spend(env.now, bytes + OVERHEAD_BYTES);
+        self.bursts.on_offered(env.now, id, to, bytes + OVERHEAD_BYTES);
         self.peers.on_offered(env.now, to, id);
         if needed {
             batch.due = batch.due.max(env.now + self.peers.expected_delay(links, to) + HEDGE_AFTER);

@@ -18,6 +18,9 @@ pub struct Tuning {
     /// Whether it sends all chunks farthest first, and the leader's last. It does unless this is `false`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leader_last: Option<bool>,
+    /// Whether it slows its offers down when their votes show a queue. It does unless this is `false`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pace_bursts: Option<bool>,
     /// The longest that a vote on a batch waits, to share a sync with others.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vote_delay_ms: Option<u32>,

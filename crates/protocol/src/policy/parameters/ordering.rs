@@ -47,7 +47,7 @@ pub mod batch_timer {
     /// However light a lane is, it gets this much of an even share of those.
     pub const LEAST_SHARE: f64 = 0.75;
     /// A lane uses spare batches only as far as their offers' frames take less than this share of its uplink.
-    pub const FRAMES_SHARE: f64 = 0.125;
+    pub const FRAMES_SHARE: f64 = 0.25;
     /// A lane counts as busy for this long after a block took a batch from it.
     pub const BUSY: Duration = ms(2000);
     /// With this many bytes waiting, in all and for each chunk, a third of the interval is enough.
@@ -113,6 +113,19 @@ pub mod offers {
     pub const BURST: Duration = ms(4);
     /// An offer besides its chunk and path: header, signature, and the packet around them.
     pub const OVERHEAD_BYTES: usize = 300;
+}
+
+pub mod bursts {
+    use super::{Duration, ms};
+
+    /// A burst is judged by the votes that come within this time.
+    pub const VOTES_WITHIN: Duration = ms(500);
+    /// It has made a queue if their delay grew by more than this over half of it.
+    pub const QUEUE: Duration = ms(8);
+    /// A busy processor can look like that too, but seldom so many times in a row.
+    pub const IN_A_ROW: usize = 3;
+    /// By what share a second the rate grows again.
+    pub const GROWTH: f64 = 0.08;
 }
 
 pub mod peer_selection {
