@@ -141,7 +141,7 @@ impl Consortium {
     }
 
     /// A client that has only the newest keys, and uses only `node`.
-    fn client(&self, node: usize) -> Client {
+    pub fn client(&self, node: usize) -> Client {
         let seat = self.members().iter().position(|it| *it == node).unwrap();
         let addresses = self.members().into_iter().map(|it| self.nodes.addresses[it].clone());
         let options = pinned(seat as u16);

@@ -2,6 +2,7 @@
 
 mod absences;
 mod consortium;
+mod handing_on;
 mod keys;
 mod port;
 mod seats;
