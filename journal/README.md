@@ -34,7 +34,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [entering-an-epoch-in-place](entering-an-epoch-in-place.md) | The running orderer enters the next epoch in one step, so no receipt is forgotten. In the simulator, the slowest takes 1.3 s. |
 | [the-port-and-mirrors-across-epochs](the-port-and-mirrors-across-epochs.md) | The port looks its epoch up for each answer, mirrors enter in place, and a charter locks out a former member's clients. |
 | [calls-beside-the-mesh](calls-beside-the-mesh.md) | A node that the mesh does not admit gets handover proofs from peer ports, by its node key. A leaver gives its shares to its successor in the same way. |
-| [attacking-the-handover](attacking-the-handover.md) | A review found no fork. A failed commit could leave a validator in the old epoch, and a leaver loses what it has only accepted. |
+| [attacking-the-handover](attacking-the-handover.md) | A review found no fork. A failed commit could leave a validator in the old epoch, and a leaver lost what it had only accepted. |
+| [what-a-leaver-owes](what-a-leaver-owes.md) | A leaver submits what it has accepted as a client, since any right of its key would also be a thief's. Each epoch has its own openings. |
 | [charters-by-mail](charters-by-mail.md) | A charter's file carries its own history, and shares of the coin are encrypted to signing keys. So approving needs no network, and a new coin no enrolment. |
 | [the-bytes-of-a-charter](the-bytes-of-a-charter.md) | A charter's fields never change, so a voter can check the one that raises the protocol beyond its own. |
 
