@@ -36,7 +36,8 @@ class Local:
     def run(self, *args: object) -> str:
         """The output of a `tidelog` command, which must succeed."""
         command = [TIDELOG, *map(str, args)]
-        return subprocess.check_output(command, cwd=self.folder, text=True, timeout=120)
+        env = {**os.environ, "TIDELOG_STATE": str(self.folder / "state")}
+        return subprocess.check_output(command, cwd=self.folder, env=env, text=True, timeout=120)
 
     def start(self, node: int) -> None:
         self.spawn(node, "node", "--config", f".tidelog/node-{node}/node.toml")

@@ -1,14 +1,16 @@
 """docs/vectors/handovers.json: cluster files with handover proofs, and receipts of each epoch."""
 
 import json
+import time
 import tomllib
 from base64 import b64decode, b64encode
 from pathlib import Path
 from typing import Any
 
 import pytest
+from conftest import Local
 
-from tidelog import Cluster, LaterEpoch, Unproven, verify
+from tidelog import Client, Cluster, Gateway, LaterEpoch, Unproven, verify, verify_payment
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors/handovers.json").read_text())
 RECEIPTS = {it["name"]: it for it in VECTORS["receipts"]}
@@ -62,3 +64,26 @@ def test_no_changed_byte_of_a_handover_is_accepted(founders: Cluster) -> None:
         changed = b64encode(proof[:at] + bytes([proof[at] ^ 1]) + proof[at + 1 :]).decode()
         with pytest.raises(Unproven):
             founders.follow(f'[[handover]]\nepoch = 1\nproof = "{changed}"')
+
+
+def test_a_client_and_a_gateway_follow_a_real_handover(local: Local) -> None:
+    local.start_gateway()
+    client, gateway = Client(local.cluster, proofs=local.folder / "proofs"), Gateway(local.gateway)
+    old = client.submit(b"old")
+    follower = client.follow(old.slot)
+    assert next(follower) == old.entry
+    (local.folder / "next.charter").write_text(local.run("charter", "draft"))
+    for node in range(3):
+        local.run("charter", "approve", "next.charter", f"--config=.tidelog/node-{node}/node.toml")
+    local.run("charter", "submit", "next.charter", "approvals")
+    while gateway.update(local.cluster).epoch < 1:
+        time.sleep(0.05)
+
+    new, paid = client.submit(b"new"), gateway.pay("invoice", b"10")
+    assert next(follower) == new.entry == verify(client.cluster, new.receipt)
+    assert verify(client.cluster, old.receipt) == old.entry
+    renewed = client.receipt(old.slot, old.index).receipt
+    assert verify(client.cluster.without_retired_keys(), renewed) == old.entry
+    with pytest.raises(LaterEpoch):
+        verify(local.cluster, paid.receipt)
+    assert verify_payment(gateway.update(local.cluster), paid.receipt).payer == "payer-0"

@@ -12,7 +12,7 @@ use crate::sources::Failure;
 use crate::text;
 
 /// What to do about a cluster file all of whose validators have left.
-pub const STALE_FILE_ADVICE: &str = "if those in the cluster file have all been replaced, run `tidelog \
+pub const STALE_FILE_ADVICE: &str = "if the cluster file's validators have all left, run `tidelog \
                                      charter update` on it, with a present one's URL as --via";
 
 /// Why a request failed.

@@ -2,6 +2,7 @@
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use tidelog_client::STALE_FILE_ADVICE;
 use tidelog_core::{MAX_TRANSACTION_BYTES, Slot};
 use tidelog_listener::{Denial, problem};
 use tonic::Code;
@@ -152,6 +153,9 @@ impl From<tidelog_client::Error> for Refusal {
     fn from(error: tidelog_client::Error) -> Self {
         match error {
             tidelog_client::Error::BeforeCutOver => Self::BeforeCutOver,
+            tidelog_client::Error::Unavailable { .. } => {
+                Self::Cluster(format!("{error}; {STALE_FILE_ADVICE}"))
+            }
             error => Self::Cluster(error.to_string()),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::{PyException, PyRuntimeError, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
-use tidelog_client::Error;
+use tidelog_client::{Error, STALE_FILE_ADVICE};
 
 pyo3::create_exception!(
     tidelog._native,
@@ -56,6 +56,7 @@ pub fn in_doubt(number: u64, waited: Duration, trouble: Option<Error>) -> PyErr 
 fn timeout(what: String, trouble: Option<Error>) -> PyErr {
     let trouble = match (trouble.as_ref().and_then(refusal_status), trouble) {
         (Some(status), Some(error)) => format!("the refusal {status} {error}"),
+        (None, Some(error @ Error::Unavailable { .. })) => format!("{error}; {STALE_FILE_ADVICE}"),
         (None, Some(error)) => error.to_string(),
         (_, None) => "none: it is just slow".into(),
     };

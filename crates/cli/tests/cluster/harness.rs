@@ -117,6 +117,11 @@ impl Cluster {
         self.ok(&["node", "--config", &format!(".tidelog/node-{node}/node.toml"), "--moved"]);
     }
 
+    /// Leaves it to the caller when `node` ends, so that another can be started in its place.
+    pub fn take_process(&mut self, node: usize) -> Option<Process> {
+        self.processes[node].take()
+    }
+
     /// SIGKILL.
     pub fn kill(&mut self, node: usize) {
         self.processes[node] = None;

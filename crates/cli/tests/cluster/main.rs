@@ -1,6 +1,7 @@
 //! The `tidelog` binary from outside: real processes, sockets and disks.
 
 mod blocked_logs;
+mod changes;
 mod commands;
 mod crashes;
 mod credentials;

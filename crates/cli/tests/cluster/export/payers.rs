@@ -1,8 +1,8 @@
 //! The column `payer`, and the tables that earlier releases have made without it.
 
 use super::postgres::Postgres;
-use super::{export, refusal};
-use crate::harness::Cluster;
+use super::{Exporter, export, refusal};
+use crate::harness::{Cluster, until};
 use crate::signing::{Writer, before_the_cut_over, cancellation, payment, unsigned};
 
 fn rows(postgres: &Postgres, table: &str) -> Vec<String> {
@@ -107,4 +107,20 @@ fn a_table_that_cannot_be_migrated_is_left_alone_and_the_remedy_works() {
     postgres.query(refused.split_once("have its owner run: ").expect(&refused).1);
     cluster.ok(&as_exporter);
     assert_eq!(rows(&postgres, "tidelog"), ["|old|999|1", "payer-0|new||2"]);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_goes_on_when_its_validator_is_replaced() {
+    let mut cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let mut exporter = Exporter::start(&cluster, &postgres, &["--node", "3"]);
+    cluster.submit(0, "before");
+    exporter.until_beyond(&postgres, "tidelog", 0);
+    cluster.replace(3);
+    cluster.submit(0, "after");
+    until("both are exported", || {
+        exporter.assert_running();
+        rows(&postgres, "tidelog") == ["|||before", "|||after"]
+    });
 }

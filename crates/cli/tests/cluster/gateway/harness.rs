@@ -236,15 +236,13 @@ pub fn committee(cluster: &Cluster) -> std::sync::Arc<Committee> {
 
 /// A client that uses validator `node` alone.
 pub fn direct(cluster: &Cluster, node: u16) -> Client {
-    let file = cluster_file(cluster);
     let options = Options {
         home: ValidatorId(node),
         failover: false,
         timeout: TIMEOUT,
         ..Options::default()
     };
-    let addresses = file.addresses.into_iter().map(|addresses| addresses.client).collect();
-    Client::new(file.committee, addresses, options).unwrap()
+    Client::of(cluster_file(cluster), options).unwrap()
 }
 
 /// The payment that the receipt in `answer` proves to count at the answer's position.
