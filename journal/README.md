@@ -33,6 +33,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [pinning-the-payers](pinning-the-payers.md) | A validator orders once q have pinned its list of payers, because a pin on q hellos still lets it sign a wrong block. |
 | [entering-an-epoch-in-place](entering-an-epoch-in-place.md) | The running orderer enters the next epoch in one step, so no receipt is forgotten. In the simulator, the slowest takes 1.3 s. |
 | [the-port-and-mirrors-across-epochs](the-port-and-mirrors-across-epochs.md) | The port looks its epoch up for each answer, mirrors enter in place, and a charter locks out a former member's clients. |
+| [clients-across-epochs](clients-across-epochs.md) | An answer that names a later epoch waits for its sender's proofs. Reads then begin anew, and streams of submissions stay open. |
 | [calls-beside-the-mesh](calls-beside-the-mesh.md) | A node that the mesh does not admit gets handover proofs from peer ports, by its node key. A leaver gives its shares to its successor in the same way. |
 | [attacking-the-handover](attacking-the-handover.md) | A review found no fork. A failed commit could leave a validator in the old epoch, and a leaver lost what it had only accepted. |
 | [what-a-leaver-owes](what-a-leaver-owes.md) | A leaver submits what it has accepted as a client, since any right of its key would also be a thief's. Each epoch has its own openings. |

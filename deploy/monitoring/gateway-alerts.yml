@@ -54,7 +54,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "A spare key has taken over the account of {{ $labels.instance }}"
-          description: It can never pay again with its own key. Restart it with the spare as --payer-key. If your firm has not used a spare, that key is stolen too.
+          description: It can never pay again with its own key. Restart it with the spare as --payer-key. If your firm has not used a spare, and its log names no charter, that key is stolen too.
 
       - alert: GatewayLacksAttestations
         expr: tidelog_gateway_waiting_for_signers == 1 or increase(tidelog_gateway_unattested_reads_total[2m]) > 0
