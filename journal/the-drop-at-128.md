@@ -13,6 +13,8 @@ The third, likewise: with those changes, roll calls, relays and mirrors that fet
 
 The fourth, likewise: do the mends for the stragglers and for lagging mirrors work at 128, and where do `liars-128`, `peak-128` and `million-128` stand, which have never run?
 
+The fifth: what do spare batches, restarts of BBR and the block interval each gain on the good day? And how much can a mirror's machine receive at all?
+
 Each question had a cluster of its own, of 131 machines. **Every figure is one run, and figures from different clusters do not compare well.** Other tenants took 4 to 10% of the median machine, and up to 62% of the worst.
 No promise broke in any run.
 
