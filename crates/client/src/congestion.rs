@@ -13,8 +13,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 
-const RESTARTS: u32 = 8;
-const RESTART_AFTER: Duration = Duration::from_millis(400);
+const RESTARTS: u32 = 3;
+const RESTART_AFTER: Duration = Duration::from_millis(700);
 
 /// Restarts are made when something is read. A carrier's advice comes often enough for that.
 struct Reader {

@@ -273,6 +273,7 @@ impl Carriers {
 
     fn race_at(&self) -> Option<Duration> {
         Some(self.carrier.as_ref()?.waits_since()?.max(self.raced_at) + self.patience.get())
+            .max(self.probes.holds_until())
     }
 
     /// Makes `stream` the carrier.

@@ -30,11 +30,9 @@ pub const AMPLE: f64 = 8.0;
 /// How often a chain whose carrier cannot take its load asks others for advice, and how much more they must offer.
 pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
 pub const WORTH_MOVING: f64 = 2.0;
-/// How long an offer that is not ample waits for a better one.
-pub const OTHER_OFFERS_WAIT: Duration = Duration::from_millis(400);
-/// The longest that signing waits for those answers. Each batch for a lane whose link has collapsed takes several times
+/// The longest that signing and races wait for those answers. Each batch for a lane whose link has collapsed takes several times
 /// its size on that link, which is mostly the gateway's too.
-pub const LONGEST_HOLD: Duration = Duration::from_secs(1);
+pub const LONGEST_HOLD: Duration = Duration::from_millis(1500);
 /// How long keys wait beyond their interval before that, if the carrier's own advice is below their rate.
 pub const OVERLOAD_AFTER: Duration = Duration::from_millis(300);
 /// A lane whose batch has waited about this long advises less for that reason alone (rule D4).

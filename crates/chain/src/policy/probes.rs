@@ -124,11 +124,7 @@ impl Probes {
 
     /// When it stops waiting for the probes that have not answered.
     fn decides_at(&self) -> Option<Duration> {
-        let wait = |it: &Stream| match self.surplus(it) >= 1.0 {
-            true => it.latency + OTHER_OFFERS_WAIT,
-            false => ANSWER_PATIENCE,
-        };
-        self.open.iter().map(|it| it.opened_at + wait(it)).min()
+        Some(self.open.first()?.opened_at + ANSWER_PATIENCE)
     }
 
     /// Until when nothing more should be signed for the carrier.

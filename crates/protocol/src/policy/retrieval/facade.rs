@@ -163,11 +163,14 @@ impl RetrievalPolicy {
 
     /// Asks for the wanted batches, as far as it is time to. `retrieved` slots are durable here.
     pub fn fetch_batches(&mut self, retrieved: Slot, timer: &mut Timer) {
-        let is_searched = |slot| self.downloads.searches.contains_key(&slot);
-        for slot in self.prefetch.poll(is_searched, &mut self.sources, timer) {
-            self.downloads.end_prefetch(slot);
-        }
+        // What is ordered goes first, or a mirror on a full link would spend all of it on later batches.
         self.downloads.poll(retrieved, &mut self.sources, timer);
+        let is_searched = |slot| self.downloads.searches.contains_key(&slot);
+        let given_up = self.prefetch.poll(is_searched, &mut self.sources, timer);
+        if !given_up.is_empty() {
+            given_up.into_iter().for_each(|slot| self.downloads.end_prefetch(slot));
+            self.downloads.poll(retrieved, &mut self.sources, timer);
+        }
     }
 
     /// This validator's shares of these batches are wanted, and perhaps were before.
