@@ -223,8 +223,8 @@ impl StatusBoard {
             let (traffic, now) = (self.traffic(), Instant::now());
             for (when, bytes, peer) in &mut heard {
                 let received = self.mesh.traffic_with(*peer, Channel::Control).bytes_received;
-                if received > *bytes {
-                    (*when, *bytes) = (now, received);
+                if has_spoken(std::mem::replace(bytes, received), received) {
+                    *when = now;
                 }
             }
             heard.sort_unstable();
@@ -441,6 +441,11 @@ impl StatusBoard {
     }
 }
 
+/// Whether a peer has sent anything between two counts of its bytes. The count begins anew when either end gets a new key.
+fn has_spoken(before: u64, now: u64) -> bool {
+    now != before && now > 0
+}
+
 fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<String>) {
     status.block = summary.block.0;
     status.ordered = summary.ordered.0;
@@ -518,4 +523,15 @@ fn describe_repairs(store: &Store, details: &mut Vec<String>) -> u64 {
         count += run.end.0 - run.start.0;
     }
     count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_is_heard_although_a_new_key_has_reset_the_count_of_its_bytes() {
+        assert!(has_spoken(1_000_000, 80) && has_spoken(80, 160));
+        assert!(!has_spoken(1_000_000, 0) && !has_spoken(80, 80));
+    }
 }
