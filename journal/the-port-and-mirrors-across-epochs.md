@@ -5,7 +5,7 @@
 ## The problem
 
 [The orderer could change epochs](entering-an-epoch-in-place.md), but the port held the founders' verifier, payers and key from its start, and a follower counted only the founders' acks.
-After one handover, every mirror would have stopped, and a new payer's batches would have been dropped as invalid. These choices were made by reading and by tests. None was timed.
+After one handover, every mirror would have stopped, and a new payer's batches would have been dropped as invalid. These choices were made by reading and by tests. The options were not timed against each other.
 
 ## The port
 
@@ -53,6 +53,20 @@ A mirror that a charter drops is disconnected before it could be told. It learns
 - A reader that follows a validator, or a stream that waits for compact receipts, would have hung when `agree` was set. Both now end with the reason.
 - A client that meets a new epoch stops taking pages until it has the proof. Those pages can fill its budget for answers, so the proof may use the reserve for receipts.
 
+## What a payee sees
+
+`tidelog dev --mirrors 3` ran on loopback, in a debug build on an overloaded machine. Three loops paid about 16 times a second in all, and `read --topic --follow` read from the mirrors. Four charters gave each validator new keys in turn, and a fifth dropped a mirror.
+The table has the longest time from starting `submit` until the payee had the payment, in seconds. Every payment arrived once.
+
+| run | payments | before any handover | at each of the five |
+| --- | --- | --- | --- |
+| 1 | 723 | 0.24 | 0.34, 0.36, 0.40, 0.39, 0.42 |
+| 2 | 752 | 0.24 | 0.29, 0.31, 0.34, 0.32, 0.35 |
+| 3 | 797 | 0.24 | 0.29, 0.32, 0.27, 0.39, 0.33 |
+
+The log of run 2 showed a fault that no test had. Some 7 s after keys had changed, nodes said that they were stalled, while payments flowed. The status takes a peer for heard when its count of bytes has risen, and a new key resets that count.
+So a node would have failed `/readyz` for about as long as it had been running. The tests had been running for a second. Run 3 has the fix.
+
 ## A bug that the seeds found
 
 Of seeds 0 to 639 with `--mirrors --handovers`, one failed, and not over epochs. In seed 280, a mirror that had begun at slot 13 fetched slot 318 again every second, and its store refused it each time.
@@ -63,4 +77,5 @@ When the batch rotted too, no true copy could match it. A late mirror's tree pro
 ## What is not known
 
 - A mirror that sleeps in an old epoch relies on that epoch's keys until it has the proof. With f + 1 of them stolen, it can be fed false blocks, and then needs an empty folder. Readers that know the newest epoch accept none of that.
-- The pause that payees see at a handover was not measured under load.
+- The pause that payees see at a handover was not measured under load, or over long links.
+- The seeds never add or drop a mirror by a charter. Only stories and tests of real processes do.

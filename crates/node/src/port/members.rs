@@ -1,4 +1,4 @@
-//! Which of the listed clients have lost their access together with their member (rule H9).
+//! Which of the listed clients have lost their access together with their member.
 //!
 //! A node's key opens no client port. But an expelled firm's gateways and tools are listed at every other firm's, and
 //! it must not take each of those operators to lock them out.
