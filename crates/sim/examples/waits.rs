@@ -3,13 +3,14 @@
 //! Links and processors have no limits here, so this shows what distance and the policy cost, and a
 //! busy machine does not disturb it. Run it with `cargo run --example waits -- --help`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{BlockNumber, View};
+use tidelog_core::{Ballot, BlockNumber, Rules, ValidatorId, View};
 use tidelog_protocol::wire::{Channel, Decision};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Conditions, Shape};
@@ -51,6 +52,16 @@ struct Arguments {
     blocks: bool,
 }
 
+impl Arguments {
+    fn window(&self) -> u8 {
+        self.window.unwrap_or(Rules::for_size(self.nodes.into()).window)
+    }
+
+    fn victims(&self) -> Vec<u16> {
+        self.fault.map(|it| it.victims(self.nodes)).unwrap_or_default()
+    }
+}
+
 #[derive(Clone, Copy, ValueEnum)]
 enum Fault {
     DeadLeader,
@@ -58,18 +69,34 @@ enum Fault {
     SlowLeaders,
     HiddenDecisions,
     FalseReports,
+    /// Slow leaders that also censor a fifth of the busy lanes.
+    Censors,
+    /// A third of the liars each hide decisions, censor and report falsely, as in `liars-128`.
+    Liars,
 }
 
 impl Fault {
-    /// Whom it strikes, and what lie they tell unless they die.
-    fn victims(self, n: u16) -> (Vec<u16>, Option<Lie>) {
-        let liars = |lie| ((0..(n - 1) / 3).collect(), Some(lie));
+    /// Whom it strikes.
+    fn victims(self, n: u16) -> Vec<u16> {
         match self {
-            Self::DeadLeader => (vec![0], None),
-            Self::DeadRegion => ((0..n).step_by(REGIONS.len()).collect(), None),
-            Self::SlowLeaders => liars(Lie::SlowLeader),
-            Self::HiddenDecisions => liars(Lie::HideDecision),
-            Self::FalseReports => liars(Lie::FalseReports),
+            Self::DeadLeader => vec![0],
+            Self::DeadRegion => (0..n).step_by(REGIONS.len()).collect(),
+            _ => (0..(n - 1) / 3).collect(),
+        }
+    }
+
+    /// What its victim `id` does. Without a lie, it dies.
+    fn lies(self, arguments: &Arguments, id: u16) -> Vec<Lie> {
+        let f = (arguments.nodes - 1) / 3;
+        let victims = (f..).take(arguments.lanes.div_ceil(5)).map(ValidatorId).collect();
+        let kinds = [Self::HiddenDecisions, Self::Censors, Self::FalseReports];
+        match self {
+            Self::DeadLeader | Self::DeadRegion => Vec::new(),
+            Self::SlowLeaders => vec![Lie::SlowLeader],
+            Self::HiddenDecisions => vec![Lie::HideDecision],
+            Self::FalseReports => vec![Lie::FalseReports],
+            Self::Censors => vec![Lie::SlowLeader, Lie::Censor { victims }],
+            Self::Liars => kinds[usize::from(3 * id / f)].lies(arguments, id),
         }
     }
 }
@@ -78,7 +105,7 @@ fn found(arguments: &Arguments, liars: &[u16]) -> Cluster {
     let mut shape = liars.iter().copied().fold(Shape::of(arguments.nodes.into()), Shape::with_liar);
     shape.seed = arguments.seed;
     shape.vote_only = shape.thresholds().validators().collect();
-    shape.rules.window = arguments.window.unwrap_or(shape.rules.window);
+    shape.rules.window = arguments.window();
     shape.tuning.block_interval_ms = arguments.block_interval_ms;
     (shape.tuning.roll_calls, shape.tuning.relays) = (arguments.roll_calls, arguments.relays);
     let (mut cluster, latency) =
@@ -89,8 +116,9 @@ fn found(arguments: &Arguments, liars: &[u16]) -> Cluster {
 
 fn main() {
     let arguments = Arguments::parse();
-    let (victims, lie) = arguments.fault.map(|it| it.victims(arguments.nodes)).unwrap_or_default();
-    let mut cluster = found(&arguments, if lie.is_some() { &victims } else { &[] });
+    let victims = arguments.victims();
+    let lies = |id| arguments.fault.map(|it| it.lies(&arguments, id)).unwrap_or_default();
+    let mut cluster = found(&arguments, if lies(0).is_empty() { &[] } else { &victims });
     let owners = (0..arguments.nodes).filter(|id| !victims.contains(id)).take(arguments.lanes);
     let owners: Vec<_> = owners.zip((1..).map(|rank| f64::from(rank).powf(-0.8))).collect();
     let mut rng = ChaCha8Rng::seed_from_u64(arguments.seed);
@@ -98,11 +126,12 @@ fn main() {
     let end = WARM_UP + Duration::from_secs(arguments.seconds);
 
     let (mut open, mut waits, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
+    let mut longest = BTreeMap::new();
     let (mut last_saved, mut stall) = (WARM_UP, Duration::ZERO);
     while cluster.now() < end || !open.is_empty() {
         if fault_at.take_if(|at| cluster.now() >= *at).is_some() {
             for &id in &victims {
-                _ = if lie.is_some() { cluster.lie(id, lie.clone()) } else { cluster.kill(id) };
+                _ = if lies(id).is_empty() { cluster.kill(id) } else { cluster.lie(id, lies(id)) };
             }
         }
         if cluster.now() < end {
@@ -118,6 +147,8 @@ fn main() {
         let saved = open.extract_if(.., |it| cluster.is_saved(it.0));
         for (_, since) in saved.filter(|_| now >= WARM_UP) {
             waits.push((now - since).as_millis());
+            let of_block = longest.entry(cluster.summary(owners[0].0).block).or_default();
+            *of_block = (now - since, now).max(*of_block);
             stall = stall.max(now - std::mem::replace(&mut last_saved, now));
         }
     }
@@ -130,20 +161,41 @@ fn main() {
         bytes.len() / each,
         bytes.iter().sum::<usize>() / each / 1000
     );
-    print_blocks(&cluster, owners[0].0, arguments.blocks);
+    print_blocks(&cluster, owners[0].0, &arguments, &longest);
 }
 
-fn print_blocks(cluster: &Cluster, at: u16, in_full: bool) {
+/// `longest` has the longest wait that ended at each head, and when.
+fn print_blocks(
+    cluster: &Cluster,
+    at: u16,
+    arguments: &Arguments,
+    longest: &BTreeMap<BlockNumber, (Duration, Duration)>,
+) {
     let blocks = cluster.stores(at).store().blocks();
-    let ballots: Vec<_> = (1..=cluster.summary(at).block.0)
+    let decisions: Vec<_> = (1..=cluster.summary(at).block.0)
         .filter_map(|number| Decision::of(&*blocks.get(BlockNumber(number)).ok()??))
-        .map(|decision| (decision.proof.ballot().proposer, decision.proof.ballot().view))
+        .map(|decision| (*decision.proof.ballot(), decision.cut.leader.0))
         .collect();
-    let late = ballots.iter().filter(|it| it.1 > View(0)).count();
-    println!("{late} of {} blocks took a later view", ballots.len());
-    if in_full {
-        let runs = ballots.chunk_by(|a, b| a == b);
-        let runs = runs.map(|run| format!("{} by {} in view {}", run.len(), run[0].0, run[0].1));
-        println!("{}", Vec::from_iter(runs).join(", "));
+    let first = std::iter::repeat_n(0, arguments.window().into());
+    let named = first.chain(decisions.iter().map(|it| it.1));
+    let led: Vec<_> = decisions.iter().map(|it| it.0).zip(named).collect();
+    let late = || led.iter().filter(|it| it.0.view > View(0));
+    println!(
+        "{} of {} blocks took a later view, {} of them after a sound leader",
+        late().count(),
+        led.len(),
+        late().filter(|it| !arguments.victims().contains(&it.1)).count()
+    );
+    if !arguments.blocks {
+        return;
+    }
+    for run in led.chunk_by(|a, b| (a.0.proposer, a.0.view, a.1) == (b.0.proposer, b.0.view, b.1)) {
+        let (Ballot { instance, proposer, view, .. }, named) = run[0];
+        let waits = longest.range(instance..instance.plus(run.len() as u64));
+        let (wait, when) = waits.map(|it| *it.1).max().unwrap_or_default();
+        println!(
+            "from {instance}: {} for {named}, by {proposer} in view {view}; {wait:.1?} at {when:.1?}",
+            run.len()
+        );
     }
 }
