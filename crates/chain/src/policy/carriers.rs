@@ -125,7 +125,7 @@ impl Carriers {
         call: CallId,
         event: &CarryEvent,
     ) -> bool {
-        self.survey.end(network, call, Some(now));
+        self.survey.end(now, network, call, true);
         let Some(stream) = self.streams().find(|it| it.id == call) else { return false };
         stream.hear(now, event);
         let validator = stream.validator;
@@ -163,7 +163,7 @@ impl Carriers {
 
     /// Gives up the stream `call`, if it is one.
     pub fn fail(&mut self, now: Duration, network: &mut Network, call: CallId) {
-        self.survey.end(network, call, None);
+        self.survey.end(now, network, call, false);
         let is_it = |it: &mut Stream| it.id == call;
         let spread = self.takeover.as_mut().and_then(|it| it.streams.extract_if(.., is_it).next());
         let carrier = self.carrier.take_if(is_it);
@@ -175,7 +175,7 @@ impl Carriers {
         let Some(stream) = carrier.or(spread).or(other).or(candidate) else { return };
         network.close(call);
         network.has_failed(now, stream.validator);
-        self.survey.strike_off(stream.validator);
+        self.survey.note_failure(now, &stream);
         if self.preferred == Some(stream.validator) {
             self.preferred = self.survey.nearest().next();
         }
@@ -211,7 +211,9 @@ impl Carriers {
             return;
         }
         if self.carrier.is_none() && (!batches.is_empty() || unsigned.is_some()) {
-            let validator = network.choose(now, self.preferred, &[]);
+            let mut wanted = self.preferred.into_iter().chain(self.survey.nearest());
+            let rested = wanted.find(|it| !network.is_resting(now, *it));
+            let validator = network.choose(now, rested, &[]);
             self.carrier = validator.map(|it| Stream::open(now, network, it));
         }
         let Some(carrier) = &mut self.carrier else { return };
@@ -370,7 +372,7 @@ impl Carriers {
         let carrier = self.carrier.as_ref().filter(|it| it.has_room() && !self.wants_takeover)?;
         let is_level = outstanding.batches.iter().all(|(digest, _)| carrier.carries(digest));
         let is_due = self.next_batch_at(outstanding.unsigned).is_none_or(|at| at <= now);
-        carrier.size().filter(|_| is_level && is_due)
+        carrier.size().filter(|_| is_level && is_due && !carrier.is_backed_up(now))
     }
 
     pub fn note_signed(&mut self, now: Duration) {

@@ -65,7 +65,7 @@ impl Failover {
             _ if reconnect_at <= now => Verdict::Reconnect,
             _ => return Verdict::Stay,
         };
-        self.candidates.iter().chain([carrier]).for_each(|it| survey.strike_off(it.validator));
+        self.candidates.iter().chain([carrier]).for_each(|it| survey.note_failure(now, it));
         self.close(network);
         self.patience.grow(SAVE_PATIENCE_STEP);
         verdict

@@ -45,6 +45,8 @@ pub const DISTRUST_AFTER: Duration = Duration::from_secs(20);
 /// How many validators are asked in order to find near ones, and how often.
 pub const SURVEYED: usize = 24;
 pub const SURVEY_EVERY: Duration = Duration::from_secs(600);
+/// When one that did not answer is asked again.
+pub const ASK_ABSENT_AFTER: Duration = Duration::from_secs(15);
 /// By how much connecting and advice, which take about three round trips, must be quicker to be worth a move.
 pub const MUCH_NEARER: Duration = Duration::from_millis(150);
 

@@ -7,7 +7,7 @@ use tidelog_core::{Advice, CarryEvent, Digest, SignedBatch, ValidatorId};
 
 use super::network::Network;
 use super::parameters::{
-    LONGEST_INTERVAL, MOST_QUEUED, SAVE_PATIENCE, SHORTEST_INTERVAL, SLOWEST_UPLOAD,
+    LONGEST_INTERVAL, MOST_QUEUED, SAVE_PATIENCE, SHORTEST_INTERVAL, SLOWEST_UPLOAD, UPLOADS,
 };
 use super::upload_window::UploadWindow;
 use crate::calls::CallId;
@@ -206,6 +206,14 @@ impl Stream {
         let is_queued = |it: &&Sending| it.state == State::Sent && it.end <= self.received_bytes;
         let queued = self.sendings.iter().filter(is_queued).count();
         queued < MOST_QUEUED && self.window.has_room(self.on_the_way()) && !self.has_failure()
+    }
+
+    /// Whether enough batches are late on their way to keep the link busy. If the carrier hangs, each further one
+    /// would take a turn of the next carrier's lane, where its keys could have shared one.
+    pub fn is_backed_up(&self, now: Duration) -> bool {
+        let mut uploads = self.sendings.iter().filter_map(|it| it.upload);
+        uploads.clone().count() >= UPLOADS
+            && uploads.any(|(sent_at, _)| self.window.is_late(now - sent_at))
     }
 
     /// Lets the failed batches be sent again, once no later one is under way to come between them.

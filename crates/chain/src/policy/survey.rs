@@ -2,7 +2,8 @@
 //! packet, so a chain that must leave home goes to a near carrier first.
 //!
 //! Now and then a writer asks some validators for advice, one at a time, and notes how long that takes. One that
-//! fails it afterwards is struck off until the next survey, so near liars cannot keep it from the others.
+//! fails it afterwards is struck off until the next survey, so near liars cannot keep it from the others. One
+//! that merely did not answer is asked again sooner, since a whole region may have been away for a moment.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +11,9 @@ use std::time::Duration;
 use tidelog_core::ValidatorId;
 
 use super::network::Network;
-use super::parameters::{ANSWER_PATIENCE, CANDIDATES, MUCH_NEARER, SURVEY_EVERY, SURVEYED};
+use super::parameters::{
+    ANSWER_PATIENCE, ASK_ABSENT_AFTER, CANDIDATES, MUCH_NEARER, SURVEY_EVERY, SURVEYED,
+};
 use super::stream::Stream;
 use crate::calls::CallId;
 
@@ -19,6 +22,8 @@ pub struct Survey {
     began_at: Option<Duration>,
     /// Those that are yet to be asked.
     waiting: Vec<ValidatorId>,
+    /// Those that did not answer, and when they are asked again.
+    absent: BTreeMap<ValidatorId, Duration>,
     /// Who is being asked, and since when.
     open: Option<(CallId, ValidatorId, Duration)>,
     latencies: BTreeMap<ValidatorId, Duration>,
@@ -29,21 +34,39 @@ impl Survey {
     pub fn advance(&mut self, now: Duration, network: &mut Network) {
         if self.began_at.is_none_or(|at| at + SURVEY_EVERY <= now) {
             (self.began_at, self.waiting) = (Some(now), network.others().take(SURVEYED).collect());
+            self.absent.clear();
+        }
+        if self.waiting.is_empty() {
+            self.waiting.extend(self.absent.extract_if(.., |_, at| *at <= now).map(|it| it.0));
         }
         if let Some((call, ..)) = self.open.filter(|(.., at)| *at + ANSWER_PATIENCE <= now) {
-            self.end(network, call, None);
+            self.end(now, network, call, false);
         }
         if self.open.is_none() {
             self.open = self.waiting.pop().map(|it| (network.open(it), it, now));
         }
     }
 
-    /// Ends `call`, if it is the survey's. It was `answered_at` that time, or not at all.
-    pub fn end(&mut self, network: &mut Network, call: CallId, answered_at: Option<Duration>) {
+    /// Ends `call`, if it is the survey's.
+    pub fn end(&mut self, now: Duration, network: &mut Network, call: CallId, is_answered: bool) {
         let Some((_, validator, since)) = self.open.take_if(|it| it.0 == call) else { return };
         network.close(call);
+        match is_answered {
+            true => _ = self.latencies.insert(validator, now - since),
+            false => self.note_absent(now, validator),
+        }
+    }
+
+    /// Strikes off the validator of a `stream` that has broken or fallen silent.
+    pub fn note_failure(&mut self, now: Duration, stream: &Stream) {
+        if self.latencies.remove(&stream.validator).is_some() && stream.advice.is_none() {
+            self.note_absent(now, stream.validator);
+        }
+    }
+
+    fn note_absent(&mut self, now: Duration, validator: ValidatorId) {
         self.strike_off(validator);
-        self.latencies.extend(answered_at.map(|now| (validator, now - since)));
+        self.absent.insert(validator, now + ASK_ABSENT_AFTER);
     }
 
     pub fn strike_off(&mut self, validator: ValidatorId) {

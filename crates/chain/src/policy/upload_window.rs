@@ -34,6 +34,11 @@ impl UploadWindow {
         on_the_way <= (UPLOADS - 1) * self.batch_bytes
     }
 
+    /// Whether an upload that has taken `time` so far waits for more than the distance.
+    pub fn is_late(self, time: Duration) -> bool {
+        time * 2 / 3 > self.round_trip
+    }
+
     /// Notes that the way there and back takes no longer than `time`.
     pub fn note_round_trip(&mut self, time: Duration) {
         self.round_trip = self.round_trip.min(time);

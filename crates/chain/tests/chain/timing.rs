@@ -323,3 +323,30 @@ fn a_chain_whose_lane_has_collapsed_signs_nothing_until_it_has_found_an_ample_on
     stream(&mut world, &mut copy, 4 * TICK);
     assert_eq!((copy.payer.moves(), copy.payer.carrier()), (1, Some(ValidatorId(3))));
 }
+
+#[test]
+fn a_chain_signs_no_more_than_two_batches_for_a_carrier_that_hangs() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    world.silent.insert(ValidatorId(0));
+    stream(&mut world, &mut copy, 10 * TICK);
+    assert_eq!((copy.payer.moves(), copy.payer.unanswered()), (0, 2));
+}
+
+#[test]
+fn a_near_validator_that_did_not_answer_the_survey_is_found_once_it_is_back() {
+    for nearest in 1..4 {
+        let mut world = World::new();
+        world.latency[1..].fill(4 * TICK);
+        world.latency[nearest] = TICK;
+        world.silent.insert(ValidatorId(nearest as u16));
+        let mut copy = writer(&mut world, config(0));
+        world.run_for(&mut copy, seconds(5));
+        world.silent.clear();
+        world.run_for(&mut copy, seconds(20));
+        world.silent.insert(ValidatorId(0));
+        world.latency = [TICK; 4];
+        world.pay(&mut copy, "k");
+        assert_eq!(copy.payer.carrier().map(ValidatorId::index), Some(nearest));
+    }
+}
