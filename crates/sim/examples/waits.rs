@@ -34,6 +34,9 @@ struct Arguments {
     lanes: usize,
     #[arg(long, default_value_t = 8)]
     seconds: u64,
+    /// Puts the fault off, so that it meets another turn of the rotation.
+    #[arg(long, default_value_t = 0)]
+    fault_after_ms: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// The most that a message takes beyond its distance.
@@ -45,6 +48,11 @@ struct Arguments {
     block_interval_ms: Option<u32>,
     #[arg(long)]
     roll_calls: Option<bool>,
+    #[arg(long)]
+    tight_clock: Option<bool>,
+    /// The share of messages that take up to twenty times the jitter, as on machines that others use too.
+    #[arg(long, default_value_t = 0.0)]
+    stragglers: f64,
     #[arg(long)]
     relays: Option<bool>,
     /// Also lists who proposed each block, and in which view.
@@ -108,9 +116,16 @@ fn found(arguments: &Arguments, liars: &[u16]) -> Cluster {
     shape.rules.window = arguments.window();
     shape.tuning.block_interval_ms = arguments.block_interval_ms;
     (shape.tuning.roll_calls, shape.tuning.relays) = (arguments.roll_calls, arguments.relays);
+    shape.tuning.tight_clock = arguments.tight_clock;
     let (mut cluster, latency) =
         (Cluster::starting(shape), Duration::from_millis(arguments.jitter_ms));
-    cluster.set_conditions(Conditions { latency, ..Conditions::CALM }).set_regions(REGIONS);
+    cluster
+        .set_conditions(Conditions {
+            latency,
+            stragglers: arguments.stragglers,
+            ..Conditions::CALM
+        })
+        .set_regions(REGIONS);
     cluster
 }
 
@@ -122,7 +137,8 @@ fn main() {
     let owners = (0..arguments.nodes).filter(|id| !victims.contains(id)).take(arguments.lanes);
     let owners: Vec<_> = owners.zip((1..).map(|rank| f64::from(rank).powf(-0.8))).collect();
     let mut rng = ChaCha8Rng::seed_from_u64(arguments.seed);
-    let mut fault_at = Some(WARM_UP + Duration::from_millis(rng.random_range(0..1000)));
+    let mut fault_at =
+        Some(WARM_UP + Duration::from_millis(arguments.fault_after_ms + rng.random_range(0..1000)));
     let end = WARM_UP + Duration::from_secs(arguments.seconds);
 
     let (mut open, mut waits, mut bytes) = (Vec::new(), Vec::new(), Vec::new());

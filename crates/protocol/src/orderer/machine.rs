@@ -27,6 +27,7 @@ use crate::step::{
 };
 use crate::wire::{
     Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record, RecoveryMessage,
+    ViewMessage,
 };
 
 /// A validator repeats its newest ack after this long without a block, and its certificates after
@@ -171,7 +172,14 @@ impl Orderer {
             // stored block is true on any disk, and the survivors of a halted log need it (rule O3).
             _ if recovery.horizon().is_none() && !message.is_about_an_old_ack() => {}
             Message::Dispersal(message) => self.on_dispersal_message(from, message),
-            Message::Agreement(message) => agreement.handle(cx, lanes, from, message),
+            Message::Agreement(message) => {
+                if let ViewMessage::Propose(proposal) = &message.body
+                    && let Some(cut) = &proposal.compact
+                {
+                    policy.on_proposal(from, &cut.tips);
+                }
+                agreement.handle(cx, lanes, from, message)
+            }
             Message::Ledger(message) => {
                 if matches!(message, LedgerMessage::WantAck(_)) {
                     policy.on_ack_wanted(&cx.env, from);

@@ -61,13 +61,13 @@ impl Views<'_> {
         if agreement.early_since().is_some_and(|since| policy.withdraws(&mut cx.env, since)) {
             agreement.withdraw(cx);
         }
-        let late = policy.lanes_to_forward(&mut cx.env);
-        if !late.is_empty() {
-            let first = agreement.leaders().values().map(|leaders| leaders[0]);
-            let current = views.iter().filter_map(|it| agreement.view(cx, it.instance).1);
-            let to: Vec<_> = first.chain(current).collect();
-            for certificate in lanes.certified(cx, &late).1 {
-                cx.send_now(to.iter().copied(), DispersalMessage::Certified(certificate));
+        let at_work = views.iter().filter_map(|it| agreement.view(cx, it.instance).1);
+        for leader in ValidatorSet::from_iter(at_work.filter(|it| *it != cx.me())).iter() {
+            let late = policy.lanes_to_forward(&mut cx.env, leader);
+            if !late.is_empty() {
+                for certificate in lanes.certified(cx, &late).1 {
+                    cx.send_now([leader], DispersalMessage::Certified(certificate));
+                }
             }
         }
     }

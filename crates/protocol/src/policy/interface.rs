@@ -67,7 +67,7 @@ impl Policy {
             offers: Offers::new(env),
             idle_link: IdleLink::default(),
             view_timer: ViewTimer::new(tuning),
-            unordered: Unordered::new(env),
+            unordered: Unordered::new(env, tuning.tight_clock.unwrap_or(true)),
             complaints: Complaints::new(env),
             leader_election: LeaderElection::new(env),
             early_tips: EarlyTips::new(env),
@@ -386,10 +386,15 @@ impl Policy {
         self.complaints.take_due(env, &self.links, head, again)
     }
 
-    /// The lanes whose certificates to forward to the leaders now.
-    pub fn lanes_to_forward(&mut self, env: &mut Env) -> ValidatorSet {
+    /// A `leader` has proposed a cut with these `tips`, which nothing has checked.
+    pub fn on_proposal(&mut self, leader: ValidatorId, tips: &[(ValidatorId, BatchId)]) {
+        self.unordered.on_proposal(leader, tips);
+    }
+
+    /// The lanes whose certificates to forward to `leader` now.
+    pub fn lanes_to_forward(&mut self, env: &mut Env, leader: ValidatorId) -> ValidatorSet {
         let timeout = self.view_timer.timeout(env, &self.links);
-        self.unordered.lanes_to_forward(env, timeout)
+        self.unordered.lanes_to_forward(env, timeout, leader)
     }
 }
 

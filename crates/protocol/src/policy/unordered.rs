@@ -1,78 +1,106 @@
 //! How long certificates have waited for a block, which is all that leaders are judged by (rule V3).
 //!
-//! A liar may show its certificate to everybody but the leader. So one late certificate is only
-//! forwarded, and the leader gets as long again. If f + 1 lanes are late, one of them has an honest
+//! A liar may show its certificate to everybody but the leader. So a late certificate is forwarded,
+//! and the leader then gets a whole timeout. If f + 1 lanes are late, one of them has an honest
 //! owner, which has sent its certificate to the leader itself.
+//!
+//! In a stall all certificates are late everywhere, and forwarding them would bury a leader whose
+//! link is in trouble. So a leader is sent only those that its proposal leaves out, and the oldest,
+//! which gives it a reason to propose.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_core::{BatchId, FullBlock, Tip, ValidatorSet};
+use tidelog_core::{BatchId, FullBlock, Tip, ValidatorId, ValidatorSet};
 
 use crate::env::Env;
 
 pub(super) struct Unordered {
-    lanes: Vec<Lane>,
+    /// Each lane's batches with a certificate, oldest first. The lane's quota bounds them.
+    lanes: Vec<VecDeque<Waiting>>,
+    /// The leaders that have proposed since certificates were last forwarded.
+    proposers: ValidatorSet,
+    is_tight: bool,
 }
 
-#[derive(Clone, Default)]
-struct Lane {
-    /// Since when each batch has had its certificate, oldest first. The lane's quota bounds them.
-    since: VecDeque<(BatchId, Duration)>,
-    forwarded_at: Duration,
+#[derive(Clone)]
+struct Waiting {
+    id: BatchId,
+    since: Duration,
+    /// The leaders that have proposed it, or have been sent its certificate.
+    known_to: ValidatorSet,
 }
 
 impl Unordered {
-    pub fn new(env: &Env) -> Self {
-        Self { lanes: vec![Lane::default(); env.thresholds.n] }
+    pub fn new(env: &Env, is_tight: bool) -> Self {
+        let lanes = vec![VecDeque::new(); env.thresholds.n];
+        Self { lanes, proposers: ValidatorSet::default(), is_tight }
     }
 
     /// Takes the tips of all lanes with unordered certificates, by rising lane.
     pub fn on_certified(&mut self, env: &Env, certified: &[Tip]) {
         let mut certified = certified.iter().peekable();
-        for (id, Lane { since, .. }) in env.thresholds.validators().zip(&mut self.lanes) {
+        for (id, lane) in env.thresholds.validators().zip(&mut self.lanes) {
             let end = certified.next_if(|tip| tip.lane == id).map(Tip::id);
             // A certificate may have proved false, or a fence may have spoilt it.
-            while since.pop_back_if(|last| Some(last.0) > end).is_some() {}
-            let is_new = |end: &BatchId| since.back().is_none_or(|last| last.0 < *end);
-            let has_room = since.len() < env.rules.quota(id).unordered_batches();
-            if let Some(end) = end.filter(is_new).filter(|_| has_room) {
-                since.push_back((end, env.now));
+            while lane.pop_back_if(|last| Some(last.id) > end).is_some() {}
+            let is_new = |end: &BatchId| lane.back().is_none_or(|last| last.id < *end);
+            let has_room = lane.len() < env.rules.quota(id).unordered_batches();
+            if let Some(id) = end.filter(is_new).filter(|_| has_room) {
+                lane.push_back(Waiting { id, since: env.now, known_to: ValidatorSet::default() });
             }
+        }
+    }
+
+    pub fn on_proposal(&mut self, leader: ValidatorId, tips: &[(ValidatorId, BatchId)]) {
+        self.proposers.insert(leader);
+        for (lane, tip) in tips {
+            let batches = self.lanes.get_mut(lane.index()).into_iter().flatten();
+            batches.filter(|it| it.id <= *tip).for_each(|it| _ = it.known_to.insert(leader));
         }
     }
 
     pub fn on_block(&mut self, block: &FullBlock) {
         for (lane, tip) in self.lanes.iter_mut().zip(&block.tips) {
-            lane.since.retain(|(id, _)| *id > tip.id());
+            lane.retain(|it| it.id > tip.id());
         }
     }
 
-    /// When f + 1 lanes will have waited for `timeout`, and when the first will have.
-    fn deadlines(&self, env: &Env, timeout: Duration) -> [Option<Duration>; 2] {
-        let oldest = self.lanes.iter().filter_map(|lane| lane.since.front());
-        let (mut due, f): (Vec<_>, _) =
-            (oldest.map(|it| it.1 + timeout).collect(), env.thresholds.f);
-        [(due.len() > f).then(|| *due.select_nth_unstable(f).1), due.into_iter().min()]
+    /// How long a certificate may wait before a leader that seems to lack it is sent it.
+    fn late_after(&self, timeout: Duration) -> Duration {
+        if self.is_tight { timeout / 3 } else { timeout }
+    }
+
+    /// Since when each lane that waits has done so.
+    fn oldest(&self) -> impl Iterator<Item = Duration> {
+        self.lanes.iter().filter_map(|lane| Some(lane.front()?.since))
     }
 
     /// By when an honest leader on a working network would have ordered more.
     pub fn due(&self, env: &Env, timeout: Duration) -> Option<Duration> {
-        let [many, one] = self.deadlines(env, timeout);
-        many.into_iter().chain(one.map(|one| one + timeout)).min()
+        let (mut oldest, f) = (Vec::from_iter(self.oldest()), env.thresholds.f);
+        let many = (oldest.len() > f).then(|| *oldest.select_nth_unstable(f).1);
+        let one = oldest.into_iter().min()? + self.late_after(timeout);
+        Some(many.unwrap_or(one).min(one) + timeout)
     }
 
-    /// The lanes whose certificates to forward to the leaders now. In a stall all lanes are late
-    /// everywhere, and forwarding them would only add to the leaders' load.
-    pub fn lanes_to_forward(&mut self, env: &mut Env, timeout: Duration) -> ValidatorSet {
-        let mut due = ValidatorSet::default();
-        if self.deadlines(env, timeout)[0].is_some_and(|many| env.now >= many) {
-            return due;
-        }
+    /// The lanes whose certificates to forward to `leader` now.
+    pub fn lanes_to_forward(
+        &mut self,
+        env: &mut Env,
+        timeout: Duration,
+        leader: ValidatorId,
+    ) -> ValidatorSet {
+        let (late_after, mut oldest) = (self.late_after(timeout), self.oldest().min());
+        let (has_proposed, mut due) = (self.proposers.contains(leader), ValidatorSet::default());
+        self.proposers.remove(leader);
         for (id, lane) in env.thresholds.validators().zip(&mut self.lanes) {
-            let Some((_, since)) = lane.since.front() else { continue };
-            if env.reached((*since + timeout).max(lane.forwarded_at + timeout)) {
-                lane.forwarded_at = env.now;
+            let Some(it) = lane.iter().find(|it| !it.known_to.contains(leader)) else { continue };
+            let is_oldest = oldest.take_if(|since| *since == it.since).is_some();
+            if (is_oldest && env.reached(it.since + late_after))
+                || (has_proposed && env.now >= it.since + late_after)
+            {
+                lane.iter_mut().for_each(|it| _ = it.known_to.insert(leader));
                 due.insert(id);
             }
         }
