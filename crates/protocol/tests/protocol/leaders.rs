@@ -175,7 +175,7 @@ fn a_validator_whose_timer_runs_out_complains_and_goes_on_voting() {
 /// certificate in a view that it opens itself, and that would bind the asynchronous views.
 #[test]
 fn in_the_end_it_refuses_leaders_on_its_own_even_in_a_view_that_a_proposal_opens() {
-    for (waited, votes) in [(TIMEOUT * 48 / 10, true), (TIMEOUT * 52 / 10, false)] {
+    for (waited, votes) in [(TIMEOUT * 42 / 10, true), (TIMEOUT * 45 / 10, false)] {
         let mut solo = Solo::with(with_leaders());
         show_certificates(&mut solo, &[2]);
         assert_eq!(left(&solo.wait(waited)).is_empty(), votes);
@@ -193,16 +193,40 @@ fn claims_to_be_ahead_stop_no_timer() {
     assert!(complaint(&solo.wait(2 * TIMEOUT)).is_some());
 }
 
+/// The lanes of the certificates that it sends, all of which must go to validator 1.
+fn forwarded(answers: &Answers) -> Vec<u16> {
+    let lanes = answers.sent().filter_map(|sent| {
+        let Message::Dispersal(DispersalMessage::Certified(it)) = &sent.message else {
+            return None;
+        };
+        assert_eq!(sent.to, set(&[1]));
+        Some(it.header.lane.0)
+    });
+    lanes.collect()
+}
+
 #[test]
-fn one_late_certificate_is_forwarded_and_the_leader_gets_as_long_again() {
+fn one_late_certificate_is_forwarded_and_the_leader_then_gets_a_whole_timeout() {
     let mut solo = follower();
     show_certificates(&mut solo, &[2]);
-    let answers = solo.wait(TIMEOUT * 24 / 10);
-    let is_certificate =
-        |it: &Message| matches!(it, Message::Dispersal(DispersalMessage::Certified(_)));
-    assert!(answers.sent().any(|it| is_certificate(&it.message) && it.to == set(&[1])));
-    assert_eq!(complaint(&answers), None);
-    assert!(complaint(&solo.wait(TIMEOUT * 2 / 10)).is_some());
+    assert_eq!(forwarded(&solo.wait(TIMEOUT * 3 / 10)), []);
+    assert_eq!(forwarded(&solo.wait(TIMEOUT / 10)), [2]);
+    assert_eq!(complaint(&solo.wait(TIMEOUT * 14 / 10)), None);
+    assert!(complaint(&solo.wait(TIMEOUT / 10)).is_some());
+}
+
+#[test]
+fn a_leader_is_sent_only_the_oldest_late_certificate_until_it_leaves_others_out() {
+    for (is_left_out, expected) in [(false, &[][..]), (true, &[2])] {
+        let (mut solo, mut cut) = (follower(), cut(1));
+        show_certificates(&mut solo, &[3]);
+        solo.wait(MOMENT / 10);
+        show_certificates(&mut solo, &[2]);
+        assert_eq!(forwarded(&solo.wait(TIMEOUT)), [3]);
+        cut.tips.extend((!is_left_out).then(|| opening(2, 1).tip()));
+        assert_eq!(forwarded(&solo.propose_in(5, 1, &cut)), expected);
+        assert_eq!(forwarded(&solo.wait(2 * TIMEOUT)), []);
+    }
 }
 
 /// Otherwise liars could hide more certificates than an honest leader may be sent.

@@ -70,9 +70,8 @@ fn all_but(others: &[u16]) -> Vec<u16> {
 
 /// The bound of `docs/protocol.md`, for liars that are best placed and liars that are next in turn.
 fn assert_bounded(lies: &[Lie]) {
-    for (liars, relays) in
-        [([0, 4, 8, 12, 1], false), (FIRST_IN_ROTATION, false), (FIRST_IN_ROTATION, true)]
-    {
+    let places = [[0, 4, 8, 12, 1], FIRST_IN_ROTATION];
+    for (liars, relays) in places.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut cluster, honest) = (with_relays(&liars, relays), all_but(&liars));
         liars.iter().for_each(|liar| _ = cluster.lie(*liar, lies.to_vec()));
         let delays = delays(&mut cluster, &honest, 40 * SECOND);
@@ -108,10 +107,9 @@ fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_b
 
 /// With the liars' votes their leader needs none of the victims, who are too few to depose it. They
 /// must get every proof, cut and header from others, among whom the liars claim each block (rule O4).
-#[test]
-fn validators_that_a_leader_leaves_out_keep_up_with_its_blocks() {
+fn assert_victims_keep_up(relays: bool) {
     let (liars, victims) = ([0, 1, 2, 3, 4], [11, 12, 13, 14, 15]);
-    let mut cluster = with_relays(&liars, false);
+    let mut cluster = with_relays(&liars, relays);
     cluster.lose(move |it| {
         let is_answer = it.ledger().is_some_and(|it| !matches!(it, LedgerMessage::Newest(..)));
         let is_needed = it.agreement().is_some() || is_answer || it.is_bulk();
@@ -122,19 +120,29 @@ fn validators_that_a_leader_leaves_out_keep_up_with_its_blocks() {
     assert!(delays[delays.len() - 1] < 2 * TIMEOUT, "{:?}", delays.last());
 }
 
+#[test]
+fn validators_that_a_leader_leaves_out_keep_up_with_its_blocks() {
+    [false, true].into_iter().for_each(assert_victims_keep_up);
+}
+
 /// They report each other as near, and withhold their votes so that an honest leader is slow. Each of
 /// them that has not been tried then seems a better leader (rule V4).
-#[test]
-fn liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again() {
-    const LIARS: [u16; 5] = [0, 1, 2, 3, 4];
-    let (mut cluster, honest) = (with_relays(&LIARS, false), all_but(&LIARS));
-    LIARS.iter().for_each(|liar| _ = cluster.lie(*liar, [Lie::HideDecision]));
+fn assert_liars_lose_the_lead(liars: [u16; 5], relays: bool) {
+    let (mut cluster, honest) = (with_relays(&liars, relays), all_but(&liars));
+    liars.iter().for_each(|liar| _ = cluster.lie(*liar, [Lie::HideDecision]));
     delays(&mut cluster, &honest, 40 * SECOND);
     let leaders: Vec<_> =
         (1..cluster.summary(5).block.0).map(|it| leader(&cluster, 5, it)).collect();
-    let stints = leaders.chunk_by(|a, b| LIARS.contains(a) == LIARS.contains(b));
+    let stints = leaders.chunk_by(|a, b| liars.contains(a) == liars.contains(b));
     let last = stints.last().unwrap();
     assert!(honest.contains(&last[0]) && last.len() > leaders.len() * 3 / 4, "{leaders:?}");
+}
+
+/// Honest relays would show the decisions that are to be hidden, so with relays the liars are those.
+#[test]
+fn liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again() {
+    assert_liars_lose_the_lead([0, 1, 2, 3, 4], false);
+    assert_liars_lose_the_lead([0, 12, 13, 14, 15], true);
 }
 
 /// Whose proposal made a block, by the proof that validator `at` has.
@@ -161,10 +169,9 @@ fn waits(cluster: &mut Cluster, spoiler: u16, time: Duration) -> Vec<Duration> {
 }
 
 /// Again and again it is prompt for a second, and then shows what it has only to the leader (rule V5).
-#[test]
-fn an_owner_that_spoils_early_proposals_costs_a_view_ever_more_rarely() {
+fn assert_spoiler_costs_few_views(relays: bool) {
     const SPOILER: u16 = 5;
-    let mut cluster = with_relays(&[], false);
+    let mut cluster = with_relays(&[], relays);
     let calm = waits(&mut cluster, SPOILER, 5 * SECOND);
     let (mut all, mut slow_rounds) = (Vec::new(), 0);
     for _ in 0..20 {
@@ -178,6 +185,11 @@ fn an_owner_that_spoils_early_proposals_costs_a_view_ever_more_rarely() {
     assert!((1..=3).contains(&slow_rounds), "{slow_rounds}");
     assert!(all[all.len() / 2] < calm[calm.len() / 2] + ROUND_TRIP);
     assert_eq!(cluster.highest_view().0, 1);
+}
+
+#[test]
+fn an_owner_that_spoils_early_proposals_costs_a_view_ever_more_rarely() {
+    [false, true].into_iter().for_each(assert_spoiler_costs_few_views);
 }
 
 #[test]
