@@ -27,6 +27,8 @@ pub(super) struct LeaderElection {
     failure: Option<(BlockNumber, Duration)>,
     /// The last leader that was found silent, and when.
     silent: Option<(ValidatorId, Duration)>,
+    /// The last leader that failed with no excuse.
+    deposed: Option<ValidatorId>,
     /// Until when no better leader is looked for.
     wary_until: Duration,
     /// The newest of the last W blocks that this validator proposed, and whose votes decided it.
@@ -36,7 +38,14 @@ pub(super) struct LeaderElection {
 impl LeaderElection {
     pub fn new(env: &Env) -> Self {
         let bans = vec![Default::default(); env.thresholds.n];
-        Self { bans, failure: None, silent: None, wary_until: Duration::ZERO, voters: None }
+        Self {
+            bans,
+            failure: None,
+            silent: None,
+            deposed: None,
+            wary_until: Duration::ZERO,
+            voters: None,
+        }
     }
 
     /// Takes the commit certificate of a new head.
@@ -63,10 +72,14 @@ impl LeaderElection {
         if was_silent && before.is_none_or(|(_, at)| env.now >= at + CALM) {
             return tracing::info!(%leader, "replacing a leader: it fell silent");
         }
-        self.wary_until = env.now + MEMORY / 2;
+        (self.deposed, self.wary_until) = (Some(leader), env.now + MEMORY / 2);
         if let Some(length) = self.bans[leader.index()].impose(env) {
             tracing::info!(%leader, "passing over a leader for {} s: its view failed", length.as_secs());
         }
+    }
+
+    pub fn is_just_deposed(&self, env: &Env, id: ValidatorId) -> bool {
+        self.deposed == Some(id) && env.now < self.wary_until
     }
 
     pub fn is_banned(&self, env: &Env, id: ValidatorId) -> bool {

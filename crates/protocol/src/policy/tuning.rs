@@ -30,7 +30,7 @@ pub struct Tuning {
     /// How long it waits for a leader before it leaves the view.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub view_timeout_ms: Option<u32>,
-    /// Whether it forwards a certificate to the leader after a third of that time, and not after all of it. It does
+    /// Whether a single late certificate counts against a leader after that time, and not after twice as long. It does
     /// unless this is `false`, which is for comparisons.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tight_clock: Option<bool>,

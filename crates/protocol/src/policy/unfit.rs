@@ -56,5 +56,14 @@ impl Unfit<'_> {
         if let Some(last) = over.filter(|it| it.is_dictated && it.view == View(1)).last() {
             complaints.make(env, 0, last.instance.plus(env.window()));
         }
+        // A liar at work can lock cuts that name it beyond the complaint. It may lock W more before this one is upheld.
+        let clings = |it: &&OpenView| {
+            self.election.is_just_deposed(env, it.leaders[0])
+                && !self.leads(it, 0)
+                && !complaints.covers(env, 0, it.instance)
+        };
+        if let Some(first) = views.iter().find(clings) {
+            complaints.make(env, 0, first.instance.plus(2 * env.window() - 1));
+        }
     }
 }

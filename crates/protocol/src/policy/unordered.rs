@@ -1,8 +1,8 @@
 //! How long certificates have waited for a block, which is all that leaders are judged by (rule V3).
 //!
-//! A liar may show its certificate to everybody but the leader. So a late certificate is forwarded,
-//! and the leader then gets a whole timeout. If f + 1 lanes are late, one of them has an honest
-//! owner, which has sent its certificate to the leader itself.
+//! A leader has one timeout for each. But a liar may show its certificate to everybody but the leader.
+//! So a late certificate is forwarded, and its timeout begins again. That is no excuse for f + 1 lanes,
+//! since one of them has an honest owner, which has sent its certificate to the leader itself.
 //!
 //! In a stall all certificates are late everywhere, and forwarding them would bury a leader whose
 //! link is in trouble. So a leader is sent only those that its proposal leaves out, and the oldest,
@@ -23,12 +23,13 @@ pub(super) struct Unordered {
     is_tight: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Waiting {
     id: BatchId,
     since: Duration,
     /// The leaders that have proposed it, or have been sent its certificate.
     known_to: ValidatorSet,
+    is_forwarded: bool,
 }
 
 impl Unordered {
@@ -47,7 +48,7 @@ impl Unordered {
             let is_new = |end: &BatchId| lane.back().is_none_or(|last| last.id < *end);
             let has_room = lane.len() < env.rules.quota(id).unordered_batches();
             if let Some(id) = end.filter(is_new).filter(|_| has_room) {
-                lane.push_back(Waiting { id, since: env.now, known_to: ValidatorSet::default() });
+                lane.push_back(Waiting { id, since: env.now, ..Default::default() });
             }
         }
     }
@@ -80,7 +81,10 @@ impl Unordered {
     pub fn due(&self, env: &Env, timeout: Duration) -> Option<Duration> {
         let (mut oldest, f) = (Vec::from_iter(self.oldest()), env.thresholds.f);
         let many = (oldest.len() > f).then(|| *oldest.select_nth_unstable(f).1);
-        let one = oldest.into_iter().min()? + self.late_after(timeout);
+        let start = |it: &Waiting| {
+            it.since + self.late_after(timeout) * (it.is_forwarded || !self.is_tight).into()
+        };
+        let one = self.lanes.iter().filter_map(VecDeque::front).map(start).min()?;
         Some(many.unwrap_or(one).min(one) + timeout)
     }
 
@@ -100,7 +104,10 @@ impl Unordered {
             if (is_oldest && env.reached(it.since + late_after))
                 || (has_proposed && env.now >= it.since + late_after)
             {
-                lane.iter_mut().for_each(|it| _ = it.known_to.insert(leader));
+                for it in lane {
+                    it.known_to.insert(leader);
+                    it.is_forwarded = true;
+                }
                 due.insert(id);
             }
         }

@@ -179,10 +179,11 @@ fn assert_spoiler_costs_few_views(relays: bool) {
         cluster.hold(|it| it.from.0 == SPOILER && it.to.0 != 0 && it.lane().is_some());
         let spoilt = waits(&mut cluster, SPOILER, 2 * SECOND);
         slow_rounds += usize::from(spoilt[spoilt.len() - 1] > calm[calm.len() - 1] + 5 * MOMENT);
+        println!("DBG {relays} {:?} {:?}", spoilt.last(), calm.last());
         all.extend(spoilt);
     }
     all.sort_unstable();
-    assert!((1..=3).contains(&slow_rounds), "{slow_rounds}");
+    assert!((1..=3).contains(&slow_rounds), "{slow_rounds} with relays: {relays}");
     assert!(all[all.len() / 2] < calm[calm.len() / 2] + ROUND_TRIP);
     assert_eq!(cluster.highest_view().0, 1);
 }
