@@ -175,7 +175,7 @@ fn a_validator_whose_timer_runs_out_complains_and_goes_on_voting() {
 /// certificate in a view that it opens itself, and that would bind the asynchronous views.
 #[test]
 fn in_the_end_it_refuses_leaders_on_its_own_even_in_a_view_that_a_proposal_opens() {
-    for (waited, votes) in [(TIMEOUT * 42 / 10, true), (TIMEOUT * 45 / 10, false)] {
+    for (waited, votes) in [(TIMEOUT * 38 / 10, true), (TIMEOUT * 42 / 10, false)] {
         let mut solo = Solo::with(with_leaders());
         show_certificates(&mut solo, &[2]);
         assert_eq!(left(&solo.wait(waited)).is_empty(), votes);

@@ -173,13 +173,13 @@ fn assert_spoiler_costs_few_views(relays: bool) {
     const SPOILER: u16 = 5;
     let mut cluster = with_relays(&[], relays);
     let calm = waits(&mut cluster, SPOILER, 5 * SECOND);
+    let view = if relays { 4 * MOMENT } else { 5 * MOMENT };
     let (mut all, mut slow_rounds) = (Vec::new(), 0);
     for _ in 0..20 {
         all.extend(waits(cluster.release(), SPOILER, SECOND));
         cluster.hold(|it| it.from.0 == SPOILER && it.to.0 != 0 && it.lane().is_some());
         let spoilt = waits(&mut cluster, SPOILER, 2 * SECOND);
-        slow_rounds += usize::from(spoilt[spoilt.len() - 1] > calm[calm.len() - 1] + 5 * MOMENT);
-        println!("DBG {relays} {:?} {:?}", spoilt.last(), calm.last());
+        slow_rounds += usize::from(spoilt[spoilt.len() - 1] > calm[calm.len() - 1] + view);
         all.extend(spoilt);
     }
     all.sort_unstable();
