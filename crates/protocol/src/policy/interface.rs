@@ -353,6 +353,9 @@ impl Policy {
         let due = self.unordered.due(env, timeout);
         let passed_over = self.complaints.covers(env, 0, head.next());
         let expired = self.view_timer.expired_views(env, timeout, due, passed_over);
+        if let Some(first) = views.first().filter(|it| expired == 1 && it.view == View(0)) {
+            self.leader_election.on_late(env, first.leaders[0]);
+        }
         // The last fit leader keeps the time of those after it, and is left only by refusing. If the
         // network is what is slow, what follows it is slower still, and a complaint would last.
         let expired = expired.min(last_fit.unwrap_or(1));

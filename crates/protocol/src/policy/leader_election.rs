@@ -27,8 +27,8 @@ pub(super) struct LeaderElection {
     failure: Option<(BlockNumber, Duration)>,
     /// The last leader that was found silent, and when.
     silent: Option<(ValidatorId, Duration)>,
-    /// The last leader that failed with no excuse.
-    deposed: Option<ValidatorId>,
+    /// The last leader whose time ran out here, and when.
+    late: Option<(ValidatorId, Duration)>,
     /// Until when no better leader is looked for.
     wary_until: Duration,
     /// The newest of the last W blocks that this validator proposed, and whose votes decided it.
@@ -42,7 +42,7 @@ impl LeaderElection {
             bans,
             failure: None,
             silent: None,
-            deposed: None,
+            late: None,
             wary_until: Duration::ZERO,
             voters: None,
         }
@@ -72,14 +72,18 @@ impl LeaderElection {
         if was_silent && before.is_none_or(|(_, at)| env.now >= at + CALM) {
             return tracing::info!(%leader, "replacing a leader: it fell silent");
         }
-        (self.deposed, self.wary_until) = (Some(leader), env.now + MEMORY / 2);
+        self.wary_until = env.now + MEMORY / 2;
         if let Some(length) = self.bans[leader.index()].impose(env) {
             tracing::info!(%leader, "passing over a leader for {} s: its view failed", length.as_secs());
         }
     }
 
-    pub fn is_just_deposed(&self, env: &Env, id: ValidatorId) -> bool {
-        self.deposed == Some(id) && env.now < self.wary_until
+    pub fn on_late(&mut self, env: &Env, leader: ValidatorId) {
+        self.late = Some((leader, env.now));
+    }
+
+    pub fn was_just_late(&self, env: &Env, id: ValidatorId) -> bool {
+        self.late.is_some_and(|(leader, at)| leader == id && env.now < at + MEMORY / 2)
     }
 
     pub fn is_banned(&self, env: &Env, id: ValidatorId) -> bool {

@@ -128,7 +128,7 @@ impl Links {
     }
 
     /// Whether `peer` answers pings, and has missed no roll call.
-    fn is_present(&self, env: &Env, peer: ValidatorId) -> bool {
+    pub fn is_present(&self, env: &Env, peer: ValidatorId) -> bool {
         let link = &self.links[peer.index()];
         let called = self.roll_call.as_ref().zip(link.round_trip);
         link.answers(env.now) && !called.is_some_and(|(it, time)| it.is_absent(env, peer, time))

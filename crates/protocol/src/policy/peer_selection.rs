@@ -121,7 +121,7 @@ impl PeerSelection {
             let expected = links.round_trip(id) + delay;
             let lot = env.rng.random::<f64>() / self.room(id, CHUNKS_SHARE).powi(2);
             let is_overdue = delay > common + OVERDUE;
-            let is_absent = !links.answers(id, env.now) || !env.listens_to(id);
+            let is_absent = !links.is_present(env, id) || !env.listens_to(id);
             let peer = &mut self.peers[id.index()];
             peer.is_suspect |= is_overdue;
             let fitness = match () {

@@ -58,7 +58,8 @@ impl Unfit<'_> {
         }
         // A liar at work can lock cuts that name it beyond the complaint. It may lock W more before this one is upheld.
         let clings = |it: &&OpenView| {
-            self.election.is_just_deposed(env, it.leaders[0])
+            self.election.was_just_late(env, it.leaders[0])
+                && self.election.is_banned(env, it.leaders[0])
                 && !self.leads(it, 0)
                 && !complaints.covers(env, 0, it.instance)
         };
