@@ -46,7 +46,7 @@ At 16 validators it hardly mattered that each void batch of plain transactions w
 | the charter and void plain batches take turns | 3.20 | 1.78 | 0.86 | 75 |
 | **they are sealed at once** | 2.60 | 1.40 | 0.56 | 0 |
 
-So payments meet the aim, and tiny plain transactions at 128 miss it by 0.1 s.
+So payments met the aim, and tiny plain transactions at 128 missed it by 0.1 s. Since busy lanes get more turns, the same story takes 1.38 s for transactions and 1.12 s for payments, against 0.96 s and 0.84 s without a handover.
 
 Two guesses gained nothing:
 

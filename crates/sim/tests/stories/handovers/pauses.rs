@@ -105,11 +105,9 @@ fn no_receipt_takes_over_two_and_a_half_seconds_at_a_handover() {
     }
 }
 
-/// With so many busy lanes, a tiny plain transaction first waits for its batch (rule D4), and misses the aim.
 #[test]
 #[ignore = "about three minutes"]
-fn no_payment_takes_over_two_and_a_half_seconds_at_a_handover_of_128() {
-    const BATCH_INTERVAL: Duration = Duration::from_millis(1280);
+fn no_receipt_takes_over_two_and_a_half_seconds_at_a_handover_of_128() {
     let Longest { transaction, payment, refusals, .. } = measure(128, 0, false);
-    assert!(payment <= AIM && transaction <= BATCH_INTERVAL + payment && refusals == 0);
+    assert!(transaction.max(payment) <= AIM && refusals == 0);
 }
