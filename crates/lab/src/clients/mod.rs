@@ -68,6 +68,10 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous, changed: impl Future
         scrapes.spawn(async move { scrape::scrape(&scraped, node, end).await });
         let (scene, client) = reader(node)?;
         background.spawn(async move { probe::statuses(&scene, node, client).await });
+        if scenario.liars.contains(&node) {
+            let (scene, client) = reader(node)?;
+            background.spawn(async move { probe::visits(&scene, client).await });
+        }
     }
     let mut followed = followed(scenario);
     followed.retain(|it| local.contains(&it.node));

@@ -50,6 +50,15 @@ pub async fn current_read(scene: &Scene, node: Node, client: &Client, verify: bo
     scene.tally.lock().seen.current_reads.entry(node).or_default().push(read);
 }
 
+/// Asks a liar for a current read every second, so that it has a client to cheat. No answer counts.
+pub async fn visits(scene: &Scene, client: Client) {
+    loop {
+        scene.sleep_until(next_second_ms(scene.now_ms())).await;
+        let read = Read { limit: Some(1), current: true, verify: false, ..Read::default() };
+        let _ = timeout(CURRENT_READ_LIMIT, client.read(read).next()).await;
+    }
+}
+
 /// Asks `node` for its status at the start of every second, for ever. A late answer counts for the
 /// second in which it comes.
 pub async fn statuses(scene: &Scene, node: Node, client: Client) {
