@@ -1,7 +1,7 @@
 # A gateway moves sooner, and without a takeover
 
 [The earlier policy](gateway-pacing.md) made a firm wait 4.5 to 5.2 s when its link dropped, and up to 20 s when its validator's region was lost. The aims are 3.5 s and 3 s.
-**The first was met in one quiet run and is not yet reliable, and the second is missed.** We traced each stream of each gateway, with `TIDELOG_LOG=info,tidelog_gateway::driver=trace`.
+**The first was met in one quiet run and is not yet reliable, and the second only [later](#the-lost-region-traced).** We traced each stream of each gateway, with `TIDELOG_LOG=info,tidelog_gateway::driver=trace`.
 
 ## What the traces showed, and what was changed
 
@@ -67,3 +67,24 @@ Both are single runs of a debug build on a busy machine.
 - **A day in 50 GB.** A gateway with `--disk-mb 40` and four validators on loopback was full after 92 s of 3,750 payments a second. That is 116 bytes a payment at 80 batches a second, or 38 GB a day.
 - **A standby pays within 3 s.** Among 16 validators in four regions, with saves of 0.56 s and a writer at 3,750 a second, a standby in Asia answered after 1.29, 1.40 and 1.35 s.
   A fourth key came just after the writer had taken the chain back, and got 503, as X8 says.
+
+## The lost region, traced
+
+`lost-region-32` still missed its 3 s. We traced shortened runs on kernel links and a quiet machine, six before the changes and six after. Each had one hang of the leader's region, and one or two crashes of the next best.
+
+| seen | change |
+| --- | --- |
+| A gateway signed about eleven more small batches for its silent carrier. The next lane took one in 55 to 110 ms, so the last left up to 1.9 s after the move. | Nothing is signed while two uploads are under way and one is late. Two batches are now signed in vain. |
+| After a crash, a gateway in Europe went to South America. When the nearest validator is resting after a failed call, the next in turn was taken. | It takes the nearest that is not resting. |
+| Gateways of the region that had hung went to South America too. Their neighbours were struck off for ten minutes. | One that merely did not answer is asked again every 15 s. |
+| A new carrier's last offers of a batch left 0.5 to 0.8 s after its first, and a whole block waited for them. An idle lane counted on dead voters until their pongs were 0.8 s late. | Peers that have missed a [roll call](roll-calls.md) are asked last. This came after the runs below. |
+
+| longest wait, s | before | after |
+| --- | --- | --- |
+| the hang | 2.6, 2.8, 2.8, 2.9, 3.0, 3.0 | 2.5, 2.5, 2.5, 2.6, 2.6, 2.7 |
+| the first crash | 2.3, 2.9, 3.1, 3.3, 3.8, 5.4 | 1.9, 2.3, 2.3, 2.7, 2.8, 2.8 |
+
+The changes were not timed apart. The later runs also had [less forwarding](a-tighter-clock.md), a survey of 24 and other work on lanes, and their faults came at other seconds.
+In the run with 5.4 s, all saving stopped for about 3 s. We have no trace of agreement for it, and it did not recur.
+
+A gateway still spends 0.3 to 0.6 s of a new connection's slow start on batches that have counted already. Asking for the chain first would cost a round trip or two, and was not tried.

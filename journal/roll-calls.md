@@ -46,4 +46,4 @@ A roll call does not find a leader whose link has collapsed, since that one is s
 ## Later runs of the lost region
 
 After [the changes for the drop](the-drop-at-128.md), `lost-region-32` missed its 3 s in three runs of three, with longest waits of 3.8, 3.1 and 5.7 s. Saving as a whole stalled for under a second each time, so the waits are probably those of gateways that had to move.
-Other tenants took up to 54, 46 and 31% of the processors. The worst wait came in the least disturbed run, so noise may not be the cause. We have not traced it, and those changes are the first suspect.
+Other tenants took up to 54, 46 and 31% of the processors. The worst wait came in the least disturbed run, so noise may not be the cause. [Traces](gateway-failover.md#the-lost-region-traced) later showed four causes.
