@@ -29,6 +29,7 @@ from promises.scenarios import (
     moments,
     operators,
     ordeals,
+    retired_keys,
     strangers,
     turns,
 )
@@ -64,6 +65,7 @@ _OTHERS = _named(
         liars.renamed_payers,
     ),
     *(lying_mirrors.miscoded_for_mirrors, liars.stale_answers, applications.applications),
+    retired_keys.retired_keys,
     *(keys.keys, keys.python_restarts, strangers.strangers, strangers.rude, strangers.doors),
 )
 BY_NAME = _ORDEALS | _HEAVY | _OTHERS
