@@ -2,11 +2,15 @@
 
 use std::fs;
 use std::process::Output;
+use std::time::Duration;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use tidelog_core::Digest;
+use tidelog_client::{Client, Credentials, Options};
+use tidelog_core::{Digest, ValidatorId};
+use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, until};
+use crate::gateway::harness::cluster_file;
+use crate::harness::{Cluster, TIMEOUT, until};
 
 const TOKEN: [&str; 2] = ["--token-file", "token"];
 
@@ -175,6 +179,28 @@ fn a_certificate_in_a_folder_vouches_for_its_validator_alone() {
     }
     let refusal = cluster.refusal(&["read", "--via", "https://127.0.0.1:1", "--ca", "ports"]);
     assert!(refusal.contains("give --ca that file"));
+}
+
+#[tokio::test]
+async fn a_certificate_can_be_added_to_the_folder_while_a_client_runs() {
+    let mut cluster = Cluster::created(4);
+    move_ports(&cluster, &["127.0.0.1"; 4]);
+    let port = self_signed(&["127.0.0.1"]);
+    start_with_tls(&mut cluster, 0, port.pem(), port.key().serialize_pem());
+    fs::create_dir(cluster.path("ports")).unwrap();
+    let credentials =
+        Credentials { ca_folder: Some(cluster.path("ports")), ..Credentials::default() };
+    let client =
+        Client::of(cluster_file(&cluster), Options { credentials, ..Options::default() }).unwrap();
+    let is_untrusted = async {
+        while !client.status(ValidatorId(0)).await.unwrap_err().to_string().contains("invalid peer")
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, is_untrusted).await.unwrap();
+    fs::write(cluster.path("ports/0.pem"), port.pem()).unwrap();
+    client.status(ValidatorId(0)).await.unwrap();
 }
 
 #[test]

@@ -39,6 +39,7 @@ pub struct Conduct {
     /// Another epoch to claim, with the proofs that it then serves.
     pub claim: Option<(u64, Vec<Arc<Handover>>)>,
     pub never_sends_proofs: bool,
+    pub never_saves: bool,
     pub has_left: bool,
     pub is_off: bool,
     pub calls: Vec<&'static str>,
@@ -209,6 +210,12 @@ impl Tidelog for Port {
             let placements = vec![api::Placement { numbers, index: NOTE.index, path: Vec::new() }];
             let (order, pages) = (Some((&order).into()), Some(pages_of_note().into()));
             Ok(Outcome::Pages(api::SavedPages { order, placements, pages }))
+        });
+        let (nodes, id) = (self.cluster.nodes.clone(), self.id);
+        let saved = saved.filter(move |_| {
+            let mut node = nodes[id].lock();
+            node.calls.push("transaction");
+            std::future::ready(!node.never_saves)
         });
         let window = Outcome::Window(api::Window { bytes: 1 << 20, ..Default::default() });
         let answers = stream::iter([Ok(window)]).chain(saved);

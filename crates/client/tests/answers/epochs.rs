@@ -175,6 +175,29 @@ async fn a_stream_ends_once_its_validator_is_known_to_have_lost_its_seat() {
 }
 
 #[tokio::test]
+async fn what_a_leaver_owes_goes_to_another_node_only_with_failover() {
+    for failover in [false, true] {
+        let cluster = ChangingCluster::start(0);
+        (0..4).for_each(|founder| cluster.nodes[founder].lock().never_saves = true);
+        let client = cluster.client(0, Options { failover, spares: Some(Vec::new()), ..pinned(0) });
+        let leave = async {
+            while cluster.count(0, "transaction") == 0 {
+                tokio::task::yield_now().await;
+            }
+            cluster.enter(1);
+            client.update().await.unwrap();
+        };
+        match tokio::join!(client.submit("note".into()), leave).0 {
+            Ok(saved) => assert!(failover && saved.resent),
+            Err(error) => {
+                assert!(!failover && error.to_string().contains("changed hands"), "{error}")
+            }
+        }
+        assert_eq!(cluster.count(NEWCOMERS[0], "transaction") > 0, failover);
+    }
+}
+
+#[tokio::test]
 async fn a_false_claim_of_a_later_epoch_changes_nothing_and_holds_up_no_other_validator() {
     let cluster = ChangingCluster::start(0);
     let mut forged = Handover::clone(&cluster.files[1].handovers()[0]);
