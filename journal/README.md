@@ -103,6 +103,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
 | [gateway-chain](gateway-chain.md) | A gateway signs a chain of batches, and its folder is only a cache of the log, with 104 bytes a key. |
 | [gateway-pacing](gateway-pacing.md) | Gateways that moved whenever a save was late kept the log slow. A late batch now races through a second validator, and uploads go by the link. |
+| [costs-of-each-interface](costs-of-each-interface.md) | A gateway's writes get their own thread, batches are checked in stripes, and `submit` and the export stop waiting. Each interface is timed at four sizes, and under overload. |
 | [gateway-speed](gateway-speed.md) | A payment takes 5.6 µs over gRPC and 92 µs over HTTP, and the chain's one thread is the limit. Half of the delay at 128 validators was one firm's backlog. |
 | [applications-of-a-gateway](applications-of-a-gateway.md) | Each application has a credential and rights on the listener's access list, and all share the account's keys. |
 | [gateway-failover](gateway-failover.md) | A gateway leaves a hung region in 0.7 s and resends its batches, in place of a takeover. The order's own stall is now most of the wait. |
@@ -402,7 +403,8 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [Tests had been loosened until they passed](bug-loosened-tests.md)
 - [The README had figures that were in no report](bug-figures-in-no-report.md)
 - [Three limits that were reported as bugs, and break no promise](bug-reported-and-left.md)
-- [A test's client hung up on many small frames (open at a gateway's port)](bug-test-client-and-small-frames.md)
+- [A large upload never got through a thin link](bug-large-upload-on-a-thin-link.md)
+- [A test's client hung up on many small frames](bug-test-client-and-small-frames.md)
 - [A test found a port in use that it had closed](bug-test-ports-in-use.md)
 - [A test took the quorum away, and failed on the warning](bug-test-that-took-the-quorum-away.md)
 - [The fuzzer of the framing spoke an old version](bug-fuzzer-with-an-old-hello.md)

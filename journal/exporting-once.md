@@ -26,7 +26,7 @@ which applies rule E3, and reads back from its starting point as far as the paym
 
 **A write must not restart the wait for a page.** The exporter gathers the next rows while it writes. If the end of a write
 drops the pending read, the reader's timeout starts anew each time, and it never leaves a frozen validator. So the read is
-a stream that outlives the write, and a test freezes a validator.
+a task that outlives the write, and a test freezes a validator.
 
 ## What was measured
 

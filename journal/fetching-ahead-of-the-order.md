@@ -67,4 +67,4 @@ That is about 4.9 to 4.1 ns a byte. We had hoped to halve the whole cost. But co
 - A lying owner can have batches voted on that are never ordered. Mirrors download those, within that lane's quota. If they fill the 256 MB, mirrors fetch after the order as before.
 - A false chunk is found out only when its batch is ordered. That costs a round trip, and its sender then rests for 64 s.
 - **2.4 Gbps is not shown.** `scenarios/mirrors/million-16.toml` has run only at 40% of its load, on a shared machine. With prefetching alone and the cores 93% busy, the mirror was 0.4 s behind.
-  With the cheaper hashing and the larger pool, and the cores 99% busy, it was 10 and 16 s behind in two runs. We blame the machine, but have not shown that. Once the load had ended, it caught up at about 3 Gbps in both.
+  With the cheaper hashing and the larger pool, and the cores 99% busy, it was 10 and 16 s behind in two runs. We blame the machine, but have not shown that. Once the load had ended, it caught up at about 3 Gbps in both. [Later measurements](costs-of-each-interface.md#the-mirror) go further.

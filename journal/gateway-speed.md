@@ -10,7 +10,7 @@ That allows 16 µs and 160 µs for a payment, of which any one thread may take 4
 `cargo bench -p tidelog --bench gateway -- --seconds 5`, with `--open 500` for gRPC and `--http --open 2000`. The programs were release builds, with four validators on loopback and one ext4 disk.
 The machine was a virtual AMD EPYC of 32 cores, **at a load of 180 to 225 from other work**. So the gateway got only a part of its four cores, and its rates say little:
 25,000 to 67,000 a second over gRPC and 3,400 to 6,500 over HTTP, with no order among the builds. The figures below are processor time. That leaves out the waits for syncs,
-and a crowded machine inflates it. **The peak itself is still unmeasured.**
+and a crowded machine inflates it. The peak itself was [measured later](costs-of-each-interface.md).
 
 ## What `perf` showed
 
@@ -35,7 +35,7 @@ The gain of the saved look-up is within the noise. One more pair, at a load of 1
 More threads halve the busiest one, and save no time in all. On this crowded machine they gave a lower rate in three pairs of four.
 
 By processor time, HTTP now has room for its target. The chain thread would be 92% busy at the target for gRPC, and it also waits for up to three syncs in a round, so that target is probably still missed.
-[The other sizes](../docs/performance.md#one-gateway) cost that thread 6 to 8 ns a byte. At 100 KB, coding is 27% of all time, and the kernel's clearing of new pages 14%.
+[The other sizes](costs-of-each-interface.md#every-interface-at-four-sizes) cost that thread 6 to 8 ns a byte. At 100 KB, coding is 27% of all time, and the kernel's clearing of new pages 14%.
 
 ## Where the time goes at 128 validators
 
@@ -61,4 +61,4 @@ by `strace` at 4,000 a second. The gateways of the large run kept no trace, so t
 | Answer before the link is synced | The position is final anyway, but after a power cut a saved key would be `pending` again for a moment. |
 | Do not sync `batches/` | A gateway that may not read could then never give the receipt of a batch that a power cut took. |
 | Write a batch to `batches/` while it is being ordered | It takes one write and one sync off the answer's path. But a batch whose segment ends meanwhile is written twice. Untried. |
-| Code batches and write the folder on other threads | This is the next step, both for the peak and for large payments. It splits signing into two steps of the state machine. Untried. |
+| Code batches and write the folder on other threads | This is the next step, both for the peak and for large payments. [The writes have since moved](costs-of-each-interface.md#the-gateway). |
