@@ -19,9 +19,11 @@ ROWS = {
     "liars/junk-16": "N15",
     "liars/leaders-16": "N15",
     "storage/nobody-keeps-up-16": "N15",
+    "membership/hand-over-16": "N55",
+    "membership/replace-all-7": "N51",
 }
 QUEUES = [list(ROWS)]
-ONLY_HERE = {"C6", "C7", "C8"}
+ONLY_HERE = {"N55"}
 BEYOND_ONE_MACHINE = {
     "C6": "128 validators and 150,000 transactions a second take scenarios/many-machines",
     "C8": "the lag is 2 minutes, and the full 20 take scenarios/many-machines",

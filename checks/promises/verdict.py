@@ -48,7 +48,9 @@ class Verdict:
         return "INCOMPLETE" if self.mishaps else "ok"
 
     def save(self, folder: Path):
-        (folder / "verdict.json").write_text(json.dumps(asdict(self), indent=1))
+        """A kill at any moment leaves this one or the one before."""
+        (draft := folder / "verdict.draft").write_text(json.dumps(asdict(self), indent=1))
+        draft.replace(folder / "verdict.json")
 
     @classmethod
     def load(cls, folder: Path) -> "Verdict":

@@ -56,14 +56,15 @@ def submit(world, node, name, size, compact=False, timeout=20) -> dict:
 
 
 def insist(world, node, name, size, lane=None, patience=120, **options) -> dict:
-    """Sends the same bytes to the same validator until they are saved."""
+    """Sends the same bytes to the same validator until they are saved, or it loses its seat."""
     sent, retries = world.now(), 0
     while not (answer := submit(world, node, name, size, **options)):
-        if world.is_over() or world.now() >= sent + patience:
+        if world.is_over() or world.now() >= sent + patience or node in world.leavers:
             break
         retries += 1
         time.sleep(0.2)
-    facts = {"promises": "" if lane else "G5 C5", "done": bool(answer), "retries": retries}
+    promises = "" if lane or node in world.leavers else "G5 C5"
+    facts = {"promises": promises, "done": bool(answer), "retries": retries}
     world.note("insisted", name=name, lane=lane, sent=sent, **facts)
     return answer
 
@@ -212,7 +213,7 @@ def read_by_command(world, start: int, topic: str | None, timeout=15) -> bool:
 def commands_reader(world, dice):
     for turn in turns(world, 1.5):
         back, topic = dice.randrange(400), dice.choice(["a", "b", None])
-        if status := world.status(turn % 4):
+        if status := world.status(world.nodes[turn % 4]):
             read_by_command(world, max(0, status["ordered"] - back), topic)
 
 

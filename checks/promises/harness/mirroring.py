@@ -4,7 +4,7 @@ import threading
 import time
 
 from promises.harness.processes import run
-from promises.harness.world import AGREE, HEALS_WITHIN, MIRRORS, PORT
+from promises.harness.world import AGREE, HEALS_WITHIN, MIRRORS, PEER_PORT, PORT
 from promises.wire import call
 
 
@@ -30,10 +30,10 @@ def enrol(world, mirror: int):
     exchange = world.root / "exchange"
     words = ["found", "mirror", name_of(mirror), "--id", mirror, "--cluster", world.cluster]
     words += ["--dir", world.config(mirror).parent, "--exchange", exchange]
-    words += ["--peer", f"127.0.0.1:{world.peer_port(mirror)}"]
-    run(world.tidelog, *words, "--client", f"http://127.0.0.1:{PORT + mirror}")
+    words += ["--peer", f"127.0.0.1:{PEER_PORT + mirror}"]
+    run(world.tidelog, *words, "--client", world.url(mirror))
     world.connect_mirror(mirror)
-    threading.Thread(target=_watch, args=[world, mirror], daemon=True).start()
+    watch(world, mirror)
     return exchange / f"{name_of(mirror)}.mirror"
 
 
@@ -48,6 +48,10 @@ def is_ready(mirror: int) -> bool:
 def await_readiness(world, after: str, *mirrors: int, promises="N41") -> bool:
     what = f"the mirrors {mirrors} to be ready after {after}"
     return world.wait(promises, what, lambda: all(map(is_ready, mirrors)), HEALS_WITHIN)
+
+
+def watch(world, mirror: int):
+    threading.Thread(target=_watch, args=[world, mirror], daemon=True).start()
 
 
 def _watch(world, mirror: int):

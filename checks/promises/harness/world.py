@@ -23,12 +23,10 @@ from promises.wire import CERTIFICATES, call, get
 
 # The validators of most scenarios. What serves other sizes too goes by `World.nodes`.
 NODES = range(4)
-# With these ids, the mirrors' ports follow those of four validators.
 MIRRORS, SPARE_MIRROR, AGREE = [8, 9, 10], 11, 2
 PAYERS = 4
-# Each is the first of a range. The peers' ports follow those of the clients.
-PORT, GATEWAY_PORT, RELAY_PORT = 20000, 20020, 20100
-PEER_PORT = PORT + len(NODES)
+# Each is the first of a range.
+PORT, GATEWAY_PORT, RELAY_PORT, PEER_PORT = 20000, 20020, 20100, 20400
 # The limits of G10, N13 and N27.
 HEALS_WITHIN = 90
 VALIDATOR_MB, OPEN_PORT_MB, GATEWAY_MB = 1000, 3400, 700
@@ -64,11 +62,18 @@ class World(Processes):
     def __init__(self, programs: Path, root: Path, seed: str, calm: bool, recorder):
         super().__init__(programs, seed, recorder)
         self.root, self.calm, self.cluster = root, calm, root / "cluster/cluster.toml"
+        # Operators add each handover to the copies of the cluster file, but never to the founding file.
+        self.founding_file, self.copies = root / "founding.toml", [self.cluster]
         # The gateways' ports and accounts by their names.
         self.ports, self.accounts = {}, {}
         # The token that validators want, and the words that come before their command.
         self.token, self.launcher = None, []
-        self.nodes, self.mirrors, self.liars = NODES, [], set()
+        # `nodes` has the validators by seat.
+        self.nodes, self.mirrors, self.liars = list(NODES), [], set()
+        # The ids that charters will give out, and the validators whose seats they have taken.
+        self.spares, self.leavers = [], []
+        # The present epoch, and for each node that is no founder the charter that it starts with.
+        self.epoch, self.charters = 0, {}
         # For each link's address, how many cuts it is in.
         self._cuts, self._cutting = Counter(), threading.Lock()
         # The validators whose bits were flipped since they were last wiped. They need not pass fsck.
@@ -90,6 +95,14 @@ class World(Processes):
     def servers(self) -> list[int]:
         """Where the log is read."""
         return list(self.mirrors or self.nodes)
+
+    @property
+    def everybody(self) -> list[int]:
+        """All nodes of the past, the present and the future."""
+        return [*self.nodes, *self.mirrors, *self.spares, *self.leavers]
+
+    def next_to(self, node: int, seats=1) -> int:
+        return self.nodes[(self.nodes.index(node) + seats) % len(self.nodes)]
 
     @property
     def f(self) -> int:
@@ -118,7 +131,7 @@ class World(Processes):
         identity = self.root / "identity.pem"
         identity.write_text(firm.read_text() + firm.with_suffix(".key").read_text())
         os.environ.update(TIDELOG_CA=str(port), TIDELOG_IDENTITY=str(identity))
-        CERTIFICATES.update({PORT + node: port for node in self.nodes})
+        CERTIFICATES.update({PORT + node: port for node in self.everybody})
         self.token = "check"
         settings = f'[port]\ncertificate = "{port}"\nkey = "{port.with_suffix(".key")}"\n'
         settings += listed_client("firm", certificate=firm)
@@ -135,6 +148,13 @@ class World(Processes):
             quota["unordered_bytes"] = 4_000_000
         for key, value in quota.items():
             text = re.sub(rf"(?m)^{key} = \d+", f"{key} = {value}", text)
+        for node in self.nodes:
+            text = text.replace(f':{PORT + len(self.nodes) + node}"', f':{PEER_PORT + node}"')
+        self.founding_file.write_text(text)
+        # `[dial]` takes an id that no charter lists yet only if it has such a table.
+        for node in self.spares:
+            text += f'[[address]]\nid = {node}\npeer = "127.0.0.1:{PEER_PORT + node}"\n'
+            text += f'client = "{self.url(node)}"\n'
         self.cluster.write_text(text)
         self.note("cluster", file=text)
         self.settings, self.chunk_budget = settings, (SMALL_CHUNKS_MB if is_small else 1024) * 10**6
@@ -142,26 +162,26 @@ class World(Processes):
         for node in self.nodes:
             mount(self.data(node))
             self.configure(node, node in vote_only)
-            self.memory_limits_mb[node] = VALIDATOR_MB + port_mb
-        for pair in itertools.combinations(self.nodes, 2):
+        self.memory_limits_mb |= dict.fromkeys(self.everybody, VALIDATOR_MB + port_mb)
+        for pair in itertools.combinations(self.everybody, 2):
             run("ip", "address", "add", f"{_address(*pair)}/32", "dev", "lo")
         if before_start:
             before_start()
         self.start(*self.nodes)
         for node in self.nodes:
-            threading.Thread(target=self._watch, args=[node], daemon=True).start()
+            self.watch(node)
         assert self.settle("the founding")
 
     def configure(self, node: int, vote_only: bool | None):
         """With None, the cluster file decides who downloads."""
         text = "" if vote_only is None else f"vote_only = {json.dumps(vote_only)}\n"
-        text += CONFIG.format(port=PORT + node, peer_port=self.peer_port(node))
-        for peer in [it for it in (*self.nodes, *self.mirrors) if it > node]:
-            text += f'{peer} = "{_address(node, peer)}:{self.peer_port(peer)}"\n'
+        text += CONFIG.format(port=PORT + node, peer_port=PEER_PORT + node)
+        for peer in [it for it in self.everybody if it != node]:
+            text += f'{peer} = "{_address(node, peer)}:{PEER_PORT + peer}"\n'
         self.config(node).write_text(text + self.settings)
 
-    def peer_port(self, node: int) -> int:
-        return PORT + len(self.nodes) + node
+    def url(self, node: int) -> str:
+        return f"{'https' if CERTIFICATES else 'http'}://127.0.0.1:{PORT + node}"
 
     def config(self, node: int) -> Path:
         return self.cluster.parent / f"node-{node}/node.toml"
@@ -178,10 +198,9 @@ class World(Processes):
         for node in nodes:
             self.liars.discard(node)
             self.note("start", node=node)
-            kind = "node" if node in self.nodes else "mirror"
-            self.spawn(
-                node, *self.launcher, self.tidelog, kind, "--config", self.config(node), *flags
-            )
+            words = ["mirror" if node in self.mirrors else "node", "--config", self.config(node)]
+            words += ["--charter", self.charters[node]] if node in self.charters else []
+            self.spawn(node, *self.launcher, self.tidelog, *words, *flags)
 
     def restart(self, *nodes: int):
         self.kill(*nodes)
@@ -218,8 +237,12 @@ class World(Processes):
     def status(self, node: int) -> dict:
         return get(PORT + node, "/v1/status", headers=self.auth, timeout=2) or {}
 
+    def watch(self, node: int):
+        """From now on this validator's status goes into the record."""
+        threading.Thread(target=self._watch, args=[node], daemon=True).start()
+
     def _watch(self, node: int):
-        kept = "state detail retrieved unrestored_slots vote_only accused invalid_batches".split()
+        kept = "state detail retrieved unrestored_slots vote_only accused invalid_batches epoch".split()
         while True:
             sent = self.now()
             if (status := self.status(node)) and node not in self.liars:
@@ -250,7 +273,7 @@ class World(Processes):
 
     def _links(self, nodes) -> list[str]:
         """The addresses over which these reach all others."""
-        others = [it for it in (*self.nodes, *self.mirrors) if it not in nodes]
+        others = [it for it in self.everybody if it not in nodes]
         return [_address(*pair) for pair in itertools.product(nodes, others)]
 
     def connect_mirror(self, mirror: int):
@@ -291,10 +314,11 @@ class World(Processes):
 
     def give_relay(self, name: str) -> Path:
         """Starts the process `relay-NAME`. Returns a cluster file whose addresses lead through it."""
-        first, nodes = RELAY_PORT + 20 * len(self.ports), [*self.nodes, *self.mirrors]
+        first, nodes = RELAY_PORT + 20 * len(self.ports), self.everybody
         program = sys.executable, "-m", "promises.harness.relay"
         self.spawn(f"relay-{name}", *program, first, PORT, max(nodes) + 1)
-        return self.cluster_with_ports(name, {node: first + node for node in nodes})
+        self.copies.append(self.cluster_with_ports(name, {node: first + node for node in nodes}))
+        return self.copies[-1]
 
     def cluster_with_ports(self, name: str, ports: dict[int, int]) -> Path:
         """Writes a cluster file in which these nodes have these client ports."""

@@ -8,7 +8,7 @@ from promises.harness.world import HEALS_WITHIN
 FINDS_DAMAGE_WITHIN = 60
 # What is broken if a process ends by itself, by how its name begins. The rest are gateways.
 PROMISE_TO_RUN = {"exporter": "N32", "database": "N32", "follower": "N19"}
-PROMISE_TO_RUN |= dict.fromkeys(["squatter", "hog", "relay"], "")
+PROMISE_TO_RUN |= dict.fromkeys(["squatter", "hog", "relay", "impostor"], "")
 
 
 def statuses_are_true(history):
@@ -30,7 +30,8 @@ def statuses_are_true(history):
         else:
             short_since.pop(node, None)
         most_retrieved[node] = max(most_retrieved[node], retrieved)
-        wronged = [one for one in it["accused"] if not history.was_spoilt(one, before=time)]
+        holders = [history.epochs.holder(seat, it["epoch"]) for seat in it["accused"]]
+        wronged = [one for one in holders if not history.was_spoilt(one, before=time)]
         yield "G12", wronged and f"{node} accuses {wronged}"
         # The count names no lane. Once a liar miscodes, an honest batch that is called invalid
         # shows in the reads and in the final log instead.
@@ -47,6 +48,11 @@ def mirrors_are_ready_only_with_the_log(history):
             got, needed = it["retrieved"], history.slots_saved_before(started)
             story = f"mirror {it['node']} is ready at {it['t']:.0f} s with {got} slots"
             yield "N41", got < needed and f"{story}, and {needed} were saved before its start"
+
+
+def handovers_are_proven(history):
+    for it in history.epochs.all[1:]:
+        yield "N48", not it["is_proven"] and f"the proof that began epoch {it['epoch']} is false"
 
 
 def waits_end(history):
@@ -85,14 +91,16 @@ def probes_get_their_answers(history):
 
 
 def chunks_keep_to_their_budget(history):
+    laggards = {it["node"] for it in history.of["laggard"]}
     for it in history.of["chunks"]:
-        size = it["bytes"]
-        yield "G11", size > it["limit"] and f"the chunks of {it['node']} take {size} bytes"
+        size, promises = it["bytes"], "G11 C8" if it["node"] in laggards else "G11"
+        yield promises, size > it["limit"] and f"the chunks of {it['node']} take {size} bytes"
 
 
 RULES = [
     statuses_are_true,
     mirrors_are_ready_only_with_the_log,
+    handovers_are_proven,
     waits_end,
     calls_return,
     nothing_ends_by_itself,

@@ -3,6 +3,7 @@
 from base64 import b64decode
 from bisect import bisect_left
 from collections import defaultdict
+from math import inf
 from operator import attrgetter
 from zlib import crc32
 
@@ -47,7 +48,7 @@ def saved_stays(history):
 
 
 def nothing_is_invented(history):
-    liars = {it["node"] for it in history.of["liar"]}
+    liars = {history.epochs.seats.get(it["node"]) for it in history.of["liar"]}
     forged = {it["whole"] for it in history.of["forged"]}
     for it in history.log:
         is_counted = it.slot in history.counted
@@ -75,14 +76,17 @@ def plain_answers_are_true(history):
             continue  # A client that fails over does not know who took it.
         copies = [(it.slot, it.index) for it in history.copies.get(name, ())]
         is_sound = not history.was_spoilt(node, every[0]["sent"])
+        left_at = history.epochs.seat_ends[node]
         if "accepted" in outcomes and is_sound and history.is_whole:
-            yield "G6", not copies and f"validator {node} accepted {name}, which is not in the log"
+            story = f"validator {node} accepted {name}, which is not in the log"
+            yield "G6 N51" if left_at < inf else "G6", not copies and story
         if outcomes == {"refused"}:
             yield "G7", copies and f"{name} was only refused, and is at {copies}"
         was_retried = len(every) > 1 and "accepted" not in outcomes
         if is_sound and (was_retried or len(copies) > 1):
             told = {(it["slot"], it["index"]) for it in every if it["outcome"] == "saved"}
-            is_twice = len(copies) > 1 or len(told) > 1
+            # What a leaver hands on to a member may be in the log again (rule H14).
+            is_twice = sum(slot < left_at for slot, _ in copies) > 1 or len(told) > 1
             yield "G8", is_twice and f"{name} was told {told}, and is at {copies}"
 
 
@@ -132,7 +136,7 @@ def receipts_are_true(history):
         claimed = row(receipt["slot"], receipt["index"], b64decode(receipt["transaction"]))
         is_plain = it.get("account") is None
         kinds = [KINDS[None], KINDS["plain"]] if is_plain else [COUNTED + it["account"]]
-        is_true = found in (None, claimed) and kind_proven(history.cluster, receipt) in kinds
+        is_true = found in (None, claimed) and kind_proven(history.epochs, receipt) in kinds
         promises = "C1 G1 N18 N22" if it.get("by_python") else "C1 G1 N18"
         yield promises, not is_true and f"the receipt of {it['slot']}.{it['index']} is false"
 

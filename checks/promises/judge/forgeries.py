@@ -91,6 +91,11 @@ def _drop_the_mark(proof):
     proof.pop("before" if "before" in proof else "kind")
 
 
+def _drop_the_epoch(proof):
+    for it in proof["acks"]:
+        del it["epoch"]
+
+
 def about_validators(forge: Forger):
     saved, status = forge.last("submit", outcome="saved"), forge.last("status", cue=True)
     accepted = forge.last("news", outcome="accepted")
@@ -179,6 +184,14 @@ def about_mirrors(forge: Forger):
     yield "N41", "a mirror ends by itself", forge.add(_ENDED | {"who": ready["node"]})
     yield "N41", "a mirror does not serve all", forge.change(forge.last("served"), got=1)
     yield "N43", "mirrors hide a payment from a payee", forge.thin_page("library", topic="a")
+
+
+def about_handovers(forge: Forger):
+    handover, receipt = forge.last("handover"), forge.last("receipt")
+    too_few = handover["proof"] | {"signatures": handover["proof"]["signatures"][:2]}
+
+    yield "N48", "an epoch begins with f + 1 signatures", forge.change(handover, proof=too_few)
+    yield "N18", "a new receipt names the founders", forge.bend_receipt(_drop_the_epoch, receipt)
 
 
 def about_lookups_and_lists(forge: Forger):

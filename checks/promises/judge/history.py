@@ -6,6 +6,7 @@ from collections import defaultdict
 from itertools import accumulate
 
 from promises.harness.record import Log, shown
+from promises.judge.epochs import Epochs
 from promises.judge.proofs import follow_chains
 
 
@@ -20,7 +21,10 @@ class History:
         for event in events:
             self.of[event["kind"]].append(event)
         self.cluster = tomllib.loads("".join(it["file"] for it in self.of["cluster"]))
-        self.payers = {it["account"]: it["name"] for it in self.cluster.get("payer", [])}
+        self.epochs = Epochs(self.cluster, [it["proof"] for it in self.of["handover"]])
+        # An account keeps the name under which it was first listed.
+        listed = [it for epoch in self.epochs.all[::-1] for it in epoch.get("payer", [])]
+        self.payers = {it["account"]: it["name"] for it in listed}
         self.accounts = {it["gateway"]: it["account"] for it in self.of["gateway"]}
         self._spoilt_folders = defaultdict(list)
         for it in self.of["folder"]:
@@ -32,7 +36,7 @@ class History:
         self.log, self.headers, self.marks = log
         self.at = {(it.slot, it.index): it for it in self.log}
         # By slot, the marks that the judge itself gives to the batches that count (rule X4).
-        self.counted = follow_chains(self.cluster, self.headers)
+        self.counted = follow_chains(self.epochs.of_slot, self.headers)
         self._sort_rows()
 
         # Every attempt, whether it was a request of its own or part of a stream.
@@ -108,7 +112,7 @@ class History:
         return self._saved_ends[bisect_left(self._save_times, time)]
 
     def is_mirror(self, who: int | str) -> bool:
-        return isinstance(who, int) and who >= len(self.cluster["validator"])
+        return isinstance(who, int) and who not in self.epochs.seats
 
     def was_spoilt(self, node: int, after=0, before=1e9) -> bool:
         """Whether its disk was emptied, damaged or put back between those times."""

@@ -18,8 +18,8 @@ KINDS, COUNTED = {None: 0, "plain": 1, "stale": 2}, 3
 ZERO = "00" * 32
 
 
-def follow_chains(cluster: dict, headers: dict[int, dict]) -> dict[int, dict]:
-    """By slot, the mark of each batch that counts."""
+def follow_chains(epoch_of, headers: dict[int, dict]) -> dict[int, dict]:
+    """By slot, the mark of each batch that counts. `epoch_of(slot)` has the payers of that time."""
     terms, chains, marks = {}, {}, {}
     for slot, header in sorted(headers.items()):
         if not (part := header.get("part", {}).get("payer")):
@@ -28,29 +28,44 @@ def follow_chains(cluster: dict, headers: dict[int, dict]) -> dict[int, dict]:
         before, newest = chains.get(account, ZERO), terms.get(account)
         extends = term == newest and part["previous"] == before
         takes_over = header["length"] == header["count"] == 0 and (not newest or term > newest)
-        if (extends or takes_over) and (digest := _signed_digest(cluster, header)):
+        if (extends or takes_over) and (digest := _signed_digest(epoch_of(slot), header)):
             terms[account], chains[account] = term, digest_of(b"tidelog/chain/", before, digest)
             marks[slot] = _mark(part, before)
     return marks
 
 
-def kind_proven(cluster: dict, receipt: dict) -> int | None:
-    """The kind of its slot, if its paths lead up to a statement that f + 1 validators have signed."""
+def kind_proven(epochs, receipt: dict) -> int | None:
+    """The kind of its slot, if its paths lead up to a statement that f + 1 of one epoch have signed."""
     follow = _to_checkpoint if receipt["proof"].get("compact") else _to_block
-    kind, signed, acks = follow(cluster, receipt)
+    kind, signed, acks = follow(epochs.of_slot(receipt["slot"]), receipt)
+    cluster = epochs.numbered(epoch_that_signed(receipt))
+    if not cluster or receipt["slot"] >= cluster["end"]:
+        return None
     statement = statement_hash(cluster, *signed)
-    members = cluster["validator"]
     messages = [digest_of(b"tidelog/with-payers/", statement, _payers_fingerprint(cluster))]
     # An ack from before the cluster had payers covers no slot that counts.
     if kind is None or kind < COUNTED:
         messages.append(statement)
-    signers = {
+    return kind if len(signers(cluster, acks, messages)) > most_faulty(cluster) else None
+
+
+def epoch_that_signed(receipt: dict) -> int:
+    [proof] = receipt["proof"].values()
+    return (proof.get("order") or proof["log"])["acks"][0].get("epoch", 0)
+
+
+def most_faulty(cluster: dict) -> int:
+    return (len(cluster["validator"]) - 1) // 3
+
+
+def signers(cluster: dict, acks: list[dict], messages: list[str]) -> set[int]:
+    """The seats that have signed one of these."""
+    return {
         it["signer"]
         for it in acks
         for message in messages
-        if _verifies(members[it["signer"]]["signing_key"], message, it["signature"])
+        if _verifies(cluster["validator"][it["signer"]]["signing_key"], message, it["signature"])
     }
-    return kind if len(signers) > (len(members) - 1) // 3 else None
 
 
 def statement_hash(cluster: dict, kind: int, *fields) -> str:

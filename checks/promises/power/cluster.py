@@ -228,13 +228,16 @@ class Cluster:
             it.judge(log)
 
         self.cut(self.machines[1:], "none")
-        for it in self.validators:
-            it.fsck(is_settled=True)
-            objects = it.root.glob("data/archive/*/**/*")
-            rig.counts["objects in archives"] += sum(path.is_file() for path in objects)
         for it in self.machines:
             if found := ALARM.search(it.log.read_text(errors="replace")):
                 rig.breaks(QUIET, f"{it.name}: {found[0][:300]}")
+
+        rig.stage = "in the closing runs of fsck, with all else judged"
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda it: it.fsck(is_settled=True), self.validators))
+        for it in self.validators:
+            objects = it.root.glob("data/archive/*/**/*")
+            rig.counts["objects in archives"] += sum(path.is_file() for path in objects)
 
     def _compare_logs(self, log):
         """Validator 2 is read whole. A thinned log is slow, so of 1 only 32 runs of 100 slots."""

@@ -70,6 +70,8 @@ class Rig:
         self.counts, self.broken, self.mishaps = Counter(), {}, []
         self.cluster, self.machines = folder / "cluster/cluster.toml", []
         self.env = dict(os.environ)
+        # How far it has come, for the verdict of a case that runs out of time.
+        self.stage = "before it had judged the log"
 
     def skip_all_syncs(self):
         """For the programs that start from now on."""

@@ -24,11 +24,13 @@ from promises.scenarios import (
     keys,
     liars,
     lying_mirrors,
+    members,
     mirrors,
     mixed,
     moments,
     operators,
     ordeals,
+    pace,
     retired_keys,
     strangers,
     turns,
@@ -51,6 +53,9 @@ _HEAVY = _named(failover.hung_home, failover.dead_home, failover.restart, folder
 # The longest come first.
 _OTHERS = _named(
     *(mixed.mixed, files.harm_in_turn, files.harm_running, turns.wipe_in_turn, operators.alerts),
+    *(members.new_members, members.new_keys, members.mirrors_and_members, members.sleepers),
+    *(members.former_keys, members.expulsion, members.new_payers, members.chartered_mirrors),
+    *(members.bad_charters, pace.thin_link, pace.bad_batches),
     *(copies.copies, copies.deadlines, copies.short, copies.stolen_key, copies.no_downloads),
     *(mirrors.mirrors, lying_mirrors.lying_mirrors, mirrors.dead_mirrors, mirrors.new_mirrors),
     *(archives.harmed_packs, archives.ailing_bucket, archives.lost_archive, archives.kept_bucket),
@@ -71,7 +76,8 @@ _OTHERS = _named(
 BY_NAME = _ORDEALS | _HEAVY | _OTHERS
 QUEUES = [list(_HEAVY), *([name] for name in _ORDEALS | _OTHERS)]
 # The judge must notice forgeries of these records, and must find that row broken in this one.
-FORGED = dict.fromkeys(["mixed", "short"], [forgeries.about_validators, forgeries.about_payments])
+FORGED = {"mixed": [forgeries.about_validators, forgeries.about_payments]}
+FORGED["short"] = [*FORGED["mixed"], forgeries.about_handovers]
 FORGED["mirrors"] = [forgeries.about_mirrors, forgeries.about_lookups_and_lists]
 MUST_BREAK = {"too-much": "G1"}
 # What still runs after so many seconds is ended, and judged as far as it got.

@@ -75,7 +75,7 @@ def start_downloading(world, node):
 
 def expect_pairs_to_serve(world, promises: str):
     """Any two must serve the whole log alone, so each has its chunk of every thinned slot."""
-    order = world.random.sample(NODES, len(NODES))
+    order = world.random.sample(world.nodes, len(world.nodes))
     for pair, others in (order[:2], order[2:]), (order[2:], order[:2]):
         world.restart(*pair)  # so that they have nothing in their memory
         world.settle("a restart")

@@ -6,7 +6,7 @@ import time
 from promises.harness import clients, payers
 from promises.harness.disks import empty
 from promises.harness.world import NODES, SMALL
-from promises.scenarios import faults
+from promises.scenarios import faults, handovers
 from promises.scenarios.chunks import start_downloading
 from promises.scenarios.firms import Gateway, start_payees
 from promises.wire import call
@@ -33,8 +33,8 @@ def deadlines(world):
 
 
 def short(world):
-    """A minute of that, for continuous integration."""
-    plan = [faults.kill_one, faults.cut_off, faults.wipe, faults.stall]
+    """A minute of that and one change of keys, for continuous integration."""
+    plan = [faults.kill_one, faults.cut_off, faults.wipe, faults.stall, handovers.new_keys]
     world.found(SMALL)
     race(world, plan, rate=200, deadlines=1)
 

@@ -124,7 +124,7 @@ def racing_exporters(world, dice):
         if not world.calm:
             upset(dice.choice(["database", *exporters]))
 
-    sent, end = world.now(), world.status(0).get("retrieved", 0)
+    sent, end = world.now(), world.status(world.nodes[0]).get("retrieved", 0)
     done = world.command(*export, "--table", "late", "--from", max(0, end - 2000))
     if world.expect("N32", "an export with no faults", done.returncode, 0):
         database.note_table("late", None, current_at=sent)

@@ -3,11 +3,11 @@
 import shutil
 import signal
 import time
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 
 from promises.harness import clients
 from promises.harness.disks import copy, empty, fill, flip, free
-from promises.harness.world import NODES, PORT
+from promises.harness.world import PORT
 from promises.wire import call
 
 # N2 says 3 s, and this leaves one more for a busy machine.
@@ -16,7 +16,7 @@ STOPS_WITHIN = 4
 
 def kill_one(world, node):
     world.kill(node)
-    other = (node + 1) % 4
+    other = world.next_to(node)
     is_served = clients.read_all(world, other, 1) > 0
     world.expect("N7", f"validator {other} serves slot 0 while {node} is dead", is_served, True)
     time.sleep(5)
@@ -25,7 +25,7 @@ def kill_one(world, node):
 
 def kill_all(world, _):
     for _ in range(2):
-        world.restart(*NODES)
+        world.restart(*world.nodes)
         time.sleep(world.random.uniform(0.2, 3))
 
 
@@ -52,7 +52,7 @@ def cut_off(world, node):
 
 
 def no_quorum(world, node):
-    dead, alive = [node, (node + 1) % 4], (node + 2) % 4
+    dead, alive = [node, world.next_to(node)], world.next_to(node, 2)
     world.kill(*dead)
     time.sleep(9)
 
@@ -73,7 +73,7 @@ def no_quorum(world, node):
 
 def stall(world, node):
     """No quorum is left for longer than any deadline."""
-    with world.paused(node, (node + 1) % 4):
+    with world.paused(node, world.next_to(node)):
         time.sleep(world.random.uniform(2, 6))
 
 
@@ -200,29 +200,36 @@ def fill_one(world, node, others=()):
 
 
 def fill_all(world, node):
-    fill_one(world, node, NODES)
+    fill_one(world, node, world.nodes)
+
+
+@contextmanager
+def away(world, node, kind: str):
+    """It is dead ("kill"), paused ("pause") or cut off ("cut") meanwhile."""
+    if kind == "kill":
+        world.kill(node)
+    with {"pause": world.paused, "cut": world.cut_off}.get(kind, nullcontext)(node):
+        yield
+    if kind == "kill":
+        world.start(node)
 
 
 def bystanders(world, dice, victim):
     """Kills, pauses and cuts of the other validators, which do not count among the f."""
     end = world.now() + 10
     while world.now() < end:
-        node = dice.choice([it for it in NODES if it != victim])
+        node = dice.choice([it for it in world.nodes if it != victim])
         kind = dice.choice(["kill", "kill", "pause", "cut"])
         world.fault(f"meanwhile {kind} {node}")
-        if kind == "kill":
-            world.kill(node)
-        with {"pause": world.paused, "cut": world.cut_off}.get(kind, nullcontext)(node):
+        with away(world, node, kind):
             time.sleep(dice.uniform(0, 3))
-        if kind == "kill":
-            world.start(node)
         time.sleep(dice.uniform(0, 1))
 
 
 def in_turn(world, faults, amid_others=()):
     """Does each to any validator, once all have given the cue. `amid_others` are places in the list."""
     for at, fault in enumerate(faults):
-        node = world.random.choice(NODES)
+        node = world.random.choice(world.nodes)
         if not world.calm:
             world.fault(f"{fault.__name__} {node}")
             others = at in amid_others and world.go(bystanders, node)

@@ -15,7 +15,7 @@ from promises.harness import clients, payers
 from promises.harness.credentials import bearer, listed_client
 from promises.harness.disks import copy, empty, fill, free
 from promises.harness.processes import until
-from promises.harness.world import HEALS_WITHIN, PORT
+from promises.harness.world import HEALS_WITHIN, PEER_PORT, PORT
 from promises.scenarios.faults import flip_bits
 from promises.wire import CERTIFICATES, call, connect, get
 
@@ -362,7 +362,7 @@ def hog(world):
     world.restart(*world.nodes[::2])
     world.settle("a restart with few descriptors")
     for node in world.nodes:
-        target = PORT + node, world.peer_port(node), CERTIFICATES[PORT + node]
+        target = PORT + node, PEER_PORT + node, CERTIFICATES[PORT + node]
         world.spawn(f"hog-{node}", sys.executable, "-m", "promises.harness.hog", *target)
     for fault in lambda _: time.sleep(10), kill, reload, wipe:
         fault(world)

@@ -92,11 +92,11 @@ def mirrors(world):
         world.go(Mirror(world, it).upset, FAULTS, (4, 16))
     applications = payers.doubter, payers.lister
     race(world, VOTERS_FAULTS * 2, rate=2000, deadlines=1, applications=applications)
-    _expect_roles(world)
+    expect_roles(world)
 
 
-def _expect_roles(world):
-    for node in NODES:
+def expect_roles(world):
+    for node in world.nodes:
         world.expect(
             "N44", f"a read at validator {node}", call(PORT + node, "/v1/log?from=0")[0], 421
         )
@@ -119,7 +119,7 @@ def _pay(world, promise: str, gateway: str, name: str) -> dict:
     return answer
 
 
-def _expect_read(world, promise: str, when: str, start: int, topic: str | None, *flags):
+def expect_read(world, promise: str, when: str, start: int, topic: str | None, *flags):
     done = read_beside_liars(world, world.cluster, start, topic, True, *flags)
     what = f"{when}, a read of the topic {topic} ({done.stderr[-300:]!r}) exits with"
     world.expect(promise, what, done.returncode, 0)
@@ -168,9 +168,9 @@ def dead_mirrors(world):
 def _expect_reads_without(world, dead: list[int], slot: int):
     when, alive = f"with the mirrors {dead} dead", len(MIRRORS) - len(dead)
     if alive:
-        _expect_read(world, "N43", when, slot, None)
+        expect_read(world, "N43", when, slot, None)
     if alive >= AGREE:
-        return _expect_read(world, "N43", when, slot, "a")
+        return expect_read(world, "N43", when, slot, "a")
     done = read_beside_liars(world, world.cluster, slot, "a", True)
     got = [done.returncode, done.stdout, all(name_of(it) in done.stderr for it in dead)]
     what = f"{when}, a payee ({done.stderr[-400:]!r}) exits with, prints, and names them"
@@ -201,10 +201,10 @@ def new_mirrors(world):
     world.expect("N45", "a read before a late mirror's first slot", status, 421)
     world.wait("N45", "a removed mirror to be cut off", lambda: not mirroring.is_ready(gone), 30)
     world.kill(gone)
-    _expect_read(world, "N45", "before its first slot", 0, "a", "--mirror", name_of(SPARE_MIRROR))
+    expect_read(world, "N45", "before its first slot", 0, "a", "--mirror", name_of(SPARE_MIRROR))
     with world.paused(world.mirrors[0]):
         slot = _pay(world, "N45", "g", "for-the-new-mirror")["slot"]
-        _expect_read(world, "N45", "when the new mirror must attest", slot, "a")
+        expect_read(world, "N45", "when the new mirror must attest", slot, "a")
     world.join()
     # So the mirrors are held against a log that a validator has rebuilt.
     start_downloading(world, 0)
