@@ -34,7 +34,7 @@ const SUFFIX: &str = ".call";
 const LARGEST_QUESTION: usize = 64 << 10;
 /// No call lasts longer, at either end.
 const CALL_TIME: Duration = Duration::from_secs(60);
-/// The least time between two handshakes in one node's place.
+/// The least time between two handshakes in one place.
 const CALL_GAP: Duration = Duration::from_millis(50);
 
 /// A question that has come in. Dropping it hangs up.
@@ -51,18 +51,17 @@ pub struct Call {
 pub struct Calls {
     me: NodeId,
     keys: Mutex<Option<Arc<Keys>>>,
-    places: Mutex<BTreeMap<NodeId, Place>>,
+    places: Mutex<BTreeMap<[u8; 32], Place>>,
     arrived: (mpsc::Sender<Call>, sync::Mutex<mpsc::Receiver<Call>>),
 }
 
 struct Keys {
-    own: SigningKey,
     tls: Tls,
     /// For each node's newest key, and for the one before.
-    tokens: [TokenKeys; 2],
+    tokens: [(TokenKeys, BTreeMap<NodeId, VerifyingKey>); 2],
 }
 
-/// Where one node's call is served, until it makes the next.
+/// Where one key's call is served, until it makes the next. A node's keys share none, since the former may be stolen.
 struct Place {
     newest_token: u64,
     rate: RateLimiter,
@@ -75,7 +74,7 @@ impl Calls {
         Arc::new(Self { me, keys, places, arrived: (arrive, arrived.into()) })
     }
 
-    /// Proves the key `own` from now on, and answers `callers`, among which a node's later keys come later.
+    /// From now on it answers with the key `own`, and only to `callers`, among which a node's later keys come later.
     pub fn set_keys(
         &self,
         own: &SigningKey,
@@ -83,12 +82,13 @@ impl Calls {
     ) -> Result<(), UnusableKey> {
         let newest = BTreeMap::from_iter(callers.iter().copied());
         let earlier = callers.iter().copied().filter(|(node, key)| newest[node] != *key);
-        let tokens = [
-            TokenKeys::new(self.me, own, newest.clone().into_iter()),
-            TokenKeys::new(self.me, own, BTreeMap::from_iter(earlier).into_iter()),
-        ];
+        let tokens = [newest.clone(), earlier.collect()]
+            .map(|keys| (TokenKeys::new(self.me, own, keys.clone().into_iter()), keys));
+        let placed =
+            Vec::from_iter(tokens.iter().flat_map(|it| it.1.values()).map(VerifyingKey::to_bytes));
+        self.places.lock().retain(|key, _| placed.contains(key));
         let tls = Tls::for_calls(own, callers.iter().copied())?;
-        *self.keys.lock() = Some(Arc::new(Keys { own: own.clone(), tls, tokens }));
+        *self.keys.lock() = Some(Arc::new(Keys { tls, tokens }));
         Ok(())
     }
 
@@ -97,23 +97,24 @@ impl Calls {
         self.arrived.1.lock().await.recv().await.expect("it holds a sender itself")
     }
 
-    /// Puts `question` to whoever is at `address`, where the `expected` node and key were last known to be.
+    /// Puts `question`, with the key `own`, to whoever is at `address`, where the `expected` node and key were last known to be.
     /// Returns the key that was proven there, and an answer of at most `largest` bytes. Make only one call to
     /// a node at a time, since the next displaces it.
     pub async fn ask(
         &self,
+        own: &SigningKey,
         expected: (NodeId, VerifyingKey),
         address: &str,
         question: &[u8],
         largest: usize,
     ) -> io::Result<([u8; 32], Bytes)> {
-        let keys = self.keys.lock().clone().ok_or(ErrorKind::NotConnected)?;
-        let tokens = TokenKeys::new(self.me, &keys.own, [expected].into_iter());
+        let tls = Tls::for_calls(own, std::iter::empty()).map_err(io::Error::other)?;
+        let tokens = TokenKeys::new(self.me, own, [expected].into_iter());
         let call = async {
             let socket = Socket::new(TcpStream::connect(address).await?)?;
             let name = ServerName::try_from(tokens.issue(expected.0, Channel::Control) + SUFFIX);
             let name = name.map_err(io::Error::other)?;
-            let mut stream = keys.tls.connector.connect(name, socket).await?.into();
+            let mut stream = tls.connector.connect(name, socket).await?.into();
             write(&mut stream, question).await?;
             read(&mut stream, largest).await
         };
@@ -124,15 +125,16 @@ impl Calls {
         caller.server_name().ends_with(SUFFIX)
     }
 
-    /// Serves `caller` in its node's place if it has a fresh token, and otherwise hands it back.
+    /// Serves `caller` in its key's place if it has a fresh token, and otherwise hands it back.
     pub(crate) fn redeem(&self, caller: Caller) -> Option<Caller> {
         let (keys, name) = (self.keys.lock().clone()?, caller.server_name());
         let name = name.strip_suffix(SUFFIX)?;
-        let Some(token) = keys.tokens.iter().find_map(|it| it.verify(name)) else {
+        let issued = keys.tokens.iter().find_map(|(tokens, of)| Some((tokens.verify(name)?, of)));
+        let Some((token, issuers)) = issued else {
             return Some(caller);
         };
         let mut places = self.places.lock();
-        let place = places.entry(token.dialer).or_insert_with(|| Place {
+        let place = places.entry(issuers[&token.dialer].to_bytes()).or_insert_with(|| Place {
             newest_token: 0,
             rate: RateLimiter::new(Duration::ZERO),
             call: JoinSet::new(),

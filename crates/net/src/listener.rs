@@ -45,10 +45,10 @@ const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
 /// The most file descriptors that the mesh of so many `nodes` holds, whatever peers and strangers do.
 ///
 /// A link has at most four sockets: its connection, a handshake, and one waiting to replace each.
-/// There is also at most one [call](Calls) to each node, and one from it. The rest are the
+/// There is also at most one [call](Calls) to each node, and one from each of its last two keys. The rest are the
 /// listener and the callers that have proven nothing yet.
 pub fn max_descriptors(nodes: usize) -> usize {
-    1 + PENDING_SOCKETS + 4 * Channel::ALL.len() * nodes.saturating_sub(1) + 2 * nodes
+    1 + PENDING_SOCKETS + 4 * Channel::ALL.len() * nodes.saturating_sub(1) + 3 * nodes
 }
 
 pub(crate) struct Listener {

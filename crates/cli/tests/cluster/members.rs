@@ -123,3 +123,26 @@ fn killing_all_validators_at_any_moment_of_a_change_of_keys_loses_nothing() {
         assert!(!cluster.logged(node).contains("recovering"), "{}", cluster.logged(node));
     }
 }
+
+#[test]
+fn a_reload_does_not_hide_that_keys_which_came_too_late_need_a_restart() {
+    let mut cluster = Cluster::running(4);
+    let key = cluster.data(0).with_file_name("node.key");
+    let former = fs::read(&key).unwrap();
+    cluster.ok(&["charter", "rotate", "--config", &cluster.config(0)]);
+    approve(&cluster, &["--seat", "0=node-0.member"], &founders(&cluster));
+    let rotated = fs::read(&key).unwrap();
+    fs::write(&key, former).unwrap();
+    cluster.ok(&SUBMIT);
+    until("it has entered", || cluster.has_metric(0, "tidelog_epoch 1"));
+    fs::write(&key, rotated).unwrap();
+    cluster.signal(0, Signal::HUP);
+    until("it has reloaded", || {
+        cluster.has_metric(0, r#"tidelog_reloads_total{outcome="applied"} 1"#)
+    });
+    let status = cluster.status(0);
+    assert!(status["detail"].as_str().unwrap().contains("restart it"), "{status}");
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.until_voting(0);
+}

@@ -22,9 +22,8 @@ async fn only_a_known_key_is_answered_and_the_caller_learns_which_key_has_answer
     let ask = async |own: u8, largest| {
         // The callee allows only so many handshakes a second.
         tokio::time::sleep(std::time::Duration::from_millis(60)).await;
-        caller.mesh.calls().set_keys(&key(own), &[]).unwrap();
         let expected = (LISTENER, key(1).verifying_key());
-        caller.mesh.calls().ask(expected, &address.to_string(), b"?", largest).await
+        caller.mesh.calls().ask(&key(own), expected, &address.to_string(), b"?", largest).await
     };
 
     for own in [20, 22] {
@@ -35,4 +34,27 @@ async fn only_a_known_key_is_answered_and_the_caller_learns_which_key_has_answer
     assert!(ask(22, 32).await.is_err());
     assert!(ask(23, 33).await.is_err());
     assert_eq!((callee.ordering.try_recv(), callee.bulk.try_recv()), (None, None));
+}
+
+#[tokio::test]
+async fn a_former_key_cannot_displace_a_call_of_the_present_one() {
+    let (socket, address) = listen().await;
+    let callee = End::on(socket, config(LISTENER, address, GENEROUS));
+    let (id, former, present) = (NodeId(2), 20, 21);
+    let known = [former, present].map(|number| (id, key(number).verifying_key()));
+    callee.mesh.calls().set_keys(&key(1), &known).unwrap();
+    let mut open = Vec::new();
+    for own in [present, former] {
+        let caller = End::dialing(config(id, address, GENEROUS)).await;
+        let asking = tokio::spawn(async move {
+            let expected = (LISTENER, key(1).verifying_key());
+            caller.mesh.calls().ask(&key(own), expected, &address.to_string(), b"?", 1).await
+        });
+        open.push((asking, callee.mesh.calls().next().await));
+        tokio::time::sleep(std::time::Duration::from_millis(60)).await;
+    }
+    for (asking, call) in open {
+        _ = call.answer.send("!".into());
+        assert_eq!(asking.await.unwrap().unwrap().1, "!");
+    }
 }

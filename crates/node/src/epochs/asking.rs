@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use ed25519_dalek::SigningKey;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
@@ -69,7 +70,11 @@ fn worth_calling<'a>(epochs: &Epochs, known: &'a Known, board: &StatusBoard) -> 
 /// Takes the proof that `callee` has. If this is a leaver, returns what a member has said instead.
 async fn ask(epochs: &Arc<Epochs>, known: Arc<Known>, callee: Listing) -> (NodeId, Option<Word>) {
     let mut word = None;
-    match call(epochs, &callee, &Request::News(known.epoch())).await {
+    let own = key_to_call_with(epochs, &known).await;
+    // A leaver is told nothing of the epochs after the one that it left at, though its cluster file may have them.
+    let listed = known.listing_of(known.own_key.verifying_key().as_bytes());
+    let epoch = listed.map_or(u64::MAX, |it| it.last_epoch + 1).min(known.epoch());
+    match call(epochs, &own, &callee, &Request::News(epoch)).await {
         Ok((_, Answer::Proof(handover))) => {
             let epochs = epochs.clone();
             if let Ok(Err(why)) = spawn_blocking(move || epochs.learn(handover)).await {
@@ -85,6 +90,17 @@ async fn ask(epochs: &Arc<Epochs>, known: Arc<Known>, callee: Listing) -> (NodeI
         Err(error) => tracing::debug!(peer = %callee.node.id, "a call has failed: {error}"),
     }
     (callee.node.id, word)
+}
+
+/// A thief of the present key can take all of that key's turns at every callee. So half of the calls are made with a key
+/// that the missed handover may have put in force.
+async fn key_to_call_with(epochs: &Epochs, known: &Known) -> SigningKey {
+    let keys = epochs.keys.clone();
+    let coming = match known.role != Role::Leaver && rand::random() {
+        true => spawn_blocking(move || keys.any_coming_key()).await.ok().flatten(),
+        false => None,
+    };
+    coming.unwrap_or_else(|| known.own_key.clone())
 }
 
 /// Who is being called, and who has just been. A callee that hangs holds up no other.
@@ -108,7 +124,7 @@ impl Turns {
     }
 }
 
-/// What a member that has entered a leaver's last known epoch says to it.
+/// What a member that has entered the epoch that a leaver left at says to it.
 struct Word {
     from: ValidatorId,
     is_seat_restored: bool,

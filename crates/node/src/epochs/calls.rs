@@ -5,12 +5,15 @@
 use std::io;
 use std::sync::Arc;
 
+use ed25519_dalek::SigningKey;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Charter, Chunk, Digest, Handover, Slot, codec};
 
 use super::known::Listing;
 use super::tracker::Epochs;
 
+/// As many as fit in one question.
+pub(super) const MOST_SLOTS: usize = 1500;
 /// The most bytes of chunks that one answer is asked to hold. It may end with one chunk more.
 pub(super) const MOST_SHARE_BYTES: u32 = 4 << 20;
 /// What an answer may hold besides those bytes: that chunk, or a proof's block, table and signatures beside its charter.
@@ -38,12 +41,13 @@ pub(super) enum Answer {
         is_seat_restored: bool,
     },
     /// One for each slot that I have looked at, if I have it.
-    Shares(Vec<Option<Chunk>>),
+    Shares(#[serde(deserialize_with = "codec::at_most::<MOST_SLOTS, _, _>")] Vec<Option<Chunk>>),
 }
 
-/// Calls the address of `callee`. Returns the answer, and the key of whoever gave it.
+/// Calls the address of `callee` with the key `own`. Returns the answer, and the key of whoever gave it.
 pub(super) async fn call(
     epochs: &Epochs,
+    own: &SigningKey,
     callee: &Listing,
     request: &Request,
 ) -> io::Result<([u8; 32], Answer)> {
@@ -55,6 +59,20 @@ pub(super) async fn call(
         Request::Shares(_, bytes) => *bytes as usize + LAST_CHUNK_BYTES,
     };
     let (key, answer) =
-        epochs.mesh.calls().ask(expected, address, &codec::encode(request), largest).await?;
+        epochs.mesh.calls().ask(own, expected, address, &codec::encode(request), largest).await?;
     Ok((key, codec::decode(&answer).map_err(io::Error::other)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A missing share takes one byte in an answer, and 80 in memory.
+    #[test]
+    fn an_answer_with_more_shares_than_a_question_can_ask_for_is_not_decoded() {
+        let decodes = |count| {
+            codec::decode::<Answer>(&codec::encode(&Answer::Shares(vec![None; count]))).is_ok()
+        };
+        assert_eq!([MOST_SLOTS, MOST_SLOTS + 1].map(decodes), [true, false]);
+    }
 }

@@ -48,7 +48,6 @@ fn write(epochs: &Epochs) -> Result<(), (&'static str, String)> {
                 "deleted its former secrets from its key file: replace every backup of that"
             );
         }
-        epochs.keys.refresh();
     }
     Ok(())
 }

@@ -12,14 +12,12 @@ use tidelog_store::Store;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::calls::{Answer, MOST_SHARE_BYTES, Request, call};
+use super::calls::{Answer, MOST_SHARE_BYTES, MOST_SLOTS, Request, call};
 use super::tracker::Epochs;
 
 /// The mesh does not pace a call. So each asks for what the downlink has left for this long, and one is made in that time.
 const ROUND: Duration = Duration::from_millis(250);
 const LEAST_BYTES: f64 = 64e3;
-/// As many as fit in one question.
-const MOST_SLOTS: usize = 1500;
 /// The pause after a call has failed, which doubles up to the second figure. The leaver may be gone for good.
 const PAUSES: (Duration, Duration) = (ROUND, Duration::from_secs(10));
 
@@ -53,7 +51,8 @@ pub(super) async fn run(epochs: Arc<Epochs>, store: Weak<Store>) -> Option<()> {
             });
             let named = wanted.iter().map(|(slot, header)| (*slot, header.digest()));
             let request = Request::Shares(named.collect(), bytes);
-            if let Ok((_, Answer::Shares(shares))) = call(&epochs, &leaver, &request).await {
+            let answer = call(&epochs, &epochs.known().own_key, &leaver, &request).await;
+            if let Ok((_, Answer::Shares(shares))) = answer {
                 asked.extend(wanted.iter().take(shares.len()).map(|it| it.0));
                 let store = store.upgrade()?;
                 spawn_blocking(move || keep(&store, seat, wanted, shares)).await.ok()?;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use tidelog_core::{Charter, Keychain, OwnKeys, SecretKeys, Signer, Verifier};
 
 use crate::config::{Config, Holder, KeyFile, Secrets};
 
-/// The key file as it is now. An operator adds keys to it while the validator runs.
+/// The key file as it was at the last change of epoch. An operator adds keys to it while the validator runs.
 pub(crate) struct HeldKeys {
     founding: Arc<Charter>,
     path: PathBuf,
@@ -40,11 +41,6 @@ impl HeldKeys {
         }
     }
 
-    /// The node and seat for which `charter` lists any of a validator's keys.
-    pub fn holder_in(&self, charter: &Charter) -> Option<Holder> {
-        self.file()?.holder_in(charter)
-    }
-
     /// A validator's secrets under `charter`, if that lists them for its seat.
     pub fn secrets_in(&self, charter: &Charter) -> Option<SecretKeys> {
         self.file().filter(|it| it.holder_in(charter) == self.holder)?.secrets_in(charter.signers())
@@ -59,6 +55,12 @@ impl HeldKeys {
                 SigningKey::from_bytes(&listed.as_ref().unwrap_or(file.present()).signing)
             }
         }
+    }
+
+    /// Any key that the file now has for a coming charter.
+    pub fn any_coming_key(&self) -> Option<SigningKey> {
+        let file = KeyFile::read(&self.path).ok()?;
+        file.all().skip(1).choose(&mut rand::rng()).map(|it| SigningKey::from_bytes(&it.signing))
     }
 
     fn file(&self) -> Option<KeyFile> {

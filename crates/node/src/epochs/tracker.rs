@@ -76,8 +76,9 @@ impl Epochs {
     /// Waits until some charter is known to have listed this node's keys.
     pub async fn listed(&self) -> Result<(), FileError> {
         _ = self.watch_known().wait_for(|known| known.role != Role::Waiting).await;
-        let holder = self.known().charters.iter().find_map(|it| self.keys.holder_in(it));
-        if holder == self.config.me.holder() {
+        let (known, me) = (self.known(), &self.config.me);
+        let listed = known.listing_of(known.own_key.verifying_key().as_bytes());
+        if listed.is_none_or(|it| (it.node.id, it.seat) == (me.node, me.seat())) {
             return Ok(());
         }
         let problem = "another charter than that of `--charter` has given it another id or seat";
@@ -123,7 +124,10 @@ impl Epochs {
         let _in_turn = self.changing.lock();
         let mut cluster = self.known().cluster.clone();
         if has_changed(&mut cluster) {
-            self.keys.refresh();
+            // The orderer takes up keys only as it enters an epoch, and the status must show those.
+            if cluster.epoch() > self.known().epoch() {
+                self.keys.refresh();
+            }
             let known = Arc::new(Known::new(cluster, self.config.me.node, &self.keys));
             // In this order, so that the orderer hears no new key while it is in an earlier epoch.
             self.known.send_replace(known.clone());

@@ -130,3 +130,21 @@ fn a_mirror_that_starts_two_epochs_after_its_charter_gets_the_whole_log() {
     assert_eq!(Vec::from_iter(cluster.ok(&["read", "--current", "--via", "m1"]).lines()), log);
     assert_attested(&cluster, 0);
 }
+
+#[test]
+fn a_mirror_that_another_draft_gives_another_id_says_so_and_then_starts_with_that_draft() {
+    let cluster = Cluster::running(4);
+    let port = enrol(&cluster);
+    let mut mirror = start(&cluster, &[]);
+    until("the mirror to wait", || get(port, "/v1/log").1.contains("waits for the handover"));
+    let (client, peer) =
+        (format!("http://127.0.0.1:{}", port - 2), format!("127.0.0.1:{}", port - 1));
+    cluster.ok(&["charter", "enrol", "m0", "--mirror", "--peer", &peer, "--client", &client]);
+    draft(&cluster, &["--add-mirror", "m0.member", "--add-mirror", "m1.member"]);
+    pass(&cluster);
+    until("the mirror to stop", || mirror.0.try_wait().unwrap().is_some());
+    let said = fs::read_to_string(cluster.path("m1.log")).unwrap();
+    assert!(said.contains("start it again with the charter that was passed"), "{said}");
+    let _mirror = start(&cluster, &[]);
+    until("the mirror to be ready", || get(port, "/readyz").0 == 200);
+}

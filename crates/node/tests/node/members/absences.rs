@@ -2,6 +2,11 @@
 
 use std::process::Command;
 
+use ed25519_dalek::SigningKey;
+use tidelog_core::{Digest, NodeId, codec};
+use tidelog_net::{Hello, Mesh, MeshConfig, Pin, Roster, WIRE_VERSIONS};
+use tokio::net::TcpListener;
+
 use super::consortium::Consortium;
 use crate::cluster::eventually;
 
@@ -26,9 +31,7 @@ async fn a_sleeper_whose_peers_have_all_gone_catches_up_from_an_updated_cluster_
     for seat in 0..3 {
         cluster.replace(seat, false).await;
     }
-    let path = cluster.nodes.config_file(3).with_file_name("../cluster.toml");
-    let text = std::fs::read_to_string(&path).unwrap() + &cluster.file.handover_tables(0);
-    std::fs::write(path, text).unwrap();
+    cluster.update_cluster_file();
     cluster.nodes.run(3);
     cluster.save_without(3, 4).await;
     cluster.assert_whole_log_at(3).await;
@@ -75,4 +78,31 @@ async fn a_disk_from_an_earlier_epoch_is_found_to_be_old() {
     cluster.save_at(2).await;
     cluster.save_without(2, 0).await;
     cluster.assert_whole_log_at(2).await;
+}
+
+#[tokio::test]
+async fn a_sleeper_gets_the_proof_with_its_new_key_while_a_thief_takes_all_turns_of_the_former() {
+    let mut cluster = Consortium::start().await;
+    cluster.nodes.stop(3);
+    cluster.pass(cluster.rotate(3)).await;
+    (0..3).for_each(|node| cluster.nodes.stop(node));
+
+    // This stands in for validator 0, which the former key never gets through to.
+    let key_of = |node| SigningKey::from_bytes(&cluster.keys(node).all().last().unwrap().signing);
+    let listener = TcpListener::bind(&cluster.file.addresses[0].peer).await.unwrap();
+    let (zero, pin) = (Digest::ZERO, Pin::InForce);
+    let hello = Hello { versions: WIRE_VERSIONS, cluster: zero, quotas: zero, payers: zero, pin };
+    let roster = Roster { key: key_of(0), seats: Vec::new(), seatless: Vec::new() };
+    let config = MeshConfig { me: NodeId(0), hello, roster, queued_bytes: 0 };
+    let (mesh, _inboxes) = Mesh::start(config, listener).unwrap();
+    mesh.calls().set_keys(&key_of(0), &[(NodeId(3), key_of(3).verifying_key())]).unwrap();
+    let proof = codec::encode(&(0u8, &cluster.file.handovers()[0]));
+    tokio::spawn(async move {
+        loop {
+            _ = mesh.calls().next().await.answer.send(proof.clone());
+        }
+    });
+
+    cluster.nodes.run(3);
+    cluster.wait_for(3, |it| it.epoch == 1).await;
 }

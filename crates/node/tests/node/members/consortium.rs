@@ -87,6 +87,13 @@ impl Consortium {
         self.wipe(leaver);
     }
 
+    /// Gives the nodes' cluster file, which is still the founding one, all handovers.
+    pub fn update_cluster_file(&self) {
+        let path = self.nodes.config_file(0).with_file_name("../cluster.toml");
+        let text = std::fs::read_to_string(&path).unwrap() + &self.file.handover_tables(0);
+        std::fs::write(path, text).unwrap();
+    }
+
     pub fn wipe(&mut self, node: usize) {
         self.nodes.stop(node);
         std::fs::remove_dir_all(self.nodes.data_folder(node)).unwrap();

@@ -68,3 +68,27 @@ async fn a_newcomer_gets_from_its_leaver_the_shares_that_it_cannot_rebuild() {
     cluster.nodes.restart_as(3, false);
     cluster.assert_whole_log_at(3).await;
 }
+
+#[tokio::test]
+async fn a_leaver_is_let_go_though_its_cluster_file_has_later_handovers() {
+    let mut cluster = Consortium::start().await;
+    let (newcomer, terms) = cluster.enrol(1);
+    cluster.pass(terms.clone()).await;
+    cluster.pass(cluster.draft()).await;
+    cluster.nodes.stop(1);
+    cluster.update_cluster_file();
+    cluster.nodes.run(1);
+    cluster.run_newcomer(newcomer, &terms);
+    cluster.wait_for(1, |it| it.membership() == Membership::Left).await;
+}
+
+#[tokio::test]
+async fn with_only_asynchronous_views_an_inherited_share_of_the_coin_keeps_blocks_coming() {
+    let mut cluster = Consortium::start().await;
+    cluster.replace(1, false).await;
+    let mut terms = cluster.rotate(4);
+    (terms.leader_views, terms.window) = (0, 1);
+    cluster.pass(terms).await;
+    cluster.save_without(4, 0).await;
+    cluster.assert_whole_log_at(2).await;
+}
