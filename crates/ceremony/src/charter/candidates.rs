@@ -98,7 +98,7 @@ impl Candidate {
 }
 
 /// Adds new keys to the key file of the validator with this `node.toml`, and writes their public half into
-/// `out`. Until a charter has put them in force, it gives the same keys again.
+/// `out`.
 pub fn rotate(config: &Path, out: &Path) -> Result<Enrolment, FileError> {
     let loaded = Config::load(config)?;
     let (cluster, node) = (loaded.cluster(), loaded.me().node);

@@ -69,22 +69,18 @@ impl KeyFile {
         Self::edit(path, |file| file.next.push(secrets))
     }
 
-    /// Adds new keys to the file at `path`, unless it has some that `cluster` has never listed. Returns their public half.
+    /// Adds new keys to the file at `path`, and returns their public half. Those of an earlier call are never given
+    /// again, since they may have leaked with the file. They stay in it, since a charter may have been approved with them.
     pub(crate) fn rotate(path: &Path, cluster: &Cluster) -> Result<Member, FileError> {
         Self::edit(path, |file| {
-            let is_unused = |it: &&SecretKeys| {
-                it.signing != file.present.signing && !has_ever_listed(cluster, &it.member())
-            };
-            file.next.iter().find(is_unused).map(SecretKeys::member).unwrap_or_else(|| {
-                let next = file.present.rotated(cluster.committee.id(), &mut rand::rng());
-                file.next.push(next.clone());
-                next.member()
-            })
+            let next = file.present.rotated(cluster.committee.id(), &mut rand::rng());
+            file.next.push(next.clone());
+            next.member()
         })
     }
 
     /// Destroys the secrets in the file at `path` that the newest charter of `cluster` has replaced, if it lists
-    /// others of them. Returns whether there were any.
+    /// others of them, and the keys that were made before those and never used. Returns whether there were any.
     pub(crate) fn settle(path: &Path, cluster: &Cluster) -> Result<bool, FileError> {
         let charter = cluster.charter();
         Self::edit(path, |file| {
@@ -94,8 +90,12 @@ impl KeyFile {
             let coin = if has_share { listed.coin } else { file.present.coin };
             let former = std::mem::replace(&mut file.present, SecretKeys { coin, ..listed });
             let present = file.present.clone();
-            for next in file.next.iter_mut().filter(|it| has_ever_listed(cluster, &it.member())) {
-                *next = SecretKeys { coin: next.coin, ..present.clone() };
+            let made = file.next.iter().position(|it| it.signing == present.signing);
+            let made = made.filter(|_| former.signing != present.signing).unwrap_or(0);
+            for (at, next) in file.next.iter_mut().enumerate() {
+                if at < made || has_ever_listed(cluster, &next.member()) {
+                    *next = SecretKeys { coin: next.coin, ..present.clone() };
+                }
             }
             file.next.iter_mut().filter(|it| it.coin == former.coin).for_each(|it| it.coin = coin);
             file.next.retain(|it| (it.signing, it.coin) != (present.signing, coin));

@@ -210,8 +210,8 @@ impl Config {
         &self.file.key
     }
 
-    /// Adds new keys to a validator's key file, and returns their public half for a charter. Until they are
-    /// in force, it returns the same ones again. A running validator finds them there when it needs them.
+    /// Adds new keys to a validator's key file, and returns their public half for a charter.
+    /// A running validator finds them there when it needs them.
     pub fn rotate_key(&self) -> Result<Member, FileError> {
         if self.me.is_mirror() {
             let remedy = "enrol a new mirror, and have a charter list it in place of this one";

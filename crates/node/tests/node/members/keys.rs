@@ -32,7 +32,6 @@ async fn a_running_validator_takes_up_its_new_key_and_destroys_the_former_one() 
     let (path, id) = (cluster.config(2).key_path().to_owned(), cluster.file.committee.id());
     let (stolen, former) = (fs::read(&path).unwrap(), cluster.keys(2).present().clone());
     let terms = cluster.rotate(2);
-    assert_eq!(cluster.rotate(2), terms);
     // The others need the last signature of its former key, or else the proof from it.
     cluster.nodes.stop(3);
     cluster.pass(terms).await;
@@ -72,4 +71,20 @@ async fn a_release_that_does_not_speak_the_protocol_says_so_and_waits() {
         assert_eq!(status.protocol, status.newest_protocol + 1);
         assert!(status.detail.contains("it waits until you upgrade it"), "{status:?}");
     }
+}
+
+#[tokio::test]
+async fn after_a_leak_no_secret_of_the_leaked_file_is_used_or_kept_though_one_was_never_in_force() {
+    let mut cluster = Consortium::start().await;
+    let _abandoned = cluster.rotate(2);
+    let leaked = cluster.keys(2);
+    let terms = cluster.rotate(2);
+    assert!(leaked.all().all(|it| it.member() != terms.seats[2].keys));
+    // To repeat the command harms no draft that has been made.
+    let later = cluster.rotate(2).seats.remove(2).keys;
+    cluster.pass(terms.clone()).await;
+    cluster.save_without(2, 0).await;
+    let wanted = [terms.seats[2].keys.clone(), later];
+    let held = || Vec::from_iter(cluster.keys(2).all().map(|it| it.member()));
+    eventually(async || (held() == wanted).then_some(())).await;
 }
