@@ -42,6 +42,9 @@ pub enum Event {
     },
 }
 
+/// Picks some events.
+pub type Filter = Box<dyn Fn(&Event) -> bool + Send>;
+
 type Source = (NodeId, Channel);
 
 impl Event {
@@ -80,6 +83,12 @@ impl Inbox {
 
     /// Waits for the next event. Cancelling the wait loses nothing.
     pub async fn recv(&mut self) -> Event {
+        self.recv_urgent(None).await
+    }
+
+    /// The same, but no event that `can_wait` ends the wait. Those are still given out, in their order.
+    pub async fn recv_urgent(&mut self, can_wait: Option<Filter>) -> Event {
+        self.0.state.lock().can_wait = can_wait;
         loop {
             if let Some(event) = self.try_recv() {
                 return event;
@@ -101,6 +110,8 @@ struct State {
     queues: BTreeMap<Source, VecDeque<(Event, Option<OwnedSemaphorePermit>)>>,
     /// The keys of `queues`, in the order in which they are served.
     turns: VecDeque<Source>,
+    /// The events for which the consumer is not to be woken.
+    can_wait: Option<Filter>,
 }
 
 impl Queues {
@@ -111,9 +122,12 @@ impl Queues {
         if !state.queues.contains_key(&source) {
             state.turns.push_back(source);
         }
+        let is_urgent = state.can_wait.as_ref().is_none_or(|can_wait| !can_wait(&event));
         state.queues.entry(source).or_default().push_back((event, room));
         drop(state);
-        self.arrived.notify_one();
+        if is_urgent {
+            self.arrived.notify_one();
+        }
     }
 
     /// Drops all that waits from `source`.
@@ -121,5 +135,26 @@ impl Queues {
         let mut state = self.state.lock();
         state.queues.remove(&source);
         state.turns.retain(|it| *it != source);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+
+    use super::*;
+
+    #[test]
+    fn an_event_that_can_wait_wakes_nobody_and_is_given_out_ahead_of_the_next_urgent_one() {
+        let (queues, context) = (Arc::<Queues>::default(), &mut Context::from_waker(Waker::noop()));
+        let event = |peer| Event::Connected { peer: NodeId(peer), channel: Channel::Control };
+        let mut inbox = Inbox(queues.clone());
+        let mut next = pin!(inbox.recv_urgent(Some(Box::new(|it| it.peer() == NodeId(1)))));
+        assert!(next.as_mut().poll(context).is_pending());
+        queues.push(event(1), None);
+        assert!(next.as_mut().poll(context).is_pending());
+        queues.push(event(2), None);
+        assert_eq!(next.poll(context), Poll::Ready(event(1)));
     }
 }

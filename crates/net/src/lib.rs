@@ -48,7 +48,7 @@ pub use calls::{Call, Calls};
 pub use channel::{Channel, Limits, PerChannel};
 pub use flush_first::FlushFirst;
 pub use hello::{Hello, Pin, WIRE_VERSIONS};
-pub use inbox::{Event, Inbox};
+pub use inbox::{Event, Filter, Inbox};
 pub use listener::max_descriptors;
 pub use mesh::{Inboxes, Mesh, MeshConfig, Outbox};
 pub use outgoing::Urgency;

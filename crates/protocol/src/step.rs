@@ -173,7 +173,8 @@ pub struct Step {
     pub events: Vec<Event>,
     /// To give the witness once `writes` are durable, in place of any earlier one.
     pub stamp: Option<WitnessStamp>,
-    /// How long its votes on batches may wait, so that they share a sync with later steps.
+    /// How long its votes on batches may wait, so that they share a sync with later steps. If they do, further offers
+    /// and certificates may wait with them.
     pub vote_delay: Duration,
 }
 

@@ -34,7 +34,7 @@ pub(super) struct Committer {
     room: Arc<Semaphore>,
     /// The steps that wait for others to share their sync, and until when.
     held: Vec<Step>,
-    held_until: Duration,
+    held_until: Option<Duration>,
     outlet: Outlet,
     thread: JoinHandle<Result<(), Error>>,
 }
@@ -48,12 +48,16 @@ impl Committer {
         let writer = Writer { store, outlet: outlet.clone(), board, waiting };
         let thread = thread::Builder::new().name("commit".into()).spawn(move || writer.run())?;
         let room = Arc::new(Semaphore::new(WAITING_BYTES as usize));
-        Ok(Self { steps, room, held: Vec::new(), held_until: Duration::MAX, outlet, thread })
+        Ok(Self { steps, room, held: Vec::new(), held_until: None, outlet, thread })
     }
 
-    /// Carries out `step`, and returns by when it must be given the next. This waits only while too much is
+    /// Carries out `step`, or holds it and says by when it must be given the next. This waits only while too much is
     /// waiting for the disk.
-    pub async fn carry_out(&mut self, now: Duration, mut step: Step) -> Result<Duration, Failed> {
+    pub async fn carry_out(
+        &mut self,
+        now: Duration,
+        mut step: Step,
+    ) -> Result<Option<Duration>, Failed> {
         self.outlet.send(&mut step);
         let has_messages = !step.after_sync.is_empty() || !step.to_mirrors.is_empty();
         if !step.writes.is_empty()
@@ -61,11 +65,11 @@ impl Committer {
             || !step.events.is_empty()
             || step.entered.is_some()
         {
-            self.held_until = self.held_until.min(now + step.allowed_delay());
+            let due = now + step.allowed_delay();
+            self.held_until = Some(self.held_until.map_or(due, |it| it.min(due)));
             self.held.push(step);
         }
-        if self.held_until <= now {
-            self.held_until = Duration::MAX;
+        if self.held_until.take_if(|it| *it <= now).is_some() {
             let steps = mem::take(&mut self.held);
             self.hand_over(steps).await?;
         }

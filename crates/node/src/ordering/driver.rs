@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Outlet;
 use super::commit::{Committer, Failed};
-use super::inbound::Inbound;
+use super::inbound::{self, Inbound};
 use super::trace;
 use crate::epochs::{Epochs, Known};
 use crate::reading::Inlet;
@@ -135,7 +135,12 @@ impl Driver {
             }
             trace::step(&step);
             let wake = self.orderer.deadline().min(self.summarise());
-            let wake = wake.min(self.committer.carry_out(self.start.elapsed(), step).await?);
+            let has_time = !step.vote_delay.is_zero();
+            let held_until = self.committer.carry_out(self.start.elapsed(), step).await?;
+            let wake = wake.min(held_until.unwrap_or(wake));
+            // It will soon wake up for the votes that are held, and each wake-up costs about as much as a signature check.
+            let can_wait =
+                (has_time && held_until.is_some()).then(|| inbound::dispersal(self.epoch));
             // Yields to Tokio now and then, so that a busy loop still notices a request to stop.
             tokio::task::consume_budget().await;
             tokio::select! {
@@ -143,7 +148,7 @@ impl Driver {
                 Err(failed) = self.committer.failed() => return Err(failed),
                 Ok(()) = self.testimony.changed() => self.hear_witness(),
                 Ok(()) = self.known.changed() => {}
-                event = self.peers.recv() => self.hear(event),
+                event = self.peers.recv_urgent(can_wait) => self.hear(event),
                 Some(input) = self.clients.recv() => self.handle(input),
                 () = tokio::time::sleep_until((self.start + wake).into()) => {}
             }

@@ -4,11 +4,25 @@
 //! the orderer (rule U1).
 
 use tidelog_core::NodeId;
-use tidelog_net::{Channel, Event, Inbox, Mesh};
+use tidelog_net::{Channel, Event, Filter, Inbox, Mesh};
 use tidelog_protocol::Input;
-use tidelog_protocol::wire::{FeedAnswer, FeedRequest, Message};
+use tidelog_protocol::wire::{DispersalMessage, FeedAnswer, FeedRequest, Message};
 
 use super::outlet::channel_of;
+
+/// No availability certificate is longer, and decoding no more than this costs the mesh's thread little.
+const CERTIFICATE_BYTES: usize = 600;
+
+/// Picks the offers and the availability certificates.
+pub(super) fn dispersal(epoch: u64) -> Filter {
+    Box::new(move |event| {
+        let Event::Message { channel, bytes, .. } = event else { return false };
+        let is_certificate = |it| matches!(it, Message::Dispersal(DispersalMessage::Certified(_)));
+        *channel == Channel::Chunks
+            || (bytes.len() <= CERTIFICATE_BYTES
+                && Message::from_wire(bytes, epoch).is_ok_and(is_certificate))
+    })
+}
 
 /// Two of the mesh's inboxes, which outlast each incarnation of ordering.
 pub(crate) struct Inbound {
@@ -21,8 +35,13 @@ pub(crate) struct Inbound {
 impl Inbound {
     /// Waits for the next event. Cancelling the wait loses nothing.
     pub async fn recv(&mut self) -> Event {
+        self.recv_urgent(None).await
+    }
+
+    /// The same, but no event that `can_wait` ends the wait.
+    pub(super) async fn recv_urgent(&mut self, can_wait: Option<Filter>) -> Event {
         tokio::select! {
-            event = self.ordering.recv() => event,
+            event = self.ordering.recv_urgent(can_wait) => event,
             event = self.seatless.recv() => event,
         }
     }

@@ -379,6 +379,11 @@ impl Instance {
             && self.leader().is_none_or(|it| it == cx.me())
     }
 
+    /// Whether its lock vote waits for a chunk or a certificate.
+    pub fn lacks_a_tip(&self) -> bool {
+        self.current.voter.lacks_a_tip()
+    }
+
     /// Since when its own proposal with early tips has been waiting for lock votes (rule V5).
     pub fn early_since(&self) -> Option<Duration> {
         self.current.proposer.as_ref().filter(|_| !self.state.stopped)?.early_since()

@@ -130,6 +130,11 @@ impl Voter {
         self.waiting.contains_key(&proposer)
     }
 
+    /// Whether any proposal does.
+    pub fn lacks_a_tip(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Takes a proposer's answer to `WantCut`. The first is free of charge (rule M5): an honest one
     /// can fall short, since the question named only the tips that were unknown.
     pub fn on_full_cut(

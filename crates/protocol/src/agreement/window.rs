@@ -187,6 +187,11 @@ impl Agreement {
         self.instance(cx, number).propose(cx, lanes, early, leader);
     }
 
+    /// Whether a lock vote of this validator waits for a chunk or a certificate.
+    pub fn lacks_a_tip(&self) -> bool {
+        self.instances.values().any(Instance::lacks_a_tip)
+    }
+
     /// Since when an own proposal with early tips has been waiting for lock votes (rule V5).
     pub fn early_since(&self) -> Option<Duration> {
         self.undecided().iter().filter_map(|it| self.instances.get(it)?.early_since()).min()

@@ -447,7 +447,9 @@ impl Ordering for Orderer {
         if self.epochs.as_ref().is_some_and(Epochs::has_ended) {
             self.cx.env.wake_at(now);
         }
-        Step { stamp, entered, vote_delay: self.policy.vote_delay(), ..self.cx.take_step() }
+        let vote_delay =
+            if self.agreement.lacks_a_tip() { Duration::ZERO } else { self.policy.vote_delay() };
+        Step { stamp, entered, vote_delay, ..self.cx.take_step() }
     }
 
     fn deadline(&self) -> Duration {
