@@ -344,6 +344,26 @@ fn a_leader_hands_over_only_to_a_peer_that_has_voted_for_it() {
 }
 
 #[test]
+fn a_distant_voter_holds_its_votes_on_batches_but_nothing_that_a_block_waits_for() {
+    let mut solo = Solo::new();
+    let (first, answers) = solo.offer(&opening(1, 1).tip(), b"no round trip is known");
+    assert_eq!(answers.0.allowed_delay(), Duration::ZERO);
+
+    let nonce = next_ping(&mut solo);
+    solo.wait(2 * MOMENT);
+    OTHERS.into_iter().for_each(|from| solo.send(from, LinkMessage::Pong { nonce }));
+    let (second, answers) = solo.offer(&first.tip(), b"this vote can wait");
+    assert!(answers.has_lane_vote());
+    assert_eq!(answers.0.allowed_delay(), Duration::from_millis(20));
+
+    let late = offer_after(&second.tip(), b"the proposal overtakes this");
+    let answers = solo.propose(2, 0, &cut_at(&[late.signed.header]), None);
+    assert!(!answers.has_lock_vote() && answers.0.vote_delay.is_zero());
+    let answers = solo.make_offer(late);
+    assert!(answers.has_lock_vote() && answers.0.allowed_delay().is_zero());
+}
+
+#[test]
 fn a_pong_without_the_nonce_measures_nothing() {
     let mut solo = Solo::with(with_leaders());
     OTHERS.into_iter().for_each(|id| solo.send(id, LinkMessage::Pong { nonce: u64::MAX }));

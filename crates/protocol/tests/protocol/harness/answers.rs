@@ -36,6 +36,7 @@ impl Answers {
         self.0.after_sync.extend(step.after_sync);
         self.0.now.extend(step.now);
         self.0.events.extend(step.events);
+        self.0.vote_delay = step.vote_delay;
     }
 
     pub fn sent(&self) -> impl Iterator<Item = &Outgoing> {
