@@ -15,6 +15,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [read-barriers](read-barriers.md) | A current read waits for a batch that is younger than itself, because asking a quorum can miss a receipt. |
 | [quotas](quotas.md) | Each lane has a rate and an allowance of unordered bytes, so a liar can fill only its own share. |
 | [a-quota-for-each-lane](a-quota-for-each-lane.md) | Founders set each lane's rates, transactions count too, and voters also count what blocks order. |
+| [spare-batches](spare-batches.md) | Every lane keeps a small quota of batches, and the busy ones divide one further rate by what the blocks show. |
 | [rules-and-policy](rules-and-policy.md) | The rules and the guesses about speed do not import each other, and the same seeds give the same histories. |
 | [checkpoints-on-demand](checkpoints-on-demand.md) | Whoever needs checkpoint acks names the prefix and asks, so none are broadcast or stored. |
 | [mended-batches](mended-batches.md) | A mended batch is coded afresh and thinned like any other, because barring a lane comes too late to bound a disk. |
@@ -56,6 +57,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-tighter-clock](a-tighter-clock.md) | A certificate gets one timeout however few lanes are busy. A leader is sent only those that its proposals leave out. |
 | [roll-calls](roll-calls.md) | A quiet leader brings the next ping forward, which judges the leaders of all views at once. No heartbeats, and no standby. |
 | [relays](relays.md) | One validator in each region makes the leader's certificates too. W stays 4, and early tips pause only briefly. |
+| [restarting-bbr](restarting-bbr.md) | A good day hop by hop. BBR delayed every chunk, since it takes light traffic for a thin path, so the mesh restarts it. |
+| [pacing-bursts](pacing-bursts.md) | A half-used uplink shows no lasting queue, so an owner reads its rate from the votes on one batch. |
 | [early-tips](early-tips.md) | A leader proposes batches before their certificates exist, but only while no lane surprises it. |
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
 | [sharing-a-link](sharing-a-link.md) | The mesh keeps one estimate for each direction, and downloads get what votes and chunks leave, by credit. |
