@@ -56,6 +56,7 @@ pub(crate) async fn keep_up(epochs: Weak<Epochs>, home: impl Fn() -> NodeId) {
     for poll in (1..=POLLS_PER_SEARCH).cycle() {
         sleep(POLL_EVERY).await;
         let Some(epochs): Option<Arc<_>> = epochs.upgrade() else { return };
+        epochs.store_again().await;
         let connection = epochs.members().connections[&home()].clone();
         match (epochs.ask(home(), connection).await, poll == POLLS_PER_SEARCH) {
             (Ok(()), false) => has_warned = false,

@@ -7,7 +7,9 @@
 //! - A source cannot be reached, and so may have left. Another is then asked, at most once in [`SEARCH_EVERY`].
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -45,6 +47,8 @@ pub(crate) struct Epochs {
     options: Arc<Options>,
     /// The newest epoch for which the store had a file at the start, sound or not.
     stored: u64,
+    /// Whether an attempt to store the proofs has failed, and has not been repeated.
+    is_unstored: Arc<AtomicBool>,
     /// Held while proofs are verified, so that none is verified twice.
     entering: Turn<()>,
     /// Held while the node with that id is asked.
@@ -56,9 +60,12 @@ pub(crate) struct Epochs {
 impl Epochs {
     pub fn new(mut cluster: Cluster, options: Arc<Options>) -> Result<Arc<Self>, Error> {
         let stored = options.proofs.as_ref().map_or(0, |store| store.load(&mut cluster));
+        // The next start may have an older cluster file.
+        let has_failed = options.proofs.as_ref().is_some_and(|store| store.save(&cluster).is_err());
+        let is_unstored = Arc::new(has_failed.into());
         let members = watch::Sender::new(Arc::new(Members::first(cluster, &options)?));
         let (entering, fetching, searching) = Default::default();
-        Ok(Arc::new(Self { members, options, stored, entering, fetching, searching }))
+        Ok(Arc::new(Self { members, options, stored, is_unstored, entering, fetching, searching }))
     }
 
     pub fn members(&self) -> Arc<Members> {
@@ -245,17 +252,25 @@ impl Epochs {
         };
         let members = spawn_blocking(verify).await.map_err(|_| Error::Stopped)?;
         let members = members.map_err(|lie| lie.by(source))?;
-        if let Some(store) = self.options.proofs.clone() {
-            let cluster = members.cluster.clone();
-            let save = move || {
-                if let Err(error) = store.save(&cluster) {
-                    tracing::warn!(%error, folder = ?store.0, "cannot store a handover proof; run `tidelog charter update` on the cluster file, or a restart will trust the former keys");
-                }
-            };
-            drop(timeout(STORE_TIMEOUT, spawn_blocking(save)).await);
+        if let Some(error) = self.store(members.cluster.clone()).await {
+            let folder = self.options.proofs.as_ref().map(|it| it.0.display().to_string());
+            tracing::warn!(%error, folder, "cannot store a handover proof; mend that, or run `tidelog charter update` on the cluster file, or a restart will trust the former keys");
         }
         tracing::info!(epoch = members.epoch(), "the cluster has entered a new epoch");
         self.members.send_replace(Arc::new(members));
         Ok(())
+    }
+
+    /// Tries again to store the proofs, if that has failed.
+    pub async fn store_again(&self) {
+        if self.is_unstored.swap(false, Relaxed) {
+            self.store(self.members().cluster.clone()).await;
+        }
+    }
+
+    async fn store(&self, cluster: Arc<Cluster>) -> Option<io::Error> {
+        let (store, is_unstored) = (self.options.proofs.clone()?, self.is_unstored.clone());
+        let save = move || store.save(&cluster).inspect_err(|_| is_unstored.store(true, Relaxed));
+        timeout(STORE_TIMEOUT, spawn_blocking(save)).await.ok()?.ok()?.err()
     }
 }

@@ -237,6 +237,31 @@ async fn a_restart_does_not_take_a_client_back_even_if_a_stored_proof_is_damaged
 }
 
 #[tokio::test]
+async fn an_older_cluster_file_does_not_take_back_a_client_that_has_had_a_newer_one() {
+    let (cluster, folder) = (ChangingCluster::start(2), tempfile::tempdir().unwrap());
+    let options = Options { proofs: Some(ProofStore(folder.path().into())), ..pinned(3) };
+    drop(cluster.client(2, options.clone()));
+    assert_eq!(cluster.client(0, options).cluster().epoch(), 2);
+}
+
+#[tokio::test]
+async fn a_proof_that_could_not_be_stored_is_stored_once_the_disk_works() {
+    let (cluster, folder) = (ChangingCluster::start(2), tempfile::tempdir().unwrap());
+    let options = Options { proofs: Some(ProofStore(folder.path().join("new"))), ..pinned(3) };
+    std::fs::write(folder.path().join("new"), "in the way").unwrap();
+    let client = cluster.client(0, options.clone());
+    client.keep_up();
+    client.receipt(NOTE).await.unwrap();
+    std::fs::remove_file(folder.path().join("new")).unwrap();
+    let stored = async {
+        while cluster.client(0, options.clone()).cluster().epoch() < 2 {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), stored).await.unwrap();
+}
+
+#[tokio::test]
 async fn the_next_holder_of_the_home_seat_is_not_shown_the_token() {
     let cluster = ChangingCluster::start(1);
     let credentials = Credentials { token: Some("secret".into()), ..Credentials::default() };
