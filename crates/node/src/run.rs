@@ -27,7 +27,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use crate::epochs::{self, Epochs};
-use crate::found::{CharterFile, redeem_mark};
+use crate::found::{CharterFile, redeem_mark, remove_mark};
 use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
 use crate::port::{Backend, Port, connection_limit};
@@ -204,9 +204,13 @@ async fn serve(
     epochs.listed().await?;
     let (newcomer, its_disk, key) =
         (config.clone(), disk.clone(), epochs.known().own_key.verifying_key());
-    let redeem =
-        move || redeem_mark(newcomer.data(), its_disk, &newcomer.store_settings(), key.as_bytes());
-    spawn_blocking(redeem).await.map_err(|_| Error::Crashed)??;
+    let redeem = move || {
+        redeem_mark(newcomer.data(), its_disk.clone(), &newcomer.store_settings(), key.as_bytes())
+    };
+    if retry_on_disk(&board, redeem, is_transient).await? {
+        let data = config.data().to_owned();
+        spawn_blocking(move || remove_mark(&data)).await.map_err(|_| Error::Crashed)??;
+    }
 
     let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
     let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());

@@ -41,21 +41,25 @@ pub fn create_newcomer_with(
     Ok((complete_folder(folder, file)?, keys))
 }
 
-/// Exchanges the mark of `signing_key` for the genesis record, if the folder `data`, which is `disk`, has one.
+/// Writes the genesis record if the folder `data`, which is `disk`, has the mark of `signing_key`. Returns whether it has.
 pub(crate) fn redeem_mark(
     data: &Path,
     disk: Arc<dyn Disk>,
     settings: &Settings,
     signing_key: &[u8; 32],
-) -> Result<(), FileError> {
-    let mark = data.join(MARK);
-    if !std::fs::read(&mark).is_ok_and(|named| named == signing_key) {
-        return Ok(());
+) -> Result<bool, Error> {
+    if !std::fs::read(data.join(MARK)).is_ok_and(|named| named == signing_key) {
+        return Ok(false);
     }
     match ordering::create(disk, settings) {
-        Ok(()) | Err(Error::AlreadyCreated) => {}
-        Err(error) => return Err(cannot_write(data, error)),
+        Ok(()) | Err(Error::AlreadyCreated) => Ok(true),
+        Err(error) => Err(error),
     }
+}
+
+/// Removes a mark that has been redeemed, durably.
+pub(crate) fn remove_mark(data: &Path) -> Result<(), FileError> {
+    let mark = data.join(MARK);
     let removed = std::fs::remove_file(&mark).and_then(|()| durable::create_folders(data));
     removed.map_err(|error| cannot_write(&mark, error))
 }

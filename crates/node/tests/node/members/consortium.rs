@@ -71,10 +71,14 @@ impl Consortium {
     }
 
     pub fn run_newcomer(&mut self, node: usize, terms: &Terms) {
+        self.run_newcomer_with(node, terms, Hooks::default());
+    }
+
+    pub fn run_newcomer_with(&mut self, node: usize, terms: &Terms, hooks: Hooks) {
         let handovers = self.file.handovers().iter().map(|it| (**it).clone()).collect();
         let charter = Charter::new(terms.clone()).unwrap();
         let config = Config::load_newcomer(self.nodes.config_file(node), charter, handovers);
-        self.nodes.run_from(node, config.unwrap(), Hooks::default());
+        self.nodes.run_from(node, config.unwrap(), hooks);
     }
 
     /// Gives `seat` to a newcomer, and destroys the leaver's disk as soon as it says that it may go.

@@ -1,10 +1,15 @@
 //! Seats change hands.
 
-use tidelog_api::Membership;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use tidelog_api::{Membership, State};
 use tidelog_node::Config;
 
 use super::consortium::Consortium;
 use crate::cluster::Cluster;
+use crate::slow_disk::unless_refused;
 
 #[tokio::test]
 async fn a_leaver_stays_until_its_successor_is_restored_which_then_restarts_without_its_charter() {
@@ -91,4 +96,21 @@ async fn with_only_asynchronous_views_an_inherited_share_of_the_coin_keeps_block
     cluster.pass(terms).await;
     cluster.save_without(4, 0).await;
     cluster.assert_whole_log_at(2).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_whose_disk_is_full_at_the_handover_waits_for_room() {
+    let mut cluster = Consortium::start().await;
+    let ((newcomer, terms), is_full) = (cluster.enrol(1), Arc::new(AtomicBool::new(true)));
+    let asked = is_full.clone();
+    let disk = unless_refused(move |_, _| match asked.load(Relaxed) {
+        true => Err(ErrorKind::StorageFull.into()),
+        false => Ok(()),
+    });
+    cluster.run_newcomer_with(newcomer, &terms, disk);
+    cluster.pass(terms).await;
+    cluster.wait_for(newcomer, |it| it.state() == State::Halted).await;
+    is_full.store(false, Relaxed);
+    cluster.save_at(newcomer).await;
+    cluster.assert_whole_log_at(newcomer).await;
 }
