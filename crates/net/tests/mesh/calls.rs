@@ -1,13 +1,22 @@
 //! Questions at the peer port, from nodes that need not be in the roster (rule M9).
 
+use std::net::SocketAddr;
+
 use tidelog_core::NodeId;
 
 use crate::pair::*;
 
+/// It lists no node 2, or it would dial that at its own port, and take the turns of callers without a token.
+async fn callee() -> (End, SocketAddr) {
+    let (socket, address) = listen().await;
+    let mut config = config(LISTENER, address, GENEROUS);
+    config.roster.seats.pop();
+    (End::on(socket, config), address)
+}
+
 #[tokio::test]
 async fn only_a_known_key_is_answered_and_the_caller_learns_which_key_has_answered() {
-    let (socket, address) = listen().await;
-    let mut callee = End::on(socket, config(LISTENER, address, GENEROUS));
+    let (mut callee, address) = callee().await;
     // Node 2 dials nobody.
     let (id, caller) = (NodeId(2), End::dialing(config(NodeId(2), address, GENEROUS)).await);
     let known = [20, 21, 22].map(|number| (id, key(number).verifying_key()));
@@ -38,8 +47,7 @@ async fn only_a_known_key_is_answered_and_the_caller_learns_which_key_has_answer
 
 #[tokio::test]
 async fn a_former_key_cannot_displace_a_call_of_the_present_one() {
-    let (socket, address) = listen().await;
-    let callee = End::on(socket, config(LISTENER, address, GENEROUS));
+    let (callee, address) = callee().await;
     let (id, former, present) = (NodeId(2), 20, 21);
     let known = [former, present].map(|number| (id, key(number).verifying_key()));
     callee.mesh.calls().set_keys(&key(1), &known).unwrap();
