@@ -37,6 +37,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [clients-across-epochs](clients-across-epochs.md) | An answer that names a later epoch waits for its sender's proofs. Reads then begin anew, and streams of submissions stay open. |
 | [calls-beside-the-mesh](calls-beside-the-mesh.md) | A node that the mesh does not admit gets handover proofs from peer ports, by its node key. A leaver gives its shares to its successor in the same way. |
 | [attacking-the-handover](attacking-the-handover.md) | A review found no fork. A failed commit could leave a validator in the old epoch, and a leaver lost what it had only accepted. |
+| [attacking-changes-of-members](attacking-changes-of-members.md) | On real processes a review lost no data. But `rotate` could hand out a leaked key, and a restarted client could trust retired ones. |
 | [what-a-leaver-owes](what-a-leaver-owes.md) | A leaver submits what it has accepted as a client, since any right of its key would also be a thief's. Each epoch has its own openings. |
 | [charters-by-mail](charters-by-mail.md) | A charter's file carries its own history, and shares of the coin are encrypted to signing keys. So approving needs no network, and a new coin no enrolment. |
 | [the-bytes-of-a-charter](the-bytes-of-a-charter.md) | A charter's fields never change, so a voter can check the one that raises the protocol beyond its own. |
