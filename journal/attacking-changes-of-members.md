@@ -45,7 +45,7 @@ To give the same keys again made the command safe to repeat. But an abandoned dr
 | Cut a leaver off while it accepts transactions and the others hand over | It handed them on afterwards, at open ports. |
 | Roll out and back a build that also speaks a protocol 3, and raise that while two of four lag | The log waited, `status` said why, and one more upgrade made it go on. An old gateway named the cause at `/readyz`. |
 | Submit two rival charters at once; cut, damaged and doubled files; approvals of another charter | One charter passed. The rest was refused with the reason. |
-| Run 150 `rotate` commands that are killed after 5 to 80 ms; make the key's folder read-only at the switch | The file stayed whole. The validator voted with its new key, and said that the former may remain. |
+| Kill `rotate` 118 times, after 5 to 80 ms; make the key's folder read-only at the switch | The file stayed whole. The validator voted with its new key, and said that the former may remain. |
 | Open 2,700 calls a second as a stranger | The mesh's thread went from 4% to 23% of a core. |
 
 ## Limits that remain
