@@ -15,6 +15,8 @@ The fourth, likewise: do the mends for the stragglers and for lagging mirrors wo
 
 The fifth: what do spare batches, restarts of BBR and the block interval each gain on the good day? And how much can a mirror's machine receive at all?
 
+The sixth: do the whole `drop-128` and `hand-over-128` keep their bounds, what do paced bursts and shared syncs gain, and does advice by use help `peak-128`?
+
 Each question had a cluster of its own, of 131 machines. **Every figure is one run, and figures from different clusters do not compare well.** Other tenants took 4 to 10% of the median machine, and up to 62% of the worst.
 No promise broke in any run.
 

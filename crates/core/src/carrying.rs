@@ -31,7 +31,7 @@ pub struct Advice {
     pub bytes: u32,
     /// The same for its number of transactions.
     pub count: u32,
-    /// The stream's share of the bytes a second that the lane can carry. Full batches at each turn may be more.
+    /// The bytes a second that the stream could have: its share of the lane, or all that others leave. Full batches at each turn may be more.
     pub bytes_per_s: u64,
     /// A batch with more bytes than this is dropped.
     pub largest_bytes: u32,

@@ -145,7 +145,8 @@ impl Probes {
         if carrier.waits_since().is_some_and(|since| since + LATE_ORDER <= now) {
             self.settled_at = now;
         }
-        let is_too_thin = unsigned.is_some_and(|it| carrier.capacity() < it.load(now));
+        let is_too_thin =
+            unsigned.is_some_and(|it| WORTH_MOVING * carrier.capacity() < it.load(now));
         let overload = unsigned.filter(|it| is_too_thin || self.is_overloaded(now, carrier, it));
         let (mean_bytes, is_link_full) =
             (unsigned.map(|it| it.mean_bytes), carrier.is_link_full(now) && !is_too_thin);
@@ -155,7 +156,8 @@ impl Probes {
         let (advised, sent) = (carrier.advised_rate(mean_bytes)?, carrier.sent_rate(now));
         let good_enough = (WORTH_MOVING * sent).min(advised / WORTH_MOVING);
         if carrier.validator != network.home() && self.tried_home_at + self.home_after <= now {
-            let bytes_per_s = (AMPLE * sent).min(advised / WORTH_MOVING);
+            let least = (WORTH_MOVING * sent).min(advised);
+            let bytes_per_s = (AMPLE * sent).min(advised / WORTH_MOVING).max(least);
             self.wanted = Wanted { bytes_per_s, mean_bytes, ..Wanted::default() };
             self.tried_home_at = now;
             return Some(vec![network.home()]);

@@ -191,9 +191,11 @@ impl Policy {
         match turn {
             Turn::Own { .. } => {
                 self.batch_limit.on_sealed();
-                self.turns.on_sealed(env.now, None, size);
+                self.turns.on_sealed(env.now, None, header.length, size);
             }
-            Turn::Carried(stream) => self.turns.on_sealed(env.now, Some(stream), size),
+            Turn::Carried(stream) => {
+                self.turns.on_sealed(env.now, Some(stream), header.length, size)
+            }
         }
     }
 
@@ -202,13 +204,13 @@ impl Policy {
         self.batch_limit.advised(env, &self.offers.uplink)
     }
 
-    /// The bytes a second that are the share of `stream` in what the lane can carry. A stall does not lower them.
+    /// The bytes a second that `stream` could have of what the lane can carry. A stall does not lower them.
     pub fn advised_rate(&self, env: &Env, stream: StreamId) -> u64 {
         let uplink = self.offers.uplink.amount_in(Duration::from_secs(1)) as f64;
         let link = if self.turns.busy() == 0 { uplink.min(self.idle_link.rate) } else { uplink };
         let one_in = self.turns.one_in(Some(stream));
-        (lane_rate(env, link, self.advised_interval(env, stream) / one_in) / f64::from(one_in))
-            as u64
+        let rate = lane_rate(env, link, self.advised_interval(env, stream) / one_in);
+        self.turns.rate_for(env.now, Some(stream), rate) as u64
     }
 
     /// The time from one turn of `stream` to its next.

@@ -4,7 +4,7 @@
 //! queuing. A batch costs one turn, or more if it is larger than advised. A client's streams take its turns in
 //! rotation, so a takeover does not wait behind its gateway's uploads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::parameters::ordering::batch_timer::BUSY;
@@ -26,6 +26,8 @@ pub(super) struct Turns {
     /// When each busy sender last had a batch sealed, if it has. A sender is busy while it has a batch waiting,
     /// and for a while after its last.
     busy: BTreeMap<Sender, Option<Duration>>,
+    /// The batches that were sealed while their senders count as busy: when, whose, and their bytes.
+    recent: VecDeque<(Duration, Sender, u32)>,
 }
 
 impl Turns {
@@ -41,8 +43,10 @@ impl Turns {
         })
     }
 
-    /// A batch of `sender` has been sealed, which is `size` times as large as advised.
-    pub fn on_sealed(&mut self, now: Duration, sender: Sender, size: f64) {
+    /// A batch of `sender` has been sealed, whose `bytes` make it `size` times as large as advised.
+    pub fn on_sealed(&mut self, now: Duration, sender: Sender, bytes: u32, size: f64) {
+        while self.recent.pop_front_if(|(at, ..)| *at + BUSY <= now).is_some() {}
+        self.recent.push_back((now, sender, bytes));
         self.present = self.turn_of(&sender);
         self.next.insert(client(&sender), self.present + size.max(1.0));
         self.busy.insert(sender, Some(now));
@@ -61,7 +65,28 @@ impl Turns {
         ((own.len() + 1) * (BTreeSet::from_iter(foreign).len() + 1)) as u32
     }
 
+    /// How much of the lane's `rate` in bytes a second `sender` could have: its share, or all that the others leave.
+    pub fn rate_for(&self, now: Duration, sender: Sender, rate: f64) -> f64 {
+        let others = self.recent.iter().filter(|(at, of, _)| *of != sender && now < *at + BUSY);
+        let used = others.map(|(.., bytes)| f64::from(*bytes)).sum::<f64>() / BUSY.as_secs_f64();
+        (rate - used).max(rate / f64::from(self.one_in(sender)))
+    }
+
     fn turn_of(&self, sender: &Sender) -> f64 {
         self.next.get(&client(sender)).map_or(self.present, |next| next.max(self.present))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sender_may_have_what_the_others_leave_and_at_least_its_share() {
+        let (mut turns, now) = (Turns::default(), Duration::ZERO);
+        let [light, heavy] = [1, 2].map(|client| Some(StreamId { client, number: 0 }));
+        turns.on_sealed(now, light, 200, 1.0);
+        turns.on_sealed(now, heavy, 1600, 1.0);
+        assert_eq!([light, heavy].map(|it| turns.rate_for(now, it, 1000.0)), [500.0, 900.0]);
     }
 }

@@ -194,7 +194,8 @@ fn busy_clients_and_the_validator_itself_have_equal_shares_however_many_streams_
     let advised = [streams[0], streams[1]].map(|it| advice(&mut solo, it).interval);
     assert_eq!(advised, [3 * alone, 9 * alone]);
     let rates = [streams[0], streams[1]].map(|it| advice(&mut solo, it).bytes_per_s);
-    assert!(rates[1] > 0 && rates[0] / 3 == rates[1], "{rates:?}");
+    // The batches are tiny, so the others leave each stream nearly all of the lane's 7,200 bytes a second.
+    assert!(7000 < rates[1] && rates[1] < rates[0] && rates[0] < 7200, "{rates:?}");
 }
 
 #[test]
