@@ -14,6 +14,7 @@ from promises.verdict import Verdict
 # Each case, and the rows that it puts to the test.
 _CASES = {
     storm.storm: "C1 C2 G1 G2 G6 G7 G10 G12 P1 P2 P3 N2 N11 N18",
+    storm.handovers: "C1 C2 G1 G2 G6 G7 G10 G12 P1 P2 P3 N2 N11 N18 N48",
     storm.first_archive: "N2 N11",
     sweeps.first_start: "P3 N24",
     sweeps.index: "P1 P3 N24 N29",

@@ -200,7 +200,7 @@ class Cluster:
         is_harmed = state in ("recovering", "halted") or re.search(
             "damage|restor|repair|disk", detail
         )
-        if is_harmed and node not in wiped:
+        if is_harmed and not validator.may_restore:
             self.rig.breaks(UNHARMED, f"{node} at {self.rig.now():.1f} s is {state}: {detail}")
         time.sleep(0.1)
 

@@ -126,6 +126,8 @@ class Validator(Machine):
     def __init__(self, rig, node):
         super().__init__(rig, f"v{node}")
         self.node, self.vote_only, self.was_wiped = node, node == 3, False
+        # Whether it has a reason to restore its chunks: a new disk, or new keys.
+        self.may_restore = False
         self.config = rig.config(node)
         shutil.copytree(self.config.parent / "data", self.root / "data")
         self.tell("flush")
@@ -144,7 +146,7 @@ class Validator(Machine):
 
     def cut(self, loss):
         where = super().cut(loss)
-        if not self.was_wiped:
+        if not self.may_restore:
             self._check_lists_of_losses()
         return where
 
@@ -169,7 +171,7 @@ class Validator(Machine):
         faults = re.findall(r"(?m)^[A-Z]{4,}.*", done.stdout)
         # A fast-forward leaves a gap among the blocks, and a new disk lacks much, for a while.
         is_gap = faults and all("block" in it and "file" not in it for it in faults)
-        if done.returncode and (is_settled or not (self.was_wiped or is_gap)):
+        if done.returncode and (is_settled or not (self.may_restore or is_gap)):
             said = faults or done.stderr[-300:]
             self.rig.breaks(FSCK, f"{self.name} at {self.rig.now():.1f} s: {said}")
 

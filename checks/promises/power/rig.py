@@ -33,6 +33,7 @@ FSCK = "N11: fsck passes"
 STAYS_DONE = "N14: a step of the founding stays done"
 VERIFIES = "N18: every receipt verifies"
 STARTS = "N24: a gateway starts with no operator"
+HANDS_OVER = "N48: an approved charter takes effect"
 
 # An entry of the log. If it counts as a payment, it has a `key`.
 Entry = namedtuple("Entry", "id key")
@@ -69,6 +70,7 @@ class Rig:
         self.note, self.now = self.recorder.note, self.recorder.now
         self.counts, self.broken, self.mishaps = Counter(), {}, []
         self.cluster, self.machines = folder / "cluster/cluster.toml", []
+        os.environ["XDG_STATE_HOME"] = str(folder / "state")
         self.env = dict(os.environ)
         # How far it has come, for the verdict of a case that runs out of time.
         self.stage = "before it had judged the log"

@@ -3,8 +3,8 @@
 import shutil
 import time
 
-from promises.power.cluster import Cluster
-from promises.power.rig import until
+from promises.power.cluster import HEALS_WITHIN, Cluster
+from promises.power.rig import HANDS_OVER, NODES, Stuck, status, until
 
 # Words in the descriptions of the changes that are aimed at.
 VALIDATOR_AIMS = ["archive/log", "archive/spilled", "archive", "spilled", "log/index", "log/tree"]
@@ -89,7 +89,7 @@ def _strike(cluster, targets):
 
 def _wipe(cluster, validator, others):
     """The one faulty validator loses its disk, and then its power as it recovers."""
-    validator.was_wiped = True
+    validator.was_wiped = validator.may_restore = True
     shutil.rmtree(validator.root / "data")
     validator.tell("flush")
     accepted = list(cluster.accepted.items())
@@ -102,6 +102,51 @@ def _wipe(cluster, validator, others):
         until(lambda: validator.hangs_at, 2)
         cluster.cut([validator])
         cluster.rig.counts["cuts in a recovery"] += 1
+
+
+def handovers(rig, seconds):
+    """Charters pass one after another, and in each handover some or all lose their power."""
+    cluster, dice = Cluster(rig), rig.dice
+    cluster.start_clients()
+    cluster.start(cluster.machines)
+    while rig.now() < seconds:
+        cluster.saves_again()
+        submit = _approved_charter(cluster)
+        victims = dice.sample(cluster.machines, dice.choice([1, 2, 6, 6]))
+        for it in victims:
+            it.aim(*dice.choice([(dice.randint(1, 4), "handovers"), (dice.randint(1, 400), "")]))
+        rig.run(*submit, timeout=dice.uniform(0.2, 2))
+        cluster.cut(victims)
+        cluster.start(victims, chance=0.35)
+        _operate(rig, *submit)
+        rig.counts["handovers"] += 1
+    cluster.cut(cluster.running(), "none")
+    cluster.start(cluster.machines)
+    cluster.judge()
+
+
+def _operate(rig, *words) -> str:
+    if (done := rig.run(*words)).returncode:
+        raise Stuck(HANDS_OVER, f"{words[:2]}: {done.stderr[-400:]}")
+    return done.stdout.strip()
+
+
+def _approved_charter(cluster) -> list:
+    """Returns the command that submits it. Every other one gives validator 1 new keys."""
+    rig, changes, epoch = cluster.rig, [], cluster.rig.counts["handovers"]
+    if not until(lambda: all(status(it).get("epoch") == epoch for it in NODES), HEALS_WITHIN):
+        raise Stuck(HANDS_OVER, f"not all enter epoch {epoch}")
+    charter, approvals = rig.folder / "next.charter", rig.folder / f"approvals-{epoch}"
+    if epoch % 2:
+        cluster.validators[1].may_restore = True
+        file = _operate(rig, "charter", "rotate", "--config", rig.config(1), "--out", rig.folder)
+        changes = ["--seat", f"1={file}"]
+    charter.write_text(_operate(rig, "charter", "draft", "--cluster", rig.cluster, *changes))
+    for node in NODES:
+        _operate(
+            rig, "charter", "approve", charter, "--config", rig.config(node), "--out", approvals
+        )
+    return ["charter", "submit", charter, approvals, "--cluster", rig.cluster]
 
 
 def first_archive(rig, _):

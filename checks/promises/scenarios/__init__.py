@@ -55,7 +55,7 @@ _OTHERS = _named(
     *(mixed.mixed, files.harm_in_turn, files.harm_running, turns.wipe_in_turn, operators.alerts),
     *(members.new_members, members.new_keys, members.mirrors_and_members, members.sleepers),
     *(members.former_keys, members.expulsion, members.new_payers, members.chartered_mirrors),
-    *(members.bad_charters, pace.thin_link, pace.bad_batches),
+    *(members.seats_of_seven, members.bad_charters, pace.thin_link, pace.bad_batches),
     *(copies.copies, copies.deadlines, copies.short, copies.stolen_key, copies.no_downloads),
     *(mirrors.mirrors, lying_mirrors.lying_mirrors, mirrors.dead_mirrors, mirrors.new_mirrors),
     *(archives.harmed_packs, archives.ailing_bucket, archives.lost_archive, archives.kept_bucket),

@@ -122,6 +122,7 @@ def disk_of_the_last_epoch(world, node):
 
 def _succeed(world, leaver: int) -> tuple[Charter, int]:
     newcomer, file = charters.enrol(world)
+    copy(world.data(newcomer), world.root / f"backup-{newcomer}")
     charter = Charter(world, "--seat", f"{world.nodes.index(leaver)}={file}").approve(leaver)
     charter.seat(newcomer, leaver)
     return charter, newcomer
@@ -160,6 +161,19 @@ def new_holder_that_loses_its_disk(world, node):
         faults.wipe(world, newcomer)
 
     new_holder(world, node, meanwhile=wipe_afterwards)
+
+
+def new_holder_that_goes_back(world, node):
+    """After it has voted, it gets the folder back that `enrol` made, which says that it never has."""
+    charter, newcomer = _succeed(world, node)
+    charter.submit()
+    clients.insist(world, newcomer, f"before-{newcomer}-goes-back", 100)
+    world.kill(newcomer)
+    world.spoil(newcomer)
+    copy(world.root / f"backup-{newcomer}", world.data(newcomer))
+    world.start(newcomer)
+    switch_off(world, node)
+    conclude(world, "N53")
 
 
 OF_KEYS = [new_keys_while_it_is_away, new_keys_while_another_is_away, new_keys_and_kill_all]

@@ -100,6 +100,31 @@ def _expect_to_stay_valid(world, receipt: dict):
     world.expect("G15", "a renewed receipt verifies with acks of the epoch", epoch, world.epoch)
 
 
+def seats_of_seven(world):
+    """Of seven validators, f are replaced at once until no founder is left (N48, N51, N53)."""
+    world.nodes, world.spares = list(range(7)), list(range(7, 14))
+    world.found(SMALL)
+    _start_load(world)
+    clients.pour(world, 0, "old", 30)
+    last, *founders = world.random.sample(world.nodes, len(world.nodes))
+    # Newcomers get their ids in the order of their seats.
+    for leavers in map(sorted, zip(founders[::2], founders[1::2], strict=True)):
+        files = dict(charters.enrol(world) for _ in leavers)
+        seats = [f"--seat={seat}={file}" for seat, file in zip(leavers, files.values())]
+        charter = Charter(world, *seats).approve(*leavers)
+        for pair in zip(files, leavers):
+            charter.seat(*pair)
+        others = [] if world.calm else [world.go(faults.bystanders, None)]
+        charter.submit()
+        for it in leavers:
+            handovers.switch_off(world, it)
+        for it in others:
+            it.join()
+        handovers.conclude(world, "N48 N51")
+    handovers.new_holder_that_goes_back(world, last)
+    clients.finish(world)
+
+
 def sleepers(world):
     """One sleeps while all others get new keys or new holders, and is told nothing (N53)."""
     world.spares = list(range(4, 12))
