@@ -27,7 +27,6 @@ use crate::step::{
 };
 use crate::wire::{
     Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record, RecoveryMessage,
-    ViewMessage,
 };
 
 /// A validator repeats its newest ack after this long without a block, and its certificates after
@@ -173,11 +172,7 @@ impl Orderer {
             _ if recovery.horizon().is_none() && !message.is_about_an_old_ack() => {}
             Message::Dispersal(message) => self.on_dispersal_message(from, message),
             Message::Agreement(message) => {
-                if let ViewMessage::Propose(proposal) = &message.body
-                    && let Some(cut) = &proposal.compact
-                {
-                    policy.on_proposal(from, &cut.tips);
-                }
+                policy.on_agreement_message(&cx.env, from, &message);
                 agreement.handle(cx, lanes, from, message)
             }
             Message::Ledger(message) => {

@@ -13,6 +13,7 @@ use super::batch_timer::BatchTimer;
 use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
 use super::early_tips::EarlyTips;
+use super::hidden_decisions::HiddenDecisions;
 use super::idle_link::IdleLink;
 use super::leader_election::LeaderElection;
 use super::links::Links;
@@ -26,7 +27,9 @@ use super::unordered::Unordered;
 use super::view_timer::ViewTimer;
 use crate::carry::StreamId;
 use crate::env::Env;
-use crate::wire::{Complaint, ComplaintReport, Decision, RoundTrips};
+use crate::wire::{
+    AgreementMessage, Complaint, ComplaintReport, Decision, RoundTrips, ViewMessage,
+};
 
 pub(crate) struct Policy {
     links: Links,
@@ -39,6 +42,7 @@ pub(crate) struct Policy {
     unordered: Unordered,
     complaints: Complaints,
     leader_election: LeaderElection,
+    hidden_decisions: HiddenDecisions,
     early_tips: EarlyTips,
     /// Who leads the instances to come. `None` if nobody does, and everybody proposes.
     leaders: Option<ValidatorSet>,
@@ -70,6 +74,7 @@ impl Policy {
             unordered: Unordered::new(env, tuning.tight_clock.unwrap_or(true)),
             complaints: Complaints::new(env),
             leader_election: LeaderElection::new(env),
+            hidden_decisions: HiddenDecisions::new(env),
             early_tips: EarlyTips::new(env),
             leaders: None,
             acks: AckSchedule::new(env),
@@ -343,7 +348,12 @@ impl Policy {
         if let Some(leader) = awaited.filter(|it| self.links.has_gone_silent(env, *it)) {
             self.leader_election.on_silent(env, leader);
         }
-        let unfit = Unfit { env, links: &self.links, election: &self.leader_election };
+        let unfit = Unfit {
+            env,
+            links: &self.links,
+            election: &self.leader_election,
+            hidden: &self.hidden_decisions,
+        };
         unfit.skip(&mut self.complaints, views);
         let is_fit = |view: &usize| views.first().is_none_or(|it| !unfit.leads(it, *view));
         let last_fit = (1..env.rules.leader_views.into()).rfind(is_fit);
@@ -391,9 +401,23 @@ impl Policy {
         self.complaints.take_due(env, &self.links, head, again)
     }
 
-    /// A `leader` has proposed a cut with these `tips`, which nothing has checked.
-    pub fn on_proposal(&mut self, leader: ValidatorId, tips: &[(ValidatorId, BatchId)]) {
-        self.unordered.on_proposal(leader, tips);
+    /// Nothing has checked the `message`, so it may only count for or against its sender.
+    pub fn on_agreement_message(
+        &mut self,
+        env: &Env,
+        from: ValidatorId,
+        message: &AgreementMessage,
+    ) {
+        match &message.body {
+            ViewMessage::Propose(proposal) => {
+                proposal.compact.iter().for_each(|cut| self.unordered.on_proposal(from, &cut.tips));
+                if message.view == View(0) && self.tuning.watch_decisions != Some(false) {
+                    self.hidden_decisions.on_proposal(env, from, message.instance);
+                }
+            }
+            ViewMessage::CommitCertificate(_) => self.hidden_decisions.on_commit_certificate(from),
+            _ => {}
+        }
     }
 
     /// The lanes whose certificates to forward to `leader` now.

@@ -32,6 +32,7 @@ mod bursts;
 mod catch_up;
 mod complaints;
 mod early_tips;
+mod hidden_decisions;
 mod idle_link;
 mod interface;
 mod leader_election;

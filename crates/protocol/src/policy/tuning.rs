@@ -34,6 +34,9 @@ pub struct Tuning {
     /// unless this is `false`, which is for comparisons.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tight_clock: Option<bool>,
+    /// Whether it complains of a leader that sends no commit certificates. It does unless this is `false`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub watch_decisions: Option<bool>,
     /// Whether it calls the roll when a leader is quiet. It does unless this is `false`, which is for comparisons.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub roll_calls: Option<bool>,

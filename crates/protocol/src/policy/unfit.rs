@@ -3,6 +3,7 @@
 use tidelog_core::{BlockNumber, View};
 
 use super::complaints::Complaints;
+use super::hidden_decisions::HiddenDecisions;
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use crate::env::Env;
@@ -23,6 +24,7 @@ pub(super) struct Unfit<'a> {
     pub env: &'a Env,
     pub links: &'a Links,
     pub election: &'a LeaderElection,
+    pub hidden: &'a HiddenDecisions,
 }
 
 impl Unfit<'_> {
@@ -58,8 +60,10 @@ impl Unfit<'_> {
         }
         // A liar at work can lock cuts that name it beyond the complaint. It may lock W more before this one is upheld.
         let clings = |it: &&OpenView| {
-            self.election.was_just_late(env, it.leaders[0])
-                && self.election.is_banned(env, it.leaders[0])
+            let Self { election, hidden, .. } = self;
+            let leader = it.leaders[0];
+            let was_late = election.was_just_late(env, leader) && election.is_banned(env, leader);
+            (was_late || hidden.suspects(env, leader))
                 && !self.leads(it, 0)
                 && !complaints.covers(env, 0, it.instance)
         };

@@ -138,10 +138,11 @@ fn assert_liars_lose_the_lead(liars: [u16; 5], relays: bool) {
     assert!(honest.contains(&last[0]) && last.len() > leaders.len() * 3 / 4, "{leaders:?}");
 }
 
-/// Honest relays would show the decisions that are to be hidden, so with relays the liars are those.
+/// In the last case, the liars are the relays.
 #[test]
 fn liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again() {
     assert_liars_lose_the_lead([0, 1, 2, 3, 4], false);
+    assert_liars_lose_the_lead([0, 1, 2, 3, 4], true);
     assert_liars_lose_the_lead([0, 12, 13, 14, 15], true);
 }
 
