@@ -103,8 +103,9 @@ pub mod offers {
     pub const OFFER_AGAIN: Duration = ms(2000);
     /// How often a peer's new connections bring it the offers again that it may have missed.
     pub const RECONNECTS_PER_S: f64 = 0.5;
-    /// That may be saved up for this long, since a peer's connections come up one after another.
-    pub const RECONNECT_BURST: Duration = ms(6000);
+    /// That may be saved up for this long, since a peer's connections come up one after another. At a handover, it
+    /// also asks for a repeat each time that it names its epoch, which can be four times before it can be sent a chunk.
+    pub const RECONNECT_BURST: Duration = ms(14_000);
     /// How much later than their round trips the votes may be before more peers get an offer.
     pub const HEDGE_AFTER: Duration = ms(200);
     /// In bytes a second: the uplink's rate until the mesh has given one.
