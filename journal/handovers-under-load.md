@@ -15,6 +15,7 @@ A validator that downloads does not fetch the shares of its next 4,096 slots, be
 On links slower than the log, the next change came before the first newcomers were restored. Then fewer than k members had a chunk of some batch, and no download could pass it. The tests of copying from a leaver had used newcomers that only vote.
 
 A newcomer now asks its leaver for those slots too. Retrieval still leaves them to the download, since rebuilding a share costs as much as downloading its batch. The next run passed: all seven leavers were deleted by second 174, and the longest stall was 3.2 s on a saturated machine.
+So did one on kernel links, with 1.2 s. In both, the slowest log stood still for about 10 s after the load had ended. That may only be the last status of a deleted leaver, and was not looked into.
 
 ## Who waits
 
