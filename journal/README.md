@@ -61,6 +61,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [relays](relays.md) | One validator in each region makes the leader's certificates too. W stays 4, and early tips pause only briefly. |
 | [restarting-bbr](restarting-bbr.md) | A good day hop by hop. BBR delayed every chunk, since it takes light traffic for a thin path, so the mesh restarts it. |
 | [pacing-bursts](pacing-bursts.md) | A half-used uplink shows no lasting queue, so an owner reads its rate from the votes on one batch. |
+| [cost-of-a-batch](cost-of-a-batch.md) | Votes on batches share their syncs, which saves a fifth of the processor for 20 ms. The rest is signatures and packets. |
 | [early-tips](early-tips.md) | A leader proposes batches before their certificates exist, but only while no lane surprises it. |
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
 | [sharing-a-link](sharing-a-link.md) | The mesh keeps one estimate for each direction, and downloads get what votes and chunks leave, by credit. |

@@ -22,13 +22,15 @@ So three bursts in a row must show over 8 ms. The rate only spreads a batch's of
 
 ## Measured
 
-This is `good-day-32` with 31,000 payments a second on twelve even lanes, of which validators 1 to 6 have uplinks of 33 Mbps. `batch_interval_ms = 200` makes the bursts as long as at 128. The links are the kernel's, on a quiet machine.
+This is `good-day-32` with 31,000 payments a second on twelve even lanes, of which validators 1 to 6 have uplinks of 33 Mbps. `batch_interval_ms = 200` makes the bursts as long as at 128. The links are the kernel's, and there are two runs of each.
 
 | | p50, ms | p99, ms | packets that the worst owner sent again, a second |
 | --- | --- | --- | --- |
-| `pace_bursts = false` | 655 | 1,095 | 81 |
-| paced | 607 | 843 | 12 |
+| `pace_bursts = false` | 655 and 667 | 1,095 and 1,119 | 81 and 113 |
+| paced | 607 and 615 | 843 and 871 | 12 and 21 |
 
 On the even links of `good-day-32` it costs nothing that we can see: 463 and 631 ms without it, against 465 to 469 and 631 to 651 in three runs with it.
+
+**At 128 the first version did harm.** In one run each of `firms-128`, it had 583 and 1,271 ms, against 595 and 951 without it. A burst could take 220 ms in a lane that has a batch every 80, so such a lane kept a queue of batches.
 
 **What is left.** The mesh does not learn this rate, so downloads by mirrors and the choice of a leader still go by the high estimate.
