@@ -1,6 +1,6 @@
 //! Gateways in a story, in a cluster [with payers](crate::Shape::with_payers).
 
-use tidelog_chain::Request;
+use tidelog_chain::{Request, Role};
 use tidelog_core::{Account, Envelope, Terms, ValidatorId};
 
 use super::Cluster;
@@ -27,6 +27,18 @@ impl Cluster {
     pub fn pay(&mut self, gateway: u64, key: u32) -> bool {
         self.world.offer_key(gateway, &payment(key));
         self.world.gateways[&gateway].outcomes.contains_key(&payment(key).key())
+    }
+
+    /// How many different takeovers a gateway has sent to become the writer, and how many as the writer.
+    pub fn takeovers(&self, gateway: u64) -> (u64, u64) {
+        let all = &self.world.gateways[&gateway].takeovers;
+        let as_writer = all.values().filter(|role| **role == Role::Writer).count();
+        ((all.len() - as_writer) as u64, as_writer as u64)
+    }
+
+    /// How often a gateway has left a validator that carried its batches.
+    pub fn moves(&self, gateway: u64) -> u64 {
+        self.world.gateways[&gateway].machine.moves()
     }
 
     /// How many payments readers have found, once all that gateways have answered is checked against those.

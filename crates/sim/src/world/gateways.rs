@@ -1,13 +1,14 @@
 //! Gateways: the real [`Payer`] machine, with a folder in memory that is always durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_chain::{
-    Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Request, Retention, Role, Signing, Tip,
+    Action, Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Request, Retention, Role,
+    Signing, Tip,
 };
-use tidelog_core::{Account, CarryEvent, Digest, KeyNumber, Position, ValidatorId};
+use tidelog_core::{Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, ValidatorId};
 
 use super::{Happening, World};
 use crate::chains::Outcome;
@@ -33,6 +34,8 @@ pub(crate) struct Gateway {
     pub config: Config,
     pub machine: Payer,
     pub outcomes: BTreeMap<KeyHash, Outcome>,
+    /// Those that it has sent, whether or not they count, each with the role that it had before.
+    pub takeovers: HashMap<PayerHeader, Role>,
     tip: Option<Tip>,
     signings: Vec<Signing>,
     /// When it is next told the time.
@@ -58,8 +61,8 @@ impl World {
             seed: Digest(self.rng.random()),
         };
         let machine = Payer::new(self.now, config.clone(), None, Backlog::default());
-        let (outcomes, tip, signings, alarm) = Default::default();
-        self.resume_gateway(Gateway { config, machine, outcomes, tip, signings, alarm })
+        let (outcomes, takeovers, tip, signings, alarm) = Default::default();
+        self.resume_gateway(Gateway { config, machine, outcomes, takeovers, tip, signings, alarm })
     }
 
     /// Runs `gateway` from where it was. It never hears of the calls that it had open.
@@ -120,7 +123,14 @@ impl World {
     fn poll_gateway(&mut self, id: GatewayId) {
         while let Some(it) = self.gateways.get_mut(&id) {
             match it.machine.poll_output() {
-                Some(Output::Act(action)) => self.act_for(id, action),
+                Some(Output::Act(action)) => {
+                    if let Action::Send(_, batch) = &action
+                        && batch.bytes.is_empty()
+                    {
+                        it.takeovers.entry(batch.header).or_insert(it.machine.role());
+                    }
+                    self.act_for(id, action)
+                }
                 Some(Output::Signed(signing)) => it.signings.push(*signing),
                 Some(Output::Begin(tip)) => it.tip = Some(tip),
                 Some(Output::Link(link)) => {
