@@ -18,6 +18,7 @@ _CASES = {
     storm.first_archive: "N2 N11",
     sweeps.first_start: "P3 N24",
     sweeps.index: "P1 P3 N24 N29",
+    sweeps.hung_syncs: "P1 P2 P3",
     sweeps.ceremony: "N14",
     controls.no_syncs: "",
     controls.lost_folder: "",

@@ -2,10 +2,12 @@
 
 import itertools
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from promises.power.machines import LOSSES, Gateway, Machine, start_steady_cluster
 from promises.power.payer import Payer
-from promises.power.rig import FINAL, PORT, STARTS, STAYS_DONE, until
+from promises.power.rig import DURABLE, FINAL, PORT, STARTS, STAYS_DONE, payments, until
 
 # No procedure makes so many changes, so a cut that is aimed there comes after its end.
 AFTER_THE_END = 999
@@ -120,6 +122,37 @@ def index(rig, seconds):
         small.retry(small.remembered(list(small.outcomes)), 30)
         turn += 1
     small.judge(rig.read(0))
+
+
+def hung_syncs(rig, seconds):
+    """A gateway's disk hangs at a sync. Nothing that rests on that may be sent or answered."""
+    start_steady_cluster(rig)
+    gateway = Gateway(rig, 0, node=0)
+    payer = Payer(rig, gateway, 100)
+    cases = list(itertools.product(["/journal/", "/batches/", "/links/"], LOSSES))
+    for folder, loss in _as_time_allows(rig, seconds, cases, []):
+        if not _restarts(gateway, "a sync that hung"):
+            return
+        payer.retry([*payer.born, *payer.new_keys(rig.dice, 1)])
+        gateway.aim(1, f"sync {folder}")
+        # The journal may be synced for the earlier keys. That holds up these all the same.
+        keys = payer.new_keys(rig.dice, 3)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(payer.stream, [keys])
+            assert until(lambda: gateway.hangs_at, 60), gateway.last_words()
+            # Retries and a question find the keys in memory.
+            pool.submit(payer.post, keys[0])
+            pool.submit(payer.stream, [keys])
+            state = pool.submit(payer.state, keys[0])
+            time.sleep(2)
+            if folder == "/journal/" and payments(rig.read(0)).keys() & keys:
+                rig.breaks(DURABLE, f"a batch was sent before {gateway.hangs_at}")
+            where = gateway.cut(loss)
+        if state.result() or payer.outcomes.keys() & keys:
+            rig.breaks(DURABLE, f"a key was answered before {where}")
+    if _restarts(gateway, "a sync that hung"):
+        payer.retry([*payer.born])
+        payer.judge(rig.read(0))
 
 
 def ceremony(rig, seconds):
