@@ -19,10 +19,10 @@ const KILLS: usize = 16;
 const PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-struct Load {
-    answered: AtomicUsize,
+pub struct Load {
+    pub answered: AtomicUsize,
     cancelled: AtomicUsize,
-    is_over: AtomicBool,
+    pub is_over: AtomicBool,
 }
 
 fn data_of(key: &str) -> String {
@@ -61,7 +61,7 @@ async fn stream_all(app: &App, keys: &[String]) -> Vec<Option<Position>> {
     }
 }
 
-async fn over_grpc(app: App, name: usize, load: Arc<Load>) -> Vec<(String, Option<Position>)> {
+pub async fn over_grpc(app: App, name: usize, load: Arc<Load>) -> Vec<(String, Option<Position>)> {
     let mut answers = Vec::new();
     while !load.is_over.load(Relaxed) {
         let keys: Vec<_> =

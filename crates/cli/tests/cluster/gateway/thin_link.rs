@@ -1,19 +1,27 @@
-//! A gateway behind a link on which one batch takes over a minute.
+//! A gateway behind a thin link.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::crashes::{Load, over_grpc};
 use super::harness::*;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, TIMEOUT, until};
+use crate::runbooks::until_the_cue;
 
-const BYTES_PER_SECOND: u32 = 14_000;
+/// In bytes a second. On this link one large batch takes over a minute.
+const TRICKLE: u32 = 14_000;
+const TEN_MBPS: u32 = 1_250_000;
 
 /// The URL of a thin link to validator 0.
-async fn link(cluster: &Cluster) -> String {
+async fn link(cluster: &Cluster, bytes_per_s: u32) -> String {
     let (listener, far) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.client_port(0));
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
@@ -21,7 +29,10 @@ async fn link(cluster: &Cluster) -> String {
             tokio::spawn(async move {
                 let (near, far) =
                     (near.into_split(), TcpStream::connect(("127.0.0.1", far)).await?.into_split());
-                tokio::try_join!(throttle(near.0, far.1), throttle(far.0, near.1))
+                tokio::try_join!(
+                    throttle(near.0, far.1, bytes_per_s),
+                    throttle(far.0, near.1, bytes_per_s)
+                )
             });
         }
     });
@@ -31,13 +42,14 @@ async fn link(cluster: &Cluster) -> String {
 async fn throttle(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
+    bytes_per_s: u32,
 ) -> io::Result<()> {
-    let mut buffer = vec![0; BYTES_PER_SECOND as usize / 10];
+    let mut buffer = vec![0; bytes_per_s as usize / 10];
     let mut free_at = Instant::now();
     while let length @ 1.. = from.read(&mut buffer).await? {
         // A late wake-up is made up for, so that a busy machine does not make the link thinner.
         free_at = free_at.max(Instant::now() - Duration::from_millis(100));
-        free_at += Duration::from_secs(1) * length as u32 / BYTES_PER_SECOND;
+        free_at += Duration::from_secs(1) * length as u32 / bytes_per_s;
         sleep_until(free_at).await;
         to.write_all(&buffer[..length]).await?;
     }
@@ -47,7 +59,7 @@ async fn throttle(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_upload_is_saved() {
     let cluster = Cluster::running(4);
-    let (_gateway, app) = start(&cluster, &["--via", &link(&cluster).await]);
+    let (_gateway, app) = start(&cluster, &["--via", &link(&cluster, TRICKLE).await]);
     proven(&committee(&cluster), &app.pay("large", "", &"1".repeat(900_000)).await);
 }
 
@@ -59,8 +71,55 @@ async fn an_old_folder_reads_a_batch_that_is_slow_to_come_and_calls_no_key_unkno
     copy_folder(&cluster, "outbox", "old");
     let paid = position(&app.pay("large", "", &data).await);
     drop(gateway);
-    let (_gateway, app) = start_in(&cluster, "old", 0, &["--via", &link(&cluster).await]);
+    let (_gateway, app) = start_in(&cluster, "old", 0, &["--via", &link(&cluster, TRICKLE).await]);
     let (status, state) = insist(app.get("/v1/transactions/large")).await;
     assert_eq!(status, 200, "{state}");
     assert_eq!(position(&app.pay("large", "", &data).await), paid);
+}
+
+/// Stops the log, and waits until the gateway has signed batches that wait in its validator's lane.
+async fn stall(cluster: &Cluster, app: &App) {
+    (2..4).for_each(|node| cluster.signal(node, Signal::STOP));
+    let start = Instant::now();
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        if app.metric("unanswered_batches").await > 0 {
+            return;
+        }
+        assert!(start.elapsed() < TIMEOUT, "it signs nothing");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn at_10_mbps_every_key_counts_once_though_the_lane_is_voided_and_its_quota_lowered() {
+    let mut cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &["--via", &link(&cluster, TEN_MBPS).await]);
+    let load = Arc::new(Load::default());
+    // Together they keep a megabyte pending.
+    let streams =
+        Vec::from_iter((0..40).map(|it| tokio::spawn(over_grpc(app.clone(), it, load.clone()))));
+    let until_answered = || {
+        let enough = load.answered.load(Relaxed) + streams.len();
+        until("payments are answered", || load.answered.load(Relaxed) >= enough);
+    };
+    until_answered();
+
+    // An empty disk begins a new generation, while the gateway holds batches that were cut for the old quota.
+    stall(&cluster, &app).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    let low = "\nid = 0\nquota = { batches_per_s = 4, transactions_per_s = 2000 }\n";
+    cluster.edit(".tidelog/cluster.toml", "\nid = 0\n", low);
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.start_all();
+    until_answered();
+
+    // A handover voids the lane again, now that the quota keeps it full.
+    until_the_cue(&cluster, 0);
+    cluster.change_charter(&[]);
+    load.is_over.store(true, Relaxed);
+    let mut told = BTreeMap::new();
+    for task in streams {
+        told.extend(task.await.unwrap());
+    }
+    assert!(told.values().all(Option::is_some) && counted(&cluster, 1).await == told);
 }
