@@ -15,7 +15,7 @@ const RELEASES: [&str; 2] = ["77a5a8b", "190bdfcc"];
 const OUTBOX: &str = ".tidelog/dev-gateway";
 
 /// The files of `release`, on this test's ports and with the payers that `dev` gives such a cluster.
-fn unpacked(release: &str) -> Cluster {
+pub fn unpacked(release: &str) -> Cluster {
     let cluster = Cluster::empty(4);
     let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");

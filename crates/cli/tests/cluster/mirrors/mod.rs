@@ -1,6 +1,7 @@
 //! Mirrors as processes, beside validators that only vote (rules U1 to U7).
 
 mod charters;
+mod old_logs;
 mod outages;
 mod payees;
 mod refusals;
@@ -17,7 +18,7 @@ fn json(cluster: &Cluster, node: usize, path: &str) -> (u16, Value) {
 }
 
 /// The current log from slot `from` on, verified, as mirror `node` alone serves it.
-fn log_at(cluster: &Cluster, node: usize, from: u64) -> Vec<String> {
+pub fn log_at(cluster: &Cluster, node: usize, from: u64) -> Vec<String> {
     let (via, from) = (format!("mirror-{node}"), from.to_string());
     cluster
         .ok(&["read", "--current", "--via", &via, "--from", &from])
