@@ -2,6 +2,7 @@
 //!
 //! `tidelog` runs with none of them, and no lie lives in this crate.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidelog_net::Mesh;
@@ -24,4 +25,6 @@ pub struct Hooks {
     pub disk: Option<Box<dyn FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk> + Send>>,
     /// Is handed the mesh once that has started, and so can send any bytes to any peer.
     pub mesh: Option<Box<dyn FnOnce(Mesh, &Setup) + Send>>,
+    /// The wire versions that it offers, as another release would.
+    pub wire_versions: Option<RangeInclusive<u16>>,
 }

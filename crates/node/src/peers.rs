@@ -1,9 +1,9 @@
 //! This node's end of the mesh, and what it lets each peer cost.
 
+use std::ops::RangeInclusive;
+
 use tidelog_core::{Rules, Thresholds, ValidatorId, Verifier};
-use tidelog_net::{
-    Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, PerChannel, Pin, Roster, WIRE_VERSIONS,
-};
+use tidelog_net::{Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, PerChannel, Pin, Roster};
 use tidelog_protocol::wire::retrieval::largest_envelope;
 use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedAnswer, FeedRequest, LedgerMessage};
 use tidelog_protocol::{
@@ -38,7 +38,11 @@ const LIARS_BULK_BYTES_PER_S: u64 = 2_000_000;
 const SEATLESS_BYTES_PER_S: u64 = 92_000;
 
 /// Opens the peer port and starts dialing, on the current runtime.
-pub(crate) fn start(config: &Config, roster: Roster) -> Result<(Mesh, Inboxes), Error> {
+pub(crate) fn start(
+    config: &Config,
+    roster: Roster,
+    versions: RangeInclusive<u16>,
+) -> Result<(Mesh, Inboxes), Error> {
     let address = config.file.listen.peers;
     let listen = || -> std::io::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -53,7 +57,7 @@ pub(crate) fn start(config: &Config, roster: Roster) -> Result<(Mesh, Inboxes), 
 
     let committee = &config.cluster.committee;
     let hello = Hello {
-        versions: WIRE_VERSIONS,
+        versions,
         cluster: committee.id(),
         quotas: committee.rules().quotas_digest(committee.thresholds()),
         payers: committee.rules().payers.fingerprint(),

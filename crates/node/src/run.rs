@@ -176,7 +176,8 @@ async fn serve(
         disk = wrap(disk);
     }
     config.check_no_archive_is_left_behind(disk.clone())?;
-    let (epochs, inboxes) = Epochs::start(config)?;
+    let (epochs, inboxes) =
+        Epochs::start(config, hooks.wire_versions.unwrap_or(tidelog_net::WIRE_VERSIONS))?;
     let (mesh, committee) = (epochs.mesh.clone(), &config.cluster.committee);
     let board = Arc::new(StatusBoard::new(config, epochs.clone()));
     let disk = board.disk.wrap(disk);

@@ -33,3 +33,4 @@ mod small_disk;
 mod storage;
 mod survivors;
 mod upgrade;
+mod wire_versions;

@@ -1,5 +1,6 @@
 //! The one place at which a node learns of an epoch, whoever has brought the proof.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -31,10 +32,13 @@ pub(crate) struct Epochs {
 
 impl Epochs {
     /// Also opens the peer port and starts dialing, on the current runtime.
-    pub fn start(config: &Arc<Config>) -> Result<(Arc<Self>, Inboxes), Error> {
+    pub fn start(
+        config: &Arc<Config>,
+        wire_versions: RangeInclusive<u16>,
+    ) -> Result<(Arc<Self>, Inboxes), Error> {
         let keys = Arc::new(HeldKeys::new(config));
         let known = Arc::new(Known::new(config.cluster.clone(), config.me.node, &keys));
-        let (mesh, inboxes) = peers::start(config, known.roster(config))?;
+        let (mesh, inboxes) = peers::start(config, known.roster(config), wire_versions)?;
         let epochs = Self {
             config: config.clone(),
             mesh,
