@@ -104,12 +104,21 @@ async fn at_10_mbps_every_key_counts_once_though_the_lane_is_voided_and_its_quot
     };
     until_answered();
 
-    // An empty disk begins a new generation, while the gateway holds batches that were cut for the old quota.
+    // An empty disk begins a new generation, and the batches that the gateway holds are too large for the new quota.
     stall(&cluster, &app).await;
     (0..4).for_each(|node| cluster.kill(node));
-    let low = "\nid = 0\nquota = { batches_per_s = 4, transactions_per_s = 2000 }\n";
-    cluster.edit(".tidelog/cluster.toml", "\nid = 0\n", low);
+    let takeovers = app.metric("takeovers_total").await;
+    cluster.edit(
+        ".tidelog/cluster.toml",
+        "\nid = 0\n",
+        "\nid = 0\nquota = { transactions_per_s = 5 }\n",
+    );
     std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.start_all();
+    app.until_metric("takeovers_total", takeovers + 1).await;
+
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.edit(".tidelog/cluster.toml", "transactions_per_s = 5 ", "transactions_per_s = 2000 ");
     cluster.start_all();
     until_answered();
 
