@@ -174,6 +174,7 @@ the code, flags and documents that they name may not exist in this one. Of its w
 | [measuring-through-gateways](measuring-through-gateways.md) | The lab plays the application, and checks the log against its answers. The gateway of 77a5a8b fell further behind with every fault, while nobody kept up with the log. |
 | [leaders-that-are-half-dead](leaders-that-are-half-dead.md) | A leader must answer pings, a later view is left only for as long as its leader stays, and a late lane loses its own early tips. |
 | [attacking-mirrors](attacking-mirrors.md) | An independent review got no wrong answer from a mirror. But a firm could take a signer's name, and one liar could end a follower. |
+| [attacking-gateways-and-old-logs](attacking-gateways-and-old-logs.md) | An independent review got no false answer from failing disks, and lost no old batch. Liars can cost a standby more than two takeovers. |
 | [mirrors-under-faults](mirrors-under-faults.md) | Real mirrors that were killed, damaged or lying gave no wrong answer. A locked one could not be named, and one that woke was ready too soon. |
 | [attacking-the-shares](attacking-the-shares.md) | The same review found two inputs that no share was charged for, rows that the table of liars lacked, and a timer that spun. |
 

@@ -1,0 +1,44 @@
+# Attacking gateways and old logs
+
+An independent review tried what had been built and never shown: [the gateway's faster path](gateway-speed.md), [its applications](applications-of-a-gateway.md), takeovers among liars,
+mirrors on the logs of earlier releases, and nodes with different wire versions. It found no second payment, false answer or loss. All runs were on one busy machine.
+
+## How many takeovers liars cost
+
+We expected a standby to need at most two. In `stories/standbys.rs`, f neighbouring validators replay, reorder, withhold and forge batches and shorten lists, and most gateways have one of them as their home.
+These are 600 seeds with 4, 7 and 10 validators:
+
+| takeovers to become the writer | none after that | one more | two more |
+| --- | ---: | ---: | ---: |
+| one | 367 | 157 | 8 |
+| two | 50 | 15 | 3 |
+
+So the bound holds for becoming the writer, and was wrong for the total in 26 seeds. A writer also takes over to pack its batches afresh, when a carrier has held back more than four or calls one too large (X8).
+
+| option | verdict |
+| --- | --- |
+| Believe "too large" only from f + 1 validators | Not built. After one false advice, a gateway would upload the batch to 43 of 128, and withholding would still cost a takeover. |
+| Pack afresh only once, and resend after that | Not built. The second liar would then cost a turn for each held batch, where a takeover costs one save. |
+| **State the true bound** | Chosen. The test demands at most two to become the writer, and at most one more for each carrier that is left. |
+
+## Failing disks under a gateway
+
+Four gRPC streams and three HTTP clients paid and retried. Two streams were in order, and two sent one payment in each request. About once a second, something failed: `strace` made syncs, writes, reads or truncations fail or lag,
+the disk was filled, the gateway got SIGHUP or SIGKILL, one of two racing exporters was killed, or PostgreSQL crashed with commits unwritten.
+
+Six runs had 698,000 keys and 250 halts of the folder. In five, every answer matched the log. The sixth had two keys more in the log than were answered. Its HTTP clients could stop with a key pending, and the three runs
+after that was mended in the script had none. In all six no key counted twice, and the table had each payment once. With syncs of 2.5 s, the gateway went on paying, and did not blame its validator.
+
+Such runs cannot show that an answer waits for its sync, since the log mends whatever the folder loses. So `power-hung-syncs` now hangs each kind of sync, and looks at what gets out. With the wait taken out of `driver/rounds.rs`, it
+reports both early batches and early answers.
+
+Eight credentials were tried at each call that needs a right, over shared connections, and after reloads that took a right away or met an empty, missing or contradictory file. None got a right that it was not given, and an open stream paid nothing once its right was gone.
+
+## Old logs
+
+The first archives of earlier releases had no miscoded batch and nothing archived. [The new ones](../crates/cli/tests/releases/README.md) have both. A mirror reads every slot of them after the upgrade, after each disk was emptied in turn,
+and after all founders were replaced and destroyed. A new mirror whose cluster file names only founders that have all left says just that it hears too few validators, and does not name `charter update` as the remedy.
+
+## A test that first missed its aim
+
+The first version of the test at 10 Mbps lowered the quota to 2,000 payments a second. It passed, but no batch was ever too large, since the thin link keeps batches small. It now lowers the quota to 5 first, and waits for the takeover.
