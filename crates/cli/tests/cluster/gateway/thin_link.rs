@@ -114,8 +114,15 @@ async fn at_10_mbps_every_key_counts_once_though_the_lane_is_voided_and_its_quot
         "\nid = 0\nquota = { transactions_per_s = 5 }\n",
     );
     std::fs::remove_dir_all(cluster.data(0)).unwrap();
-    cluster.start_all();
-    app.until_metric("takeovers_total", takeovers + 1).await;
+    (0..4).for_each(|node| cluster.start(node));
+    // A batch that was certified before the stall can still be ordered, and then uses up minutes of this quota.
+    let start = Instant::now();
+    while app.metric("takeovers_total").await == takeovers
+        && !cluster.logged(1).contains("at its quota")
+    {
+        assert!(start.elapsed() < TIMEOUT, "it does not pack its batches afresh");
+        sleep(Duration::from_millis(50)).await;
+    }
 
     (0..4).for_each(|node| cluster.kill(node));
     cluster.edit(".tidelog/cluster.toml", "transactions_per_s = 5 ", "transactions_per_s = 2000 ");

@@ -3,8 +3,9 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
-use crate::harness::{Cluster, Process, get, until};
+use crate::harness::{Cluster, Process, TIMEOUT, get};
 use crate::runbooks::until_the_cue;
 use crate::upgrade::unpacked;
 
@@ -16,6 +17,8 @@ fn list_mirror(cluster: &Cluster) {
     cluster
         .ok(&[&["found", "mirror", "m", "--id", "4", "--cluster", file], &addresses[..]].concat());
     cluster.ok(&["found", "set-mirrors", file, "--add", "exchange/m.mirror", "--agree", "1"]);
+    // The harness has claimed its ports only on this address.
+    cluster.edit("mirror/node.toml", "0.0.0.0", "127.0.0.1");
 }
 
 /// Starts the mirror on an empty disk. It must serve all of `log`, with proofs.
@@ -25,7 +28,13 @@ fn assert_mirrored(cluster: &Cluster, log: &str) {
     let said = fs::File::create(cluster.path("mirror.log")).unwrap();
     mirror.arg("--stop-with-input").stdin(Stdio::piped()).stderr(said);
     let (_mirror, port) = (Process(mirror.spawn().unwrap()), cluster.spare_port());
-    until("the mirror is ready", || get(port, "/readyz").0 == 200);
+    let start = Instant::now();
+    while get(port, "/readyz").0 != 200 {
+        let said =
+            || fs::read_to_string(cluster.path("mirror.log")).unwrap() + &get(port, "/v1/status").1;
+        assert!(start.elapsed() < TIMEOUT, "the mirror is not ready: {}", said());
+        std::thread::sleep(Duration::from_millis(50));
+    }
     assert!(cluster.ok(&["read", "--current", "--via", "m"]) == log, "its log differs");
 
     let page = get(port, "/v1/log?from=0&limit=60&proofs=true").1;
