@@ -39,6 +39,11 @@ Eight credentials were tried at each call that needs a right, over shared connec
 The first archives of earlier releases had no miscoded batch and nothing archived. [The new ones](../crates/cli/tests/releases/README.md) have both. A mirror reads every slot of them after the upgrade, after each disk was emptied in turn,
 and after all founders were replaced and destroyed. A new mirror whose cluster file names only founders that have all left says just that it hears too few validators, and does not name `charter update` as the remedy.
 
+In one of the first 40 runs the mirror never became ready, and its log was not kept. It listened on all addresses, at a port that the lab's gateways use, which is our guess at the cause: over 250 starts in namespaces of their own all worked.
+In 6 of 32 later runs a new disk was not restored within 120 s, while processes of higher priority kept the load near 400 on 32 cores.
 ## A test that first missed its aim
 
-The first version of the test at 10 Mbps lowered the quota to 2,000 payments a second. It passed, but no batch was ever too large, since the thin link keeps batches small. It now lowers the quota to 5 first, and waits for the takeover.
+The first version of the test at 10 Mbps lowered the quota to 2,000 payments a second. It passed, but no batch was ever too large, since the thin link keeps batches small. It now lowers the quota to 5 first.
+
+Then 7 of 36 runs timed out. Their logs show the lane at its quota, which fits L7: a batch that was certified earlier is charged to the new rate, and takes minutes of it. The owner's recovery stood still for as long.
+That is [a known issue](../KNOWN-ISSUES.md). The test now waits for the takeover or for that warning, raises the quota to 2,000, and demands that every key ends.
