@@ -45,5 +45,5 @@ In 6 of 32 later runs a new disk was not restored within 120 s, while processes 
 
 The first version of the test at 10 Mbps lowered the quota to 2,000 payments a second. It passed, but no batch was ever too large, since the thin link keeps batches small. It now lowers the quota to 5 first.
 
-Then 7 of 36 runs timed out. Their logs show the lane at its quota, which fits L7: a batch that was certified earlier is charged to the new rate, and takes minutes of it. The owner's recovery stood still for as long.
-That is [a known issue](../KNOWN-ISSUES.md). The test now waits for the takeover or for that warning, raises the quota to 2,000, and demands that every key ends.
+Then 10 of 56 runs timed out. Their logs show the lane at its quota, which fits L7: a batch that was certified earlier is charged to the new rate, and takes minutes of it. The owner's recovery stood still for as long.
+That is [a known issue](../KNOWN-ISSUES.md). The test now waits for the takeover or for the owner's warning, raises the quota to 2,000, and demands that every key ends.

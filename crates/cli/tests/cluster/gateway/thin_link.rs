@@ -118,7 +118,7 @@ async fn at_10_mbps_every_key_counts_once_though_the_lane_is_voided_and_its_quot
     // A batch that was certified before the stall can still be ordered, and then uses up minutes of this quota.
     let start = Instant::now();
     while app.metric("takeovers_total").await == takeovers
-        && !cluster.logged(1).contains("at its quota")
+        && !cluster.logged(0).contains("at its quota")
     {
         assert!(start.elapsed() < TIMEOUT, "it does not pack its batches afresh");
         sleep(Duration::from_millis(50)).await;
