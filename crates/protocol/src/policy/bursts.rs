@@ -18,6 +18,8 @@ pub(super) struct Bursts {
     /// In bytes a second. It is infinite until a queue has shown.
     pub rate: f64,
     grown_at: Duration,
+    /// The recent mean time from one batch to the next.
+    interval: Duration,
     /// Those that are not yet judged, oldest first.
     recent: VecDeque<(BatchId, Vec<Offer>)>,
     /// The rates that the last bursts have shown, as far as each of them made a queue.
@@ -39,6 +41,7 @@ impl Default for Bursts {
         Self {
             rate: f64::INFINITY,
             grown_at,
+            interval: 2 * BATCH_TIME,
             recent,
             shown,
             pace: RateLimiter::new(f64::INFINITY, BURST),
@@ -62,7 +65,9 @@ impl Bursts {
             }
         }
         // So a rate that is wrong, or that liars have brought about, costs a little time and no throughput.
-        self.pace.set_rate(self.rate.max(bytes as f64 / BATCH_TIME.as_secs_f64()));
+        self.interval = (3 * self.interval + passed.min(2 * BATCH_TIME)) / 4;
+        let longest = self.interval.mul_f64(BUSY_SHARE).min(BATCH_TIME).max(BURST);
+        self.pace.set_rate(self.rate.max(bytes as f64 / longest.as_secs_f64()));
         self.recent.push_back((id, Vec::new()));
     }
 
@@ -150,6 +155,21 @@ mod tests {
     fn a_third_of_the_voters_cannot_slow_the_offers_by_voting_late() {
         let [_, burst] = offer(100e6, |voter| u32::from(voter.saturating_sub(84)) * 5 * MS);
         assert!(burst < 20 * MS, "{burst:?}");
+    }
+
+    #[test]
+    fn a_rate_that_is_too_low_does_not_make_batches_queue() {
+        let (mut bursts, mut now) = (Bursts { rate: 1.0, ..Bursts::default() }, Duration::ZERO);
+        for height in 1..=50 {
+            let id = BatchId { generation: Generation(1), height: Height(height.into()) };
+            now = now.max(80 * height * MS);
+            bursts.on_launched(now, id, 127 * OFFER_BYTES);
+            for voter in 0..127 {
+                now = now.max(bursts.ready_at());
+                bursts.on_offered(now, id, ValidatorId(voter), OFFER_BYTES);
+            }
+        }
+        assert!(now < 51 * 80 * MS, "{now:?}");
     }
 
     #[test]

@@ -127,6 +127,8 @@ pub mod bursts {
     pub const IN_A_ROW: usize = 3;
     /// By what share a second the rate grows again.
     pub const GROWTH: f64 = 0.08;
+    /// Bursts are slowed to at most this share of the time, so that batches never wait for each other for long.
+    pub const BUSY_SHARE: f64 = 0.7;
 }
 
 pub mod peer_selection {
