@@ -89,4 +89,13 @@ mod tests {
         turns.on_sealed(now, heavy, 1600, 1.0);
         assert_eq!([light, heavy].map(|it| turns.rate_for(now, it, 1000.0)), [500.0, 900.0]);
     }
+
+    #[test]
+    fn in_a_full_lane_the_streams_of_one_client_divide_its_share() {
+        let (mut turns, now) = (Turns::default(), Duration::ZERO);
+        let streams = [(1, 0), (2, 1), (2, 2), (2, 3)]
+            .map(|(client, number)| Some(StreamId { client, number }));
+        streams.into_iter().chain([None]).for_each(|it| turns.on_sealed(now, it, 1000, 1.0));
+        assert_eq!(streams.map(|it| turns.rate_for(now, it, 900.0)), [300.0, 100.0, 100.0, 100.0]);
+    }
 }
