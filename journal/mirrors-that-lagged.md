@@ -18,7 +18,7 @@ The uplink's estimate fell the same way, and that caps a download too, for the s
 | No pacing for mirrors | Not built. Credit also bounds what liars can send them. |
 | **Ignore 150 ms of delay, and grow back to 1 Gbps untested** | Chosen. The 15 ms protect votes, and a mirror has none. Heavy loss still counts as a full link. |
 
-In two runs of `drop-128` before, a mirror was over 300 slots behind in about 45 and 65 of 110 seconds. In four runs of 45 s after, on another cluster, none was over 140 behind after the start, and that only as a stall ended.
+In two runs of `drop-128` before, a mirror was over 300 slots behind in 36 and 56 of 110 seconds. In four runs of 45 s after, on another cluster, none was over 140 behind after the start, and that only as a stall ended.
 The pacing of the first mirrors was the same, so this probably was their fault too. We did not run them again.
 
 The price is a longer queue on a mirror's link when that is really full. So a mirror should not share a thin link with a validator, which it could not follow the log over anyway.

@@ -32,5 +32,6 @@ This is `good-day-32` with 31,000 payments a second on twelve even lanes, of whi
 On the even links of `good-day-32` it costs nothing that we can see: 463 and 631 ms without it, against 465 to 469 and 631 to 651 in three runs with it.
 
 **At 128 the first version did harm.** In one run each of `firms-128`, it had 583 and 1,271 ms, against 595 and 951 without it. A burst could take 220 ms in a lane that has a batch every 80, so such a lane kept a queue of batches.
+A burst may now take at most 70% of the recent time between two batches. While batches queue, that time is the burst's own, so bursts quicken until the queue is gone.
 
 **What is left.** The mesh does not learn this rate, so downloads by mirrors and the choice of a leader still go by the high estimate.

@@ -6,11 +6,11 @@ Every figure is one run on 131 machines. `peak-128` was cut to 50 s with the ste
 
 ## A step to 300,000
 
-| cluster | build | p50, ms | p99 | longest | moves away from a carrier under load |
+| cluster | build | p50, ms | p99 | longest | new gateways that left home |
 | --- | --- | --- | --- | --- | --- |
-| first | five batches a second for each lane | 995 | 3,951 | 5,829 | |
-| second | spare batches | 759 | 2,463 | 3,466 | seven of the eight new gateways |
-| third | advice by use, and paced bursts | 771 | 2,287 | 3,314 | |
+| first | five batches a second for each lane | 995 | 3,951 | 5,829 | at least four |
+| second | spare batches | 759 | 2,463 | 3,466 | seven |
+| third | advice by use, and paced bursts | 771 | 2,287 | 3,314 | one |
 
 **A lane advised equal shares.** A hub's new gateway needed 5.8 MB/s, and was told 6 to 7, although its neighbour used far less than the other half. At the first small dip it left, and each move cost 1.5 to 2.5 s: what is unanswered is sent again, on a connection that must first gather speed.
 Twenty seconds later it went home, since home offered half of what its carrier did, and was at the same edge again. Three rules changed:
@@ -34,5 +34,5 @@ So the hubs looked no better than anybody, several gateways chose the same small
 | Padding as a download of the lowest rank, for 0.1 s in every 10 | It costs 2 Mbps at each validator, and only confirms 200 Mbps. It is the one to try first. |
 | The same, but only when a gateway asks | It adds half a second to each move. |
 
-By our estimate even right choices would not reach a p99 of 2.5 s. The links' swings alone forced a move about every second, and a move makes one of 64 gateways late for two seconds, which is 3% of the payments.
+By our estimate even right choices would not reach a p99 of 2.5 s. Even after the start, some gateway moved about every second, and a move makes one of 64 gateways late for two seconds, which is 3% of the payments.
 A move must also become cheaper, for example by not sending again what the old carrier has dispersed.
