@@ -163,6 +163,7 @@ the code, flags and documents that they name may not exist in this one. Of its w
 | [fetching-ahead-of-the-order](fetching-ahead-of-the-order.md) | Voters give notice of their chunks and a mirror asks at once, because pushing cannot know who holds a chunk or leave a slow source. |
 | [without-checkpoints](without-checkpoints.md) | A receipt in a liar's batch holds that whole batch, and a validator that only votes rebuilds one batch on demand, so neither waits for f + 1 downloads. |
 | [slack](slack.md) | Probing a full link cost more than downloading did. Links now keep 15% free, and are probed slowly. |
+| [each-loop-switched-off](each-loop-switched-off.md) | What each feedback loop gained by itself, mostly on kernel links, and the one loop that did harm. |
 | [loops-that-stay](loops-that-stay.md) | The simulator runs the real pacing. Each doubtful loop was switched off, and each had a case that got worse. |
 | [sealing-a-batch](sealing-a-batch.md) | Bytes times age replaces four loops. Eight instances at once help a good day and harm a bad one. |
 | [judging-by-receipts](judging-by-receipts.md) | A gateway goes by receipts alone, so a home that boasts, dawdles or keeps nothing costs little more than a dead one. |
