@@ -126,6 +126,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | --- | --- |
 | [model-check](model-check.md) | Sorting runs view by view brings five views of agreement within reach. |
 | [simulator](simulator.md) | A scheduler that cheats, the bugs that it found, and the fork that it missed. |
+| [first-fuzzing-runs](first-fuzzing-runs.md) | Minutes of each target found one panic, on a stored block with a right checksum and a wrong shape. |
 | [mutants](mutants.md) | 1,830 small faults, and the rules that no test guarded. Survivors are run and listed, not excluded. |
 | [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |
 | [real-gateways-in-the-lab](real-gateways-in-the-lab.md) | Each paying client is a real gateway with an account, and the checker holds every key against the batches that count. |

@@ -30,3 +30,18 @@ second. Of the 1,110 mutants that the last whole run caught, only 14 needed a st
 **Survivors are run, and not excluded.** cargo-mutants can skip a mutant by its name, but a function often has
 several of one name, of which only one is harmless. The script counts them against a list instead, so a
 second of that name fails the run.
+
+## The whole runs
+
+| part | against | mutants | do not compile | caught | of those, by a hang | survive | survived the first run |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `core`: signatures, quorums, trees, blocks, receipts | its own tests | 392 | 72 | 315 | 2 | 5 | 90 |
+| `client`: the audit of receipts and pages | its own tests | 112 | 15 | 91 | 7 | 6 | it had no such tests |
+| `store`: which chunks may be evicted | its own tests | 54 | 1 | 50 | 8 | 3 | 18 |
+| `protocol`: the rules, and the shapes of messages | its own tests, stories, 300 seeds | 1,272 | 106 | 1,122 | 2 | 44 | 174 |
+
+The first runs were of `9915e9b`, and of `da24326` for `protocol`. The last whole run of `protocol` was of
+the code of `5091700`. It left 56, and the 12 that got a test afterwards were run again alone, as were those
+of a function that came later. No survivor showed a bug. Those that remain are equivalent, move a limit a
+little, or cost only time or memory, but for two in code that only a build without the `validator` feature
+has.

@@ -91,3 +91,28 @@ one run each on a shared machine whose cores were saturated during the first:
 
 Two known differences could explain the rest, and neither was tested. Validators count their sockets' retransmissions to
 notice a shallow queue, and loopback has none. And the model is CUBIC, where they choose BBR.
+
+## Whole runs on both kinds of link
+
+Whole runs at c957d34, on one idle machine of 32 cores, one each. The last scenario ran twice on the kernel.
+
+| scenario | | model | kernel |
+| --- | --- | --- | --- |
+| `speed/steady-16` | saved, p50 and p99 | 767 and 1,003 ms | 787 and 1,031 ms |
+| | **readable, p99** | 1.2 s | 2.2 s |
+| `real/lossy-16` | **saved, p99** | 1.6 s, which passes | 3.2 s, which fails |
+| | repeated | 0.1% | 0.9% |
+| | the slowest reader | 17 Mbps | 17 Mbps |
+| `real/third-slow-shallow-16` | **saved during the drop**, of 60,000 tx/s | 25,600 | 18,900 and 20,800 |
+| | saved, p99 | 47 s | 55 and 60 s |
+| | download on a slow downlink of 10 Mbps | 1.5 Mbps | 3.2 and 2.6 Mbps |
+| | most reconnects | 93 | 321 and 196 |
+
+The kernel's figures are close to those that an independent review measured with a machine for each validator,
+or worse. At 128 validators the model saved a fifth more during a drop than those machines did
+([journal](baseline-0.2.md#beside-the-review)). So a pass on a bad day needs confirming.
+
+So does a miss after a collapse, now that validators pace themselves. In `real/third-slow-shallow-16`, shortened to a
+drop of 25 s, **the p99 was 5.6 s in the model and 3.5 s on the kernel**, in one run each on a shared machine. The model's
+slow downlinks stayed full for over ten seconds, and the kernel's for three
+([journal](shaping-links.md#pacing-limits-and-small-messages)).
