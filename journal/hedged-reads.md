@@ -70,3 +70,7 @@ The review expected the code to shrink by 400 lines. It has grown instead, since
 - A reader leaves a bad source in seconds, but the payments of those seconds are late. Following two mirrors all the time would hide that, for twice the download. It was not built.
 - Each read hedges alone. A gateway with very many followers and no mirrors opens a connection for each every 10 to 20 s.
 - A payer's chain (`chain/src/policy/questions.rs`) still chooses its own validator, because it keeps many questions open at one, which this machine does not model. Each of its calls waits through the machine.
+
+## What comparing costs on a thin link
+
+Comparing made a read of 8 MB at 2 Mbps take 40 s, where a pinned client took 35.
