@@ -28,7 +28,10 @@ The long stall began in second 57. So one T is soon enough, and a T of 0.9 s, wh
 ## The choice
 
 A certificate now has one T (V2). The second T was there because a lying owner may hide its certificate from the leader. But a leader's proposals show what it has.
-So a certificate is forwarded after T / 3 if a proposal leaves it out, or if it is the oldest, and only then does its time begin again (V3). In a stall each validator forwards one lane.
+So a certificate is forwarded after T / 3 if a proposal leaves it out, or if it is the oldest, and only then does its time begin again (V3).
+
+That alone did not end the flood. In a drop on 128 machines, a proposal from the thin leader was half a second under way, and so seemed to leave everything out: 21,000 certificates were forwarded, against 29,000 in an earlier run with fewer batches.
+Firms on fast links still waited 2.5 s. A proposal now brings nothing forth while an earlier one is stuck. That has a test, but has not run at 128.
 
 These are p99s in seconds, with the longest wait in brackets. Each is one run of `cargo run --example waits -- FAULT --seconds 60`, with f busy lanes and f liars.
 
@@ -46,6 +49,31 @@ These are p99s in seconds, with the longest wait in brackets. Each is one run of
 The last column includes the rule of the next section. In its 15 runs, of about 10,000 blocks, honest leaders lost six blocks to a later view, all in one run.
 A liar can still keep the lead by staying just within its time, as the censors among 19 and 22 do.
 
+**The price is paid on a very noisy network.** These runs have 19 validators, six busy lanes and `--stragglers`, which makes a share of all messages late by up to twenty times the jitter.
+
+| late messages | p99 with 2T; blocks that honest leaders lost | with T |
+| --- | --- | --- |
+| 2% by up to 0.5 s | 1.34; 0 | 1.39; 0 |
+| 2% by up to 0.8 s, two seeds | 2.16, 2.09; 0, 0 | 2.82, 3.31; 46, 28 |
+| 0.5% by up to 0.4 s, and `false-reports` | 2.12; 4 | 1.69; 1 |
+| 0.5% by up to 0.8 s, and `false-reports`, two seeds | 6.24, 5.19; 21, 28 | 5.99, 5.52; 56, 50 |
+
+A cluster with over f busy lanes has always had the clock of the last column.
+
+## On 128 machines, the clock alone was not enough
+
+In two more runs the liar lost the lead within 20 s, and payments then waited 1.2 to 1.8 s. But its fall cost 6.4 s, and 5.1 s with `view_timeout_ms = 1250`. In the first, the leader of view 1 lied too.
+That run also lost one honest leader, when one voter kept a bare quorum waiting for 2.3 s.
+
+So it is better to replace such a liar while the relays still make up for it. A leader that sends 2W + 1 proposals and no commit certificate is now complained of (`watch_decisions`). That needs no clock.
+In six simulated runs of `hidden-decisions` and `liars` with relays, the longest wait was then 1.0 to 2.2 s. With `hidden-decisions` it had been 0.9 s, since the relays never fail there.
+This catches only the plain lie. A liar that sends a certificate now and then is bounded by the clock alone.
+
+A complaint of view 1 used to reach 2W instances ahead, and so also passed over the honest leader of the next turn. In the first of those runs, seven instances paid a second view change for that.
+It now reaches W ahead. Neither change has been measured at 128.
+
+**What is left.** Two liars in a row still cost about 6 s at 128. And a validator with an idle lane learns only by leading that its link has collapsed, so the rotation's leader after a drop is thin one time in three.
+
 ## A liar that outruns its complaint
 
 An independent review found that some stories ran only without relays. With relays, and with liars as the relays, one of them failed. The liar had locked cuts that named it beyond the complaint's reach,
@@ -53,6 +81,7 @@ and then led two of every four instances for good. A leader whose time has just 
 
 At first that held for every leader whose view had failed. But the second complaint also passes over honest leaders, who then counted as failed in their turn. In one run 31 of their blocks took a later view.
 So a validator now goes only by its own timer, which stands still while leaders are passed over.
+The second complaint also reached 2W instances at first. In one story that passed over two honest leaders, and the rotation then brought a liar. It now ends at the last instance for which the liar could be named.
 
 ## Dropped on paper
 

@@ -373,7 +373,9 @@ impl Policy {
         let expired = expired.min(last_fit.unwrap_or(1));
         // The cuts of the W open instances may be locked already, and they name the next W leaders.
         let last = head.plus(2 * env.window());
-        (0..expired).for_each(|view| self.complaints.make(env, view, last));
+        // Nobody names the leaders of later views, and the next turn of the rotation deserves its try.
+        let reach = |view| if view == 0 { last } else { head.plus(env.window()) };
+        (0..expired).for_each(|view| self.complaints.make(env, view, reach(view)));
         // Complaints can be delayed for ever, so in the end it refuses on its own (rule V3).
         match ViewTimer::refuses(env, timeout, due) {
             true => Complaint::of_all(last),
@@ -422,6 +424,10 @@ impl Policy {
 
     /// The lanes whose certificates to forward to `leader` now.
     pub fn lanes_to_forward(&mut self, env: &mut Env, leader: ValidatorId) -> ValidatorSet {
+        // Its proposals come late, and so seem to leave everything out. It is being replaced anyway.
+        if self.links.is_too_thin_to_lead(leader) {
+            return ValidatorSet::default();
+        }
         let timeout = self.view_timer.timeout(env, &self.links);
         self.unordered.lanes_to_forward(env, timeout, leader)
     }

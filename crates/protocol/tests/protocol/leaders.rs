@@ -165,9 +165,9 @@ fn a_validator_whose_timer_runs_out_complains_and_goes_on_voting() {
     assert_eq!(left(&complain(&mut solo, 2, 12)), []);
     assert!(solo.propose_in(5, 2, &cut(1)).has_lock_vote());
     let second = solo.wait(TIMEOUT / 2);
-    assert_eq!((complaint(&second), left(&second)), (Some([12, 12, 0]), vec![]));
+    assert_eq!((complaint(&second), left(&second)), (Some([12, 8, 0]), vec![]));
     let last = solo.wait(2 * TIMEOUT);
-    assert_eq!(complaint(&last), Some([12, 12, 0]), "the last is only refused");
+    assert_eq!(complaint(&last), Some([12, 8, 0]), "the last is only refused");
     assert_eq!(left(&last), [5, 6, 7, 8]);
 }
 
