@@ -31,7 +31,9 @@ A certificate now has one T (V2). The second T was there because a lying owner m
 So a certificate is forwarded after T / 3 if a proposal leaves it out, or if it is the oldest, and only then does its time begin again (V3).
 
 That alone did not end the flood. In a drop on 128 machines, a proposal from the thin leader was half a second under way, and so seemed to leave everything out: 21,000 certificates were forwarded, against 29,000 in an earlier run with fewer batches.
-Firms on fast links still waited 2.5 s. A proposal now brings nothing forth while an earlier one is stuck. That has a test, but has not run at 128.
+Firms on fast links still waited 2.5 s. A leader that says it is thin is now sent nothing. That has not been measured.
+
+We also tried to forward nothing while an earlier proposal is stuck. It left the simulator's waits as they were. But in the story of the next section the rotation then brought a liar, so we took it out.
 
 These are p99s in seconds, with the longest wait in brackets. Each is one run of `cargo run --example waits -- FAULT --seconds 60`, with f busy lanes and f liars.
 
@@ -81,7 +83,26 @@ and then led two of every four instances for good. A leader whose time has just 
 
 At first that held for every leader whose view had failed. But the second complaint also passes over honest leaders, who then counted as failed in their turn. In one run 31 of their blocks took a later view.
 So a validator now goes only by its own timer, which stands still while leaders are passed over.
-The second complaint also reached 2W instances at first. In one story that passed over two honest leaders, and the rotation then brought a liar. It now ends at the last instance for which the liar could be named.
+The second complaint reaches 2W instances, and each honest leader that it passes over may be followed by a liar. With a reach of W that story failed too, since a liar had the next turn. So it depends on the luck of the rotation.
+
+## The scenarios for 16 validators
+
+Each ran once on kernel links, before `watch_decisions`. We ran two or three side by side on 32 cores, which was a mistake: one takes about 13. So most of these runs were starved, and show little. A bold p99 is from a run that missed a bound.
+
+| scenario | busy | p99 of saving, s | three runs of 190bdfcc, alone |
+| --- | --- | --- | --- |
+| `floods-16` | 57% | **3.57**, and 9.9 until readable | |
+| `lure-16` | 75% | **8.10** | |
+| `costly-16` | 86% | 1.26 | |
+| `junk-16` | 83% | **1.86** | 0.89 to 0.91 |
+| `third-slow-deep-16` | 90% | 2.91 | 2.66 to 2.96 |
+| `third-slow-shallow-16` | 90% | 2.78 | 2.45 to 3.02 |
+| `lost-home-16` | 91% | **5.54** | 2.10 to 3.65 |
+| `crowd-16` | 93% | **4.10** | 1.67 to 1.93 |
+| `false-reports-16` | 95% | **12.99** | 2.14 to 3.17 |
+| `lossy-16` | 95% | **4.54** | 1.20 to 1.22 |
+| `leaders-16` | 86% | **8.19** | 3.02 to 3.20 |
+| `leaders-16` alone, with `watch_decisions` | 43% | 1.57 | |
 
 ## Dropped on paper
 

@@ -1,7 +1,7 @@
 # A gateway moves sooner, and without a takeover
 
 [The earlier policy](gateway-pacing.md) made a firm wait 4.5 to 5.2 s when its link dropped, and up to 20 s when its validator's region was lost. The aims are 3.5 s and 3 s.
-**The first was met in one quiet run and is not yet reliable, and the second only [later](#the-lost-region-traced).** We traced each stream of each gateway, with `TIDELOG_LOG=info,tidelog_gateway::driver=trace`.
+**The first was met in one quiet run and is not yet reliable, and the second only [on a quiet machine](#the-lost-region-traced).** We traced each stream of each gateway, with `TIDELOG_LOG=info,tidelog_gateway::driver=trace`.
 
 ## What the traces showed, and what was changed
 
@@ -86,5 +86,7 @@ Both are single runs of a debug build on a busy machine.
 
 The changes were not timed apart. The later runs also had [less forwarding](a-tighter-clock.md), a survey of 24 and other work on lanes, and their faults came at other seconds.
 In the run with 5.4 s, all saving stopped for about 3 s. We have no trace of agreement for it, and it did not recur.
+
+With all four changes, the whole scenario passed in one run of three. The longest waits were 2.64, 3.50 and 3.01 s, while other tenants took 0, 8 and 15% of the processors, and at worst 44%. **The margin is too small for that.**
 
 A gateway still spends 0.3 to 0.6 s of a new connection's slow start on batches that have counted already. Asking for the chain first would cost a round trip or two, and was not tried.
