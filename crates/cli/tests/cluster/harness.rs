@@ -13,8 +13,9 @@ use tempfile::TempDir;
 
 /// Only turns a hang into a failure. No test depends on how fast anything is.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
-/// Below the ports that the kernel hands out by itself.
-const PORTS: std::ops::Range<u16> = 10_000..30_000;
+/// Below the ports that the kernel hands out by itself, and apart from those that the lab and the node's tests take
+/// without a claim. Their other loopback addresses are no protection, since an enrolled node listens on all addresses.
+const PORTS: std::ops::Range<u16> = 19_000..24_000;
 const PORT_BLOCK: u16 = 50;
 
 pub struct Cluster {
@@ -314,5 +315,5 @@ fn claim_ports() -> Option<(TcpListener, u16)> {
 fn is_free(port: u16) -> bool {
     let probe = tokio::net::TcpSocket::new_v4().unwrap();
     probe.set_reuseaddr(true).unwrap();
-    probe.bind(([127, 0, 0, 1], port).into()).is_ok()
+    probe.bind(([0, 0, 0, 0], port).into()).is_ok()
 }

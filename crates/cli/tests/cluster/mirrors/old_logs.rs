@@ -17,8 +17,6 @@ fn list_mirror(cluster: &Cluster) {
     cluster
         .ok(&[&["found", "mirror", "m", "--id", "4", "--cluster", file], &addresses[..]].concat());
     cluster.ok(&["found", "set-mirrors", file, "--add", "exchange/m.mirror", "--agree", "1"]);
-    // The harness has claimed its ports only on this address.
-    cluster.edit("mirror/node.toml", "0.0.0.0", "127.0.0.1");
 }
 
 /// Starts the mirror on an empty disk. It must serve all of `log`, with proofs.
