@@ -41,9 +41,25 @@ and after all founders were replaced and destroyed. A new mirror whose cluster f
 
 In one of the first 40 runs the mirror never became ready, and its log was not kept. It listened on all addresses, at a port that the lab's gateways use, which is our guess at the cause: over 250 starts in namespaces of their own all worked.
 In 6 of 32 later runs a new disk was not restored within 120 s, while processes of higher priority kept the load near 400 on 32 cores.
+A second review timed 32 such restores at a load of about 200, and each took 2.5 to 5.2 s. So the 120 s only turn a hang into a failure, and they stay. That review did not reproduce the timeouts.
+
+Every enrolled node listens for peers on all addresses, so all tests with a newcomer could meet the same clash. The harness now claims its ports from 19,000 to 24,000, apart from those of the lab and of the node's tests, and probes them on all addresses.
+
 ## A test that first missed its aim
 
 The first version of the test at 10 Mbps lowered the quota to 2,000 payments a second. It passed, but no batch was ever too large, since the thin link keeps batches small. It now lowers the quota to 5 first.
 
 Then 10 of 56 runs timed out. Their logs show the lane at its quota, which fits L7: a batch that was certified earlier is charged to the new rate, and takes minutes of it. The owner's recovery stood still for as long.
-That is [a known issue](../KNOWN-ISSUES.md). The test now waits for the takeover or for the owner's warning, raises the quota to 2,000, and demands that every key ends.
+That is [a known issue](../KNOWN-ISSUES.md).
+
+The next version waited for the takeover or for the owner's warning, and missed its aim again. An owner with a new disk counts the recent blocks against the new quota, so it always warns after a second.
+In 7 of 7 runs the test went on before any takeover. It now waits until the gateway has taken over or holds no batch, and meanwhile restarts each other validator that warns, since the debt is kept only in memory.
+Then it raises the quota to 2,000, and demands that every key ends. The takeover came within 4 s in each of over 90 runs. A random pause before the stall, added for the trial, provoked the debt in 7 of 53.
+
+| mend of the stall | verdict |
+| --- | --- |
+| Cap a lane's debt | Not built. A liar could then exceed its rates with large batches. |
+| Charge a batch at the rates under which it was certified | Not built. Neither a header nor a certificate names them. |
+| Hold an opening only to the rate of batches | Not tried. It should let the owner vote sooner, but its lane would still stand still, and it changes L7. |
+
+The simulator shows the stall with 1,000 transactions and a new rate of 5 a second. A second story shows that it ends once they are paid for, after 200 s.

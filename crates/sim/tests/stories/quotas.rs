@@ -172,3 +172,37 @@ fn a_batch_that_was_accepted_before_the_allowance_was_lowered_does_not_block_its
         assert!(accepted.iter().all(|request| cluster.positions_of(*request).len() == 1));
     }
 }
+
+/// Lowers the quota to 5 transactions a second while a batch of 1,000 is certified and not yet ordered.
+fn after_a_much_lower_quota() -> Cluster {
+    let shape = Shape::of(4);
+    let lowered = Quota { transactions_per_s: 5, ..shape.rules.default_quota };
+    let mut cluster = Cluster::of(shape);
+    cluster.lose(|packet| packet.agreement().is_some());
+    for _ in 0..1000 {
+        cluster.submit_any(0, 16);
+    }
+    cluster.run_for(2 * SECOND).restart_with(lowered).release();
+    cluster.run_until("they are ordered", |cluster| transactions_of(cluster, 0) == 1000);
+    cluster.run_for(SECOND);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn batches_that_were_certified_before_a_quota_was_lowered_do_not_stop_their_lane() {
+    let mut cluster = after_a_much_lower_quota();
+    cluster.wipe(0).start(0).run_for(60 * SECOND);
+    let payment = cluster.submit_any(0, 16);
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.is_saved(payment), "known issue: they are charged at the new rates");
+}
+
+#[test]
+fn a_lane_that_a_lower_quota_has_stopped_goes_on_once_its_batches_are_paid_for() {
+    let mut cluster = after_a_much_lower_quota();
+    cluster.wipe(0).start(0).run_for(200 * SECOND);
+    let payment = cluster.submit_any(0, 16);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.is_saved(payment), "{:?}", cluster.outcome(payment));
+}
