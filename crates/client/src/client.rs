@@ -112,7 +112,11 @@ impl Client {
     /// Submits one plain transaction, and waits until it is saved.
     pub async fn submit(&self, transaction: Bytes) -> Result<Saved, Error> {
         let (mut sender, mut saves) = self.pipeline();
-        sender.send(vec![transaction]).await?;
+        match sender.send(vec![transaction]).await {
+            // If it has stopped already, `saves` says why.
+            Ok(_) | Err(Error::Stopped) => {}
+            Err(error) => return Err(error),
+        }
         let after = self.validators.options.timeout;
         match timeout(after, saves.next()).await {
             Ok(saved) => saved.unwrap_or(Err(Error::Stopped)),
