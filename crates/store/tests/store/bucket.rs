@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tidelog_core::ValidatorId;
+use tidelog_core::{NodeId, ValidatorId};
 use tidelog_store::{Archive, BucketArchive, MemoryDisk, Settings, Store};
 
 use crate::{
@@ -29,7 +29,7 @@ fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
     });
     let claim = |me| {
         let bucket = Arc::new(bucket_at(&endpoint));
-        let settings = Settings { me: ValidatorId(me).into(), ..settings() };
+        let settings = Settings { me: ValidatorId(me).into(), node: NodeId(me), ..settings() };
         let (store, _) = Store::open(Arc::new(MemoryDisk::new(0)), bucket, settings).unwrap();
         store.claim_archive().map_err(|refusal| refusal.to_string())
     };

@@ -1,6 +1,6 @@
 //! Another's packs have the names and checksums of one's own, and are a loss all the same (rule S9).
 
-use tidelog_core::{Digest, Encoding, ValidatorId};
+use tidelog_core::{Digest, Encoding, NodeId, ValidatorId};
 use tidelog_store::{Disk, Settings};
 
 use crate::{
@@ -80,7 +80,8 @@ fn the_archive_of_another_cluster_is_refused_though_it_names_no_owner() {
 fn harm_to_the_name_of_the_owner_begins_a_search_also_while_it_runs() {
     let history = History::of(BLOCKS, 1000);
     let (aged, _) = aged(&history, true);
-    let other = Machine::new(Settings { me: ValidatorId(3).into(), ..aged.settings });
+    let other =
+        Machine::new(Settings { me: ValidatorId(3).into(), node: NodeId(3), ..aged.settings });
     other.open().claim_archive().unwrap();
     let name_of = |machine: &Machine| objects(machine).remove(OWNER);
 

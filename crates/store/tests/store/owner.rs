@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{Digest, Slot, ValidatorId};
+use tidelog_core::{Digest, NodeId, Slot, ValidatorId};
 use tidelog_store::{Disk, Error, MemoryDisk, ReadFault, Retention, Settings, Store};
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 
 fn strangers(to: Settings) -> [Settings; 2] {
     [
-        Settings { me: ValidatorId(3).into(), ..to },
+        Settings { me: ValidatorId(3).into(), node: NodeId(3), ..to },
         Settings { cluster: Digest::of(b"another"), ..to },
     ]
 }
