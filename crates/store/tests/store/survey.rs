@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::{Slot, ValidatorId};
+use tidelog_core::{NodeId, Slot, ValidatorId};
 use tidelog_store::{Disk, Maintenance, Settings, Store};
 
 use crate::{
@@ -130,7 +130,8 @@ fn an_archive_that_is_swapped_under_a_running_validator_is_missed_at_the_next_lo
 fn it_is_not_sound_while_its_archive_is_down_or_another_s_and_loses_nothing_for_that() {
     let history = History::of(BLOCKS, 1000);
     let (machine, _) = aged(&history, true);
-    let other = Machine::new(Settings { me: ValidatorId(3).into(), ..machine.settings });
+    let other =
+        Machine::new(Settings { me: ValidatorId(3).into(), node: NodeId(3), ..machine.settings });
     other.open().claim_archive().unwrap();
     let own = objects(&machine);
     // Validators with one budget give their packs the same names.
