@@ -110,6 +110,7 @@ fn leave_one(cluster: &mut Cluster) {
     (0..4).for_each(|node| cluster.kill(node));
     cluster.start(1);
     until("it serves", || cluster.status(1)["retrieved"].as_u64() > Some(0));
+    until("its port is open", || !cluster.get(1, "/v1/log?limit=1").1.contains("is starting"));
 }
 
 /// Step 3 at validator 1: the texts that it has from `slot` on.
