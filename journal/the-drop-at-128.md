@@ -19,7 +19,7 @@ The sixth: do the whole `drop-128` and `hand-over-128` keep their bounds, what d
 
 Its second half needed another cluster: our script let the spare machines begin the last run early, which broke the rendezvous of all the others.
 
-The last: where does the finished build stand in the whole scenarios?
+The last: where does the finished build stand in the whole scenarios? Its traces showed one more fault, and a short run asked whether the mend works.
 
 Each question had a cluster of its own, of 131 machines, or 141 with a handover. **Every figure is one run, and figures from different clusters do not compare well.** Other tenants took 4 to 10% of the median machine, and up to 62% of the worst.
 No promise broke in any run.

@@ -101,7 +101,10 @@ impl Probes {
             self.open.extend(chosen.into_iter().map(|it| Stream::open(now, network, it)));
             return None;
         }
-        let ample = self.open.iter().position(|it| self.surplus(it) >= AMPLE / WORTH_MOVING);
+        // What is wanted can be far below the load, as when few keys have come since the last batch.
+        let load = carrier.sent_rate(now).max(self.wanted.bytes_per_s / WORTH_MOVING);
+        let is_ample = |it: &Stream| it.advised_rate(self.wanted.mean_bytes) >= Some(AMPLE * load);
+        let ample = self.open.iter().position(is_ample);
         let is_awaited = self.open.iter().any(|it| it.advice.is_none());
         if ample.is_none() && is_awaited && Some(now) < self.decides_at() {
             return None;

@@ -350,3 +350,18 @@ fn a_near_validator_that_did_not_answer_the_survey_is_found_once_it_is_back() {
         assert_eq!(copy.payer.carrier().map(ValidatorId::index), Some(nearest));
     }
 }
+
+#[test]
+fn an_offer_does_not_look_ample_because_a_batch_has_just_been_signed() {
+    let mut world = World::new();
+    world.latency = [Duration::ZERO, TICK, TICK, 5 * TICK];
+    let mut copy = writer(&mut world, config(0));
+    stream(&mut world, &mut copy, seconds(10));
+    let load = copy.sent.iter().map(|it| it.bytes.len() as u64).sum::<u64>() / 10;
+    for (advice, rate) in world.advice.iter_mut().zip([1, 1, 4 * load]) {
+        advice.bytes_per_s = rate;
+    }
+    world.advice.iter_mut().for_each(|it| it.count = 100);
+    stream(&mut world, &mut copy, seconds(1));
+    assert_eq!((copy.payer.moves(), copy.payer.carrier()), (1, Some(ValidatorId(3))));
+}
