@@ -72,7 +72,9 @@ In six simulated runs of `hidden-decisions` and `liars` with relays, the longest
 This catches only the plain lie. A liar that sends a certificate now and then is bounded by the clock alone.
 
 A complaint of view 1 used to reach 2W instances ahead, and so also passed over the honest leader of the next turn. In the first of those runs, seven instances paid a second view change for that.
-It now reaches W ahead. Neither change has been measured at 128.
+It now reaches W ahead. At 128, two drops with both changes had a p99 of 1,487 and 1,679 ms, against 1,423 to 2,255 in three without, which shows no gain.
+
+Before those two changes, one whole run of `liars-128` kept all its bounds, with a p99 of 2,479 ms and a longest wait of 3,233.
 
 **What is left.** Two liars in a row still cost about 6 s at 128. And a validator with an idle lane learns only by leading that its link has collapsed, so the rotation's leader after a drop is thin one time in three.
 

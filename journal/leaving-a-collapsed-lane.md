@@ -1,6 +1,6 @@
 # Leaving a collapsed lane
 
-**When a firm's link falls to 10 Mbps, its gateway stops signing, asks four near validators at once, and fills its link with batches as large as its turns call for. Firms that took 20 s to catch up now take under 10.**
+**When a firm's link falls to 10 Mbps, its gateway stops signing, asks four near validators at once, and fills its link with batches as large as its turns call for. The drop at 128 then kept its bounds in three runs of three.**
 
 ## The problem
 
@@ -25,7 +25,25 @@ These are runs of `drop-128` cut to 45 s, with the drop at 20 s. The drop's firs
 | third, whole scenario | the same | 1,495 | 4,851 | |
 
 The four changes of the second row were not measured apart. The last two rows lack the records of one fast firm. In the 3,215, fast firms waited 2.5 s too, so ordering stalled for longer; in the whole run they waited 1.9 s.
-[Performance](../docs/performance.md) has the finished build.
+
+## The whole scenario, and one more fault
+
+| cluster | build | p99, ms | longest | worst thin firm | payee's p99 | gateways that moved more than once |
+| --- | --- | --- | --- | --- | --- | --- |
+| fourth | as above | 1,503 | 3,828 | 1,615 | 2,191 | not traced |
+| | | 2,255 | **11,668** | **10,367** | **3,615** | not traced |
+| | | 1,423 | 3,726 | 1,295 | 2,399 | 0 |
+| | nothing is forwarded to thin leaders | 1,487 | 6,137 | 1,247 | 1,935 | 2 |
+| | | 1,679 | **7,858** | **2,655** | 2,703 | 2 |
+| fifth | offers are judged by the real load | 1,735 | 3,893 | 1,255 | 2,783 | 0 |
+| | | 1,327 | 3,672 | 1,287 | 2,223 | 0 |
+| | | 1,823 | 5,105 | 1,423 | 2,783 | 3 |
+
+The 11.7 s were at one firm, whose machine lost half its processors to other tenants. In the traced runs on that cluster, every wait over 5 s was at a gateway that had first moved to a thin neighbour.
+It had judged its load by the keys since its last batch, over at least 300 ms. If that batch was 110 ms old, four times the load looked like eleven. It now also goes by what it has been sending.
+No first move of 39 went to a thin validator after that, against four of 39 before. The fifth cluster's worst machines were also much quieter, so it does not show that the 11.7 s are mended.
+
+In the last run ordering stalled a second time, and two gateways then went from a good carrier to a thin one. We suspect races: a rival is chosen by distance alone, and a thin lane advises its untested 200 Mbps again as soon as it has one batch.
 
 ## What failed, or is not shown
 

@@ -21,6 +21,8 @@ Twenty seconds later it went home, since home offered half of what its carrier d
 
 The third run hid that gain behind [a fault of paced bursts](pacing-bursts.md), which kept four hubs at 1.4 to 2.5 s.
 
+With that mended, the whole scenario had a median of 727 ms, a p99 of 3,903 and a longest wait of 5,863. That is worse than the short runs, and we did not trace it. So the three rules are shown to save moves in the first 50 s, and not to shorten waits.
+
 ## A million
 
 `million-128`, cut to 35 s and on the first of those builds, saved 989,350 a second from the 15th second on. The median wait was 1.6 s and the p99 19.7 s. The mirrors read a third of the log, which is [their machines' limit](mirrors-that-lagged.md#what-is-left).
