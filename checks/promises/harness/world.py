@@ -115,9 +115,7 @@ class World(Processes):
                 self.weigh(name, process)
                 if name in self.honest:
                     with suppress(OSError):
-                        size = sum(
-                            it.stat().st_size for it in (self.data(name) / "chunks").iterdir()
-                        )
+                        size = self.chunk_bytes(name)
                         self.note("chunks", node=name, bytes=size, limit=self.chunk_budget)
 
     # Validators.
@@ -193,6 +191,9 @@ class World(Processes):
 
     def data(self, node: int) -> Path:
         return self.config(node).with_name("data")
+
+    def chunk_bytes(self, node: int) -> int:
+        return sum(it.stat().st_size for it in (self.data(node) / "chunks").iterdir())
 
     def start(self, *nodes: int, flags=()):
         for node in nodes:

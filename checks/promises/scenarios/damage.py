@@ -4,6 +4,7 @@ import re
 import resource
 import signal
 import time
+from contextlib import suppress
 
 from promises.harness import clients
 from promises.harness.disks import empty, fill, flip, free, mount, slots_of_pack
@@ -11,6 +12,9 @@ from promises.harness.processes import until
 from promises.harness.world import NODES, PORT, SMALL
 from promises.scenarios.chunks import READER, chunks_of, expect_chunk, start_downloading
 from promises.wire import call
+
+# The share of its budget beyond which a chunk store evicts.
+EVICTS_AT = 10 / 16
 
 
 def spilled(world):
@@ -71,6 +75,7 @@ def evict(world):
         world.fault(f"fill the archive of {node}")
         fill(archive)
         slots |= clients.pour(world, 2, f"e{attempt}", 30)
+        _pour_until_eviction_is_due(world, node, f"more{attempt}")
         world.wait("N7", "`status` to report the full archive", names_the_archive, 20)
         time.sleep(1)
         segments = [it for it in sorted(chunks.glob("0*"))[1:] if first_name(it)][:10:3]
@@ -94,6 +99,17 @@ def evict(world):
         if not expect_chunk(world, node, slot, sound, "evicted a damaged segment, was killed"):
             break
     clients.finish(world)
+
+
+def _pour_until_eviction_is_due(world, node, prefix):
+    """An owner may leave a voter out (rule D2), so no fixed amount is sure to fill its chunk store."""
+    for turn in range(100):
+        # A file can go while the folder is measured.
+        with suppress(FileNotFoundError):
+            if world.chunk_bytes(node) > world.chunk_budget * EVICTS_AT:
+                return
+        clients.pour(world, (node + turn) % len(NODES), f"{prefix}.{turn}", 2)
+    raise AssertionError(f"validator {node} gets too few chunks")
 
 
 def cutback(world):
