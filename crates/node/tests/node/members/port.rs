@@ -334,7 +334,7 @@ async fn a_handover_locks_out_the_leavers_clients_and_admits_the_newcomers() {
     consortium.pass(terms).await;
     for node in [2, 3] {
         eventually(async || {
-            (caller(node, "coming").await.get("/v1/status").await == 200).then_some(())
+            (caller(node, "coming").await.get("/v1/handovers").await == 200).then_some(())
         })
         .await;
     }
