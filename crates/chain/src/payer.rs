@@ -11,7 +11,7 @@ use crate::data::{Link, Number, Request, Signing, Tip};
 use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned};
 use crate::rules::{Admission, Backlog, Pending, Reader, Retention, Size, Writer};
 
-/// What does not change while a copy runs.
+/// What a copy is started with.
 #[derive(Clone)]
 pub struct Config {
     /// The cluster. No ack is verified with it.
@@ -146,6 +146,23 @@ impl Payer {
     pub fn handle_struck_off(&mut self, now: Duration) {
         self.handle_timeout(now);
         self.writer.strike_off();
+    }
+
+    /// Tells it that the `cluster` has another number of seats, of which it may use these `validators` (rule H12).
+    /// It must be told before it is given any proof of a slot with the new code.
+    pub fn handle_resize(
+        &mut self,
+        now: Duration,
+        cluster: Arc<dyn Verifier>,
+        validators: Vec<ValidatorId>,
+    ) {
+        self.handle_timeout(now);
+        self.reader.cluster = cluster.clone();
+        self.writer.resize(cluster);
+        self.network.set_validators(validators);
+        // Every stream names its batches by the former code.
+        self.hang_up();
+        self.carriers.start_afresh(now, self.network.home());
     }
 
     /// Takes news of a stream of batches.
@@ -312,9 +329,7 @@ impl Payer {
     /// Signs and sends what is due.
     fn write(&mut self) {
         if self.writer.is_struck_off() {
-            let nothing = Outstanding { batches: Vec::new(), takeover: None, unsigned: None };
-            self.carriers.advance(self.now, &mut self.network, &nothing, None);
-            return self.carriers.stand_by(&mut self.network);
+            return self.hang_up();
         }
         self.carry();
         let newest = self.reader.newest().map(|it| it.header.part.term);
@@ -337,6 +352,12 @@ impl Payer {
         }
     }
 
+    fn hang_up(&mut self) {
+        let nothing = Outstanding { batches: Vec::new(), takeover: None, unsigned: None };
+        self.carriers.advance(self.now, &mut self.network, &nothing, None);
+        self.carriers.stand_by(&mut self.network);
+    }
+
     fn carry(&mut self) {
         let outstanding = outstanding(&self.writer, &self.reader, self.unsigned());
         self.carriers.advance(self.now, &mut self.network, &outstanding, self.polls.read_at());
@@ -354,7 +375,7 @@ impl Payer {
                 |(first, deadline)| self.pending().overdue_until(first, self.now, deadline) > first;
             let must_cancel =
                 self.oldest_signed_payment().zip(self.deadline).is_some_and(is_overdue);
-            return must_cancel || self.carriers.wants_takeover();
+            return must_cancel || self.writer.is_miscoded() || self.carriers.wants_takeover();
         }
         (self.is_asked_to_write || !self.pending().is_empty()) && self.yields_until <= self.now
     }
@@ -399,7 +420,8 @@ fn outstanding<'a>(
     let batches = writer.unanswered().iter().map(|it| (it.digest, &it.signed));
     // Once a batch's place is taken, or its term has ended, sending it again is of no use.
     let batches = batches.filter(|(_, SignedBatch { header, .. })| {
-        !reader.has_successor_of(&header.part.previous)
+        !writer.is_miscoded()
+            && !reader.has_successor_of(&header.part.previous)
             && reader.newest().is_none_or(|it| it.header.part.term <= header.part.term)
     });
     let is_open = |(_, own): &&(_, SignedBatch)| {

@@ -13,7 +13,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{
     Client, Credentials, Error, Options, ProofStore, Right, STALE_FILE_ADVICE, Via,
 };
-use tidelog_core::{Cluster, ValidatorId, Verifier};
+use tidelog_core::{Cluster, ValidatorId};
 use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep};
 
@@ -108,7 +108,7 @@ impl Access {
                  remedy: leave one of them out; TIDELOG_VIA counts as --via"
             );
             ensure!(
-                cluster.committee.thresholds().contains(via)
+                cluster.thresholds().contains(via)
                     || !needs.iter().any(|it| matches!(it, Right::Submit)),
                 "node {via} is a mirror, which only serves reads\nremedy: name a validator with --node or --via"
             );
@@ -215,7 +215,7 @@ impl Access {
         stays: bool,
     ) -> Result<Client> {
         let scout = self.client_of_all(cluster, Options::default())?;
-        let all = Vec::from_iter(cluster.committee.thresholds().validators());
+        let all = Vec::from_iter(cluster.thresholds().validators());
         let found = if stays {
             Welcomes::ask(&scout, &all, needs).await
         } else {

@@ -126,7 +126,8 @@ impl Judge<'_> {
 
     /// The line that says what a verified `receipt` proves.
     fn verdict(&self, receipt: Receipt, meaning: Meaning) -> Result<String> {
-        let (name, n) = (self.args.receipt.display(), self.cluster.addresses.len());
+        let name = self.args.receipt.display();
+        let n = self.cluster.charters()[receipt.epoch() as usize].terms().seats.len();
         let payer = |account: Account| {
             self.cluster.payers().name(account).ok_or(Error::UnknownPayer(account))
         };

@@ -101,7 +101,7 @@ impl Auditor {
         let order = self.order(order)?;
         let proof = PageProof::try_from(present(pages, "page proof")?)?;
         let claimed = claims.iter().flat_map(Claim::indexed);
-        let pages = proof.verify(self.committee.thresholds(), &order.header, claimed)?;
+        let pages = proof.verify(self.committee.sizes().at(order.slot), &order.header, claimed)?;
         require_meanings(order.kind(), claims)?;
         let slot = order.slot;
         let evidence = Arc::new(Evidence::Pages { order: Box::new(order), pages });
@@ -120,7 +120,7 @@ impl Auditor {
         if let Body::Checkpoint { log, .. } = &mut body {
             self.acks(log.checkpoint.statement(), &mut log.acks)?;
         }
-        let batch = body.judge(self.committee.thresholds(), slot, &header)?;
+        let batch = body.judge(self.committee.sizes().at(slot), slot, &header)?;
         let transactions = batch.iter().flat_map(|batch| {
             batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
         });

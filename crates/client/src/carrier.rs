@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, channel::mpsc, stream};
 use tidelog_api::carry_response::Event;
 use tidelog_api::{CarryRequest, CarryResponse, MAX_SMALL_RESPONSE_BYTES};
-use tidelog_core::{CarryEvent, Committee, Counting, Digest, SignedBatch, ValidatorId};
+use tidelog_core::{CarryEvent, Committee, Counting, Digest, SignedBatch, ValidatorId, Verifier};
 
 use crate::Error;
 use crate::audit::Auditor;
@@ -69,8 +69,15 @@ impl Carrier {
         let validator = self.validator;
         let answer = self.answers.next().await;
         let (answer, committee) = answer.unwrap_or(Err(Error::Stopped))?;
+        // A batch's name depends on the number of seats, on which the two ends may differ for a moment (rule H12).
+        let resized = || Error::unavailable(validator, "the number of validators has changed");
+        if committee.thresholds() != self.committee.thresholds() {
+            return Err(resized());
+        }
+        let may_lag =
+            committee.sizes().changes() > 0 && matches!(answer.event, Some(Event::Dropped(_)));
         self.auditor.enter(committee);
-        self.verify(answer).map_err(|lie| lie.by(validator))
+        self.verify(answer).map_err(|lie| if may_lag { resized() } else { lie.by(validator) })
     }
 
     fn verify(&mut self, answer: CarryResponse) -> Result<CarryEvent, Lie> {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidelog_api::{self as api, BatchRequest, ChainRequest, present};
 use tidelog_core::{
-    Account, Batch, Block, BlockNumber, Body, ChainPage, ChainQuery, Committee, Counting, Digest,
-    NodeId, OrderProof, ProofError, Slot, SlotProof, ValidatorId, Verifier, verify_acks,
+    Account, Batch, Block, BlockNumber, Body, ChainPage, ChainQuery, Committee, Digest, NodeId,
+    OrderProof, ProofError, Slot, SlotProof, ValidatorId, Verifier, verify_acks,
 };
 
 use crate::Error;
@@ -197,7 +197,7 @@ fn verify_page(
     page: api::ChainPage,
 ) -> Result<Option<ChainPage>, Lie> {
     let Some(page) = Option::<ChainPage>::try_from(page)? else { return Ok(None) };
-    page.verify_links(&Counting::of(committee), query)?;
+    page.verify_links(committee, query)?;
     page.newest.verify(committee)?;
     Ok(Some(page))
 }
@@ -263,7 +263,7 @@ fn judge(
     if let Body::Checkpoint { log, .. } = &body {
         log.verify(committee)?;
     }
-    let batch = body.clone().judge(committee.thresholds(), slot, &order.header)?;
+    let batch = body.clone().judge(committee.sizes().at(slot), slot, &order.header)?;
     Ok(JudgedBatch { order, batch, body })
 }
 

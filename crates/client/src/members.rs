@@ -40,13 +40,13 @@ impl Members {
     pub fn first(cluster: Cluster, options: &Options) -> Result<Self, Error> {
         let nodes = nodes(&cluster);
         let Some((home, _)) = nodes.get(&NodeId(options.home.0)) else {
-            return Err(no_validator(options.home, cluster.addresses.len()));
+            return Err(no_validator(options.home, cluster.thresholds().n));
         };
         let (members, faults) = Self::new(cluster, options, home.clone(), None);
         // Each firm chooses its own address and certificate, so a fault there only makes its node unreachable.
         // But the client's own settings must fit the founders, and its home.
         let is_fatal = |source: &NodeId| {
-            usize::from(source.0) < members.cluster.addresses.len()
+            usize::from(source.0) < members.cluster.thresholds().n
                 && (members.epoch() == 0 || source.0 == options.home.0)
         };
         if let Some((_, fault)) = faults.into_iter().find(|(source, _)| is_fatal(source)) {
@@ -81,7 +81,7 @@ impl Members {
         first_home: Node,
         before: Option<&Self>,
     ) -> (Self, Vec<(NodeId, Error)>) {
-        let (nodes, n) = (nodes(&cluster), cluster.addresses.len());
+        let (nodes, n) = (nodes(&cluster), cluster.thresholds().n);
         let listed = nodes.values().map(|(node, _)| node).find(|it| it.id == first_home.id);
         let first_home = listed.cloned().unwrap_or(first_home);
         let takes_mirrors =
@@ -160,12 +160,18 @@ fn nodes(cluster: &Cluster) -> Nodes {
     let Terms { seats, .. } = charter.terms();
     let validators = seats.iter().map(|it| (cluster.locate(&it.node), it.keys.signing_key));
     let mirrors = mirrors.iter().map(|it| {
-        // The id of a founder that has become a mirror is the number of its former seat.
-        let NodeId(id) = it.node.id;
-        let source = if usize::from(id) < seats.len() { u16::MAX - id } else { id };
-        (NodeId(source), (it.node.clone(), it.signing_key))
+        (NodeId(mirror_number(cluster, it.node.id).0), (it.node.clone(), it.signing_key))
     });
     (0..).map(NodeId).zip(validators).chain(mirrors).collect()
+}
+
+/// The number by which a client of `cluster` names the mirror `id`. That is its id, unless a seat has ever had that number.
+pub fn mirror_number(cluster: &Cluster, NodeId(id): NodeId) -> ValidatorId {
+    ValidatorId(if cluster.sizes().largest().contains(ValidatorId(id)) {
+        u16::MAX - id
+    } else {
+        id
+    })
 }
 
 /// Gives each source a connection to the node and the address that `ways` has for it.

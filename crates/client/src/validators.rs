@@ -121,7 +121,20 @@ impl Validators {
     }
 
     pub fn home(&self) -> ValidatorId {
-        *self.later_home.get().unwrap_or(&self.options.home)
+        let home = *self.later_home.get().unwrap_or(&self.options.home);
+        match self.options.failover && self.is_removed(home) {
+            true => {
+                let spare = self.options.spares.iter().flatten().find(|it| !self.is_removed(**it));
+                spare.copied().unwrap_or(ValidatorId(home.0 % self.thresholds().n as u16))
+            }
+            false => home,
+        }
+    }
+
+    /// Whether a charter has taken `seat` away (rule H12).
+    fn is_removed(&self, seat: ValidatorId) -> bool {
+        let committee = &self.epochs.members().committee;
+        committee.sizes().largest().contains(seat) && !committee.thresholds().contains(seat)
     }
 
     pub fn settle_home(&self, home: ValidatorId) {
@@ -204,7 +217,7 @@ impl Validators {
         let mut all: Vec<_> = self.thresholds().validators().collect();
         all.shuffle(&mut rand::rng());
         let mut candidates = self.options.spares.clone().unwrap_or(all);
-        candidates.retain(|id| failover && *id != home);
+        candidates.retain(|id| failover && *id != home && !self.is_removed(*id));
         candidates.insert(0, home);
         candidates
     }

@@ -32,7 +32,12 @@ impl<'a> Counting<'a> {
         is_signed_only: false,
     };
 
-    /// That of the verifier's cluster.
+    /// That under which the batch at `slot` was ordered, as far as its digest goes (rule H12).
+    pub fn at(verifier: &'a dyn Verifier, slot: Slot) -> Self {
+        Self { thresholds: verifier.sizes().at(slot), ..Self::of(verifier) }
+    }
+
+    /// That of the verifier's epoch.
     pub fn of(verifier: &'a dyn Verifier) -> Self {
         let rules = verifier.rules();
         Self {

@@ -1,7 +1,7 @@
 //! Listing an account's chain (rule X9). A marked order proof fixes the chain hash before its batch, and
 //! that hash fixes every earlier batch. So a list that verifies has no gap, and nothing that did not count.
 
-use crate::{Account, Counting, Digest, OrderProof, PayerHeader, ProofError, Slot};
+use crate::{Account, Counting, Digest, OrderProof, PayerHeader, ProofError, Slot, Verifier};
 
 /// Which of an account's counted batches to list, newest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,9 +33,14 @@ impl CountedBatch {
         Some(Self { slot: proof.slot, header: proof.header.payer()?, before: proof.before? })
     }
 
+    /// Its name in its chain.
+    pub fn digest(&self, cluster: &dyn Verifier) -> Digest {
+        self.header.digest(&Counting::at(cluster, self.slot))
+    }
+
     /// The chain hash after it.
-    pub fn after(&self, counting: &Counting) -> Digest {
-        self.header.chain_after(counting, &self.before)
+    pub fn after(&self, cluster: &dyn Verifier) -> Digest {
+        self.header.chain_after(&Counting::at(cluster, self.slot), &self.before)
     }
 }
 
@@ -58,7 +63,11 @@ impl ChainPage {
     }
 
     /// Checks that it answers `query`, and all else but the acks of `newest`.
-    pub fn verify_links(&self, counting: &Counting, query: &ChainQuery) -> Result<(), ProofError> {
+    pub fn verify_links(
+        &self,
+        cluster: &dyn Verifier,
+        query: &ChainQuery,
+    ) -> Result<(), ProofError> {
         self.newest.verify_path()?;
         let is_asked_for = |it: &CountedBatch| {
             it.header.part.account == query.account && query.below.is_none_or(|end| it.slot < end)
@@ -69,7 +78,7 @@ impl ChainPage {
             return Err(ProofError::Elsewhere);
         }
         for batch in &self.earlier {
-            if batch.slot >= later.slot || batch.after(counting) != later.before {
+            if batch.slot >= later.slot || batch.after(cluster) != later.before {
                 return Err(ProofError::BrokenChain);
             }
             later = *batch;

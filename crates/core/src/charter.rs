@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Cluster, Committee, CommitteeError, Digest, Hasher, Member, Membership, Mirrors, Node, NodeId,
-    Payers, Protocol, Rules, Slot, Thresholds, ValidatorId, Verifier,
+    Block, Cluster, Committee, CommitteeError, Digest, Hasher, Member, Membership, Mirrors, Node,
+    NodeId, Payers, Protocol, Rules, Sizes, Slot, Thresholds, ValidatorId, Verifier,
 };
 
 /// The holder of one seat.
@@ -157,6 +157,14 @@ impl Charter {
         };
         let bytes = codec::encode(&terms);
         Self { terms, bytes, hash: committee.id(), signers: committee.clone() }
+    }
+
+    /// The same charter, in force after the block `last` of a cluster that has had the `earlier` sizes. Until then
+    /// its signers know only their own size.
+    pub(crate) fn in_force_after(mut self, last: &Block, earlier: &Sizes) -> Self {
+        Arc::make_mut(&mut self.signers).sizes =
+            earlier.then(last.end_slot(), self.terms.seats.len());
+        self
     }
 
     /// What it says.

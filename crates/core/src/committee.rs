@@ -11,7 +11,7 @@ use crate::signing::parse_key;
 #[cfg(feature = "validator")]
 use crate::{Aggregate, Coin, CoinShare, Vote, bls::BlsKeys};
 use crate::{
-    Digest, Hasher, Protocol, Rules, Signature, Statement, Thresholds, ValidatorId, Verifier,
+    Digest, Hasher, Protocol, Rules, Signature, Sizes, Statement, Thresholds, ValidatorId, Verifier,
 };
 
 /// One validator's public keys.
@@ -90,6 +90,7 @@ pub struct Committee {
     membership: Membership,
     id: Digest,
     keys: Vec<VerifyingKey>,
+    pub(crate) sizes: Sizes,
     /// The fingerprint of the payers, if there are any.
     payers: Option<Digest>,
     #[cfg(feature = "validator")]
@@ -127,6 +128,7 @@ impl Committee {
         Ok(Self {
             id,
             keys,
+            sizes: Sizes::of(thresholds.n),
             payers: (!payers.is_empty()).then(|| payers.fingerprint()),
             #[cfg(feature = "validator")]
             bls: BlsKeys::new(&membership, coin_shares)?,
@@ -215,6 +217,10 @@ impl Verifier for Committee {
 
     fn thresholds(&self) -> Thresholds {
         Thresholds::of(self.keys.len())
+    }
+
+    fn sizes(&self) -> &Sizes {
+        &self.sizes
     }
 
     fn rules(&self) -> &Rules {

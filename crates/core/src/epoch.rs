@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::{
     ApprovedCharter, Charter, CharterError, Digest, FullBlock, Handover, HandoverError, Signer,
-    Terms, ValidatorSet, Verifier, codec,
+    Terms, ValidatorId, ValidatorSet, Verifier, codec,
 };
 
 /// A node's keys in every epoch. It is a trait for the same reason as [`Signer`] is.
@@ -39,8 +39,16 @@ pub struct Epoch {
 impl Epoch {
     /// The epoch that follows `handovers`, which were checked before they were stored.
     pub fn after(keys: &dyn Keychain, handovers: Vec<Arc<Handover>>) -> Result<Self, CharterError> {
-        let charter = handovers.last().map(|it| Charter::parse(&it.proof.charter)).transpose()?;
-        Ok(Self::new(keys, charter.map_or_else(|| keys.founding(), Arc::new), handovers))
+        let Some((last, earlier)) = handovers.split_last() else { return Ok(Self::founding(keys)) };
+        let mut sizes = keys.founding().signers().sizes().clone();
+        for Handover { proof, .. } in earlier.iter().map(|it| &**it) {
+            let terms = codec::decode::<Terms>(&proof.charter)
+                .map_err(|it| CharterError::Malformed(it.to_string()))?;
+            sizes = sizes.then(proof.block.end_slot(), terms.seats.len());
+        }
+        let charter =
+            Charter::parse(&last.proof.charter)?.in_force_after(&last.proof.block, &sizes);
+        Ok(Self::new(keys, charter.into(), handovers))
     }
 
     /// Epoch 0.
@@ -56,7 +64,9 @@ impl Epoch {
         handover: Arc<Handover>,
         charter: Arc<Charter>,
     ) -> Self {
-        Self::new(keys, charter, self.handovers.iter().cloned().chain([handover]).collect())
+        let charter = Arc::unwrap_or_clone(charter)
+            .in_force_after(&handover.proof.block, self.verifier.sizes());
+        Self::new(keys, charter.into(), self.handovers.iter().cloned().chain([handover]).collect())
     }
 
     fn new(keys: &dyn Keychain, charter: Arc<Charter>, handovers: Vec<Arc<Handover>>) -> Self {
@@ -102,11 +112,12 @@ impl Epoch {
         handover.proof.verify_with(&self.charter, &*self.verifier)
     }
 
-    /// The seats that have other keys than in the `earlier` epoch.
+    /// The seats that have other keys than in the `earlier` epoch, or that only one of the two has.
     pub fn seats_changed_since(&self, earlier: &Self) -> ValidatorSet {
-        let seats = self.charter.terms().seats.iter().zip(&earlier.charter.terms().seats);
-        let seats = self.verifier.thresholds().validators().zip(seats);
-        seats.filter(|(_, (new, old))| new.keys != old.keys).map(|(seat, _)| seat).collect()
+        let [new, old] = [self, earlier].map(|it| &it.charter.terms().seats);
+        let differs =
+            |seat: &usize| new.get(*seat).map(|it| &it.keys) != old.get(*seat).map(|it| &it.keys);
+        (0..new.len().max(old.len())).filter(differs).map(|it| ValidatorId(it as u16)).collect()
     }
 }
 

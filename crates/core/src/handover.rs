@@ -8,7 +8,7 @@ use crate::codec::{self, blob};
 use crate::signing::verify_enough;
 use crate::{
     Accounts, Ack, Block, Charter, CharterError, Digest, Fences, FullBlock, Generation, ProofError,
-    Statement, SuccessionError, Thresholds, Verifier,
+    Statement, SuccessionError, Thresholds, Tip, ValidatorId, Verifier,
 };
 
 const MOST_SIGNERS: usize = *Thresholds::SIZES.end();
@@ -90,13 +90,9 @@ impl HandoverProof {
         signers: &dyn Verifier,
     ) -> Result<Charter, HandoverError> {
         let (block, charter) = (self.block.hash(), Charter::hash_of(&self.charter));
-        successor(
-            present,
-            signers,
-            &self.charter,
-            Statement::Handover { block, charter },
-            &self.signatures,
-        )
+        let statement = Statement::Handover { block, charter };
+        let next = successor(present, signers, &self.charter, statement, &self.signatures)?;
+        Ok(next.in_force_after(&self.block, signers.sizes()))
     }
 }
 
@@ -149,6 +145,17 @@ impl FullBlock {
     /// The epoch that it belongs to. The lowest lane tells, since earlier releases let a thief order any generation.
     pub fn epoch(&self) -> u64 {
         self.tips.iter().map(|tip| tip.generation.epoch()).min().unwrap_or(0)
+    }
+
+    /// The ordered tip of `lane`. A seat that its epoch lacks stands at that epoch's start, so tips still rise.
+    pub fn tip(&self, lane: ValidatorId) -> Tip {
+        let absent = || Tip { generation: Generation::start_of(self.epoch()), ..Tip::none(lane) };
+        self.tips.get(lane.index()).copied().unwrap_or_else(absent)
+    }
+
+    /// The code of its batches (rule H12).
+    pub fn code(&self) -> Thresholds {
+        Thresholds::of(self.tips.len())
     }
 
     /// Whether a handover has made it, so that it has no decision (rule H6).

@@ -129,9 +129,14 @@ impl Peer {
         self.seat().is_none()
     }
 
-    /// Which chunk its stores keep. A mirror keeps one only beside a mended batch, and takes the first.
+    /// Whose chunks its stores keep. A mirror keeps one only beside a mended batch, and takes the first seat's.
     pub fn chunk(self) -> ValidatorId {
         self.seat().unwrap_or_default()
+    }
+
+    /// Which chunk that is, of a batch with this `code`.
+    pub fn chunk_under(self, code: crate::Thresholds) -> ValidatorId {
+        code.chunk_of(self.chunk())
     }
 }
 

@@ -193,6 +193,18 @@ impl Keychain for OwnKeys {
     }
 }
 
+/// Makes a key for the coin of `n` seats in one place, and its shares by their numbers.
+pub fn deal_coin(
+    n: usize,
+    rng: &mut impl CryptoRng,
+) -> Result<(bytes::Bytes, Vec<[u8; 32]>), CommitteeError> {
+    let total = NonZeroU32::new(n as u32).filter(|_| Thresholds::SIZES.contains(&n));
+    let total = total.ok_or(CommitteeError::Size(n))?;
+    let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(&mut *rng, Mode::NonZeroCounter, total);
+    let secret = |it: &Share| it.private.encode()[..].try_into().expect("a scalar is 32 bytes");
+    Ok((sharing.encode(), shares.iter().map(secret).collect()))
+}
+
 /// Makes every secret of a new cluster in one place. Whoever runs this could foresee the coin and
 /// forge anything, so a real cluster is founded by a ceremony instead.
 pub fn deal(
@@ -200,19 +212,12 @@ pub fn deal(
     rules: Rules,
     rng: &mut impl CryptoRng,
 ) -> Result<(Committee, Vec<SecretKeys>), CommitteeError> {
-    let total = NonZeroU32::new(n as u32).filter(|_| Thresholds::SIZES.contains(&n));
-    let total = total.ok_or(CommitteeError::Size(n))?;
-    let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(&mut *rng, Mode::NonZeroCounter, total);
+    let (coin_key, shares) = deal_coin(n, rng)?;
     let secrets: Vec<_> = shares
-        .iter()
-        .map(|share| SecretKeys {
-            signing: rng.random(),
-            voting: rng.random(),
-            coin: share.private.encode()[..].try_into().expect("a scalar is 32 bytes"),
-            archive: None,
-        })
+        .into_iter()
+        .map(|coin| SecretKeys { signing: rng.random(), voting: rng.random(), coin, archive: None })
         .collect();
     let members = secrets.iter().map(SecretKeys::member).collect();
-    let membership = Membership { epoch: 0, rules, members, coin_key: sharing.encode() };
+    let membership = Membership { epoch: 0, rules, members, coin_key };
     Ok((Committee::new(membership)?, secrets))
 }

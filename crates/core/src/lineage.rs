@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, blob};
 use crate::{
     Addresses, Charter, Cluster, Epoch, Handover, HandoverError, Mirrors, Node, NodeId, Payers,
-    ProofError, Receipt,
+    ProofError, Receipt, Sizes, Thresholds, Verifier,
 };
 
 /// What has happened since the founding, checked.
@@ -53,6 +53,16 @@ impl Cluster {
     /// The newest charter.
     pub fn charter(&self) -> Arc<Charter> {
         self.lineage.charters.last().cloned().unwrap_or_else(|| Arc::new(Charter::founding(self)))
+    }
+
+    /// The numbers of seats up to the newest epoch.
+    pub fn sizes(&self) -> &Sizes {
+        self.lineage.charters.last().map_or(&self.committee, |it| it.signers()).sizes()
+    }
+
+    /// Those of the newest epoch.
+    pub fn thresholds(&self) -> Thresholds {
+        self.sizes().newest()
     }
 
     /// The charter of every epoch, from epoch 0 on.

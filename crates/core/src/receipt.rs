@@ -167,7 +167,7 @@ impl Receipt {
             Proof::Pages { order, pages } => {
                 order.verify(verifier)?;
                 let claim = (self.index, &self.transaction[..]);
-                pages.verify(verifier.thresholds(), &order.header, [claim])?;
+                pages.verify(verifier.sizes().at(order.slot), &order.header, [claim])?;
                 order.slot == self.slot
             }
             Proof::Compact { log, path } => {
@@ -179,7 +179,7 @@ impl Receipt {
             Proof::Whole { order, body } => {
                 order.verify(verifier)?;
                 let batch = Body::from(body.clone())
-                    .judge(verifier.thresholds(), order.slot, &order.header)?
+                    .judge(verifier.sizes().at(order.slot), order.slot, &order.header)?
                     .ok_or(ProofError::InvalidSlot)?;
                 let found = batch.transactions().nth(self.index as usize);
                 order.slot == self.slot

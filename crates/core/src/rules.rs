@@ -34,6 +34,16 @@ impl Thresholds {
         (0..self.n as u16).map(ValidatorId)
     }
 
+    /// Which chunk of a batch with this code `seat` keeps, which may have been added since (rule H12).
+    pub fn chunk_of(self, seat: ValidatorId) -> ValidatorId {
+        ValidatorId(seat.0 % self.n as u16)
+    }
+
+    /// The most seats that the next charter can have, since these must be a quorum of it (rule H1).
+    pub fn most_seats_next(self) -> usize {
+        (3 * self.n - 1) / 2
+    }
+
     /// Whether `id` is a member.
     pub fn contains(self, id: ValidatorId) -> bool {
         id.index() < self.n

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Account, Charter, KeyNumber, NodeId, Payer, Terms, Thresholds, ValidatorId};
+use crate::{Account, Charter, KeyNumber, NodeId, Payer, Terms, Thresholds, ValidatorId, Verifier};
 
 /// Why a charter cannot follow another.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,8 +20,20 @@ pub enum SuccessionError {
     TooManyChanges {
         /// How many do.
         kept: usize,
-        /// A quorum.
+        /// A quorum of the larger committee.
         needed: usize,
+    },
+    /// A quorum would have too few chunks of the batches of a larger committee.
+    #[error(
+        "{seats} seats cannot keep the batches from when there were {earlier}, of which it takes {chunks} chunks to rebuild one"
+    )]
+    TooFewSeats {
+        /// How many it has.
+        seats: usize,
+        /// How many there once were.
+        earlier: usize,
+        /// The k of that time.
+        chunks: usize,
     },
     /// A validator is given another seat.
     #[error("node {0} cannot move to another seat")]
@@ -65,7 +77,12 @@ impl Charter {
         };
         require(new.protocol >= old.protocol, "protocol", "not fall")?;
         require(new.keep_from >= old.keep_from, "keep_from", "not fall")?;
-        require(new.seats.len() == old.seats.len(), "seats", "stay as many")?;
+        let size = next.signers().thresholds();
+        if let Some(Thresholds { n, k, .. }) =
+            self.signers().sizes().endangered(size.validators(), size.f)
+        {
+            return Err(SuccessionError::TooFewSeats { seats: size.n, earlier: n, chunks: k });
+        }
         check_nodes(old, new)?;
         let last_node = new.nodes().map(|(node, _)| node.id).fold(old.last_node, NodeId::max);
         require(new.last_node == last_node, "last_node", "be the highest id so far")?;
@@ -109,12 +126,13 @@ fn check_nodes(old: &Terms, new: &Terms) -> Result<(), SuccessionError> {
 
 /// The seats that stay are a quorum of both epochs, so the mesh never needs two committees.
 fn check_seats(old: &Terms, new: &Terms) -> Result<(), SuccessionError> {
-    let (thresholds, mut kept) = (Thresholds::of(old.seats.len()), 0);
-    for (seat, (before, after)) in thresholds.validators().zip(old.seats.iter().zip(&new.seats)) {
+    let (thresholds, mut kept) = (Thresholds::of(old.seats.len().max(new.seats.len())), 0);
+    for (seat, after) in thresholds.validators().zip(&new.seats) {
         let id = after.node.id;
-        if id != before.node.id && old.seats.iter().any(|it| it.node.id == id) {
+        if old.seats.iter().position(|it| it.node.id == id).is_some_and(|it| it != seat.index()) {
             return Err(SuccessionError::Moved(id));
         }
+        let Some(before) = old.seats.get(seat.index()) else { continue };
         let keeps_keys = after.keys.signing_key == before.keys.signing_key;
         if keeps_keys != (after.keys.voting_key == before.keys.voting_key) {
             return Err(SuccessionError::HalfRotated(seat));

@@ -115,10 +115,10 @@ fn start_paying(
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.
     let disk = watch.wrap(Arc::new(disk));
-    let import = |earlier| Import::new(earlier, client.clone(), committee.thresholds());
+    let import =
+        |earlier| Import::new(earlier, client.clone(), client.cluster().committee.thresholds());
     let import = Earlier::open(&disk, committee.id())?.map(import);
-    let receipts =
-        Receipts::new(Evidence::new(disk.clone()), committee.thresholds(), client.clone());
+    let receipts = Receipts::new(Evidence::new(disk.clone()), client.clone());
     let (retention, chains) = (Retention { keep: limits.keep, stolen_since }, client.chains());
     let (prover, account) = (chains.clone(), signer.account());
     let chain_end = ChainEnd::start(move || {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tidelog_client::{Chains, Client};
-use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot, Thresholds};
+use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::spawn_blocking;
 
@@ -33,7 +33,7 @@ type Cell = Arc<OnceCell<Arc<Coded>>>;
 #[derive(Clone)]
 pub struct Receipts {
     evidence: Evidence,
-    thresholds: Thresholds,
+
     client: Client,
     chains: Chains,
     kept: Arc<Mutex<LruCache<Slot, Cell>>>,
@@ -42,10 +42,10 @@ pub struct Receipts {
 }
 
 impl Receipts {
-    pub fn new(evidence: Evidence, thresholds: Thresholds, client: Client) -> Self {
+    pub fn new(evidence: Evidence, client: Client) -> Self {
         let (chains, kept) = (client.chains(), Arc::new(Mutex::new(LruCache::new(KEPT))));
         let [reading, fetching] = [(); 2].map(|()| Arc::new(Semaphore::new(LOADING)));
-        Self { evidence, thresholds, client, chains, kept, reading, fetching }
+        Self { evidence, client, chains, kept, reading, fetching }
     }
 
     pub async fn of(&self, record: Record) -> Result<Receipt, Refusal> {
@@ -88,7 +88,8 @@ impl Receipts {
                 (order, fetched.batch.unwrap_or_default())
             }
         };
-        let (thresholds, _turn) = (self.thresholds, self.reading.acquire().await);
+        let (thresholds, _turn) =
+            (self.client.cluster().sizes().at(slot), self.reading.acquire().await);
         let code =
             move || Coded { pages: Pages::under(thresholds, &order.header, &batch), order, batch };
         blocking(code).await.map(Arc::new)

@@ -138,7 +138,9 @@ impl Connection<'_> {
         loop {
             let (kind, length) = Kind::parse(reader.read_u32().await?).ok_or(End::Misplaced)?;
             let limit = match (kind, channel) {
-                (Kind::Message, _) | (Kind::Part, Channel::Bulk) => self.link.limits.message_bytes,
+                (Kind::Message, _) | (Kind::Part, Channel::Bulk) => {
+                    self.link.limits().message_bytes
+                }
                 (Kind::Bulletin, _) => MAX_BULLETIN_BYTES,
                 (Kind::Stamp, Channel::Control) => Stamp::BYTES,
                 (Kind::Pin, Channel::Control) => 1,

@@ -31,7 +31,7 @@ const WARNING_GAP: Duration = Duration::from_secs(60);
 pub(crate) struct Link {
     pub peer: NodeId,
     pub channel: Channel,
-    pub limits: Limits,
+    limits: Mutex<Limits>,
     pub queue: SendQueue,
     pub route: Route,
     pub local: Arc<Local>,
@@ -60,7 +60,7 @@ impl Link {
         Self {
             peer,
             channel,
-            limits,
+            limits: limits.into(),
             queue: SendQueue::new(limits.queued_bytes),
             route,
             local,
@@ -76,18 +76,36 @@ impl Link {
         }
     }
 
+    pub fn limits(&self) -> Limits {
+        *self.limits.lock()
+    }
+
+    /// Takes up the `new` rates. Sizes only grow, since messages under the old limits may be on their way.
+    pub fn set_limits(&self, new: Limits) {
+        let mut limits = self.limits.lock();
+        self.room
+            .add_permits(new.unprocessed_bytes.saturating_sub(limits.unprocessed_bytes) as usize);
+        self.queue.allow(new.queued_bytes);
+        *limits = Limits {
+            message_bytes: new.message_bytes.max(limits.message_bytes),
+            unprocessed_bytes: new.unprocessed_bytes.max(limits.unprocessed_bytes),
+            queued_bytes: new.queued_bytes.max(limits.queued_bytes),
+            ..new
+        };
+    }
+
     /// Waits until the peer's budgets allow a message of `length` bytes, and charges them. Its
     /// rate in bytes is charged only for those that are `unasked`.
     pub async fn admit(&self, length: usize, unasked: usize) -> io::Result<OwnedSemaphorePermit> {
         self.charge(unasked).await;
         let weight = u32::try_from(length + MESSAGE_OVERHEAD).unwrap_or(u32::MAX);
-        let weight = weight.min(self.limits.unprocessed_bytes);
+        let weight = weight.min(self.limits().unprocessed_bytes);
         self.room.clone().acquire_many_owned(weight).await.map_err(io::Error::other)
     }
 
     /// Waits until the peer's rate allows so many `bytes` that nobody asked for, and charges it.
     pub async fn charge(&self, bytes: usize) {
-        self.rate.spend(self.limits.cost(bytes)).await;
+        self.rate.spend(self.limits().cost(bytes)).await;
     }
 
     pub fn report(&self, mismatch: Mismatch) {

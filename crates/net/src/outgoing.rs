@@ -7,6 +7,8 @@
 use std::mem;
 use std::time::Duration;
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -27,7 +29,7 @@ pub enum Urgency {
 }
 
 pub(crate) struct SendQueue {
-    limit: usize,
+    limit: AtomicUsize,
     state: Mutex<State>,
     writer: Notify,
     abandoned: Notify,
@@ -49,7 +51,17 @@ fn weight(message: &Bytes) -> usize {
 
 impl SendQueue {
     pub fn new(limit: usize) -> Self {
-        Self { limit, state: Mutex::default(), writer: Notify::new(), abandoned: Notify::new() }
+        Self {
+            limit: limit.into(),
+            state: Mutex::default(),
+            writer: Notify::new(),
+            abandoned: Notify::new(),
+        }
+    }
+
+    /// Raises its limit to so many `bytes`.
+    pub fn allow(&self, bytes: usize) {
+        self.limit.fetch_max(bytes, Relaxed);
     }
 
     pub fn open(&self) {
@@ -81,7 +93,7 @@ impl SendQueue {
         if !state.open {
             return false;
         }
-        if state.bytes + weight(&message) > self.limit {
+        if state.bytes + weight(&message) > self.limit.load(Relaxed) {
             *state = State::default();
             self.abandoned.notify_one();
             return false;

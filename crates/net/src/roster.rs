@@ -1,6 +1,6 @@
 //! Who the peers are, and changing that while the mesh runs (rule J2).
 //!
-//! A peer keeps its links, with their connections and budgets, for as long as all but its address stays
+//! A peer keeps its links, with their connections and budgets, for as long as all but its address and limits stays
 //! the same. Otherwise they are retired, and it gets new ones.
 
 use std::collections::BTreeMap;
@@ -92,7 +92,6 @@ impl Table {
 struct Terms {
     own_key: VerifyingKey,
     key: VerifyingKey,
-    limits: PerChannel<Limits>,
     both_have_seats: bool,
 }
 
@@ -145,7 +144,7 @@ impl Members {
         let terms = |peer: &Peer| Terms {
             own_key: roster.key.verifying_key(),
             key: peer.key,
-            limits: peer.limits,
+
             both_have_seats: has_seat && seats.contains_key(&peer.id),
         };
 
@@ -154,6 +153,9 @@ impl Members {
         for (id, member) in mem::take(&mut self.members) {
             match peers.get(&id).filter(|peer| terms(peer) == member.terms) {
                 Some(peer) => {
+                    for channel in Channel::ALL {
+                        member.links[channel].set_limits(peer.limits[channel]);
+                    }
                     if *member.address.borrow() != peer.address {
                         member.address.send_replace(peer.address.clone());
                     }
@@ -170,7 +172,7 @@ impl Members {
         // Senders must find a new link before it can connect, or they would lose messages unawares.
         let links = |(id, peer): (&NodeId, &&Peer)| match self.members.get(id) {
             Some(kept) => (*id, kept.links.clone()),
-            None => (*id, self.new_links(*id, &terms(peer))),
+            None => (*id, self.new_links(peer, &terms(peer))),
         };
         let links = BTreeMap::from_iter(peers.iter().map(links));
         let retired = self.retired;
@@ -195,10 +197,10 @@ impl Members {
         });
     }
 
-    fn new_links(&self, peer: NodeId, terms: &Terms) -> PerChannel<Arc<Link>> {
+    fn new_links(&self, peer: &Peer, terms: &Terms) -> PerChannel<Arc<Link>> {
         PerChannel::from_fn(|channel| {
             let route = Route::of(channel, terms.both_have_seats);
-            Arc::new(Link::new(peer, channel, terms.limits[channel], route, self.local.clone()))
+            Arc::new(Link::new(peer.id, channel, peer.limits[channel], route, self.local.clone()))
         })
     }
 

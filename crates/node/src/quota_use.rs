@@ -30,9 +30,18 @@ impl Lane {
 
 impl QuotaUse {
     pub fn new(committee: &dyn Verifier) -> Self {
-        let at = Instant::now();
+        let this = Self(Mutex::default());
+        this.enter(committee);
+        this
+    }
+
+    /// Has a lane for each seat of `committee` from now on.
+    pub fn enter(&self, committee: &dyn Verifier) {
+        let (at, mut lanes) = (Instant::now(), self.0.lock());
         let lane = |id| Lane { quota: committee.rules().quota(id), shares: [0.0; 2], at };
-        Self(Mutex::new(committee.thresholds().validators().map(lane).collect()))
+        let added = committee.thresholds().validators().skip(lanes.len());
+        lanes.extend(added.map(lane));
+        lanes.truncate(committee.thresholds().n);
     }
 
     pub fn on_ordered(&self, now: Instant, headers: &[Header]) {
@@ -40,7 +49,7 @@ impl QuotaUse {
             |amount: u32, per_s: u64| f64::from(amount) / per_s as f64 / MEMORY.as_secs_f64();
         let mut lanes = self.0.lock();
         for header in headers {
-            let lane = &mut lanes[header.lane.index()];
+            let Some(lane) = lanes.get_mut(header.lane.index()) else { continue };
             let [bytes, transactions] = lane.shares_at(now);
             lane.shares = [
                 bytes + share(header.length, lane.quota.bytes_per_s),

@@ -217,6 +217,7 @@ async fn serve(
     let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());
     let open = move || Store::open(disk.clone(), archive.clone(), settings);
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
+    store.learn_sizes(epochs.known().cluster.sizes());
     let store = Arc::new(store);
     let witnessing = running.witnessing.insert(Witnessing::start(
         config,
@@ -241,7 +242,6 @@ async fn serve(
             let binder = Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?;
             tokio::spawn(payers::during_epoch_0(binder.run(), epochs.clone(), board.clone()));
         }
-        epochs::start_with_stores(&epochs, &store);
     }
 
     let parts = reading::Setup {
@@ -258,6 +258,7 @@ async fn serve(
             None => Box::new(retriever),
         })?);
     board.watch_stores(store.clone(), reading.reader());
+    epochs::start_with_stores(&epochs, &store, reading.inlet());
     tokio::spawn(vote_only::follow_charters(config.clone(), epochs.clone(), reading.reader()));
     if let Some((hand_over, setup)) = hooks.mesh.zip(setup(config, &epochs)) {
         hand_over(mesh.clone(), &setup);
@@ -320,7 +321,7 @@ async fn open_port(
     let (address, settings, board) =
         (config.file.listen.clients, config.file.port.clone(), board.clone());
     let connections = connection_limit(
-        config.cluster.addresses.len() + config.cluster.present_mirrors().iter().count(),
+        config.cluster.thresholds().n + config.cluster.present_mirrors().iter().count(),
     )?;
     let rules = config.cluster.committee.rules();
     let quota = config.me.seat().map_or(rules.default_quota, |seat| rules.quota(seat));
@@ -371,6 +372,7 @@ impl LongLived<'_> {
 
     fn resume_in(&self, epoch: &Epoch) {
         self.epochs.on_entered(epoch);
+        self.board.quota_use.enter(&*epoch.verifier);
         self.reading.inlet().epoch(epoch.clone());
         self.epochs.on_durable(epoch.clone());
     }

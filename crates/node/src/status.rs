@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidelog_api::{ChannelTraffic, Member, Membership, Overview, State, Status};
-use tidelog_core::{Node, NodeId, Slot, Thresholds, ValidatorId, Verifier};
+use tidelog_core::{Node, NodeId, Slot, Thresholds, ValidatorId};
 use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
@@ -50,7 +50,7 @@ pub(crate) struct StatusBoard {
     me: NodeId,
     /// A mirror has none.
     seat: Option<ValidatorId>,
-    thresholds: Thresholds,
+
     vote_only: bool,
     mesh: Mesh,
     pub quota_use: Arc<QuotaUse>,
@@ -90,6 +90,10 @@ struct Notes {
 }
 
 impl StatusBoard {
+    fn thresholds(&self) -> Thresholds {
+        self.epochs.known().cluster.thresholds()
+    }
+
     pub fn new(config: &Config, epochs: Arc<Epochs>) -> Self {
         let Config { cluster, me, .. } = config;
         let notes = Notes {
@@ -111,7 +115,7 @@ impl StatusBoard {
         Self {
             me: me.node,
             seat: me.seat(),
-            thresholds: cluster.committee.thresholds(),
+
             vote_only: config.is_vote_only(),
             mesh: epochs.mesh.clone(),
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
@@ -238,7 +242,7 @@ impl StatusBoard {
             if notes.halts.settle(now) {
                 tracing::warn!("its disk works again");
             }
-            notes.key_used_twice = reports > self.thresholds.f;
+            notes.key_used_twice = reports > self.thresholds().f;
             let quorum_heard = heard[heard.len() - self.peers_needed()].0;
             // Its lag counts only from when it learns of a slot, so that does not show what it has missed.
             if self.seat.is_none() && quorum_heard >= notes.quorum_heard + SILENCE {
@@ -302,7 +306,7 @@ impl StatusBoard {
         let known = self.epochs.known();
         Overview {
             validator: self.me.0.into(),
-            quorum: self.thresholds.q as u32,
+            quorum: self.thresholds().q as u32,
             members: known.validators().map(|it| self.member(&it.node)).collect(),
             mirrors: known.mirrors.iter().map(|it| self.member(&it.node)).collect(),
             agree: known.mirrors.agree().unwrap_or(0) as u32,
@@ -325,7 +329,7 @@ impl StatusBoard {
                 is_recent(self.mesh.key_used_twice(*id))
             }
         };
-        let keys_used_twice = self.thresholds.validators().filter(is_used_twice);
+        let keys_used_twice = self.thresholds().validators().filter(is_used_twice);
         let mut status = Status {
             keys_used_twice: keys_used_twice.map(|id| id.0.into()).collect(),
             disk_was_old: is_recent(notes.disk_was_old),
@@ -370,7 +374,7 @@ impl StatusBoard {
         details.extend(self.disk.check().err().map(|hang| hang.to_string()));
         details.extend(notes.warnings.values().cloned());
         // Up to f peers may lie about their quota, so only more than f are a warning.
-        if self.mesh.peers_with_another_quota() > self.thresholds.f {
+        if self.mesh.peers_with_another_quota() > self.thresholds().f {
             details.push("the quotas in its cluster file are not those of its peers".into());
         }
         if let Some((summary, posted)) = &notes.summary {
@@ -429,11 +433,11 @@ impl StatusBoard {
 
     /// How many other validators it must hear: the rest of a quorum, or enough to prove a block to a mirror.
     fn peers_needed(&self) -> usize {
-        if self.seat.is_some() { self.thresholds.q - 1 } else { self.thresholds.f + 1 }
+        if self.seat.is_some() { self.thresholds().q - 1 } else { self.thresholds().f + 1 }
     }
 
     fn peers(&self) -> impl Iterator<Item = ValidatorId> {
-        self.thresholds.validators().filter(|id| Some(*id) != self.seat)
+        self.thresholds().validators().filter(|id| Some(*id) != self.seat)
     }
 
     fn traffic(&self) -> Traffic {

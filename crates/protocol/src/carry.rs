@@ -2,7 +2,7 @@
 
 use tidelog_core::{
     Advice, Batch, Counting, Digest, DropReason, Encoding, PayerHeader, SignedBatch,
-    SignedBatchError, Slot,
+    SignedBatchError, Slot, Thresholds,
 };
 
 /// One stream of signed batches. Its batches are sealed in the order in which they came.
@@ -27,13 +27,20 @@ pub struct CheckedBatch {
     pub(crate) digest: Digest,
     pub(crate) batch: Batch,
     pub(crate) encoding: Encoding,
+    pub(crate) code: Thresholds,
 }
 
 impl CheckedBatch {
     /// Checks `signed`. That codes the whole batch, so keep it off the thread that orders.
     pub fn new(counting: &Counting, signed: &SignedBatch) -> Result<Self, SignedBatchError> {
         let (batch, encoding) = signed.check(counting)?;
-        Ok(Self { header: signed.header, digest: signed.header.digest(counting), batch, encoding })
+        Ok(Self {
+            header: signed.header,
+            digest: signed.header.digest(counting),
+            batch,
+            encoding,
+            code: counting.thresholds,
+        })
     }
 
     /// Its name in its chain, and in all news of it.

@@ -41,6 +41,10 @@ pub(crate) struct Context {
     check_budget: CheckBudget,
 }
 
+fn request_budgets(thresholds: Thresholds) -> Vec<RateLimiter> {
+    vec![RateLimiter::new(REQUESTS_PER_S, Duration::from_secs(1)); thresholds.n]
+}
+
 impl Context {
     pub fn new(
         verifier: Arc<dyn Verifier>,
@@ -49,9 +53,8 @@ impl Context {
         seed: u64,
     ) -> Self {
         let env = Env::new(signer.id(), verifier.thresholds(), verifier.rules().clone(), now, seed);
-        let budget = RateLimiter::new(REQUESTS_PER_S, Duration::from_secs(1));
         Self {
-            request_budgets: vec![budget; env.thresholds.n],
+            request_budgets: request_budgets(env.thresholds),
             answer_budget: AnswerBudget::new(env.thresholds),
             check_budget: CheckBudget::new(env.thresholds),
             env,
@@ -73,6 +76,14 @@ impl Context {
         self.env.first_block = epoch.first_block.block.number;
         self.env.first_leader = epoch.charter.terms().first_leader;
         self.retain_messages(|_| false);
+        let thresholds = epoch.verifier.thresholds();
+        if thresholds != self.env.thresholds {
+            self.env.resize(thresholds);
+            self.request_budgets = request_budgets(thresholds);
+            self.answer_budget = AnswerBudget::new(thresholds);
+            self.check_budget = CheckBudget::new(thresholds);
+        }
+        self.step.writes.extend(Write::sizes(epoch));
     }
 
     /// Drops the messages that have not left, unless `keeps` picks them.
@@ -246,6 +257,12 @@ impl Context {
 }
 
 impl Write {
+    /// What the stores must know of `epoch`, if the number of seats has ever changed.
+    pub(crate) fn sizes(epoch: &Epoch) -> Option<Self> {
+        let sizes = epoch.verifier.sizes();
+        (sizes.changes() > 0).then(|| Self::Sizes(sizes.clone()))
+    }
+
     pub(crate) fn record(record: &Record) -> Self {
         Self::Record { key: codec::encode(&record.key()).into(), value: codec::encode(record) }
     }

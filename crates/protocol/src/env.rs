@@ -53,6 +53,12 @@ impl Env {
         }
     }
 
+    /// Takes up another number of seats.
+    pub fn resize(&mut self, thresholds: Thresholds) {
+        (self.thresholds, self.loads) = (thresholds, Loads::new(thresholds));
+        self.ignored_until.resize(thresholds.n, Duration::ZERO);
+    }
+
     /// W, the number of agreement instances that may be open.
     pub fn window(&self) -> u64 {
         self.rules.window.into()
@@ -89,7 +95,9 @@ impl Env {
 
     /// The seat of `peer` has a new key, which has done no wrong.
     pub fn pardon(&mut self, peer: ValidatorId) {
-        self.ignored_until[peer.index()] = Duration::ZERO;
+        if let Some(until) = self.ignored_until.get_mut(peer.index()) {
+            *until = Duration::ZERO;
+        }
     }
 
     pub fn listens_to(&self, peer: ValidatorId) -> bool {

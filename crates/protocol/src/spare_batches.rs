@@ -64,7 +64,7 @@ impl Loads {
 
     /// The part that `lane` has of all, from 0 to 1.
     pub fn share(&self, lane: ValidatorId) -> f64 {
-        self.bytes[lane.index()] / self.total.max(1.0)
+        self.bytes.get(lane.index()).unwrap_or(&0.0) / self.total.max(1.0)
     }
 
     /// The batches a second that `lane` may have now, with its spare ones.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::{
     ApprovedCharter, Batch, BlockNumber, Chunk, Digest, Epoch, FullBlock, Generation, Handover,
-    Header, Height, NodeId, OrderProof, Pages, Slot, ValidatorId, ValidatorSet,
+    Header, Height, NodeId, OrderProof, Pages, Sizes, Slot, ValidatorId, ValidatorSet,
 };
 
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
@@ -181,6 +181,10 @@ pub struct Step {
 /// One change to the disk.
 #[derive(Clone, Debug)]
 pub enum Write {
+    /// The codes of all slots so far, which the stores need before any block or chunk that has a new one.
+    Sizes(Sizes),
+    /// The own batch with this root is kept under another from now on.
+    ForgetOwnBatch(Digest),
     /// Sets a safety record.
     Record {
         /// Its name.
@@ -251,6 +255,15 @@ pub struct Outgoing {
 /// An own batch is named by its root, because a void one is proposed again with the same bytes.
 #[derive(Clone, Debug)]
 pub enum Event {
+    /// An accepted batch is sealed again with another code, and all further news of it names another root (rule H12).
+    Recoded {
+        /// Its root so far.
+        former: Digest,
+        /// Its root from now on.
+        root: Digest,
+        /// Its transactions.
+        batch: Batch,
+    },
     /// A submission or barrier was not taken, and is certainly not in the log.
     Refused {
         /// Which one.

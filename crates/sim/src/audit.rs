@@ -177,6 +177,12 @@ impl Audit {
             Event::Block(ref full) => self.on_block(full),
             Event::Saved(ref proof) => self.on_saved(epochs.of_acks(&proof.acks), who, proof),
             Event::Refused { ticket, why } => self.outcomes[ticket.0 as usize].refused = Some(why),
+            Event::Recoded { former, root, .. } => {
+                for number in self.by_root.remove(&(who, former)).unwrap_or_default() {
+                    self.outcomes[number].accepted.iter_mut().for_each(|it| it.0 = root);
+                    self.by_root.entry((who, root)).or_default().push(number);
+                }
+            }
             Event::Accepted { ticket, root, first_index } => {
                 self.outcomes[ticket.0 as usize].accepted = Some((root, first_index));
                 self.by_root.entry((who, root)).or_default().push(ticket.0 as usize);

@@ -150,7 +150,7 @@ impl Chains {
 
     fn tip(&self, account: Account) -> Option<ChainTip> {
         let last = self.chain(account).last()?;
-        let chain = last.after(&Counting::of(&*self.verifier));
+        let chain = last.after(&*self.verifier);
         Some(ChainTip { term: last.header.part.term, slot: last.slot, chain })
     }
 

@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
     Aggregate, AggregateSignature, BlockNumber, Charter, Coin, CoinShare, Committee, Digest,
-    Keyring, Mac, Member, Rules, Seat, SecretKeys, Signature, Signer, Statement, Thresholds,
+    Keyring, Mac, Member, Rules, Seat, SecretKeys, Signature, Signer, Sizes, Statement, Thresholds,
     ValidatorId, ValidatorSet, Verifier, View, Vote, deal,
 };
 
@@ -43,6 +43,7 @@ impl Keys {
             Signatures::Modelled => {
                 let model = Model {
                     thresholds,
+                    sizes: Sizes::of(n),
                     rules,
                     secret: scramble(seed),
                     epoch: 0,
@@ -70,7 +71,8 @@ impl Keys {
         let places = terms.seats.iter().map(place);
         match shape.signatures {
             Signatures::Modelled => Self::modelled(Model {
-                thresholds: shape.thresholds(),
+                thresholds: charter.signers().thresholds(),
+                sizes: charter.signers().sizes().clone(),
                 rules: terms.rules(&shape.rules),
                 secret: scramble(shape.seed),
                 epoch: terms.epoch,
@@ -100,8 +102,18 @@ impl Keys {
         Self { signers: by_seat.into_values().collect(), verifier: committee }
     }
 
+    /// That of a seat which is yet to be added only names it, and nobody takes its signatures.
     pub fn signer(&self, id: ValidatorId) -> Arc<dyn Signer> {
-        self.signers[id.index()].clone()
+        let unlisted = || {
+            Self::deal(
+                Signatures::Modelled,
+                id.index() + 1,
+                self.verifier.rules().clone(),
+                u64::MAX,
+            )
+            .signer(id)
+        };
+        self.signers.get(id.index()).cloned().unwrap_or_else(unlisted)
     }
 
     /// Whom the coin of a view will pick.
@@ -121,6 +133,7 @@ impl Keys {
 #[derive(Clone)]
 struct Model {
     thresholds: Thresholds,
+    sizes: Sizes,
     rules: Rules,
     secret: u64,
     epoch: u64,
@@ -183,6 +196,10 @@ impl Verifier for Model {
 
     fn thresholds(&self) -> Thresholds {
         self.thresholds
+    }
+
+    fn sizes(&self) -> &Sizes {
+        &self.sizes
     }
 
     fn rules(&self) -> &Rules {

@@ -13,6 +13,7 @@
 //! | let a seed replace disks while few download | [`play_restoring`], [`play_all_restoring`], or `tidelog-sim --restoring` |
 //! | let a seed move folders, and put back disks and witnesses | [`play_old_disks`], [`play_all_old_disks`], or `tidelog-sim --old-disks` |
 //! | let a seed change keys, members and rules meanwhile | [`play_handovers`], [`play_all_handovers`], or `tidelog-sim --handovers` |
+//! | let it add and remove seats too | [`play_resizes`], [`play_all_resizes`], or `tidelog-sim --resizes` |
 //! | let mirrors follow, fail and lie meanwhile | [`play_mirrors`], [`play_all_mirrors`], or `tidelog-sim --mirrors` |
 //! | try a very large committee | [`rehearse`] |
 //! | make a validator lie, here or on a real network | [`lies`] |
@@ -46,7 +47,7 @@ mod world;
 pub use audit::{Outcome, Request};
 pub use chaos::{
     History, play, play_ailing, play_handovers, play_kept_archives, play_mirrors,
-    play_mirrors_and_handovers, play_old_disks, play_payers, play_restoring,
+    play_mirrors_and_handovers, play_old_disks, play_payers, play_resizes, play_restoring,
 };
 pub use cluster::{Cluster, Cut, EarlierRelease};
 pub use keys::Signatures;
@@ -55,7 +56,8 @@ pub use rehearsal::rehearse;
 pub use scheduler::Foresight;
 pub use seeds::{
     Tally, play_all, play_all_ailing, play_all_handovers, play_all_kept_archives, play_all_mirrors,
-    play_all_mirrors_and_handovers, play_all_old_disks, play_all_payers, play_all_restoring,
+    play_all_mirrors_and_handovers, play_all_old_disks, play_all_payers, play_all_resizes,
+    play_all_restoring,
 };
 pub use shape::Shape;
 pub use world::MirrorTraffic;

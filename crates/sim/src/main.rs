@@ -53,6 +53,11 @@ struct Arguments {
     // change to ordering or recovery. See journal/entering-an-epoch-in-place.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
     handovers: bool,
+    /// Plays the histories in which handovers also add and remove seats.
+    // Tries rule H12 amid other faults. Off because it replaces the ordinary histories. Turn it on after a
+    // change to handovers, retrieval or the stores. See journal/changing-the-number-of-seats.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "mirrors"])]
+    resizes: bool,
     /// Plays the histories in which mirrors follow the log, fail and lie. With `--handovers`, the members change meanwhile.
     // Tries rules U1, U3 and X15 amid other faults. Off because it replaces the ordinary histories. Turn it on
     // after a change to mirroring or retrieval. See journal/following-without-a-seat.md.
@@ -98,6 +103,7 @@ fn main() -> ExitCode {
         restoring,
         old_disks,
         handovers,
+        resizes,
         mirrors,
     } = Arguments::parse();
     match command {
@@ -111,6 +117,7 @@ fn main() -> ExitCode {
                 _ if old_disks => play_all_old_disks(seeds),
                 _ if handovers && mirrors => tidelog_sim::play_all_mirrors_and_handovers(seeds),
                 _ if handovers => play_all_handovers(seeds),
+                _ if resizes => tidelog_sim::play_all_resizes(seeds),
                 _ if mirrors => play_all_mirrors(seeds),
                 _ => play_all(seeds, nodes),
             };
@@ -129,6 +136,7 @@ fn main() -> ExitCode {
                 _ if old_disks => play_old_disks(seed),
                 _ if handovers && mirrors => tidelog_sim::play_mirrors_and_handovers(seed),
                 _ if handovers => play_handovers(seed),
+                _ if resizes => tidelog_sim::play_resizes(seed),
                 _ if mirrors => play_mirrors(seed),
                 _ => play(seed, nodes),
             };

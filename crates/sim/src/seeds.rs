@@ -11,7 +11,7 @@ use tidelog_core::View;
 
 use crate::{
     History, play, play_ailing, play_handovers, play_kept_archives, play_mirrors,
-    play_mirrors_and_handovers, play_old_disks, play_payers, play_restoring,
+    play_mirrors_and_handovers, play_old_disks, play_payers, play_resizes, play_restoring,
 };
 
 /// After this many failures the remaining seeds are not played.
@@ -76,6 +76,11 @@ pub fn play_all_old_disks(seeds: Range<u64>) -> Tally {
 /// Like [`play_all`], for the histories of [`play_handovers`].
 pub fn play_all_handovers(seeds: Range<u64>) -> Tally {
     tally(seeds, " --handovers", play_handovers)
+}
+
+/// Like [`play_all`], for the histories of [`play_resizes`].
+pub fn play_all_resizes(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --resizes", play_resizes)
 }
 
 /// Like [`play_all`], for the histories of [`play_mirrors`].

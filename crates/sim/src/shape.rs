@@ -13,8 +13,10 @@ use crate::Signatures;
 pub struct Shape {
     /// Fixes every random choice.
     pub seed: u64,
-    /// How many validators there are.
+    /// How many founders there are.
     pub n: usize,
+    /// How many more seats charters may add. Their machines run from the start, with no listed key.
+    pub spares: usize,
     /// The settings of the cluster file.
     pub rules: Rules,
     /// The settings of every validator.
@@ -53,6 +55,7 @@ impl Shape {
         Self {
             seed: 0,
             n,
+            spares: 0,
             rules: Rules { protocol: Protocol::UNSIGNED, ..Rules::for_size(n) },
             tuning: Tuning::default(),
             signatures: Signatures::Modelled,
@@ -95,11 +98,16 @@ impl Shape {
 
     /// The mirrors' ids, which follow the numbers of the validators and their twins.
     pub fn mirror_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let first = (self.n + self.twins.len()) as u16;
+        let first = (self.most_seats().n + self.twins.len()) as u16;
         (first..first + self.mirrors as u16).map(NodeId)
     }
 
-    /// The committee's thresholds.
+    /// Those of all seats that have a machine.
+    pub fn most_seats(&self) -> Thresholds {
+        Thresholds::of(self.n + self.spares)
+    }
+
+    /// The founders' thresholds.
     pub fn thresholds(&self) -> Thresholds {
         Thresholds::of(self.n)
     }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
-use rand::SeedableRng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
     Addresses, Charter, Cluster, Digest, Keychain, Member, Mirror, Mirrors, Node, NodeId, Operator,
-    OwnKeys, Protocol, Quota, Rules, SecretKeys, Signer, Terms, ValidatorId, Verifier, deal,
+    OwnKeys, Protocol, Quota, Rules, Seat, SecretKeys, Signer, Terms, ValidatorId, Verifier, deal,
 };
 
 use crate::keys::Keys;
@@ -75,9 +75,20 @@ impl Vault {
         member
     }
 
+    /// Gives `terms` one more seat, for a new node that has no share of the coin yet.
+    pub fn add_seat(&self, terms: &mut Terms, rng: &mut ChaCha8Rng) {
+        let (signing, voting) = rng.random();
+        let secrets = SecretKeys { signing, voting, coin: SecretKeys::NO_COIN, archive: None };
+        terms.last_node = terms.last_node.next();
+        let (addresses, operator) = listing(terms.last_node.0.into());
+        let (node, keys) = (Node { id: terms.last_node, operator, addresses }, secrets.member());
+        self.made.lock().push((keys.clone(), secrets));
+        terms.seats.push(Seat { node, keys, coin_share: 0 });
+    }
+
     /// Gives `terms` a new key for the coin, and the holder of each seat a share beside its present one.
     pub fn deal_coin(&self, terms: &mut Terms, rng: &mut ChaCha8Rng) {
-        let n = self.shape.n;
+        let n = terms.seats.len();
         let (dealt, shares) = deal(n, Rules::for_size(n), rng).expect("a supported size");
         terms.coin_key = dealt.membership().coin_key.clone();
         let (mut shares, mut made) = (Vec::from_iter((0..).zip(shares)), self.made.lock());
@@ -130,7 +141,11 @@ pub(crate) struct HeldKeys {
 impl HeldKeys {
     /// Whether it has the key that `charter` lists for its seat.
     pub fn is_listed_in(&self, charter: &Charter) -> bool {
-        self.keys.lock().contains(&charter.terms().seats[self.seat.index()].keys)
+        charter
+            .terms()
+            .seats
+            .get(self.seat.index())
+            .is_some_and(|it| self.keys.lock().contains(&it.keys))
     }
 
     fn real(&self) -> Option<OwnKeys> {

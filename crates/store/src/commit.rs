@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tidelog_core::{Chunk, Digest, FullBlock, Header, Slot};
+use tidelog_core::{Chunk, Digest, FullBlock, Header, Sizes, Slot};
 
 /// The writes of any number of steps, for [`Store::commit`](crate::Store::commit).
 ///
@@ -17,12 +17,14 @@ pub struct Commit {
     pub(crate) own: Vec<(Digest, OwnChange)>,
     pub(crate) chunk_losses: u64,
     pub(crate) binds: bool,
+    pub(crate) sizes: Option<Sizes>,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum OwnChange {
     Put(Bytes),
     Retire(Slot),
+    Forget,
 }
 
 impl Commit {
@@ -56,6 +58,16 @@ impl Commit {
         self.own.push((root, OwnChange::Retire(slot)));
     }
 
+    /// Drops an own batch that is kept under another root from now on.
+    pub fn forget_own_batch(&mut self, root: Digest) {
+        self.own.push((root, OwnChange::Forget));
+    }
+
+    /// Keeps the codes of all slots so far. They are durable before its chunks and blocks are.
+    pub fn put_sizes(&mut self, sizes: Sizes) {
+        self.sizes = Some(sizes);
+    }
+
     /// Says that its records answer for the first `count` of the [losses of
     /// chunks](crate::Store::chunk_losses), so that the store need not remember them (rule K6).
     pub fn take_over_chunk_losses(&mut self, count: u64) {
@@ -69,7 +81,12 @@ impl Commit {
 
     /// Whether there is nothing to write.
     pub fn is_empty(&self) -> bool {
-        let Self { records, chunks, blocks, own, chunk_losses: _, binds } = self;
-        records.is_empty() && chunks.is_empty() && blocks.is_empty() && own.is_empty() && !binds
+        let Self { records, chunks, blocks, own, chunk_losses: _, binds, sizes } = self;
+        records.is_empty()
+            && chunks.is_empty()
+            && blocks.is_empty()
+            && own.is_empty()
+            && !binds
+            && sizes.is_none()
     }
 }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{Header, Slot};
+use tidelog_core::{Header, Peer, Sizes, Slot};
 
 use crate::{
     Blocks, Settings,
@@ -12,6 +12,7 @@ use crate::{
     chunks::Stored,
     format::Frame,
     log::Archived,
+    losses::Losses,
     share::ShareFrame,
 };
 
@@ -20,7 +21,11 @@ use crate::{
 const SAMPLED_HEADERS: usize = 4;
 
 /// What takes the foreign frames out of a pack. Until the blocks are there, it goes by the chunks alone.
-pub(crate) fn own_frames(settings: Settings, blocks: Arc<Blocks>) -> OwnFrames {
+pub(crate) fn own_frames(
+    settings: Settings,
+    blocks: Arc<Blocks>,
+    losses: Arc<Losses>,
+) -> OwnFrames {
     Box::new(move |section, mut frames| {
         // Empty batches can be the same in two clusters.
         let headers = frames.iter().rev().filter_map(|frame| header(section, frame));
@@ -28,7 +33,8 @@ pub(crate) fn own_frames(settings: Settings, blocks: Arc<Blocks>) -> OwnFrames {
         if sample.any(|(slot, header)| is_of_another_log(&blocks, slot, &header)) {
             return Vec::new();
         }
-        frames.retain(|frame| !holds_foreign_bytes(&settings, section, frame));
+        let sizes = losses.sizes(&settings);
+        frames.retain(|frame| !holds_foreign_bytes(settings.me, &sizes, section, frame));
         frames
     })
 }
@@ -45,20 +51,18 @@ pub(crate) fn is_of_another_log(blocks: &Blocks, slot: Slot, header: &Header) ->
     matches!(blocks.containing(slot), Ok(Some(full)) if full.header(slot) != Some(header))
 }
 
-fn holds_foreign_bytes(settings: &Settings, section: Section, frame: &Frame) -> bool {
-    let Settings { thresholds, me, .. } = *settings;
+fn holds_foreign_bytes(me: Peer, sizes: &Sizes, section: Section, frame: &Frame) -> bool {
     match section {
-        Section::Spilled => frame.value::<(Slot, Stored)>().is_some_and(|(_, stored)| {
+        Section::Spilled => frame.value::<(Slot, Stored)>().is_some_and(|(slot, stored)| {
+            let code = sizes.at(slot);
             if stored.is_chunk_of(&stored.header) {
-                !stored.chunk.has_both_paths(thresholds, &stored.header, me.chunk())
+                !stored.chunk.has_both_paths(code, &stored.header, me.chunk_under(code))
             } else {
-                !frame
-                    .value()
-                    .is_some_and(|(_, it): (Slot, ShareFrame)| it.is_full_share(thresholds))
+                !frame.value().is_some_and(|(_, it): (Slot, ShareFrame)| it.is_full_share(code))
             }
         }),
         Section::Log => frame
             .value::<(Slot, Archived)>()
-            .is_some_and(|(slot, it)| it.leaf().slot != slot || !it.is_sound(settings)),
+            .is_some_and(|(slot, it)| it.leaf().slot != slot || !it.is_sound(me, sizes)),
     }
 }

@@ -208,14 +208,14 @@ impl Inspector<'_> {
     }
 
     fn chunks(&self) -> Result<u64> {
-        let (Settings { thresholds, me, .. }, files) = (self.settings, &self.store.files);
+        let files = &self.store.files;
         let (manifest, _) = Manifest::<chunks::Progress>::read(files, chunks::FOLDER)?;
         let mut count = 0;
         for segment in manifest.first..=manifest.last {
             for (location, stored) in Location::scan::<Stored>(files, chunks::FOLDER, segment)? {
-                match stored.chunk.verify(thresholds, &stored.header, me.chunk()) {
-                    Some(_) => count += 1,
-                    None => {
+                match self.store.chunks.is_own(&stored) {
+                    true => count += 1,
+                    false => {
                         location.report_damage(files, chunks::FOLDER);
                         self.store.losses.add(Loss::Chunks(segment_path(chunks::FOLDER, segment)));
                     }
@@ -268,9 +268,13 @@ impl Inspector<'_> {
     fn slot(&self, slot: Slot) -> Result<Option<Held>> {
         let held = self.store.log().read(slot)?;
         let (leaf, header, is_sound) = match held.clone() {
-            Some(Held::Whole(entry)) => (entry.leaf, entry.header, entry.is_sound(&self.settings)),
+            Some(Held::Whole(entry)) => {
+                (entry.leaf, entry.header, entry.is_sound(self.settings.me, &self.store.sizes()))
+            }
             Some(Held::Thinned(_)) => match self.store.log().archived_copy(slot)? {
-                Some(it) => (it.leaf(), *it.header(), it.is_sound(&self.settings)),
+                Some(it) => {
+                    (it.leaf(), *it.header(), it.is_sound(self.settings.me, &self.store.sizes()))
+                }
                 None => return Ok(None),
             },
             _ => return Ok(None),

@@ -15,10 +15,10 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, Slot};
+use tidelog_core::{BlockNumber, Sizes, Slot};
 
 use crate::{
-    Result,
+    Result, Settings,
     disk::Files,
     format::{Runs, default_if_absent, note},
     start_files::Seen,
@@ -69,6 +69,9 @@ pub(crate) struct Lost {
     /// No block and no slot before these is missed, since the log [begins](crate::late_start) there.
     #[serde(deserialize_with = "default_if_absent")]
     pub log_start: (BlockNumber, Slot),
+    /// No loss: the codes of all slots, once they differ (rule H12). A start needs them to tell a chunk from damage.
+    #[serde(deserialize_with = "default_if_absent")]
+    sizes: Option<Sizes>,
 }
 
 pub(crate) struct Losses {
@@ -153,6 +156,19 @@ impl Losses {
         known.lost.log_length = known.lost.log_length.max(slots);
         drop(known);
         self.save()
+    }
+
+    /// The codes of all slots, in a cluster that was founded as `settings` say. It waits for no disk.
+    pub fn sizes(&self, settings: &Settings) -> Sizes {
+        self.look(|lost| lost.sizes.clone()).unwrap_or_else(|| Sizes::of(settings.thresholds.n))
+    }
+
+    /// Takes `sizes`, unless later ones are known. It waits for no disk.
+    pub fn learn_sizes(&self, sizes: &Sizes) {
+        let known = &mut self.known.lock().lost.sizes;
+        if sizes.changes() > known.as_ref().map_or(0, Sizes::changes) {
+            *known = Some(sizes.clone());
+        }
     }
 
     /// Lists everything in `found`.

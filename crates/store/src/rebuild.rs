@@ -29,7 +29,7 @@ pub fn rebuild(
     mend_marks(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
     let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
-    let own_frames = own_frames(settings, blocks.clone());
+    let own_frames = own_frames(settings, blocks.clone(), losses.clone());
     let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
     let packs = Arc::new(Packs::open(archive.clone(), &files, ownership, losses.clone())?);
     safety::open_own(&files, &settings, Segment::reopen)?;

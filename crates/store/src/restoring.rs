@@ -69,11 +69,12 @@ impl Store {
     /// Takes the share of `slot`, if it is wanted: the own chunk with both paths, or k chunks that give
     /// the verdict. It waits for no disk, and the slot stays owed until maintenance has stored the share.
     pub fn keep_share(&self, slot: Slot, chunks: Vec<(ValidatorId, Chunk)>) {
+        let own = self.settings.me.chunk_under(self.sizes().at(slot));
         let mut state = self.restoring.0.lock();
         if state.fetched_bytes < 2 * BYTES_AT_ONCE
             && let Some(header) = state.wanted.remove(&slot)
         {
-            let frame = ShareFrame::new(self.settings.me.chunk(), header, chunks);
+            let frame = ShareFrame::new(own, header, chunks);
             state.fetched_bytes += Draft::size_of(&frame);
             state.fetched.insert(slot, frame);
         }
@@ -132,7 +133,7 @@ impl Store {
                 }
                 let Some(header) = block.as_ref().and_then(|full| full.header(slot)) else { break };
                 has_share = self.look_for_share(slot, header, looks_again);
-                bytes += chunk_size(self.settings.thresholds, header.length) as u64;
+                bytes += chunk_size(self.sizes().at(slot), header.length) as u64;
             }
             if has_share {
                 self.losses.strike(|lost| lost.shares.remove(slot.0..slot.next().0));

@@ -14,7 +14,7 @@ pub struct Settings {
     pub me: Peer,
     /// Its node id, which only for a founder is the number of its seat.
     pub node: NodeId,
-    /// The cluster's size.
+    /// The founders' size. Commits bring any later ones.
     pub thresholds: Thresholds,
     /// What tags the archived slots. Without it, no verdict is taken from an archive that the disk does not know.
     pub archive_key: Option<ArchiveKey>,

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Slot, Thresholds, ValidatorId};
+use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Sizes, Slot, ValidatorId};
 
 use crate::{
     Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, OwnBatch, Result, Settings,
@@ -137,14 +137,14 @@ impl Store {
         mend_marks(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
         let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
-        let own_frames = own_frames(settings, blocks.clone());
+        let own_frames = own_frames(settings, blocks.clone(), losses.clone());
         let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
         let packs = Arc::new(Packs::open(archive, &files, ownership, losses.clone())?);
         let names = files.list(EVIDENCE_FOLDER)?;
         let accused = names
             .iter()
             .filter_map(|name| Some((ValidatorId(number_in(name, 4)? as u16), false)))
-            .filter(|(lane, _)| settings.thresholds.contains(*lane))
+            .filter(|(lane, _)| losses.sizes(&settings).largest().contains(*lane))
             .collect();
         let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
         let mut store = Self {
@@ -227,6 +227,10 @@ impl Store {
     /// After any other error, commits are refused until [`Self::reopen`] has succeeded.
     pub fn commit(&self, commit: &Commit) -> Result<()> {
         let chunks_and_blocks = || {
+            if let Some(sizes) = &commit.sizes {
+                self.learn_sizes(sizes);
+                self.losses.save()?;
+            }
             let newest = self.blocks.newest_number().unwrap_or_default();
             let fit = self.chunks.put(&commit.chunks, newest)?;
             if fit {
@@ -291,9 +295,16 @@ impl Store {
         self.settings.me
     }
 
-    /// Those of the cluster whose batches it holds.
-    pub fn thresholds(&self) -> Thresholds {
-        self.settings.thresholds
+    /// The codes of all slots whose blocks it has (rule H12).
+    pub fn sizes(&self) -> Sizes {
+        self.losses.sizes(&self.settings)
+    }
+
+    /// Takes `sizes` that are known ahead of their commit, so that an archive which has outlived its disk does
+    /// not look damaged. It waits for no disk.
+    pub fn learn_sizes(&self, sizes: &Sizes) {
+        self.losses.learn_sizes(sizes);
+        self.packs.forget_contents();
     }
 
     /// The decided blocks.

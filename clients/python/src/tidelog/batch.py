@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from .cluster import Cluster
+from .cluster import Code
 from .erasure import GROUP_BYTES, encode
 from .hashing import ZERO, join, tree_root
 from .untrusted import Json, as_number, require
@@ -42,9 +42,9 @@ def bodies(table: bytes, count: int, size: int) -> Iterator[tuple[int, range]]:
             yield index, range(end - length, end)
 
 
-def chunk_size(cluster: Cluster, length: int) -> int:
+def chunk_size(code: Code, length: int) -> int:
     """S: the size of every chunk of a batch of `length` bytes."""
-    return -(-length // (cluster.k * GROUP_BYTES)) * GROUP_BYTES
+    return -(-length // (code.k * GROUP_BYTES)) * GROUP_BYTES
 
 
 def page_size(length: int) -> int:
@@ -60,12 +60,12 @@ def chunk_leaf(chunk: bytes, length: int) -> bytes:
     return join(length, tree_root(split(chunk, page_size(length))))
 
 
-def root_of(cluster: Cluster, batch: bytes) -> bytes:
+def root_of(code: Code, batch: bytes) -> bytes:
     """The `root` of the header of a clean batch."""
     if not batch:
         return ZERO
-    size = chunk_size(cluster, len(batch))
-    chunks = split(encode(cluster.n, cluster.k, batch.ljust(cluster.k * size, b"\0")), size)
+    size = chunk_size(code, len(batch))
+    chunks = split(encode(code.n, code.k, batch.ljust(code.k * size, b"\0")), size)
     return tree_root([chunk_leaf(chunk, len(batch)) for chunk in chunks])
 
 

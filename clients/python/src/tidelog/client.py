@@ -66,7 +66,7 @@ class Client:
                 )
             node = 0
         nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
-        if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
+        if not nodes or not all(0 <= it < cluster.n for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
         if isinstance(signers, str):
             raise TypeError(f"signers are a list: write signers=[{signers!r}]")

@@ -6,7 +6,7 @@ from codecs import BOM_UTF16_BE, BOM_UTF16_LE
 from dataclasses import dataclass, field, replace
 from os import PathLike
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple, Protocol
 
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
@@ -18,6 +18,26 @@ from .untrusted import Json, as_base64, as_hex, as_list, as_number, as_object, r
 
 FILE_VERSION = 2
 HANDOVER = 11
+
+
+class Code(Protocol):
+    """How a batch is coded (rule F4)."""
+
+    @property
+    def n(self) -> int:
+        """The number of its chunks."""
+
+    @property
+    def k(self) -> int:
+        """How many of them rebuild it."""
+
+
+class FormerCode(NamedTuple):
+    """That of an epoch which has ended before `end_slot`."""
+
+    n: int
+    k: int
+    end_slot: int
 
 
 @dataclass(frozen=True)
@@ -40,6 +60,7 @@ class Cluster:
     retired: dict[int, tuple["Cluster", LastBlock]] = field(
         default_factory=dict, repr=False, compare=False
     )
+    former_codes: tuple[FormerCode, ...] = field(default=(), repr=False, compare=False)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
@@ -99,8 +120,8 @@ class Cluster:
         last, charter, signatures = parse_handover(as_base64(proof))
         statement = self.statement(HANDOVER, last.hash, charter.hash)
         self._check_signatures([statement], signatures, self.n - self.f)
-        named = charter.cluster, charter.epoch, charter.previous, len(charter.signing_keys)
-        follows = named == (self.id, self.epoch + 1, self.charter or self.id, self.n)
+        named = charter.cluster, charter.epoch, charter.previous
+        follows = named == (self.id, self.epoch + 1, self.charter or self.id)
         require(follows, f"its charter cannot follow that of epoch {self.epoch}")
         table = f'\n[[handover]]\nepoch = {charter.epoch}\nproof = "{proof}"\n'
         return replace(
@@ -112,7 +133,13 @@ class Cluster:
             text=self.text and self.text + table,
             charter=charter.hash,
             retired={**self.retired, self.epoch: (replace(self, text="", retired={}), last)},
+            former_codes=(*self.former_codes, FormerCode(self.n, self.k, last.end_slot)),
         )
+
+    def code_of(self, slot: int) -> Code:
+        """That of the batch at `slot`, which stays if the number of validators changes (rule H12)."""
+        former: list[Code] = [it for it in self.former_codes if slot < it.end_slot]
+        return former[0] if former else self
 
     @property
     def n(self) -> int:

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from .batch import page_size, split
-from .cluster import Cluster
+from .cluster import Code
 from .erasure import GROUP_SYMBOLS, encode
 from .field import Symbols, product, to_bytes, to_symbols
 from .hashing import digest, tree_root
@@ -24,9 +24,9 @@ TIMES_Y[-1, [0, 1, 3]] = 0x010C, 1, 1
 class Fingerprinter:
     """Takes the fingerprints of the batch with this length and root."""
 
-    def __init__(self, cluster: Cluster, length: int, root: bytes):
-        count = 1 + -(-cluster.n // 128)
-        points = (digest(b"tidelog/point/", cluster.n, length, root, i) for i in range(count))
+    def __init__(self, code: Code, length: int, root: bytes):
+        count = 1 + -(-code.n // 128)
+        points = (digest(b"tidelog/point/", code.n, length, root, i) for i in range(count))
         self._page_size = page_size(length)
         self._weights = np.hstack([_weights(it[:ELEMENT_BYTES], self._page_size) for it in points])
         self.size = count * ELEMENT_BYTES
@@ -44,10 +44,10 @@ class Fingerprinter:
         return self.of(split(chunk, self._page_size))
 
 
-def prints_of(cluster: Cluster, data_rows: bytes) -> bytes:
+def prints_of(code: Code, data_rows: bytes) -> bytes:
     """The `prints` of the codeword whose first k rows, joined, are `data_rows`."""
-    coded = encode(cluster.n, cluster.k, data_rows, DEGREE)
-    return tree_root(split(coded, len(data_rows) // cluster.k))
+    coded = encode(code.n, code.k, data_rows, DEGREE)
+    return tree_root(split(coded, len(data_rows) // code.k))
 
 
 def _weights(point: bytes, page_bytes: int) -> Symbols:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from itertools import groupby
 
 from .batch import LENGTH_BYTES, bodies, chunk_size, length_and_count, page_size, split
-from .cluster import Cluster
+from .cluster import Code
 from .fingerprints import Fingerprinter, prints_of
 from .hashing import Branch, join, whole_branch
 from .untrusted import Json, as_base64, as_digest, as_object, as_path, require
@@ -18,7 +18,7 @@ class Pages:
     `claimed` transactions at its index.
     """
 
-    def __init__(self, cluster: Cluster, header: Json, claimed: Mapping[int, bytes], proof: Json):
+    def __init__(self, code: Code, header: Json, claimed: Mapping[int, bytes], proof: Json):
         as_object(proof, ["bytes", "path", "fingerprints"])
         length, count = length_and_count(header)
         given, table = as_base64(proof["bytes"]), LENGTH_BYTES * (max(claimed) + 1)
@@ -28,20 +28,20 @@ class Pages:
         require(fits, "the batch has no transaction of that length at that index")
 
         self._length, self._bodies = length, found
-        self._chunk_size, self._page_size = chunk_size(cluster, length), page_size(length)
+        self._chunk_size, self._page_size = chunk_size(code, length), page_size(length)
         self._width = -(-self._chunk_size // self._page_size)
         self._pages = self._restore(claimed, given)
         root = as_digest(header["root"])
-        self._check_root(cluster, root, iter(as_path(proof["path"])))
+        self._check_root(code, root, iter(as_path(proof["path"])))
 
-        fingerprinter = Fingerprinter(cluster, length, root)
+        fingerprinter = Fingerprinter(code, length, root)
         size, others = fingerprinter.size, as_base64(proof["fingerprints"])
         unopened = self._unopened(self._pages)
         require(len(others) == len(unopened) * size, "the fingerprints have a wrong size")
         every = split(fingerprinter.of(self._pages.values()) + others, size)
         self._fingerprints = dict(zip([*self._pages, *unopened], every, strict=True))
-        rows = (self._fingerprints.get(it, bytes(size)) for it in range(cluster.k * self._width))
-        prints = prints_of(cluster, b"".join(rows))
+        rows = (self._fingerprints.get(it, bytes(size)) for it in range(code.k * self._width))
+        prints = prints_of(code, b"".join(rows))
         require(prints == as_digest(header["prints"]), "the batch does not have these fingerprints")
 
     def proof(self, index: int) -> Json:
@@ -84,13 +84,13 @@ class Pages:
         whole = b"".join([*parts, given[taken:], bytes(padding)])
         return {it: whole[at : at + len(spans[it])] for it, at in offsets.items()}
 
-    def _check_root(self, cluster: Cluster, root: bytes, path: Iterator[bytes]) -> None:
+    def _check_root(self, code: Code, root: bytes, path: Iterator[bytes]) -> None:
         self._page_trees = {
             chunk: Branch({it % self._width: self._pages[it] for it in numbers}, self._width, path)
             for chunk, numbers in self._by_chunk(self._pages).items()
         }
         leaves = {chunk: join(self._length, it.root) for chunk, it in self._page_trees.items()}
-        self._chunk_tree = whole_branch(leaves, cluster.n, path)
+        self._chunk_tree = whole_branch(leaves, code.n, path)
         require(self._chunk_tree.root == root, "the pages are not under the root")
 
     def _page_at(self, offset: int) -> int:

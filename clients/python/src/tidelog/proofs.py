@@ -148,7 +148,7 @@ def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
 
 def _by_whole_batch(cluster: Cluster, proof: Json, index: int, data: bytes) -> Saved:
     slot, header, kind = ordered_header(cluster, proof["order"])
-    batch = judge_whole(cluster, slot, header, proof["body"])
+    batch = judge_whole(cluster.code_of(slot), slot, header, proof["body"])
     holds = (index, data) in transactions(batch, header["count"])
     require(holds, "the transaction is not at that index of its batch")
     return Saved(slot, index, data, lambda _: {"whole": proof}, kind)
@@ -161,7 +161,7 @@ def by_pages(cluster: Cluster, order: Json, proof: Json, runs: Sequence[Run]) ->
     # The same bytes, sent twice, get one index. Different ones must not.
     require(all(claimed[index] == data for index, data in claims), "an index is given out twice")
     slot, header, kind = ordered_header(cluster, order)
-    pages = Pages(cluster, header, claimed, proof)
+    pages = Pages(cluster.code_of(slot), header, claimed, proof)
 
     def prove(index: int) -> Json:
         return {"pages": {"order": order, "pages": pages.proof(index)}}

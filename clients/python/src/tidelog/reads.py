@@ -48,7 +48,7 @@ class Slots:
     def _judged(self, slot: int, header: Json, body: Json) -> list[Entry]:
         if "checkpoint" in body:
             return self._checkpointed(slot, header, as_object(body["checkpoint"], ["log", "batch"]))
-        batch = judge_whole(self._cluster, slot, header, body)
+        batch = judge_whole(self._cluster.code_of(slot), slot, header, body)
         return [Entry(slot, *it) for it in transactions(batch, header["count"])]
 
     def _checkpointed(self, slot: int, header: Json, body: Json) -> list[Entry]:

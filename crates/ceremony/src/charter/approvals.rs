@@ -36,7 +36,8 @@ pub fn approve(proposal: &Proposal, node: &NodeFiles, out: &Path) -> Result<Path
     let secrets = node.secrets_under(present)?;
     let keyring = node.keyring(present)?;
     let signer = keyring.id();
-    let [old, new] = [present.terms(), next.terms()].map(|it| &it.seats[signer.index()]);
+    let (old, new) =
+        (&present.terms().seats[signer.index()], next.terms().seats.get(signer.index()));
     let path = out.join(format!("{}.approval", old.node.operator.name));
 
     let protocol = next.terms().protocol;
@@ -45,13 +46,14 @@ pub fn approve(proposal: &Proposal, node: &NodeFiles, out: &Path) -> Result<Path
             format!("not written, since this release does not speak protocol {}", protocol.0);
         return Err(FileError::new(&path, problem, "upgrade this validator first"));
     }
-    let is_leaver = old.node.id != new.node.id;
+    let is_leaver = new.is_none_or(|it| it.node.id != old.node.id);
     if !is_leaver {
         check_can_stay(proposal, node, &secrets)?;
     }
     let charter = next.hash();
     let hands_over = is_leaver && !proposal.has_new_coin() && secrets.coin != SecretKeys::NO_COIN;
-    let coin_share = encryption::key_of_signer(&new.keys.signing_key)
+    let coin_share = new
+        .and_then(|it| encryption::key_of_signer(&it.keys.signing_key))
         .filter(|_| hands_over)
         .and_then(|key| encryption::encrypt(&key, &charter.0, &secrets.coin));
     let signature = keyring.sign(&Statement::Approve { charter });

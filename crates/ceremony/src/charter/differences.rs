@@ -34,6 +34,16 @@ pub fn differences(proposal: &Proposal) -> Vec<String> {
     for (seat, old, new) in proposal.seats() {
         lines.seat(&format!("Seat {seat}"), old, new);
     }
+    for (seat, new) in proposal.added_seats() {
+        lines.new_node(&format!("Seat {seat} is added for"), &new.node, new.keys.signing_key);
+    }
+    for (seat, old) in proposal.removed_seats() {
+        lines.0.push(format!("Seat {seat} is removed, and {} leaves.", old.node.operator.name));
+    }
+    let (before, after) = (proposal.thresholds(), proposal.next_thresholds());
+    lines.field("The number of seats", before.n, after.n);
+    lines.field("The number of faults that the log bears", before.f, after.f);
+    lines.field("The quorum", before.q, after.q);
     lines.mirrors(proposal.present_mirrors(), mirrors);
     lines.payers(&old.payers, payers);
     lines.field("The protocol", old.protocol.0, protocol.0);
@@ -145,6 +155,13 @@ pub fn cautions(proposal: &Proposal) -> Vec<String> {
                  asynchronous views, on which the log relies when its leaders fail."
             ));
         }
+    }
+    if proposal.next_thresholds() != proposal.thresholds() {
+        lines.push(format!(
+            "Every seat must then restore a chunk of each earlier batch. Until all have, those batches \
+             bear only {f} faults among today's seats, and leavers must keep running."
+));
+        lines.push("Another number of seats takes a new coin. Unless that is done, make it before approving: see `tidelog found deal --charter`.".into());
     }
     let exposed = exposed_shares(proposal);
     if exposed > f {

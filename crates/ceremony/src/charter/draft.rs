@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use tidelog_core::{
-    Charter, Cluster, FileError, Mirror, Mirrors, Node, NodeId, Protocol, Terms, ValidatorId,
+    Charter, Cluster, FileError, Mirror, Mirrors, Node, NodeId, Protocol, Seat, Terms, ValidatorId,
+    deal_coin,
 };
 
 use super::candidates::Candidate;
@@ -17,6 +18,13 @@ const CORRECT: &str = "correct the options of `tidelog charter draft`";
 pub struct Change {
     /// Seats, each with the `.member` file of its new holder or its holder's new keys.
     pub seats: Vec<(ValidatorId, PathBuf)>,
+    /// The `.member` files of the holders of new seats, which follow the last.
+    pub add_seats: Vec<PathBuf>,
+    /// Seats to remove, which must be the last.
+    pub remove_seats: Vec<ValidatorId>,
+    /// A key for the coin of another number of seats, with its shares in their order. Without it, such a charter has
+    /// one of which nobody has a share, and which the ceremony replaces.
+    pub coin_key: Option<bytes::Bytes>,
     /// The `.member` files of new mirrors.
     pub add_mirrors: Vec<PathBuf>,
     /// The names of mirrors to take off the list.
@@ -50,7 +58,9 @@ pub fn draft(
     let last_id = ids.fold(terms.last_node, NodeId::max);
     let mirrors = terms.mirrors.iter().cloned().collect();
     let mut draft = Draft { cluster_file, terms, mirrors, last_id };
+    draft.remove_seats(change)?;
     draft.change_seats(&change.seats)?;
+    draft.add_seats(&change.add_seats)?;
     draft.change_mirrors(change)?;
     for (name, peer) in &change.peers {
         draft.node_to_move(name)?.addresses.peer.clone_from(peer);
@@ -63,6 +73,12 @@ pub fn draft(
     let refuse = |error: &dyn std::error::Error| {
         FileError::new(cluster_file, format!("the charter is refused: {error}"), CORRECT)
     };
+    if terms.seats.len() != present.terms().seats.len() {
+        let (unshared, _) =
+            deal_coin(terms.seats.len(), &mut rand::rng()).map_err(|error| refuse(&error))?;
+        terms.coin_key = change.coin_key.clone().unwrap_or(unshared);
+        terms.seats.iter_mut().zip(0..).for_each(|(seat, number)| seat.coin_share = number);
+    }
     let agree = change.agree.unwrap_or(terms.mirrors.agree().unwrap_or(0) as u8);
     terms.mirrors = Mirrors::new(mirrors, agree).map_err(|error| refuse(&error))?;
     terms.payers = change.payers.apply(&terms.payers, cluster_file)?;
@@ -85,6 +101,43 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
+    fn remove_seats(&mut self, change: &Change) -> Result<(), FileError> {
+        let refuse =
+            |problem: &str, remedy: &str| Err(FileError::new(self.cluster_file, problem, remedy));
+        if !change.remove_seats.is_empty() && !change.add_seats.is_empty() {
+            return refuse(
+                "one charter cannot both add and remove seats",
+                "give a newcomer a leaver's seat, with --seat",
+            );
+        }
+        for seat in std::collections::BTreeSet::from_iter(&change.remove_seats).into_iter().rev() {
+            let last = self.terms.seats.len() - 1;
+            if seat.index() != last {
+                return refuse(
+                    &format!("seat {seat} cannot be removed, since the last is seat {last}"),
+                    "remove the last, and give a new node of its firm the leaver's seat with --seat",
+                );
+            }
+            self.terms.seats.pop();
+        }
+        Ok(())
+    }
+
+    fn add_seats(&mut self, paths: &[PathBuf]) -> Result<(), FileError> {
+        for path in paths {
+            let Candidate::Newcomer { operator, addresses, keys } = Candidate::load(path)? else {
+                return Err(FileError::new(
+                    path,
+                    "it is no new validator's",
+                    "use a file that `tidelog charter enrol` wrote without --mirror",
+                ));
+            };
+            let node = Node { id: self.new_id()?, operator, addresses };
+            self.terms.seats.push(Seat { node, keys, coin_share: 0 });
+        }
+        Ok(())
+    }
+
     fn change_seats(&mut self, seats: &[(ValidatorId, PathBuf)]) -> Result<(), FileError> {
         let (mut seats, n) = (seats.to_vec(), self.terms.seats.len());
         seats.sort();
@@ -95,8 +148,11 @@ impl Draft<'_> {
             let refuse = |problem: &str, remedy: &str| Err(FileError::new(&path, problem, remedy));
             let Some(holder) = self.terms.seats.get(seat.index()).map(|it| it.node.clone()) else {
                 return refuse(
-                    &format!("there is no seat {seat}, and the number of seats cannot change"),
-                    &format!("give it one of the seats 0 to {}, in place of its holder", n - 1),
+                    &format!("there is no seat {seat}"),
+                    &format!(
+                        "give it one of the seats 0 to {}, in place of its holder, or use --add-seat",
+                        n - 1
+                    ),
                 );
             };
             let (node, keys) = match Candidate::load(&path)? {

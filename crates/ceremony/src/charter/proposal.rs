@@ -67,12 +67,27 @@ impl Proposal {
         }
     }
 
-    /// The thresholds of both epochs.
+    /// The thresholds of the validators that approve.
     pub fn thresholds(&self) -> Thresholds {
-        self.cluster.committee.thresholds()
+        self.present.signers().thresholds()
     }
 
-    /// Every seat, as it is and as it is to be.
+    /// Those of its own epoch.
+    pub fn next_thresholds(&self) -> Thresholds {
+        self.next.signers().thresholds()
+    }
+
+    /// The seats that it adds, by their numbers.
+    pub fn added_seats(&self) -> impl Iterator<Item = (usize, &Seat)> {
+        self.next.terms().seats.iter().enumerate().skip(self.thresholds().n)
+    }
+
+    /// Those that it removes.
+    pub fn removed_seats(&self) -> impl Iterator<Item = (usize, &Seat)> {
+        self.present.terms().seats.iter().enumerate().skip(self.next_thresholds().n)
+    }
+
+    /// Every other seat, as it is and as it is to be.
     pub fn seats(&self) -> impl Iterator<Item = (ValidatorId, &Seat, &Seat)> {
         let pairs = self.present.terms().seats.iter().zip(&self.next.terms().seats);
         self.thresholds().validators().zip(pairs).map(|(seat, (old, new))| (seat, old, new))

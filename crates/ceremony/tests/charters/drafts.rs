@@ -62,7 +62,7 @@ fn changes_that_are_unsafe_or_mixed_up_are_refused_with_the_reason() {
     let moved = vec![("node-1".into(), "elsewhere:7500".into())];
     for (change, reason) in [
         (seats(&[(0, &bank), (1, &rotated)]), "only 2 seats keep their node and keys"),
-        (seats(&[(4, &bank)]), "the number of seats cannot change"),
+        (seats(&[(4, &bank)]), "there is no seat 4"),
         (seats(&[(1, &bank), (1, &rotated)]), "seat 1 is given twice"),
         (seats(&[(2, &rotated)]), "not the file of node-2"),
         (seats(&[(2, &mirror)]), "it is a mirror's"),

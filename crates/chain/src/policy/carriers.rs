@@ -82,6 +82,11 @@ impl Carriers {
         }
     }
 
+    /// Forgets all that it has learnt of the validators. No stream may be open.
+    pub fn start_afresh(&mut self, now: Duration, home: ValidatorId) {
+        *self = Self { moves: self.moves, ..Self::new(now, home) };
+    }
+
     pub fn carrier(&self) -> Option<ValidatorId> {
         self.carrier.as_ref().map(|it| it.validator)
     }

@@ -33,6 +33,12 @@ impl Network {
         self.validators[0]
     }
 
+    /// Uses these from now on, home first. None of them has failed yet.
+    pub fn set_validators(&mut self, validators: Vec<ValidatorId>) {
+        assert!(!validators.is_empty(), "a payer needs a validator");
+        (self.validators, self.rests) = (validators, BTreeMap::new());
+    }
+
     /// Puts `home` first, if it is one of the validators that may be used.
     pub fn set_home(&mut self, home: ValidatorId) {
         self.validators.sort_by_key(|it| *it != home);

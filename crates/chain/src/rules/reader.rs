@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Account, Batch, ChainPage, ChainQuery, CountedBatch, Counting, Digest, KeyNumber, OrderProof,
-    Slot, Verifier,
+    Account, Batch, ChainPage, ChainQuery, CountedBatch, Digest, KeyNumber, OrderProof, Slot,
+    Verifier,
 };
 
 use super::retention::{Age, Retention};
@@ -44,7 +44,7 @@ struct Listed {
 
 #[derive(Clone)]
 pub struct Reader {
-    cluster: Arc<dyn Verifier>,
+    pub cluster: Arc<dyn Verifier>,
     account: Account,
     key: KeyNumber,
     retention: Retention,
@@ -194,10 +194,10 @@ impl Reader {
     }
 
     fn take_page(&mut self, tip: Option<&Tip>, query: &ChainQuery, page: &ChainPage) -> bool {
-        let counting = Counting::of(&*self.cluster);
         let Some(anchor) = query.below.and_then(|slot| self.proven.get(&slot)) else { return true };
-        let joins = |newest: CountedBatch| newest.after(&counting) == anchor.counted.before;
-        if page.verify_links(&counting, query).is_err() || !page.batches().next().is_some_and(joins)
+        let joins = |newest: CountedBatch| newest.after(&*self.cluster) == anchor.counted.before;
+        if page.verify_links(&*self.cluster, query).is_err()
+            || !page.batches().next().is_some_and(joins)
         {
             return false;
         }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidelog_core::{
     Batch, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, PayerSigner, SignedBatch,
-    Term, Verifier,
+    Term, Thresholds, Verifier,
 };
 
 use super::pending::{Backlog, Pending};
@@ -48,6 +48,7 @@ pub struct Unanswered {
     pub signed: SignedBatch,
     pub numbers: Range<Number>,
     pub cancels_below: Number,
+    code: Thresholds,
     batch: Batch,
     /// The chain hash after it.
     after: Digest,
@@ -134,6 +135,19 @@ impl Writer {
         self.tip.is_some_and(|tip| tip.is_own && tip.term.is_some_and(is_ours))
     }
 
+    /// Goes on in a `cluster` with another number of seats (rule H12).
+    pub fn resize(&mut self, cluster: Arc<dyn Verifier>) {
+        self.cluster = cluster;
+        if let Some((_, SignedBatch { header, .. })) = self.takeover.take() {
+            self.sign_takeover(header.part.term.counter, header.part.previous);
+        }
+    }
+
+    /// Whether it has unanswered batches of a former code. Those have counted already or never will, and a takeover shows which.
+    pub fn is_miscoded(&self) -> bool {
+        self.unanswered.front().is_some_and(|it| it.code != self.cluster.thresholds())
+    }
+
     /// Notes that a charter has dropped its key, so that nothing more that it signs can count (rule H1).
     pub fn strike_off(&mut self) {
         (self.is_struck_off, self.takeover) = (true, None);
@@ -161,7 +175,7 @@ impl Writer {
     pub fn has_signed(&self, counted: &CountedBatch) -> bool {
         let is_same = |it: &Unanswered| it.signed.header.part.previous == counted.before;
         let own = self.unanswered.iter().find(|it| is_same(it));
-        own.is_some_and(|it| it.digest == counted.header.digest(&Counting::of(&*self.cluster)))
+        own.is_some_and(|it| it.digest == counted.digest(&*self.cluster))
     }
 
     /// Gives an empty folder its first tip.
@@ -184,7 +198,11 @@ impl Writer {
 
     pub fn may_sign(&self) -> bool {
         let has_keys = self.pending.within(self.first_unsigned()..Number::MAX).next().is_some();
-        has_keys && self.is_writer() && self.takeover.is_none() && self.unanswered.len() < WINDOW
+        has_keys
+            && self.is_writer()
+            && !self.is_miscoded()
+            && self.takeover.is_none()
+            && self.unanswered.len() < WINDOW
     }
 
     /// Signs the oldest keys that no unanswered batch has, as cancellations if they are below `cancels_below`.
@@ -213,6 +231,10 @@ impl Writer {
         let Some(counter) = self.counter_after(term).filter(|_| self.takeover.is_none()) else {
             return;
         };
+        self.sign_takeover(counter, random);
+    }
+
+    fn sign_takeover(&mut self, counter: u64, random: Digest) {
         let counting = Counting::of(&*self.cluster);
         let signed = self.signer.sign(&counting, counter, random, 0, &Batch::default());
         self.takeover = Some((signed.header.digest(&counting), signed));
@@ -220,9 +242,9 @@ impl Writer {
 
     /// Moves the tip over the batch that follows it, and settles that batch's keys.
     pub fn extend(&mut self, now: Duration, proven: Proven) -> Link {
-        let (counting, age) = (Counting::of(&*self.cluster), proven.age());
+        let age = proven.age();
         let Proven { proof, counted, batch, .. } = proven;
-        let (digest, term) = (counted.header.digest(&counting), counted.header.part.term);
+        let (digest, term) = (counted.digest(&*self.cluster), counted.header.part.term);
         let mut is_own = true;
         let (batch, keys) = match self.unanswered.pop_front_if(|it| it.digest == digest) {
             Some(own) => {
@@ -235,7 +257,12 @@ impl Writer {
             }
             // It has taken the place of the first unanswered batch, so all of those are dead.
             None => {
-                is_own = self.takeover.as_ref().is_some_and(|(own, _)| *own == digest);
+                // A takeover may count as it was signed before the number of seats changed.
+                let counting = Counting::at(&*self.cluster, counted.slot);
+                is_own = self
+                    .takeover
+                    .as_ref()
+                    .is_some_and(|(_, own)| own.header.digest(&counting) == digest);
                 self.unanswered.clear();
                 self.last_batch_at = now;
                 let batch =
@@ -247,7 +274,7 @@ impl Writer {
         };
         keys.iter().for_each(|record| self.pending.settle(record.key));
         self.takeover.take_if(|(_, own)| own.header.part.term <= term);
-        let (hash, next_slot) = (counted.after(&counting), counted.slot.next());
+        let (hash, next_slot) = (counted.after(&*self.cluster), counted.slot.next());
         let tip = *self.tip.insert(Tip { hash, next_slot, term: Some(term), is_own });
         Link { proof, batch, keys, age, tip }
     }
@@ -279,6 +306,7 @@ impl Writer {
             numbers,
             cancels_below,
             batch,
+            code: counting.thresholds,
             after,
         });
     }

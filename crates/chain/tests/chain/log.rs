@@ -112,7 +112,7 @@ impl Log {
         let counted = |proof: &OrderProof| CountedBatch::of(proof).unwrap();
         let mut proofs = proofs
             .filter(|it| below.is_none_or(|end| it.slot < end))
-            .take_while(|it| counted(it).after(&counting()) != known)
+            .take_while(|it| counted(it).after(&**CLUSTER) != known)
             .take(limit as usize);
         Some(ChainPage { newest: proofs.next()?.clone(), earlier: proofs.map(counted).collect() })
     }

@@ -4,7 +4,7 @@ use tidelog_chain::{Admission, Answer, Config, Question, Retention, Role, WINDOW
 use tidelog_core::*;
 
 use crate::copy::{Copy, KEEP, config, request};
-use crate::log::{counting, signer};
+use crate::log::{CLUSTER, counting, signer};
 use crate::world::{TICK, World, seconds};
 
 /// Orders a batch that the holder of the first key has signed onto the chain's end.
@@ -50,7 +50,7 @@ fn a_list_cannot_hide_the_batch_before_a_takeover() {
     let takeover = signer(0).sign(&counting(), 1, known, 0, &Batch::default());
     let proof = world.log.order(world.now, &takeover);
     let hiding = CountedBatch { before: known, ..CountedBatch::of(&proof).unwrap() };
-    assert_ne!(hiding.after(&counting()), world.log.row().unwrap().chain);
+    assert_ne!(hiding.after(&**CLUSTER), world.log.row().unwrap().chain);
 
     append(&mut world, 0, &batch_of("later"), |_| ());
     append(&mut world, 0, &batch_of("last"), |_| ());

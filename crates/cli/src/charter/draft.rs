@@ -11,9 +11,15 @@ use crate::access::Access;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Give a seat the new holder or the new keys in a .member file. The number of seats cannot change
+    /// Give a seat the new holder or the new keys in a .member file
     #[arg(long, value_name = "SEAT=FILE", value_parser = pair::<u16, PathBuf>)]
     seat: Vec<(u16, PathBuf)>,
+    /// Add a seat after the last, for the newcomer of this .member file. That takes a new coin
+    #[arg(long, value_name = "FILE")]
+    add_seat: Vec<PathBuf>,
+    /// Remove this seat, which must be among the last. That takes a new coin
+    #[arg(long, value_name = "SEAT")]
+    remove_seat: Vec<u16>,
     /// Add the mirror of this .member file
     #[arg(long, value_name = "FILE")]
     add_mirror: Vec<PathBuf>,
@@ -49,6 +55,9 @@ impl From<Args> for Change {
     fn from(args: Args) -> Self {
         Self {
             seats: args.seat.into_iter().map(|(seat, file)| (ValidatorId(seat), file)).collect(),
+            add_seats: args.add_seat,
+            remove_seats: args.remove_seat.into_iter().map(ValidatorId).collect(),
+            coin_key: None,
             add_mirrors: args.add_mirror,
             remove_mirrors: args.remove_mirror,
             agree: args.agree,

@@ -37,7 +37,7 @@ pub async fn warning(proposal: &Proposal, client: Result<Client>) -> Option<Stri
         };
         Some(format!("\n  seat {seat} ({}) {why}", old.node.operator.name))
     }));
-    let f = proposal.thresholds().f;
+    let f = proposal.thresholds().f.min(proposal.next_thresholds().f);
     (faults.len() > f).then(|| {
         format!(
             "under this charter {} seats would count as faulty, and the log bears only f = {f}:{}\n\

@@ -68,7 +68,9 @@ pub fn find(dir: &Path, cluster: &Cluster) -> Result<Vec<Member>> {
     let validators =
         (0..).zip(cluster.validators()).map(|(seat, node)| (Role::Validator, seat, node));
     let mirrors = cluster.present_mirrors();
-    let mirrors = mirrors.iter().map(|it| (Role::Mirror, it.node.id.0, it.node.clone()));
+    let mirrors = mirrors.iter().map(|it| {
+        (Role::Mirror, tidelog_client::mirror_number(cluster, it.node.id).0, it.node.clone())
+    });
     let listed = Vec::from_iter(validators.chain(mirrors));
 
     // Loading a configuration checks every validator's key, so folders with the usual names are spared that.

@@ -182,7 +182,7 @@ fn reopen(args: &Args) -> Result<Cluster> {
         .iter()
         .filter(|it| Role::Mirror.folder(&args.dir, it.node.id).exists())
         .count();
-    let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
+    let (n, first) = (cluster.thresholds().n, &cluster.addresses[0].client);
     ensure!(
         args.nodes.is_none_or(|nodes| usize::from(nodes) == n)
             && args.payers.is_none_or(|wanted| usize::from(wanted) == payers)
@@ -208,7 +208,7 @@ async fn supervise(
         children.start(child)?;
         numbers.push(number);
     }
-    let mut validators = cluster.addresses.len();
+    let mut validators = cluster.thresholds().n;
     let holders = (0..).map(ValidatorId).zip(cluster.validators());
     for (seat, holder) in holders.filter(|(seat, _)| !numbers.contains(seat)) {
         let (name, dir) = (holder.operator.name, args.dir.display());

@@ -69,8 +69,12 @@ pub fn leaver_row(cluster: &Cluster, status: &Status) -> Option<Row> {
 /// A row for each leaver that answers, if it has only just left or its seat's row shows something to restore.
 pub async fn ask_leavers(access: &Access, cluster: &Cluster, rows: &[Row]) -> Vec<Row> {
     let is_restored = |seat: ValidatorId| {
-        let status = rows[seat.index()].status.as_ref();
-        status.is_ok_and(|it| it.state().is_at_work() && it.unrestored_slots == 0)
+        // Every seat that stays succeeds one that is removed.
+        let seats = &rows[..cluster.thresholds().n];
+        let successors = seats.get(seat.index()).map_or(seats, std::slice::from_ref);
+        successors.iter().all(|row| {
+            row.status.as_ref().is_ok_and(|it| it.state().is_at_work() && it.unrestored_slots == 0)
+        })
     };
     let ask = async |(_, node, _): (_, Node, _)| {
         let options = Options { via: Some(Via::Url(node.addresses.client)), ..Options::default() };

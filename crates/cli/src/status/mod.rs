@@ -14,7 +14,7 @@ use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tidelog_client::{Client, Error, Membership, Options, Status};
-use tidelog_core::{Cluster, Operator, ValidatorId, Verifier};
+use tidelog_core::{Cluster, Operator, ValidatorId};
 
 use self::table::{Row, shortened, table};
 use crate::access::{Access, with_remedy};
@@ -43,8 +43,8 @@ struct Survey {
 }
 
 async fn survey(access: &Access, cluster: &Cluster) -> Result<Survey> {
-    let (thresholds, mirrors) = (cluster.committee.thresholds(), cluster.present_mirrors());
-    let mirrors = mirrors.iter().map(|it| ValidatorId(it.node.id.0));
+    let (thresholds, mirrors) = (cluster.thresholds(), cluster.present_mirrors());
+    let mirrors = mirrors.iter().map(|it| tidelog_client::mirror_number(cluster, it.node.id));
     let nodes = thresholds.validators().chain(mirrors);
     let shown: Vec<_> = nodes.filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
     let (client, asked, others) = match access.via(cluster, Options::default(), false).await? {
@@ -62,7 +62,7 @@ async fn survey(access: &Access, cluster: &Cluster) -> Result<Survey> {
 
 pub async fn run(Args { access }: Args) -> Result<()> {
     let mut cluster = access.load()?;
-    let thresholds = cluster.committee.thresholds();
+
     let Survey { client, answers, shown, others } = loop {
         let survey = survey(&access, &cluster).await?;
         if survey
@@ -93,7 +93,9 @@ pub async fn run(Args { access }: Args) -> Result<()> {
     let mut rows: Vec<_> = shown.into_iter().map(|id| row(&cluster, id, &answers)).collect();
     let witness = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
     let witness = witness
-        .min_by_key(|(id, status)| (!thresholds.contains(*id), std::cmp::Reverse(status.peers)))
+        .min_by_key(|(id, status)| {
+            (!cluster.thresholds().contains(*id), std::cmp::Reverse(status.peers))
+        })
         .map(|(id, _)| id);
     if let Some(witness) = witness.filter(|_| rows.iter().any(|row| row.status.is_err())) {
         fill_in(&mut rows, &client, witness).await;
@@ -106,7 +108,7 @@ pub async fn run(Args { access }: Args) -> Result<()> {
     print(&access, &cluster, &rows, &leavers, agree)?;
     match total_failure(answers) {
         Some(error) => Err(with_remedy(error)),
-        None => quorum::require(&rows, others, &client, thresholds).await,
+        None => quorum::require(&rows, others, &client, cluster.thresholds()).await,
     }
 }
 
@@ -141,7 +143,7 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
     let status =
         own.map_or(Err("it was not asked".into()), |it| it.map_err(|error| error.to_string()));
     let statuses = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
-    let statuses = statuses.filter(|(from, _)| cluster.committee.thresholds().contains(*from));
+    let statuses = statuses.filter(|(from, _)| cluster.thresholds().contains(*from));
     // A liar can understate its own lane and overstate another's, but cannot move the median far.
     let is_alone = statuses.clone().all(|(from, _)| from == id);
     let views = statuses.filter(|(from, _)| *from != id || is_alone);
@@ -150,7 +152,7 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
     views.sort_unstable();
     let quota_percent = views.get(views.len() / 2).copied();
     let (charter, mirrors) = (cluster.charter(), cluster.present_mirrors());
-    let mirror = mirrors.iter().find(|it| it.node.id.0 == id.0);
+    let mirror = mirrors.iter().find(|it| tidelog_client::mirror_number(cluster, it.node.id) == id);
     Row {
         id,
         is_mirror: mirror.is_some(),

@@ -29,7 +29,7 @@ impl Output {
     pub fn new(cluster: &Cluster, receipts: Option<PathBuf>, json: bool) -> Result<Self> {
         let (receipts, start) = (receipts.map(ReceiptFile::create).transpose()?, Instant::now());
         let progress = Progress { sent: 0, saved: 0, cancelled: 0, bar: None, logged: start };
-        let (validators, lines) = (cluster.addresses.len(), BufWriter::new(io::stdout()));
+        let (validators, lines) = (cluster.thresholds().n, BufWriter::new(io::stdout()));
         Ok(Self { receipts, json, validators, start, lines, progress })
     }
 

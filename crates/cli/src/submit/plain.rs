@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tidelog_client::{Client, Error, RETRY_ADVICE, Saves};
-use tidelog_core::{Cluster, Position, Verifier};
+use tidelog_core::{Cluster, Position};
 
 use super::input::{Groups, Input};
 use super::output::{Output, TICK};
@@ -101,7 +101,7 @@ async fn collect(
 /// Returns only if no validator can be reached, which is not worth a whole timeout.
 async fn nobody_answers(cluster: &Cluster, client: &Client) -> anyhow::Error {
     tokio::time::sleep(FIRST_DOUBT).await;
-    let answers = status::ask(client, cluster.committee.thresholds().validators()).await;
+    let answers = status::ask(client, cluster.thresholds().validators()).await;
     let Some(error) = status::total_failure(answers) else { return std::future::pending().await };
     with_remedy(error)
         .context(format!("no validator answers, so the outcome is unknown; {RETRY_ADVICE}"))

@@ -22,6 +22,7 @@ mod signed_batches;
 mod signed_log;
 mod signed_vectors;
 mod signing;
+mod sizes;
 mod topics;
 mod validator_set;
 mod vectors;

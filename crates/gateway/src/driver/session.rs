@@ -25,7 +25,7 @@ const TICK: Duration = Duration::from_millis(250);
 /// All that a session is made from.
 pub struct Setup {
     pub disk: Arc<dyn Disk>,
-    /// Its validators and its seed are set anew for each session.
+    /// Its cluster, its validators and its seed are set anew for each session.
     pub config: Config,
     pub limits: Limits,
     pub pending_bytes: u64,
@@ -46,6 +46,8 @@ pub struct Session {
     home: ValidatorId,
     key: (Account, KeyNumber),
     is_struck_off: bool,
+    /// Of how many changes in the number of seats the machine knows.
+    resizes: usize,
     metrics: Metrics,
     pending_limit: u64,
     /// The folder's clock at this instant.
@@ -66,10 +68,12 @@ impl Session {
         let (now, validators) = (folder.clock(), chains.candidates());
         folder.make_room(now)?;
         let home = validators[0];
-        let config = Config { validators, seed: Digest(rand::random()), ..config.clone() };
+        let cluster = client.cluster().charter().signers().clone();
+        let config = Config { cluster, validators, seed: Digest(rand::random()), ..config.clone() };
         Ok(Self {
             key: (config.signer.account(), config.signer.number()),
             is_struck_off: false,
+            resizes: config.cluster.sizes().changes(),
             payer: Payer::new(now, config, folder.tip(), backlog),
             folder,
             calls: Calls::new(chains.clone(), runtime.clone()),
@@ -156,7 +160,20 @@ impl Session {
         self.opened.0 + self.opened.1.elapsed()
     }
 
+    /// The client has verified all news, so it knows the code of every slot in it.
+    fn follow_resizes(&mut self) {
+        let cluster = self.client.cluster();
+        if std::mem::replace(&mut self.resizes, cluster.sizes().changes()) != self.resizes {
+            self.payer.handle_resize(
+                self.now(),
+                cluster.charter().signers().clone(),
+                self.client.chains().candidates(),
+            );
+        }
+    }
+
     fn hear(&mut self, id: CallId, news: News) {
+        self.follow_resizes();
         let now = self.now();
         match news {
             News::Event(event) => self.payer.handle_event(now, id, event),
@@ -312,6 +329,7 @@ impl Session {
 
     fn tick(&mut self, now: Duration) -> Result<(), Error> {
         self.ticked_at = now;
+        self.follow_resizes();
         self.waiting.prune();
         self.folder.sync_pending();
         if let Some(merged) = self.merge.take_if(|it| it.is_finished()).and_then(MergeThread::join)

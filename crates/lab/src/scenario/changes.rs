@@ -50,19 +50,18 @@ impl Context<'_> {
         let unused = Vec::from_iter((0..self.nodes).filter(is_unused));
         let join = among(&table.join, &unused, "`spares` that have not joined yet")?;
 
-        let Thresholds { n, q, .. } = Thresholds::of(before.seats.into());
+        let (kept, change) = (members.len() - rekey.len(), Change { at, leave, join, rekey });
+        let (old, new) = (before.holders(at), change.apply(before.holders(at)));
+        let moves = |(seat, node)| old.contains(node) && old.get(seat) != Some(node);
+        let Thresholds { n, q, .. } = Thresholds::of(old.len().max(new.len()));
         let expected = if table.lasts.is_some() || table.every.is_some() {
             "no `for` or `every` with this: a change is made once, and stays".into()
-        } else if join.len() != leave.len() {
-            format!(
-                "as many to `join` as leave, found {} and {}: the number of seats cannot change",
-                join.len(),
-                leave.len()
-            )
-        } else if leave.len() + rekey.len() > n - q {
+        } else if new.iter().enumerate().any(moves) {
+            "one to `join` for each that leaves, except at the last seats".into()
+        } else if kept < q {
             format!("at most {} of the {n} seats to change hands or keys at once", n - q)
         } else {
-            return Ok(Change { at, leave, join, rekey });
+            return Ok(change);
         };
         Err(self.source.at(&table.verb, format!("expected {expected}")))
     }

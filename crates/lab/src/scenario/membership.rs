@@ -12,7 +12,7 @@ use super::Node;
 /// The founders, and all that changes later.
 #[derive(Clone, Debug, Default)]
 pub struct Membership {
-    /// How many seats there are, and so how many founders.
+    /// How many founders there are.
     pub seats: u16,
     /// How many validators start outside the committee.
     pub spares: u16,
@@ -29,30 +29,38 @@ pub struct Change {
     pub at: Duration,
     /// Who gives up a seat.
     pub leave: Vec<Node>,
-    /// Who takes each of those seats.
+    /// Who takes each of those seats, and then new ones. A seat that nobody takes is removed.
     pub join: Vec<Node>,
     /// Who keeps a seat under new keys.
     pub rekey: Vec<Node>,
 }
 
+impl Change {
+    /// The holder of each seat after it.
+    pub fn apply(&self, holders: Vec<Node>) -> Vec<Node> {
+        let successor = |holder| match self.leave.iter().position(|it| *it == holder) {
+            Some(place) => self.join.get(place).copied(),
+            None => Some(holder),
+        };
+        let added = self.join.iter().skip(self.leave.len()).copied();
+        holders.into_iter().filter_map(successor).chain(added).collect()
+    }
+}
+
 impl Membership {
     /// The holder of each seat, once all that is approved by `time` is in force.
     pub fn holders(&self, time: Duration) -> Vec<Node> {
-        let approved = || self.changes.iter().filter(|it| it.at <= time);
-        let holder = |founder| {
-            let successions = approved().flat_map(|it| it.leave.iter().zip(&it.join));
-            successions
-                .fold(founder, |holder, (old, new)| if holder == *old { *new } else { holder })
-        };
-        (0..self.seats).map(holder).collect()
+        let approved = self.changes.iter().filter(|it| it.at <= time);
+        approved.fold((0..self.seats).collect(), |holders, change| change.apply(holders))
     }
 
     /// The seat that `node` holds at some time.
     pub fn seat(&self, node: Node) -> Option<ValidatorId> {
-        match self.newcomers().zip(self.leavers()).find(|(new, _)| *new == node) {
-            Some((_, old)) => self.seat(old),
-            None => (node < self.seats).then_some(ValidatorId(node)),
+        let (mut holders, mut changes) = (Vec::from_iter(0..self.seats), self.changes.iter());
+        while !holders.contains(&node) {
+            holders = changes.next()?.apply(holders);
         }
+        holders.iter().position(|it| *it == node).map(|seat| ValidatorId(seat as u16))
     }
 
     /// Those that give up a seat at some time.

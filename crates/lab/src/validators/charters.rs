@@ -11,7 +11,7 @@ use rand::RngExt;
 use tidelog_ceremony::charter::{self, Candidate, Proposal};
 use tidelog_core::{
     Ack, Addresses, ApprovedCharter, Cluster, Keyring, NodeId, Operator, SecretKeys, Signer,
-    Statement,
+    Statement, deal_coin,
 };
 use tidelog_node::found::Dealt;
 
@@ -23,6 +23,8 @@ pub struct Charters {
     members: Membership,
     /// The secrets of each epoch's validators.
     secrets: Vec<BTreeMap<Node, SecretKeys>>,
+    /// The coin's key for each epoch that changes the number of seats.
+    coins: BTreeMap<usize, bytes::Bytes>,
     folder: PathBuf,
 }
 
@@ -36,24 +38,35 @@ impl Charters {
         let mut rng = scenario.rng("later keys");
         let mut present = BTreeMap::from_iter((0..).zip(dealt.secrets().iter().cloned()));
         let mut secrets = vec![present.clone()];
+        let mut coins = BTreeMap::new();
         for Change { leave, join, rekey, .. } in &members.changes {
-            for (leaver, newcomer) in leave.iter().zip(join) {
-                let ((signing, voting), coin) = (rng.random(), present[leaver].coin);
-                present.remove(leaver);
+            let left = Vec::from_iter(leave.iter().filter_map(|it| present.remove(it)));
+            for (place, newcomer) in join.iter().enumerate() {
+                let (signing, voting) = rng.random();
+                let coin = left.get(place).map_or(SecretKeys::NO_COIN, |it| it.coin);
                 present.insert(*newcomer, SecretKeys { signing, voting, coin, archive: None });
             }
             for node in rekey {
                 present.insert(*node, present[node].rotated(founders.committee.id(), &mut rng));
             }
+            // Drafting refuses a size for which there is no coin.
+            if leave.len() != join.len()
+                && let Ok((key, shares)) = deal_coin(present.len(), &mut rng)
+            {
+                coins.insert(secrets.len(), key);
+                for (node, keys) in &mut present {
+                    keys.coin = shares[members.seat(*node).expect("it is a member").index()];
+                }
+            }
             secrets.push(present.clone());
         }
-        Self { founders, members, secrets, folder: folder.into() }
+        Self { founders, members, secrets, coins, folder: folder.into() }
     }
 
     /// All secrets that `node` ever has, oldest first.
     pub fn secrets_of(&self, node: Node) -> Vec<&SecretKeys> {
         let mut all = Vec::from_iter(self.secrets.iter().filter_map(|it| it.get(&node)));
-        all.dedup_by_key(|it| it.signing);
+        all.dedup_by_key(|it| (it.signing, it.coin));
         all
     }
 
@@ -66,8 +79,16 @@ impl Charters {
     pub fn draft(&self, epoch: usize, known: &Cluster) -> Result<Proposal> {
         let mut cluster = self.founders.clone();
         known.handovers()[..epoch - 1].iter().try_for_each(|it| cluster.follow(it.clone()))?;
-        let Change { join, rekey, .. } = &self.members.changes[epoch - 1];
-        let mut change = charter::Change::default();
+        let Change { leave, join, rekey, .. } = &self.members.changes[epoch - 1];
+        let mut change = charter::Change {
+            remove_seats: leave
+                .iter()
+                .skip(join.len())
+                .filter_map(|it| self.members.seat(*it))
+                .collect(),
+            coin_key: self.coins.get(&epoch).cloned(),
+            ..Default::default()
+        };
         for (node, id) in
             self.members.ids().filter(|(it, _)| join.contains(it) || rekey.contains(it))
         {
@@ -79,7 +100,10 @@ impl Charters {
             };
             let file = self.folder.join(format!("{epoch}-{node}.member"));
             candidate.write(&secrets.signing, &file)?;
-            change.seats.extend(self.members.seat(node).map(|seat| (seat, file)));
+            match self.members.seat(node).filter(|it| cluster.thresholds().contains(*it)) {
+                Some(seat) => change.seats.push((seat, file)),
+                None => change.add_seats.push(file),
+            }
         }
         let proposal = charter::draft(&cluster, &self.folder.join("cluster.toml"), &change)?;
         std::fs::write(self.path(epoch), proposal.text())?;

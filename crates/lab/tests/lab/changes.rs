@@ -48,8 +48,8 @@ fn newcomers_take_the_leavers_seats_in_order_and_are_then_drawn_in_their_place()
 #[test]
 fn mistakes_about_changes_say_what_was_expected() {
     for (keys, expected) in [
-        ("join = '7'", "the number of seats cannot change"),
-        ("nodes = '1,2', join = '7'", "the number of seats cannot change"),
+        ("nodes = '4,5,6'", "at most 2 of the 7 seats"),
+        ("nodes = '1,2', join = '7'", "except at the last seats"),
         ("nodes = '1', join = '2'", "`spares` that have not joined"),
         ("nodes = '1', join = '10'", "`spares` that have not joined"),
         ("nodes = '8', join = '7'", "have a seat by then"),

@@ -57,7 +57,7 @@ async fn parts_are_read_at_once_as_far_as_they_have_credit_and_beyond_that_at_th
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_read_at_once_and_only_what_follows_it_at_the_peers_rate() {
     for (burst_bytes, seconds) in [(20_000, 0), (10_000, 7), (0, 17)] {
-        let limits = Limits { burst_bytes, ..link(Channel::Control).limits };
+        let limits = Limits { burst_bytes, ..link(Channel::Control).limits() };
         let link =
             Link::new(NodeId(1), Channel::Control, limits, Route::Bulk, Local::new(hello(6..=6)));
         let messages = frame(Kind::Message, 1000).repeat(20);

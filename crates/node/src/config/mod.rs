@@ -133,8 +133,8 @@ impl Config {
 
     /// Liars could fill a chunk store that is too small for the quota, and so halt the log.
     fn check_chunk_budget(&self) -> Result<(), FileError> {
-        let (settings, quota) =
-            (self.store_settings(), self.cluster.committee.rules().largest_quota());
+        let settings = Settings { thresholds: self.cluster.thresholds(), ..self.store_settings() };
+        let quota = self.cluster.committee.rules().largest_quota();
         if settings.has_room_for(quota) {
             return Ok(());
         }

@@ -59,18 +59,27 @@ fn decide(
             // A former key must not find the present epoch by asking about one after another.
             let has_entered =
                 epoch <= epochs.durable().borrow().number().min(caller.last_epoch + 1);
-            let holder = known.validators().find(|it| it.seat == caller.seat);
-            let holder = holder.filter(|_| has_entered).map(|it| board.member(&it.node));
-            let is_seat_restored =
+            let is_restored = |seat, epoch| {
+                let holder = known.validators().find(|it| it.seat == seat);
+                let holder = holder.filter(|_| has_entered).map(|it| board.member(&it.node));
                 holder.as_ref().and_then(|it| it.fresh_status()).is_some_and(|it| {
                     it.epoch >= epoch && it.state() == State::Voting && it.unrestored_slots == 0
-                });
-            Some(Answer::NoProof { has_entered, is_seat_restored })
+                })
+            };
+            Some(Answer::NoProof {
+                has_entered,
+                is_seat_restored: is_restored(caller.seat, epoch),
+                has_all_shares: known
+                    .removal_of(caller)
+                    .is_some_and(|it| is_restored(epochs.config.me.seat(), it)),
+            })
         }
         Request::Shares(slots, bytes) => {
+            let own = known.listing_of(known.own_key.verifying_key().as_bytes())?;
             let is_successor = known.role == Role::Leaver
                 && caller.last_epoch == known.epoch()
-                && caller.seat.is_some_and(|seat| Some(seat) == epochs.config.me.seat());
+                && caller.seat.is_some()
+                && (caller.seat == own.seat || known.removal_of(own).is_some());
             let stores = board.log_stores().filter(|_| is_successor)?;
             Some(Answer::Shares(read_shares(stores, slots, bytes.min(MOST_SHARE_BYTES) as usize)))
         }

@@ -12,7 +12,7 @@ use ed25519_dalek::SigningKey;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
-use tidelog_core::{NodeId, Thresholds, ValidatorId, ValidatorSet, Verifier};
+use tidelog_core::{NodeId, Sizes, ValidatorId, ValidatorSet};
 use tidelog_net::Channel;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
@@ -33,8 +33,7 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
     let (mut calls, mut turns) = (FuturesUnordered::new(), Turns::default());
     let (mut release, mut ticks) = (Release::default(), interval(CALL_EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (own_seat, thresholds) =
-        (epochs.config.me.seat(), epochs.config.cluster.committee.thresholds());
+    let own_seat = epochs.config.me.seat();
     while epochs.known().role != Role::Leaver || !epochs.is_released.load(Relaxed) {
         tokio::select! {
             _ = ticks.tick() => {
@@ -45,11 +44,11 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
             Some((callee, word)) = calls.next() => {
                 turns.end(callee);
                 if let Some((word, seat)) = word.zip(own_seat)
-                    && release.hear(word, seat, thresholds)
+                    && release.hear(word, seat, epochs.known().cluster.sizes())
                     && board.has_nothing_left_over(epochs.known().epoch())
                 {
                     epochs.is_released.store(true, Relaxed);
-                    tracing::info!("its successor has restored its shares, so this validator may be switched off");
+                    tracing::info!("its shares are restored, so this validator may be switched off");
                 }
             }
         }
@@ -81,10 +80,10 @@ async fn ask(epochs: &Arc<Epochs>, known: Arc<Known>, callee: Listing) -> (NodeI
                 tracing::debug!(peer = %callee.node.id, "was given a false handover proof: {why}");
             }
         }
-        Ok((key, Answer::NoProof { has_entered: true, is_seat_restored })) => {
+        Ok((key, Answer::NoProof { has_entered: true, is_seat_restored, has_all_shares })) => {
             let from = known.validators().find(|it| *it.key.as_bytes() == key);
             let from = from.and_then(|it| it.seat).filter(|_| known.role == Role::Leaver);
-            word = from.map(|from| Word { from, is_seat_restored });
+            word = from.map(|from| Word { from, is_seat_restored, has_all_shares });
         }
         Ok(_) => {}
         Err(error) => tracing::debug!(peer = %callee.node.id, "a call has failed: {error}"),
@@ -128,6 +127,7 @@ impl Turns {
 struct Word {
     from: ValidatorId,
     is_seat_restored: bool,
+    has_all_shares: bool,
 }
 
 /// What a leaver has heard so far.
@@ -135,17 +135,24 @@ struct Word {
 struct Release {
     entered: ValidatorSet,
     say_restored: ValidatorSet,
+    have_all_shares: ValidatorSet,
 }
 
 impl Release {
     /// Returns whether the leaver of `seat` may go. An honest member must have the proof, and the successor must have
-    /// said that it is restored. If that is a lie, the seat is one of the f faulty ones (rule H15).
-    fn hear(&mut self, word: Word, seat: ValidatorId, Thresholds { f, .. }: Thresholds) -> bool {
+    /// said that it is restored. If that is a lie, the seat is one of the f faulty ones (rule H15). A removed seat has
+    /// no successor. So many seats must then have all shares that every batch outlasts any f of them (rule H12).
+    fn hear(&mut self, word: Word, seat: ValidatorId, sizes: &Sizes) -> bool {
+        let f = sizes.newest().f;
+        self.have_all_shares.extend(word.has_all_shares.then_some(word.from));
         self.entered.insert(word.from);
         if word.is_seat_restored {
             self.say_restored.insert(word.from);
         }
-        self.entered.len() > f && (self.say_restored.contains(seat) || self.say_restored.len() > f)
+        self.entered.len() > f
+            && (self.say_restored.contains(seat)
+                || self.say_restored.len() > f
+                || sizes.endangered(self.have_all_shares.iter(), f).is_none())
     }
 }
 
@@ -157,8 +164,8 @@ mod tests {
     fn verdicts(words: &[(u16, bool)]) -> Vec<bool> {
         let mut release = Release::default();
         let hear = |&(from, is_seat_restored): &(u16, bool)| {
-            let word = Word { from: ValidatorId(from), is_seat_restored };
-            release.hear(word, ValidatorId(0), Thresholds::of(7))
+            let word = Word { from: ValidatorId(from), is_seat_restored, has_all_shares: false };
+            release.hear(word, ValidatorId(0), &Sizes::of(7))
         };
         words.iter().map(hear).collect()
     }

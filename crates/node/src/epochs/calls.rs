@@ -24,7 +24,7 @@ const PROOF_BYTES: usize = 256 << 10;
 pub(super) enum Request {
     /// What has happened since this epoch, which is the newest that I know?
     News(u64),
-    /// I hold the seat that you held. Give me your chunks of the first of these slots, up to about so many bytes.
+    /// I hold the seat that you held, or that is removed. Give me your chunks of the first of these slots, up to about so many bytes.
     /// Each comes with the digest of its header, in case you lack its block.
     Shares(Vec<(Slot, Digest)>, u32),
 }
@@ -39,6 +39,8 @@ pub(super) enum Answer {
         has_entered: bool,
         /// Whether the holder of your seat says that it votes in that epoch or a later one, and owes no share.
         is_seat_restored: bool,
+        /// Whether your seat has been removed, and I have a share of every batch since.
+        has_all_shares: bool,
     },
     /// One for each slot that I have looked at, if I have it.
     Shares(#[serde(deserialize_with = "codec::at_most::<MOST_SLOTS, _, _>")] Vec<Option<Chunk>>),
@@ -54,7 +56,7 @@ pub(super) async fn call(
     let (expected, address) = ((callee.node.id, callee.key), &callee.node.addresses.peer);
     let largest = match request {
         Request::News(_) => {
-            Charter::most_bytes(epochs.config.cluster.addresses.len()) + PROOF_BYTES
+            Charter::most_bytes(epochs.known().cluster.thresholds().most_seats_next()) + PROOF_BYTES
         }
         Request::Shares(_, bytes) => *bytes as usize + LAST_CHUNK_BYTES,
     };

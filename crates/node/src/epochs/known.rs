@@ -86,6 +86,13 @@ impl Known {
         self.present().filter(|it| it.seat.is_some())
     }
 
+    /// The first epoch after those of `listing` that lacks its seat.
+    pub fn removal_of(&self, listing: &Listing) -> Option<u64> {
+        let (seat, mut later) =
+            (listing.seat?, self.charters.iter().skip(listing.last_epoch as usize));
+        later.find(|it| it.terms().seats.len() <= seat.index()).map(|it| it.terms().epoch)
+    }
+
     pub fn listing_of(&self, key: &[u8; 32]) -> Option<&Listing> {
         self.listings.iter().find(|it| it.key.as_bytes() == key)
     }
@@ -94,7 +101,7 @@ impl Known {
     pub(super) fn roster(&self, config: &Config) -> Roster {
         let (committee, me) = (&config.cluster.committee, &config.me);
         let peer = |id, key, address: &str, seat| {
-            let limits = peers::limits_of(committee.thresholds(), committee.rules(), me, seat);
+            let limits = peers::limits_of(self.cluster.thresholds(), committee.rules(), me, seat);
             tidelog_net::Peer { id, key, address: address.into(), limits }
         };
         let nodes =

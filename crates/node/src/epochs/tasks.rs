@@ -7,6 +7,7 @@ use tidelog_store::Store;
 use super::known::Role;
 use super::tracker::Epochs;
 use super::{answering, asking, files, inheriting};
+use crate::reading::Inlet;
 use crate::status::StatusBoard;
 
 /// Those that need no store. A newcomer runs only these while it waits.
@@ -17,7 +18,8 @@ pub(crate) fn start(epochs: &Arc<Epochs>, board: &Arc<StatusBoard>) {
     tokio::spawn(log_membership(epochs.clone()));
 }
 
-pub(crate) fn start_with_stores(epochs: &Arc<Epochs>, store: &Arc<Store>) {
+pub(crate) fn start_with_stores(epochs: &Arc<Epochs>, store: &Arc<Store>, reading: Inlet) {
+    tokio::spawn(inheriting::ask_removed_seats(epochs.clone(), Arc::downgrade(store), reading));
     tokio::spawn(inheriting::run(epochs.clone(), Arc::downgrade(store)));
 }
 

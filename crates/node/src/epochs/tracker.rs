@@ -211,7 +211,7 @@ impl Epochs {
             }
             Role::Leaver => (
                 Membership::Leaving,
-                "it has left, but must keep running until its successor has restored its shares"
+                "it has left, but must keep running until its shares are restored"
                     .into(),
             ),
         };

@@ -4,7 +4,7 @@
 //! It blocks on the disk, and is synchronous so that the simulator runs it too.
 
 use tidelog_core::{
-    Account, BlockNumber, ChainQuery, CountedBatch, Counting, FullBlock, PayerHeader, Slot,
+    Account, BlockNumber, ChainQuery, CountedBatch, Digest, FullBlock, PayerHeader, Slot, Verifier,
 };
 use tidelog_store::Store;
 
@@ -18,22 +18,27 @@ pub struct MissingBlock;
 /// The batches that `query` asks for, newest first. After an error there are no more.
 pub fn list_chain<'a>(
     store: &'a Store,
-    counting: &'a Counting,
+    cluster: &'a dyn Verifier,
     query: ChainQuery,
 ) -> impl Iterator<Item = Result<CountedBatch, MissingBlock>> + 'a {
-    let is_known = move |batch: &CountedBatch| batch.after(counting) == query.known;
+    let is_known = move |batch: &CountedBatch| batch.after(cluster) == query.known;
     let batches = backwards(store, query.account, query.below);
     batches.take_while(move |it| !it.as_ref().is_ok_and(is_known)).take(query.limit as usize)
 }
 
-/// The slot at which the batch of `header` has counted, if it is among its account's newest.
-pub fn find_counted(store: &Store, counting: &Counting, header: &PayerHeader) -> Option<Slot> {
-    let (digest, part) = (header.digest(counting), header.part);
+/// The slot at which the batch of `header` and `digest` has counted, if it is among its account's newest.
+pub fn find_counted(
+    store: &Store,
+    cluster: &dyn Verifier,
+    header: &PayerHeader,
+    digest: Digest,
+) -> Option<Slot> {
+    let part = header.part;
     let mut batches =
         backwards(store, part.account, None).take(RESENT_BATCHES).map_while(Result::ok);
-    let is_it = |it: &CountedBatch| it.header.digest(counting) == digest;
+    let is_it = |it: &CountedBatch| it.digest(cluster) == digest;
     let is_earlier =
-        |it: &CountedBatch| it.header.part.term < part.term || it.after(counting) == part.previous;
+        |it: &CountedBatch| it.header.part.term < part.term || it.after(cluster) == part.previous;
     batches.find(|it| is_it(it) || is_earlier(it)).filter(is_it).map(|it| it.slot)
 }
 

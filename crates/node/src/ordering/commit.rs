@@ -109,6 +109,8 @@ fn weight(steps: &[Step]) -> u32 {
         | Write::Forget { .. }
         | Write::Retire { .. }
         | Write::Bind
+        | Write::ForgetOwnBatch(_)
+        | Write::Sizes(_)
         | Write::TakeOverLosses(_) => 0,
     };
     let writes = steps.iter().flat_map(|step| &step.writes);

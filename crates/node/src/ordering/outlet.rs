@@ -47,6 +47,7 @@ impl Outlet {
         let mut outbox = self.mesh.outbox();
         for Step { epoch, entered, after_sync, to_mirrors, events, stamp, .. } in steps {
             if let Some(entered) = entered {
+                self.quota_use.enter(&*entered.verifier);
                 self.reading.epoch(entered.clone());
                 self.epochs.on_durable(entered);
             }

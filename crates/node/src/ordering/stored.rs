@@ -60,6 +60,8 @@ pub fn stage(commit: &mut Commit, write: Write) {
         Write::Retire { root, slot } => commit.retire_own_batch(root, slot),
         Write::TakeOverLosses(count) => commit.take_over_chunk_losses(count),
         Write::Bind => commit.bind(),
+        Write::ForgetOwnBatch(root) => commit.forget_own_batch(root),
+        Write::Sizes(sizes) => commit.put_sizes(sizes),
     }
 }
 

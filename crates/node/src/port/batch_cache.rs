@@ -81,7 +81,7 @@ impl BatchCache {
             None => self.log.entry(order.slot, payer).await?.batch.ok_or_else(Rejection::away)?,
         };
         // It is kept, because a client that has reconnected retries one batch in many groups.
-        let (thresholds, coded) = (self.store.thresholds(), batch.clone());
+        let (thresholds, coded) = (self.store.sizes().at(order.slot), batch.clone());
         let pages = off_runtime(move || Pages::of(thresholds, &coded)).await?;
         Ok(self.put(root, batch, Arc::new(pages)))
     }

@@ -101,7 +101,7 @@ async fn prove(
         return Err(Rejection::NotFound(format!("{slot}.{index} has no receipt, since {why}")));
     }
 
-    let thresholds = services.order.store.thresholds();
+    let thresholds = services.order.store.sizes().at(slot);
     // Work on another thread goes on if the client hangs up, and so takes the charge along.
     let code = move || {
         let pages = Pages::under(thresholds, &header, &batch).and_then(|it| it.prove([index]));

@@ -38,7 +38,7 @@ impl Proposals {
 
     /// How many approvals a request may have, and how many bytes.
     pub fn limits(&self) -> (usize, usize) {
-        let seats = self.epochs.verifier().thresholds().n;
+        let seats = self.epochs.verifier().thresholds().most_seats_next();
         (seats, Charter::most_bytes(seats) + seats * APPROVAL_BYTES)
     }
 

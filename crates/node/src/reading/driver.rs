@@ -28,6 +28,8 @@ pub(super) struct Driver {
     pub stores: LogStores,
     pub shared: Arc<Shared>,
     pub mesh: Mesh,
+    /// How many the retriever knows of.
+    pub seats: usize,
     pub inbox: Inbox,
     pub blocks: watch::Receiver<Option<Arc<FullBlock>>>,
     pub epochs: watch::Receiver<Option<Epoch>>,
@@ -51,19 +53,20 @@ impl Driver {
         self.blocks.mark_changed();
         loop {
             let first = tokio::select! {
-                biased;
-                _ = &mut stopped => return,
-                Ok(()) = self.epochs.changed() => {
-                    self.epochs.borrow_and_update().clone().map(Input::Epoch)
-                }
-                Ok(()) = self.blocks.changed() => {
-                    self.blocks.borrow_and_update().clone().map(Input::Block)
-                }
-                Some(outcome) = self.outcomes.recv() => Some(outcome),
-                event = self.inbox.recv() => input(&self.mesh, event),
-                Some(request) = self.requests.recv() => Some(request),
-                () = sleep_until(start + self.retriever.deadline()) => None,
-            };
+                            biased;
+                            _ = &mut stopped => return,
+                            Ok(()) = self.epochs.changed() => {
+                                let epoch = self.epochs.borrow_and_update().clone();
+            epoch.inspect(|it| self.seats = it.verifier.thresholds().n).map(Input::Epoch)
+                            }
+                            Ok(()) = self.blocks.changed() => {
+                                self.blocks.borrow_and_update().clone().map(Input::Block)
+                            }
+                            Some(outcome) = self.outcomes.recv() => Some(outcome),
+                            event = self.inbox.recv() => input(&self.mesh, event),
+                            Some(request) = self.requests.recv() => Some(request),
+                            () = sleep_until(start + self.retriever.deadline()) => None,
+                        };
             let messages = std::iter::from_fn(|| self.inbox.try_recv()).take(BURST);
             let outcomes = std::iter::from_fn(|| self.outcomes.try_recv().ok()).take(BURST);
             let requests = std::iter::from_fn(|| self.requests.try_recv().ok()).take(BURST);
@@ -74,7 +77,10 @@ impl Driver {
                 self.retriever.handle(now, Input::Links(self.mesh.bandwidth().downlinks));
             }
             for input in first.into_iter().chain(messages.filter_map(|it| input(&self.mesh, it))) {
-                self.retriever.handle(now, input);
+                // The mesh is first to know of more seats, among which more may lie than retrieval allows for.
+                if self.mesh.seats() <= self.seats || !matches!(input, Input::Message { .. }) {
+                    self.retriever.handle(now, input);
+                }
             }
             outcomes.chain(requests).for_each(|input| self.retriever.handle(now, input));
             self.step(start);

@@ -34,7 +34,7 @@ const REPAIR_OVERSHOOT: u64 = 32 << 20;
 pub struct LogStores {
     store: Arc<Store>,
     me: Peer,
-    thresholds: Thresholds,
+
     /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
     failing: Arc<AtomicBool>,
     /// Why the last append failed, if it did, and how long the whole log was then.
@@ -46,9 +46,9 @@ pub struct LogStores {
 impl LogStores {
     /// The view of `store`.
     pub fn new(store: Arc<Store>) -> Self {
-        let (me, thresholds) = (store.me(), store.thresholds());
+        let me = store.me();
         let (failing, failed_append, restore_to) = Default::default();
-        Self { store, me, thresholds, failing, failed_append, restore_to }
+        Self { store, me, failing, failed_append, restore_to }
     }
 
     /// The same stores, for a validator that does or does not leave the log to others (rule S8).
@@ -139,7 +139,7 @@ impl LogStores {
                 Outcome::LookedUp(wanted.into_iter().flat_map(look_up).collect())
             }
             Task::Judge(gathered) => {
-                let verdicts = gathered.into_iter().map(|it| it.judge(self.me, self.thresholds));
+                let verdicts = gathered.into_iter().map(|it| it.judge(self.me));
                 Outcome::Judged(verdicts.collect())
             }
             Task::Append(entries) => Outcome::Appended(self.append(&entries)),
@@ -151,7 +151,8 @@ impl LogStores {
                 let slots = fetched.iter().map(Fetched::slot).collect();
                 for fetched in fetched {
                     let slot = fetched.slot();
-                    if let Some(chunks) = fetched.into_share(self.me.chunk(), self.thresholds) {
+                    let code = self.code(slot);
+                    if let Some(chunks) = fetched.into_share(self.me.chunk_under(code), code) {
                         self.store.keep_share(slot, chunks);
                     }
                 }
@@ -191,7 +192,9 @@ impl LogStores {
             return or_later(self.store.recent_chunk(digest));
         };
         let stored = or_later(self.store.chunk(&header, slot));
-        let is_share = |chunk: &Chunk| chunk.clone().has_both_paths(self.thresholds, &header, seat);
+        let code = self.code(slot);
+        let is_share =
+            |chunk: &Chunk| chunk.clone().has_both_paths(code, &header, code.chunk_of(seat));
         stored.filter(is_share).or_else(|| self.code_share(seat, slot, &header))
     }
 
@@ -209,7 +212,7 @@ impl LogStores {
                 let (mut room, mut cost) = (bytes as usize, ArchiveCost::default());
                 let holding = |slot| {
                     let header = self.header_to_serve(slot, &mut cost)?;
-                    room = room.checked_sub(form.weight(self.thresholds, &header))?;
+                    room = room.checked_sub(form.weight(self.code(slot), &header))?;
                     match form {
                         _ if self.me.is_mirror() && form != Form::Whole => None,
                         _ if !cost.allows(&self.store, form, slot, &header) => None,
@@ -229,7 +232,7 @@ impl LogStores {
                 let (mut room, mut cost) = (bytes as usize, ArchiveCost::default());
                 let share = |slot| {
                     let header = self.ordered_header(slot)?;
-                    room = room.checked_sub(share_weight(self.thresholds, &header))?;
+                    room = room.checked_sub(share_weight(self.code(slot), &header))?;
                     let may_read = cost.allows(&self.store, Form::Whole, slot, &header);
                     may_read.then(|| self.code_share(seat, slot, &header))?
                 };
@@ -239,14 +242,14 @@ impl LogStores {
                 )
             }
             Question::Unordered { names, bytes } => {
-                let mut room = bytes as usize;
+                let (mut room, code) = (bytes as usize, self.store.sizes().newest());
                 // A false length ends the work, so that little more is read than was asked for.
                 let holding = |name: BatchName| {
-                    room = room.checked_sub(name.weight(self.thresholds))?;
+                    room = room.checked_sub(name.weight(code))?;
                     let Some(chunk) = or_later(self.store.recent_chunk(&name.header)) else {
                         return Some(Holding::Missing);
                     };
-                    (chunk.data.len() == chunk_size(self.thresholds, name.length))
+                    (chunk.data.len() == chunk_size(code, name.length))
                         .then(|| Holding::Chunk(chunk.without_row_path()))
                 };
                 Answer::Holdings(names.into_iter().map(holding).collect::<Option<_>>()?)
@@ -271,6 +274,10 @@ impl LogStores {
         })
     }
 
+    fn code(&self, slot: Slot) -> Thresholds {
+        self.store.sizes().at(slot)
+    }
+
     fn ordered_header(&self, slot: Slot) -> Option<Header> {
         self.block_of(slot)?.header(slot).copied()
     }
@@ -287,8 +294,11 @@ impl LogStores {
     /// Of an unclean batch, it gives its verdict instead of coding (rule R6).
     fn chunk(&self, form: Form, slot: Slot, header: &Header) -> Holding {
         let Peer::Validator(me) = self.me else { return Holding::Missing };
-        let owner = form.owner(me);
-        let stored = (owner == me).then(|| or_later(self.store.chunk(header, slot))).flatten();
+        let code = self.code(slot);
+        let owner = form.owner(code.chunk_of(me));
+        let stored = (owner == code.chunk_of(me))
+            .then(|| or_later(self.store.chunk(header, slot)))
+            .flatten();
         let stored =
             if form == Form::Unclean { stored } else { stored.map(Chunk::without_row_path) };
         // The usual request is answered without a look at the log.
@@ -303,11 +313,11 @@ impl LogStores {
             (_, Some(chunk)) => return Holding::Chunk(chunk),
             (_, None) => {}
         }
-        let may_code = matches!(form, Form::ChunkOf(_)) && self.thresholds.contains(owner);
+        let may_code = matches!(form, Form::ChunkOf(_)) && code.contains(owner);
         let Some(bytes) = may_code.then(|| self.whole(slot, header)).flatten() else {
             return Holding::Missing;
         };
-        Holding::Chunk(Encoding::of(self.thresholds, &bytes).chunk_without_row_path(owner))
+        Holding::Chunk(Encoding::of(code, &bytes).chunk_without_row_path(owner))
     }
 
     fn recoded(&self, slot: Slot) -> Option<Box<Recoded>> {
@@ -318,9 +328,11 @@ impl LogStores {
 
     /// The chunk of `seat` with both paths, if the batch is here whole and codes to both roots (rule S7).
     fn code_share(&self, seat: ValidatorId, slot: Slot, header: &Header) -> Option<Chunk> {
-        let bytes = self.thresholds.contains(seat).then(|| self.whole(slot, header))??;
-        let encoding = Encoding::of(self.thresholds, &bytes);
-        (encoding.commitment().prints == header.prints).then(|| encoding.chunk(seat))
+        let bytes =
+            self.store.sizes().largest().contains(seat).then(|| self.whole(slot, header))??;
+        let code = self.code(slot);
+        let encoding = Encoding::of(code, &bytes);
+        (encoding.commitment().prints == header.prints).then(|| encoding.chunk(code.chunk_of(seat)))
     }
 
     /// The k chunks by which it has found that the batch `is_unclean`, or else those of its full share (rule H10).

@@ -25,7 +25,7 @@ use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use tidelog_core::{Epoch, FullBlock, Header, Peer, Signer, Verifier};
+use tidelog_core::{Chunk, Epoch, FullBlock, Header, Peer, Signer, Slot, ValidatorId, Verifier};
 use tidelog_net::{Inbox, Mesh};
 pub use tidelog_protocol::retrieval::Entry;
 use tidelog_protocol::retrieval::Input;
@@ -73,6 +73,7 @@ pub fn start(
 ) -> io::Result<Reading> {
     let Setup { verifier, signer, store, mesh, inbox, vote_only } = setup;
     let stores = LogStores::new(store.clone()).with_vote_only(vote_only);
+    let seats = verifier.thresholds().n;
     let retriever = wrap(match (store.me(), signer) {
         (Peer::Validator(_), Some(signer)) => Retriever::new(verifier, signer, store.log().len()),
         (Peer::Mirror(me), None) => Retriever::at_mirror(verifier, me, store.log().len()),
@@ -93,6 +94,7 @@ pub fn start(
         workers,
         shared: shared.clone(),
         mesh,
+        seats,
         inbox,
         blocks,
         epochs,
@@ -137,6 +139,11 @@ impl Inlet {
     /// The own chunk of this batch is durable. If retrieval is too busy to hear it, mirrors ask other validators.
     pub fn stored(&self, header: Header) {
         drop(self.request.try_send(Input::Stored(header.into())));
+    }
+
+    /// The last holder of a removed `seat` has given these shares. If retrieval is too busy, it is asked again.
+    pub fn shares_of_leaver(&self, seat: ValidatorId, shares: Vec<(Slot, Chunk)>) {
+        drop(self.request.try_send(Input::FromLeaver(seat, shares)));
     }
 
     /// This block is decided and durable. Only the newest is passed on, as the rest are in the store.

@@ -487,7 +487,7 @@ impl Reader {
 /// The start of `slots` that weighs at most `allowance`, or else the first slot, and its weight. It is
 /// empty while the first slot's block is missing.
 fn plan(stores: &LogStores, slots: Range<Slot>, allowance: Weight) -> (Range<Slot>, Weight) {
-    let thresholds = stores.store().thresholds();
+    let thresholds = stores.store().sizes().largest();
     let (mut end, mut weight) = (slots.start, Weight::default());
     let mut block = stores.block_of(slots.start);
     while end < slots.end {

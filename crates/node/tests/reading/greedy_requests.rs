@@ -245,8 +245,8 @@ fn five_liars_of_sixteen_neither_read_much_of_the_archive_nor_stop_the_serving_o
 fn a_bucket_that_hangs_in_a_listing_stops_only_those_who_need_it() {
     let bucket = empty_bucket();
     let store = Store::open(Arc::new(MemoryDisk::new(0)), bucket.clone(), settings()).unwrap().0;
-    let (genesis, batch) = (FullBlock::genesis(store.thresholds()), Batch::of([[7]]).unwrap());
-    let commitment = Encoding::of(store.thresholds(), batch.bytes()).commitment();
+    let (genesis, batch) = (FullBlock::genesis(store.sizes().newest()), Batch::of([[7]]).unwrap());
+    let commitment = Encoding::of(store.sizes().newest(), batch.bytes()).commitment();
     let mut tips = genesis.tips.clone();
     let header = Header::after(&tips[0], &batch, commitment, Digest::ZERO);
     tips[0] = header.tip();

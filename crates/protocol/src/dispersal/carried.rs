@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_core::{DropReason, PayerHeader};
+use tidelog_core::{DropReason, PayerHeader, Thresholds};
 
 use super::voter::largest_carried;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
@@ -28,7 +28,7 @@ impl CarriedQueue {
         if checked.header.length > bytes || u64::from(checked.header.count) > count {
             return Err(DropReason::TooLarge);
         }
-        if !is_listed(cx, &checked.header) {
+        if !can_get_votes(cx, &checked.header, checked.code) {
             return Err(DropReason::Invalid);
         }
         let queue = self.0.entry(stream).or_default();
@@ -56,11 +56,13 @@ impl CarriedQueue {
         }
     }
 
-    /// Drops the streams with a batch whose key a new charter has struck off.
-    pub(super) fn drop_unlisted(&mut self, cx: &mut Context) {
-        let unlisted =
-            self.0.iter().filter(|(_, queue)| !queue.iter().all(|it| is_listed(cx, &it.header)));
-        for stream in Vec::from_iter(unlisted.map(|(stream, _)| *stream)) {
+    /// Drops the streams with a batch whose key or code a new charter has ended.
+    pub(super) fn drop_unfit(&mut self, cx: &mut Context) {
+        let unfit = self
+            .0
+            .iter()
+            .filter(|(_, queue)| !queue.iter().all(|it| can_get_votes(cx, &it.header, it.code)));
+        for stream in Vec::from_iter(unfit.map(|(stream, _)| *stream)) {
             self.drop_rest(cx, stream);
         }
     }
@@ -76,7 +78,11 @@ impl CarriedQueue {
     }
 }
 
-/// The port may have checked the batch in the epoch before. Without votes, it would block the lane (rule X1).
-pub(super) fn is_listed(cx: &Context, PayerHeader { part, .. }: &PayerHeader) -> bool {
-    cx.rules().payers.key(part.account, part.term.key).is_some()
+/// The port may have checked the batch in the epoch before. Without votes, it would block the lane (rules X1 and H12).
+pub(super) fn can_get_votes(
+    cx: &Context,
+    PayerHeader { part, .. }: &PayerHeader,
+    code: Thresholds,
+) -> bool {
+    code == cx.thresholds() && cx.rules().payers.key(part.account, part.term.key).is_some()
 }

@@ -65,9 +65,11 @@ impl Lanes {
     /// has `changed` is accused of nothing (rule H7).
     pub fn enter(&mut self, cx: &mut Context, first: &FullBlock, changed: &ValidatorSet) {
         let old = std::mem::replace(self, Self::new(cx, &[], &[first]));
-        for (lane, Lane { voter, .. }) in self.lanes.iter_mut().zip(old.lanes) {
+        for Lane { voter, .. } in old.lanes {
             let owner = voter.ordered.lane;
-            lane.voter.accused = voter.accused && !changed.contains(owner);
+            if !changed.contains(owner) {
+                self.lanes[owner.index()].voter.accused = voter.accused;
+            }
             voter.forget_all(cx);
         }
         changed.iter().for_each(|seat| cx.delete(Key::Equivocation(seat)));

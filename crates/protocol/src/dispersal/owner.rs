@@ -14,10 +14,10 @@ use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
     Batch, BatchId, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock, Generation,
-    Header, HeaderPart, Pages, Quota, Slot, Tip, ValidatorId,
+    Header, HeaderPart, Pages, Quota, Slot, Thresholds, Tip, ValidatorId,
 };
 
-use super::carried::{CarriedQueue, is_listed};
+use super::carried::{CarriedQueue, can_get_votes};
 use super::disperser::Disperser;
 use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
@@ -74,6 +74,7 @@ struct Sending {
     stream: StreamId,
     digest: Digest,
     is_dispersed: bool,
+    code: Thresholds,
     /// The disperser holds the same bytes.
     bytes: Bytes,
 }
@@ -86,10 +87,10 @@ impl Sealed {
     /// Whether it is a signed batch that a handover has voided, and that the new epoch would vote for.
     fn is_carried_over(&self, cx: &Context) -> bool {
         let header = &self.signed.header;
-        matches!(self.origin, Origin::Carried(Some(_)))
-            && self.is_void()
+        let Origin::Carried(Some(Sending { code, .. })) = self.origin else { return false };
+        self.is_void()
             && !header.generation.is_of(cx.epoch())
-            && header.payer().is_some_and(|it| is_listed(cx, &it))
+            && header.payer().is_some_and(|it| can_get_votes(cx, &it, code))
     }
 
     fn is_void(&self) -> bool {
@@ -133,7 +134,7 @@ impl Owner {
             }
         }
         let sealed = unordered.values().next_back().map(|it| it.signed.header.tip());
-        let tip = sealed.into_iter().chain([head.tips[cx.me().index()]]).max_by_key(Tip::id);
+        let tip = sealed.into_iter().chain([head.tip(cx.me())]).max_by_key(Tip::id);
         let mut owner = Self {
             pending: PendingQueue::default(),
             carried: CarriedQueue::default(),
@@ -159,7 +160,7 @@ impl Owner {
         self.disperser = Disperser::new(first.fences.clone());
         self.leave_generation(cx, Generation::start_of(cx.epoch()));
         self.note_passed(cx, first);
-        self.carried.drop_unlisted(cx);
+        self.carried.drop_unfit(cx);
     }
 
     /// Whether more is unordered than `quota` allows, as after it was lowered. Voters that hold the
@@ -184,7 +185,7 @@ impl Owner {
     /// Sees to it that a block after `head` fences this validator (rule L10). While the opening of
     /// a new generation is on its way, there is nothing more to do.
     pub fn fence(&mut self, cx: &mut Context, head: &FullBlock) {
-        if self.tip.is_some_and(|tip| tip.generation <= head.tips[cx.me().index()].generation) {
+        if self.tip.is_some_and(|tip| tip.generation <= head.tip(cx.me()).generation) {
             self.leave_generation(cx, self.generation);
         }
     }
@@ -212,7 +213,7 @@ impl Owner {
         head: &FullBlock,
     ) {
         let header = &shown.header;
-        let known = header.id() <= head.tips[cx.me().index()].id()
+        let known = header.id() <= head.tip(cx.me()).id()
             || self.unordered.get(&header.id()).is_some_and(|it| it.signed.header == *header);
         let is_news = header.lane == cx.me() && !known && header.generation >= self.generation;
         if !is_news || !cx.admits(from, 4) {
@@ -248,7 +249,7 @@ impl Owner {
         let own = block.slots().filter(|(_, header)| header.lane == me);
         let settled = own.filter(|(slot, header)| self.settle_batch(cx, *slot, header));
         let slots = settled.map(|(slot, _)| slot).collect();
-        let (number, ordered) = (block.block.number, block.tips[me.index()].id());
+        let (number, ordered) = (block.block.number, block.tip(me).id());
         for (id, sealed) in &mut self.unordered {
             if (*id > ordered && sealed.passed.is_none()) || sealed.searched.next() == number {
                 sealed.searched = sealed.searched.max(number);
@@ -288,7 +289,7 @@ impl Owner {
 
     /// Notes which batches the lane's ordered tip has passed in a new `head`, once that is settled.
     pub fn note_passed(&mut self, cx: &Context, head: &FullBlock) {
-        let ordered = head.tips[cx.me().index()].id();
+        let ordered = head.tip(cx.me()).id();
         for (id, sealed) in &mut self.unordered {
             if *id <= ordered || !id.generation.is_of(cx.epoch()) {
                 sealed.passed.get_or_insert(head.block.number);
@@ -441,6 +442,12 @@ impl Owner {
         if header.length > 0 {
             cx.write(Write::OwnBatch(header, batch.bytes().clone()));
         }
+        if let Some(former) = void.map(|it| it.root).filter(|it| *it != header.root) {
+            if self.accepted().all(|root| root != former) {
+                cx.write(Write::ForgetOwnBatch(former));
+            }
+            cx.emit(Event::Recoded { former, root: header.root, batch: batch.clone() });
+        }
         if header.length > 0 || barrier.is_some() {
             cx.emit(Event::Sealed(header, batch.clone(), Pages::coded(&batch, &encoding).into()));
         }
@@ -460,10 +467,17 @@ impl Owner {
         stream: StreamId,
     ) -> Option<Launch> {
         let (parent, room) = self.room(cx)?;
-        let CheckedBatch { header, digest, batch, encoding } = self.carried.take(stream, room)?;
+        let CheckedBatch { header, digest, batch, encoding, .. } =
+            self.carried.take(stream, room)?;
         let header = Header::carrying(&parent, &header, Digest(cx.env.rng.random()));
         cx.emit(Event::Carried(stream, CarryNews::Sealed(digest)));
-        let sending = Sending { stream, digest, is_dispersed: false, bytes: batch.bytes().clone() };
+        let sending = Sending {
+            stream,
+            digest,
+            is_dispersed: false,
+            code: cx.thresholds(),
+            bytes: batch.bytes().clone(),
+        };
         self.seal(
             cx,
             head,
@@ -520,7 +534,7 @@ impl Owner {
 
     /// Returns `None` if the epoch has no generation left, which only a stolen key can bring about.
     fn open_generation(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Header> {
-        let last = self.generation.max(head.tips[cx.me().index()].generation);
+        let last = self.generation.max(head.tip(cx.me()).generation);
         self.generation = Some(last.next()).filter(|it| it.is_of(cx.epoch()))?;
         cx.promise(&Record::Generation(self.generation));
         let header = Header::opening_after(cx.origin, cx.me(), self.generation);

@@ -97,7 +97,7 @@ impl Epochs {
                 self.refused.insert(hash);
             }
         })?;
-        let holder = |it: &Charter| it.terms().seats[cx.me().index()].node.id;
+        let holder = |it: &Charter| Some(it.terms().seats.get(cx.me().index())?.node.id);
         if holder(&charter) != holder(&self.present.charter) {
             self.given_notice = Some(cx.now());
         }

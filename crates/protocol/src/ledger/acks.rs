@@ -76,8 +76,10 @@ impl Acks {
     }
 
     pub fn on_newest(&mut self, from: ValidatorId, number: BlockNumber) {
+        // The validator's own seat may be yet to come, or gone.
+        let Some(newest) = self.newest.get_mut(from.index()) else { return };
         self.heard.insert(from);
-        let before = std::mem::replace(&mut self.newest[from.index()], number);
+        let before = std::mem::replace(newest, number);
         self.ranked.remove(self.ranked.partition_point(|other| *other > before));
         self.ranked.insert(self.ranked.partition_point(|other| *other > number), number);
     }

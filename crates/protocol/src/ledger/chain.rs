@@ -303,7 +303,7 @@ impl Ledger {
         let (mut low, mut high) = (searched.0.checked_add(1)?, self.number().0);
         while low < high {
             let middle = low.midpoint(high);
-            match self.block(BlockNumber(middle))?.tips[lane.index()].id() >= id {
+            match self.block(BlockNumber(middle))?.tip(lane).id() >= id {
                 true => high = middle,
                 false => low = middle + 1,
             }

@@ -47,8 +47,8 @@ impl Barriers {
     }
 
     /// Asks again at once, since requests and answers are dropped between two epochs.
-    pub fn enter(&mut self) {
-        self.ask_at = Duration::ZERO;
+    pub fn enter(&mut self, thresholds: Thresholds) {
+        (self.thresholds, self.ask_at) = (thresholds, Duration::ZERO);
     }
 
     pub fn handle_answer(&mut self, from: ValidatorId, answer: SharedBarrier) {

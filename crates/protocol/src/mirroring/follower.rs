@@ -1,6 +1,6 @@
 //! What a mirror runs in place of an orderer (rule U1).
 //!
-//! It is given no key, and writes nothing but blocks. So it promises nothing, and can start from any
+//! It is given no key, and writes nothing but blocks and their codes. So it promises nothing, and can start from any
 //! disk, an empty or an old one too. It counts only the acks of its own epoch, and leaves that by a handover proof.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -61,6 +61,7 @@ impl Follower {
     ) -> Self {
         let (verifier, first) = (epoch.verifier.clone(), epoch.first_block.clone());
         let thresholds = verifier.thresholds();
+        let writes = Vec::from_iter(Write::sizes(&epoch));
         let mut follower = Self {
             thresholds,
             epochs: Epochs::new(keys, epoch),
@@ -75,7 +76,7 @@ impl Follower {
             behind_since: None,
             now: Duration::ZERO,
             deadline: Duration::ZERO,
-            step: Step::default(),
+            step: Step { writes, ..Step::default() },
         };
         follower.apply(first);
         follower
@@ -93,10 +94,12 @@ impl Follower {
     /// The proof gives the `epoch` its first block, and retrieval fills any gap before that (rules H6 and R7).
     fn enter(&mut self, epoch: Epoch) {
         tracing::info!(epoch = epoch.number(), block = %epoch.first_block.block.number, "entering an epoch");
+        self.thresholds = epoch.verifier.thresholds();
+        self.step.writes.extend(Write::sizes(&epoch));
         (self.acks, self.blocks) =
             (Acks::new(epoch.verifier.clone()), Blocks::new(self.thresholds));
         self.to_prove.keys().for_each(|number| self.acks.want(*number, self.now));
-        self.barriers.enter();
+        self.barriers.enter(self.thresholds);
         self.renew_at = self.now;
         self.apply(epoch.first_block.clone());
         self.step.entered = Some(epoch);

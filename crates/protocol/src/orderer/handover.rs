@@ -100,6 +100,7 @@ impl Orderer {
     /// Enters the next epoch if that is proven. All of this is in one step, and so in one commit.
     pub(super) fn enter_next_epoch(&mut self) -> Option<Epoch> {
         let Self { cx, policy, recovery, owner, lanes, agreement, ledger, epochs, .. } = self;
+        let size = cx.thresholds();
         let changed = epochs.as_mut()?.advance(cx)?;
         let epoch = epochs.as_ref()?.present().clone();
         let first = &epoch.first_block;
@@ -107,7 +108,10 @@ impl Orderer {
         tracing::info!(epoch = epoch.number(), block = %first.block.number, has_seat, "entering an epoch");
         changed.iter().for_each(|seat| cx.env.pardon(seat));
         policy.on_epoch(&cx.env);
-        recovery.enter(cx, lanes, ledger, &changed);
+        // A former key may have voted without storing anything, and the voters of an old batch need not be a
+        // quorum of another number of seats (rule H12).
+        let owes_all = changed.contains(cx.me()) || cx.thresholds() != size;
+        recovery.enter(cx, lanes, ledger, &changed, owes_all);
         owner.enter(cx, first);
         lanes.enter(cx, first, &changed);
         agreement.enter(cx, first);

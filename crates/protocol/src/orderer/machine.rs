@@ -96,18 +96,22 @@ impl Orderer {
         storage: Box<dyn Storage>,
     ) -> Result<Self, Unreadable> {
         let mut cx = Context::new(setup.verifier.clone(), setup.signer.clone(), now, setup.seed);
-        let decode = |value: Bytes| {
-            codec::decode::<Record>(&value).ok().filter(|it| it.fits(cx.thresholds()))
-        };
+        let decode = |value: Bytes| codec::decode::<Record>(&value).ok();
         let decoded: Vec<_> = records.into_iter().map(decode).collect();
         let mut records_intact = decoded.iter().all(Option::is_some);
-        let records: Vec<_> = decoded.into_iter().flatten().collect();
+        let mut records: Vec<_> = decoded.into_iter().flatten().collect();
         let epochs = setup.keychain.clone().map(|keys| {
             let (epochs, is_intact) = Epochs::new(&mut cx, keys, &records);
             records_intact &= is_intact;
             epochs
         });
-        let genesis = || Arc::new(FullBlock::genesis(cx.thresholds()));
+        // Only the handovers among the records tell how many seats there are.
+        let thresholds = cx.thresholds();
+        for misfit in records.extract_if(.., |it| !it.fits(thresholds)) {
+            cx.delete(misfit.key());
+            records_intact = false;
+        }
+        let genesis = || Arc::new(FullBlock::genesis(thresholds));
         let first = epochs.as_ref().map_or_else(genesis, |it| it.present().first_block.clone());
         let (ledger, lost_head) = Ledger::new(&cx, &records, first, storage)?;
         // It is made from the records, and so the block store may have lost it unnoticed.
@@ -231,7 +235,7 @@ impl Orderer {
     pub(super) fn resend_to(&mut self, peer: ValidatorId) {
         let (cx, to) = (&mut self.cx, ValidatorSet::from_iter([peer]));
         self.recovery.ask(cx, &to);
-        if self.recovery.horizon().is_some() {
+        if self.recovery.horizon().is_some() && cx.thresholds().contains(cx.me()) {
             // A validator that has just begun asks this of itself, and then tells everybody.
             let to = if peer == cx.me() { cx.env.everyone() } else { to };
             self.ledger.send_newest(cx, to.clone());
@@ -473,7 +477,7 @@ impl Ordering for Orderer {
             chunk_losses: self.recovery.chunk_losses(),
             cluster_block: self.ledger.cluster_block(&self.cx),
             generation: self.owner.generation(),
-            height: head.tips[env.me.index()].height,
+            height: head.tip(env.me).height,
             queued_bytes: self.owner.pending.bytes(),
             queue_limit_bytes: self.policy.queue_bytes(env),
             unordered_chunk_bytes: self.lanes.chunk_bytes(&self.cx),

@@ -50,7 +50,7 @@ impl OwnLane<'_> {
     }
 
     pub fn on_block(&mut self, block: &Arc<FullBlock>) {
-        self.owner.on_ordered_tip(self.cx, block.tips[self.cx.me().index()]);
+        self.owner.on_ordered_tip(self.cx, block.tip(self.cx.me()));
         if let Some(certified) = self.owner.disperser.on_fences(self.cx, &block.fences) {
             self.policy.on_fence(&self.cx.env);
             certified.into_iter().for_each(|id| self.announce(id));

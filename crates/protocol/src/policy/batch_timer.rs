@@ -59,8 +59,12 @@ impl BatchTimer {
         }
     }
 
+    pub fn on_epoch(&mut self, env: &Env) {
+        self.busy_until.resize(env.thresholds.n, env.now);
+    }
+
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
-        self.unordered.retain(|(id, _)| *id > block.tips[env.me.index()].id());
+        self.unordered.retain(|(id, _)| *id > block.tip(env.me).id());
         for header in &block.headers {
             self.busy_until[header.lane.index()] = env.now + BUSY;
         }

@@ -90,6 +90,8 @@ impl Policy {
         (self.links, self.turns) = (old.links, old.turns);
         (self.batch_timer, self.batch_limit) = (old.batch_timer, old.batch_limit);
         (self.offers.uplink, self.idle_link) = (old.offers.uplink, old.idle_link);
+        self.links.on_epoch(env);
+        self.batch_timer.on_epoch(env);
     }
 
     /// There is a new head.

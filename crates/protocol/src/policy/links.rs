@@ -57,10 +57,8 @@ fn nth(times: impl Iterator<Item = Option<Duration>>, place: usize) -> Option<Du
 
 impl Links {
     pub fn new(env: &Env) -> Self {
-        let mut links = vec![Link::default(); env.thresholds.n];
-        links[env.me.index()].round_trip = Some(Duration::ZERO);
-        Self {
-            links,
+        let mut links = Self {
+            links: Vec::new(),
             pings: VecDeque::new(),
             quorum_round_trip: Duration::ZERO,
             usual_quorum_round_trip: Duration::ZERO,
@@ -70,7 +68,20 @@ impl Links {
             roll_call: Some(RollCall::new(env)),
             relays: ValidatorSet::default(),
             neighbours: ValidatorSet::default(),
+        };
+        links.on_epoch(env);
+        links
+    }
+
+    /// Takes up the epoch's number of seats, and keeps what is measured of those that stay.
+    pub fn on_epoch(&mut self, env: &Env) {
+        self.links.resize(env.thresholds.n, Link::default());
+        if let Some(own) = self.links.get_mut(env.me.index()) {
+            own.round_trip = Some(Duration::ZERO);
         }
+        self.roll_call.iter_mut().for_each(|it| it.on_epoch(env));
+        self.relays.keep_only(&env.everyone());
+        self.neighbours.keep_only(&env.everyone());
     }
 
     pub fn with_roll_calls(self, are_on: bool) -> Self {
@@ -99,7 +110,7 @@ impl Links {
     pub fn on_uplink_rate(&mut self, env: &Env, bytes_per_s: f64) {
         let bytes = LEADER_BYTES * self.links.len() as f64;
         self.leader_send_time = Duration::from_secs_f64(bytes / bytes_per_s);
-        let reported = self.links[env.me.index()].report.get(env.me);
+        let reported = self.links.get(env.me.index()).and_then(|it| it.report.get(env.me));
         if reported.is_some_and(|it| self.leader_send_time.min(RoundTrips::LONGEST) > it + THIN) {
             self.next_ping = env.now;
         }

@@ -36,6 +36,10 @@ impl RollCall {
         Self { peers, awaited: None, pinged_at: env.now, called_at: env.now }
     }
 
+    pub fn on_epoch(&mut self, env: &Env) {
+        self.peers.resize(env.thresholds.n, Peer::default());
+    }
+
     pub fn on_heard(&mut self, env: &Env, from: ValidatorId) {
         let peer = &mut self.peers[from.index()];
         (peer.heard_at, peer.called_at) = (env.now, None);

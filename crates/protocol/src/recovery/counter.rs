@@ -151,6 +151,7 @@ impl PeerStamps {
     }
 
     pub fn forget(&mut self, cx: &mut Context, peer: ValidatorId) {
+        self.stamps.resize(self.stamps.len().max(cx.thresholds().n), None);
         self.stamps[peer.index()] = None;
         cx.delete(Key::Stamp(peer));
     }

@@ -198,13 +198,14 @@ impl Recovery {
     }
 
     /// Carries on into an epoch in which the `changed` seats have new keys (rules H7 and H10). The `lanes` and
-    /// the `ledger` are still those of the epoch before.
+    /// the `ledger` are still those of the epoch before. If it `owes_all`, it restores a share of every earlier slot.
     pub fn enter(
         &mut self,
         cx: &mut Context,
         lanes: &mut Lanes,
         ledger: &Ledger,
         changed: &ValidatorSet,
+        owes_all: bool,
     ) {
         let first = cx.env.first_block;
         // The votes that show a loss are about to be dropped.
@@ -217,8 +218,7 @@ impl Recovery {
         }
         self.counter.heard.insert(cx.me());
         self.ask_again = Backoff::new(cx.now(), ASK_AGAIN);
-        // The former key may have voted without storing anything.
-        if let (true, Restoration::UpTo(last)) = (changed.contains(cx.me()), self.restoration) {
+        if let (true, Restoration::UpTo(last)) = (owes_all, self.restoration) {
             self.set_restoration(cx, Restoration::UpTo(last.max(first)));
         }
         // The old epoch's answers say nothing of how far a lost disk has voted in this one.

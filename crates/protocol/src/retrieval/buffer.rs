@@ -69,6 +69,7 @@ enum Claim {
 
 struct Buffered {
     header: Header,
+    code: Thresholds,
     kind: SlotKind,
     claim: Claim,
     stage: Stage,
@@ -95,6 +96,7 @@ pub struct Failed {
 }
 
 pub struct DownloadBuffer {
+    /// Those of the largest committee so far, by which every slot is charged.
     thresholds: Thresholds,
     slots: BTreeMap<Slot, Buffered>,
     /// The durable prefix. The new slots are from here to `admitted`.
@@ -267,7 +269,7 @@ impl DownloadBuffer {
     ) -> Option<Header> {
         self.recall_as(claim, slot..slot.next(), storage).pop()?;
         let pass = pass.for_evidence(self.thresholds);
-        let (header, chunks) = self.chunks(slot)?;
+        let (header, _, chunks) = self.chunks(slot)?;
         *chunks = pass;
         Some(*header)
     }
@@ -285,15 +287,17 @@ impl DownloadBuffer {
             if !self.block.as_ref().is_some_and(|block| block.block.contains(slot)) {
                 self.block = storage.block_of(slot);
             }
-            let found =
-                self.block.as_ref().and_then(|it| it.header(slot).copied().zip(it.kind(slot)));
-            let Some((header, kind)) =
-                found.filter(|(header, _)| used + self.charge(header) <= room)
+            let found = self
+                .block
+                .as_ref()
+                .and_then(|it| Some((*it.header(slot)?, it.code(), it.kind(slot)?)));
+            let Some((header, code, kind)) =
+                found.filter(|(header, ..)| used + self.charge(header) <= room)
             else {
                 break;
             };
             let stage = Stage::Gathering(Box::default());
-            self.slots.insert(slot, Buffered { header, kind, claim, stage });
+            self.slots.insert(slot, Buffered { header, code, kind, claim, stage });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
@@ -310,10 +314,12 @@ impl DownloadBuffer {
         matches!(buffered.stage, Stage::Gathering(_)).then_some(&buffered.header)
     }
 
-    /// The header at `slot` and its chunks so far, while the batch is being gathered.
-    pub(super) fn chunks(&mut self, slot: Slot) -> Option<(&Header, &mut Chunks)> {
+    /// The header at `slot`, its code and its chunks so far, while the batch is being gathered.
+    pub(super) fn chunks(&mut self, slot: Slot) -> Option<(&Header, Thresholds, &mut Chunks)> {
         match self.slots.get_mut(&slot)? {
-            Buffered { header, stage: Stage::Gathering(chunks), .. } => Some((header, chunks)),
+            Buffered { header, code, stage: Stage::Gathering(chunks), .. } => {
+                Some((header, *code, chunks))
+            }
             _ => None,
         }
     }
@@ -324,8 +330,8 @@ impl DownloadBuffer {
             && matches!(buffered.stage, Stage::Gathering(_))
         {
             buffered.stage = Stage::Gathered;
-            let Buffered { header, kind, .. } = *buffered;
-            self.gathered.push(Gathered { slot, header, kind, material });
+            let Buffered { header, code, kind, .. } = *buffered;
+            self.gathered.push(Gathered { slot, header, code, kind, material });
         }
     }
 
@@ -414,6 +420,14 @@ impl DownloadBuffer {
     /// Goes on from `durable` slots, since the whole log was cut back or has adopted slots.
     pub fn start_afresh(&mut self, durable: Slot) {
         *self = Self::new(self.thresholds, durable, self.append_retry);
+    }
+
+    /// Has a new buffer wait for the append of an `earlier` one, whose slots must still be announced.
+    pub fn take_over(&mut self, mut earlier: Self) {
+        earlier.slots.retain(|_, it| matches!(it.stage, Stage::Appending));
+        self.admitted = self.retrieved.plus(earlier.slots.len() as u64);
+        self.new_bytes = earlier.slots.values().map(|it| self.charge(&it.header)).sum();
+        (self.slots, self.appending) = (earlier.slots, earlier.appending);
     }
 
     /// After the task with this `ticket`, the whole log has `durable` slots. Only now do they count

@@ -119,18 +119,22 @@ impl Chunks {
         (is_settled && self.takes_verdicts()).then_some(Material::Invalid)
     }
 
-    /// Keeps a chunk under a new root, which must have come from its own holder: only then do k
-    /// such chunks mean that an honest validator has vouched for the leaf.
+    /// Keeps the chunk under a new root that has come `from` a seat. It takes k different chunks of the batch's
+    /// `code`, and more than f of today's seats, so that an honest validator has vouched for the leaf.
     pub fn add_recoded(
         &mut self,
         thresholds: Thresholds,
+        code: Thresholds,
+        from: ValidatorId,
         claim: Claim,
         chunk: VerifiedChunk,
     ) -> Option<Material> {
-        self.recoded.insert(chunk.holder(), (claim, chunk));
+        self.recoded.insert(from, (claim, chunk));
         let alike = || self.recoded.values().filter(|(other, _)| *other == claim);
-        (alike().count() >= thresholds.k && self.takes_verdicts() && self.refuted != Some(claim))
-            .then(|| Material::Recoded(claim, alike().map(|(_, chunk)| chunk.clone()).collect()))
+        let chunks = BTreeMap::from_iter(alike().map(|(_, chunk)| (chunk.holder(), chunk)));
+        let are_enough = chunks.len() >= code.k && alike().count() > thresholds.f;
+        (are_enough && self.takes_verdicts() && self.refuted != Some(claim))
+            .then(|| Material::Recoded(claim, chunks.into_values().cloned().collect()))
     }
 }
 

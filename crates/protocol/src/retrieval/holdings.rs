@@ -45,6 +45,17 @@ impl Holdings {
         self.take_chunk(buffer, slot, (from, Form::Chunk), chunk)
     }
 
+    /// Takes the share that the last holder of a removed `seat` has kept, unless it is false (rule H12).
+    pub fn take_leavers(
+        &mut self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
+        seat: ValidatorId,
+        chunk: Chunk,
+    ) {
+        self.take_chunk(buffer, slot, (seat, Form::Unclean), chunk);
+    }
+
     /// Takes `peer`'s answer to a request for `slots` in `form`, up to the first false holding.
     pub fn take_answer(
         &mut self,
@@ -81,7 +92,7 @@ impl Holdings {
         form: Form,
         holding: Holding,
     ) -> bool {
-        let Some((header, chunks)) = buffer.chunks(slot) else { return true };
+        let Some((header, _, chunks)) = buffer.chunks(slot) else { return true };
         match holding {
             Holding::Missing => true,
             Holding::Whole(bytes) if bytes.len() != header.length as usize => false,
@@ -105,14 +116,13 @@ impl Holdings {
         source @ (peer, _): Source,
         holding: Holding,
     ) -> bool {
-        let Some((_, chunks)) = buffer.chunks(slot) else { return true };
+        let Some((_, code, chunks)) = buffer.chunks(slot) else { return true };
         match holding {
             Holding::Missing | Holding::Whole(_) => true,
             Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, chunk),
             Holding::FullShare(owner, chunk) => {
                 chunks.hear_of_full_share(self.thresholds);
-                self.thresholds.contains(owner)
-                    && self.take_chunk_of(buffer, slot, source, owner, chunk)
+                code.contains(owner) && self.take_chunk_of(buffer, slot, source, owner, chunk)
             }
             Holding::Invalid(voted) => {
                 let passed = self.take_unclean(buffer, slot, source, voted);
@@ -133,7 +143,8 @@ impl Holdings {
         source @ (peer, form): Source,
         chunk: Chunk,
     ) -> bool {
-        self.take_chunk_of(buffer, slot, source, form.owner(peer), chunk)
+        let Some((_, code, _)) = buffer.chunks(slot) else { return true };
+        self.take_chunk_of(buffer, slot, source, form.owner(code.chunk_of(peer)), chunk)
     }
 
     fn take_chunk_of(
@@ -144,19 +155,19 @@ impl Holdings {
         owner: ValidatorId,
         chunk: Chunk,
     ) -> bool {
-        let Some((header, chunks)) = buffer.chunks(slot) else { return true };
+        let Some((header, code, chunks)) = buffer.chunks(slot) else { return true };
         if chunks.is_unclean() && !matches!(form, Form::Unclean | Form::FullShare(_)) {
             // It answers a request of the first pass, and so has one path only.
             return true;
         }
         // The first pass does not check the second path, which could be of any length.
         let chunk = if chunks.is_unclean() { chunk } else { chunk.without_row_path() };
-        let Some(chunk) = chunk.verify(self.thresholds, header, owner) else { return false };
+        let Some(chunk) = chunk.verify(code, header, owner) else { return false };
         let material = if chunks.is_unclean() {
-            let Some(chunk) = chunk.verify_row(self.thresholds, header) else { return false };
-            chunks.add_fingerprinted(self.thresholds, chunk)
+            let Some(chunk) = chunk.verify_row(code, header) else { return false };
+            chunks.add_fingerprinted(code, chunk)
         } else {
-            chunks.add(self.thresholds, chunk)
+            chunks.add(code, chunk)
         };
         self.accepted.push((slot, peer, owner));
         if let Some(material) = material {
@@ -173,7 +184,7 @@ impl Holdings {
         source @ (peer, _): Source,
         voted: Option<Chunk>,
     ) -> bool {
-        if let Some((_, chunks)) = buffer.chunks(slot)
+        if let Some((.., chunks)) = buffer.chunks(slot)
             && chunks.hear_unclean(self.thresholds, peer, self.me == peer.into())
         {
             self.accepted.retain(|(of, ..)| *of != slot);
@@ -183,7 +194,7 @@ impl Holdings {
     }
 
     fn take_invalid(&self, buffer: &mut DownloadBuffer, slot: Slot, peer: ValidatorId) {
-        if let Some((_, chunks)) = buffer.chunks(slot)
+        if let Some((.., chunks)) = buffer.chunks(slot)
             && let Some(material) =
                 chunks.hear_invalid(self.thresholds, peer, self.me == peer.into())
         {
@@ -199,12 +210,14 @@ impl Holdings {
         Recoded { leaf, recoding }: Recoded,
     ) -> bool {
         // Otherwise liars could double what is held for a clean batch.
-        let second_pass = buffer.chunks(slot).filter(|(_, chunks)| chunks.is_unclean());
-        let Some((header, chunks)) = second_pass else { return true };
+        let second_pass = buffer.chunks(slot).filter(|(.., chunks)| chunks.is_unclean());
+        let Some((header, code, chunks)) = second_pass else { return true };
         let root = recoding.root;
         let recoding = Recoding { root, chunk: recoding.chunk.without_row_path() };
-        let Some(chunk) = recoding.verify(self.thresholds, header, peer) else { return false };
-        if let Some(material) = chunks.add_recoded(self.thresholds, Claim { root, leaf }, chunk) {
+        let Some(chunk) = recoding.verify(code, header, code.chunk_of(peer)) else { return false };
+        if let Some(material) =
+            chunks.add_recoded(self.thresholds, code, peer, Claim { root, leaf }, chunk)
+        {
             buffer.gather(slot, material);
         }
         true

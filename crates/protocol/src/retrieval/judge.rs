@@ -83,6 +83,7 @@ impl Evidence {
 pub struct Gathered {
     pub(super) slot: Slot,
     pub(super) header: Header,
+    pub(super) code: Thresholds,
     pub(super) kind: SlotKind,
     pub(super) material: Material,
 }
@@ -137,16 +138,15 @@ enum Found {
 }
 
 impl Material {
-    fn bytes_from_peers(&self, me: Peer, header: &Header) -> usize {
+    fn bytes_from_peers(&self, own: Option<ValidatorId>, header: &Header) -> usize {
         let length = header.length as usize;
         let (chunks, has_own) = match self {
             Self::Chunks(chunks) | Self::Recoded(_, chunks) => {
-                (chunks.len(), chunks.iter().any(|chunk| Some(chunk.holder()) == me.seat()))
+                (chunks.len(), chunks.iter().any(|chunk| Some(chunk.holder()) == own))
             }
-            Self::Unclean(chunks) => (
-                chunks.len(),
-                chunks.iter().any(|chunk| Some(chunk.verified().holder()) == me.seat()),
-            ),
+            Self::Unclean(chunks) => {
+                (chunks.len(), chunks.iter().any(|chunk| Some(chunk.verified().holder()) == own))
+            }
             Self::Whole(_, Some(_)) => return length,
             Self::Whole(_, None) | Self::Invalid => return 0,
         };
@@ -191,14 +191,14 @@ impl Material {
 impl Gathered {
     /// Rebuilds and checks the batch at node `me`. This is most of retrieval's work for the
     /// processor.
-    pub fn judge(self, me: Peer, thresholds: Thresholds) -> Judgement {
-        Judgement { slot: self.slot, entry: self.into_entry(me, thresholds) }
+    pub fn judge(self, me: Peer) -> Judgement {
+        Judgement { slot: self.slot, entry: self.into_entry(me) }
     }
 
-    fn into_entry(self, me: Peer, thresholds: Thresholds) -> Result<Entry, Failure> {
-        let Self { slot, header, kind, material } = self;
-        let downloaded = material.bytes_from_peers(me, &header);
-        let (verdict, is_clean, chunks) = match material.read(thresholds, slot, &header, kind)? {
+    fn into_entry(self, me: Peer) -> Result<Entry, Failure> {
+        let Self { slot, header, code, kind, material } = self;
+        let downloaded = material.bytes_from_peers(me.seat().map(|it| code.chunk_of(it)), &header);
+        let (verdict, is_clean, chunks) = match material.read(code, slot, &header, kind)? {
             Found::Clean(batch) => (Ok(batch), true, None),
             Found::Unclean(verdict, chunks) => (verdict, false, chunks),
         };
@@ -211,7 +211,7 @@ impl Gathered {
         let batch = verdict.ok();
         let mended = batch.as_ref().filter(|_| !is_clean);
         let recoding =
-            mended.map(|batch| Recoding::of(thresholds, batch.bytes(), me.chunk()).into());
+            mended.map(|batch| Recoding::of(code, batch.bytes(), me.chunk_under(code)).into());
         Ok(Entry { header, leaf, batch, outline, recoding, evidence, downloaded })
     }
 }

@@ -14,6 +14,8 @@ use crate::wire::retrieval::{Legacy, Message};
 pub struct LegacyBounds {
     me: ValidatorId,
     verifier: Arc<dyn Verifier>,
+    /// Those of today's seats.
+    pub thresholds: Thresholds,
     /// What each validator has said last, with the length of its retrieved prefix.
     claims: BTreeMap<ValidatorId, (Legacy, Slot)>,
     /// Who has ever named an end.
@@ -29,7 +31,17 @@ pub struct LegacyBounds {
 impl LegacyBounds {
     pub fn new(me: ValidatorId, verifier: Arc<dyn Verifier>) -> Self {
         let (claims, has_named_end, is_due, told, has_told, unchecked) = Default::default();
-        Self { me, verifier, claims, has_named_end, is_due, told, has_told, unchecked }
+        Self {
+            me,
+            thresholds: verifier.thresholds(),
+            verifier,
+            claims,
+            has_named_end,
+            is_due,
+            told,
+            has_told,
+            unchecked,
+        }
     }
 
     pub fn handle_connected(&mut self, peer: ValidatorId) {
@@ -80,25 +92,27 @@ impl LegacyBounds {
             return Legacy { end: Some(Slot(0)), ..Legacy::default() };
         }
         let released = self.released(known.released, storage);
-        let confirmed = known.confirmed.max(released).max(self.kth_end(Slot(0)));
+        let confirmed = known.confirmed.max(released).max(self.kth_end(self.thresholds.k, Slot(0)));
         Legacy { end: self.lowered(known.end).map(|end| end.max(confirmed)), confirmed, released }
     }
 
     /// The k-th highest end, if those that name none have `unknown`.
-    fn kth_end(&self, unknown: Slot) -> Slot {
-        self.highest(self.verifier.thresholds().k, unknown, |legacy, _| legacy.end)
+    fn kth_end(&self, k: usize, unknown: Slot) -> Slot {
+        self.highest(k, unknown, |legacy, _| legacy.end)
     }
 
     /// The `own` end, or the k-th highest of all if that is less. Of the q signers of any release, k are
     /// honest, and none of those names an end before it. So no release goes beyond the k-th highest.
     fn lowered(&self, own: Option<Slot>) -> Option<Slot> {
-        let at_most = Some(self.kth_end(Slot(u64::MAX))).filter(|it| it.0 < u64::MAX);
+        // Only founders have signed releases, however many seats there are now.
+        let k = self.thresholds.k.min(self.verifier.thresholds().k);
+        let at_most = Some(self.kth_end(k, Slot(u64::MAX))).filter(|it| it.0 < u64::MAX);
         own.into_iter().chain(at_most).min()
     }
 
     /// The longest prefix whose verdicts q validators are known to keep for good.
     fn released(&mut self, own: Slot, storage: &dyn Storage) -> Slot {
-        let Thresholds { f, q, .. } = self.verifier.thresholds();
+        let Thresholds { f, q, .. } = self.thresholds;
         let mut released = own.max(self.highest(f + 1, Slot(0), |legacy, _| Some(legacy.released)));
         // An end that is not confirmed may have fallen since it was named.
         let judged = self.highest(q, Slot(0), |it, retrieved| Some(it.confirmed.min(retrieved)));
@@ -114,7 +128,7 @@ impl LegacyBounds {
                 return false;
             }
             if storage.ends_block(checkpoint.slots) {
-                if acks.len() == q
+                if acks.len() == self.verifier.thresholds().q
                     && verify_acks(&*self.verifier, &checkpoint.statement(), acks).is_ok()
                 {
                     released = checkpoint.slots;
@@ -136,7 +150,7 @@ impl LegacyBounds {
     ) -> Slot {
         let of =
             |id| self.claims.get(&id).and_then(|(legacy, retrieved)| value(*legacy, *retrieved));
-        let all = self.verifier.thresholds().validators();
+        let all = self.thresholds.validators();
         let mut values = Vec::from_iter(all.map(|id| of(id).unwrap_or(unknown)));
         *values.select_nth_unstable_by(count - 1, |a, b| b.cmp(a)).1
     }

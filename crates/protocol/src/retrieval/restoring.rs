@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use tidelog_core::{Header, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Header, Sizes, Slot, ValidatorId};
 
 use super::judge::Entry;
 use super::requests::Check;
@@ -16,7 +16,7 @@ use crate::wire::retrieval::{Answer, Holding};
 /// The shares that are being fetched. The stores bound how many they want at a time.
 pub struct Restoring {
     me: ValidatorId,
-    thresholds: Thresholds,
+    sizes: Sizes,
     wanted: BTreeMap<Slot, Header>,
     /// What has come since the last poll.
     fetched: Vec<Fetched>,
@@ -25,9 +25,9 @@ pub struct Restoring {
 }
 
 impl Restoring {
-    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+    pub fn new(me: ValidatorId, sizes: Sizes) -> Self {
         let (wanted, fetched, keeping) = Default::default();
-        Self { me, thresholds, wanted, fetched, keeping }
+        Self { me, sizes, wanted, fetched, keeping }
     }
 
     pub fn wanted(&self) -> &BTreeMap<Slot, Header> {
@@ -45,10 +45,11 @@ impl Restoring {
     pub fn take_answer(&mut self, slots: &[Slot], answer: Answer) -> Check {
         let Answer::Holdings(holdings) = answer else { return Check::Failed };
         for (slot, holding) in slots.iter().zip(holdings) {
+            let code = self.sizes.at(*slot);
             match (holding, self.wanted.get(slot)) {
                 (Holding::Missing, _) | (Holding::Chunk(_), None) => {}
                 (Holding::Chunk(chunk), Some(header))
-                    if chunk.clone().has_both_paths(self.thresholds, header, self.me) =>
+                    if chunk.clone().has_both_paths(code, header, code.chunk_of(self.me)) =>
                 {
                     self.take(*slot, Source::Helper(chunk));
                 }

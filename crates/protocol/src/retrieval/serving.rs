@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidelog_core::{Digest, MAX_BATCH_BYTES, Peer, Slot, Thresholds, chunk_size, codec};
+use tidelog_core::{Digest, MAX_BATCH_BYTES, Peer, Sizes, Slot, chunk_size, codec};
 
 use super::step::{Step, Task, Transfer};
 use super::ticket::Ticket;
@@ -61,9 +61,15 @@ pub struct Serving {
 }
 
 impl Serving {
-    pub fn new(thresholds: Thresholds, block_lag: Duration) -> Self {
-        let largest_chunk = 2 * (chunk_size(thresholds, MAX_BATCH_BYTES as u32) + 1024);
+    pub fn new(sizes: &Sizes, block_lag: Duration) -> Self {
+        let chunks = sizes.all().map(|code| chunk_size(code, MAX_BATCH_BYTES as u32));
+        let largest_chunk = 2 * (chunks.fold(0, usize::max) + 1024);
         Self { largest_chunk, block_lag, queues: BTreeMap::new(), next_tag: 0 }
+    }
+
+    /// Goes on with the requests of an `earlier` one.
+    pub fn take_over(&mut self, earlier: Self) {
+        (self.queues, self.next_tag) = (earlier.queues, earlier.next_tag);
     }
 
     /// Queues `request`, or drops it if it is beyond the bounds.

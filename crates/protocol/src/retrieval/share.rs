@@ -23,7 +23,7 @@ impl Fetched {
         self.0
     }
 
-    /// The share of validator `me`: its own chunk with both paths, or else k chunks that give the verdict.
+    /// The share of the seat that keeps chunk `me`: its own chunk with both paths, or else k chunks that give the verdict.
     /// It may have to code the batch.
     pub fn into_share(
         self,

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, Epoch, FullBlock, Header, Peer, Slot,
+    Ack, BlockNumber, Checkpoint, CheckpointProof, Chunk, Digest, Epoch, FullBlock, Header, Peer,
+    Slot, ValidatorId,
 };
 
 use super::judge::{Entry, Gathered, Judgement};
@@ -47,6 +48,8 @@ pub enum Input {
     /// Somebody wants the chunks that prove the verdict on the unclean batch at this retrieved slot.
     /// An [`Event::Recalled`] brings them, unless too few validators still have theirs.
     RecallEvidence(Slot),
+    /// The last holder of this removed seat says that these are its shares (rule H12).
+    FromLeaver(ValidatorId, Vec<(Slot, Chunk)>),
     /// The task with this ticket is finished. [`Job::run`] makes this input.
     Done(Ticket, Outcome),
 }

@@ -123,7 +123,7 @@ fn only(mut jobs: Vec<Job>) -> (Ticket, Task) {
 /// Polls, and does the judging that is asked for.
 fn judge(buffer: &mut DownloadBuffer) -> (Ticket, Vec<Judgement>) {
     let (ticket, Task::Judge(gathered)) = only(poll(buffer)) else { panic!("nothing to judge") };
-    (ticket, gathered.into_iter().map(|it| it.judge(ME.into(), thresholds())).collect())
+    (ticket, gathered.into_iter().map(|it| it.judge(ME.into())).collect())
 }
 
 /// Takes `slot` from its header to a verdict, and returns the jobs that follow at once.

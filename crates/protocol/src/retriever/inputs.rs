@@ -49,6 +49,9 @@ impl Retriever {
                 self.policy.handle_block(now, full.block.first_slot);
             }
             Input::Epoch(epoch) => {
+                if *epoch.verifier.sizes() != self.sizes {
+                    self.resize(now, epoch.verifier.clone());
+                }
                 self.checkpoints.set_verifier(epoch.verifier);
                 self.proofs.uncover();
                 if let Some((duties, signer)) = self.duties.as_mut().zip(epoch.signer) {
@@ -56,6 +59,13 @@ impl Retriever {
                 }
                 // Entering may have skipped blocks that have no slots.
                 self.backfill.look();
+            }
+            Input::FromLeaver(seat, shares) => {
+                let slots = Vec::from_iter(shares.iter().map(|(slot, _)| *slot));
+                for (slot, chunk) in shares {
+                    self.holdings.take_leavers(&mut self.buffer, slot, seat, chunk);
+                }
+                self.tell_progress(now, &slots);
             }
             Input::Prove(slot) => self.proofs.want(slot),
             Input::Forget(slots) => {

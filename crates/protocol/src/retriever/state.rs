@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{NodeId, Peer, Quota, Signer, Slot, Thresholds, Verifier};
+use tidelog_core::{NodeId, Peer, Quota, Signer, Sizes, Slot, Thresholds, Verifier};
 
 use crate::policy::parameters::retrieval::{prefetch, schedule, search};
 use crate::policy::retrieval::{Action, RetrievalPolicy};
@@ -27,6 +27,7 @@ pub(super) struct Duties {
 pub struct Retriever {
     pub(super) me: Peer,
     pub(super) thresholds: Thresholds,
+    pub(super) sizes: Sizes,
     pub(super) policy: RetrievalPolicy,
     pub(super) backlog: Backlog,
     pub(super) requests: Requests,
@@ -59,7 +60,7 @@ impl Retriever {
         let me = signer.id();
         let duties = Duties {
             signer: CheckpointSigner::new(signer),
-            restoring: Restoring::new(me, verifier.thresholds()),
+            restoring: Restoring::new(me, verifier.sizes().clone()),
             legacy: LegacyBounds::new(me, verifier.clone()),
             notices: Notices::new(prefetch::NOTICE_GAP),
         };
@@ -77,10 +78,10 @@ impl Retriever {
         duties: Option<Duties>,
         retrieved: Slot,
     ) -> Self {
-        let thresholds = verifier.thresholds();
+        let (thresholds, sizes) = (verifier.thresholds(), verifier.sizes().clone());
         // An old block was made under the quota of its time, which may have been the highest.
         let highest = Quota { batches_per_s: u32::MAX, ..verifier.rules().default_quota };
-        let largest_block = Channel::Control.largest_message(thresholds, highest);
+        let largest_block = Channel::Control.largest_message(sizes.largest(), highest);
         let ack_resend =
             schedule::ACK_RESEND * thresholds.n.max(schedule::ACK_RESEND_LEAST_N) as u32;
         let intervals = Intervals {
@@ -92,14 +93,14 @@ impl Retriever {
         Self {
             me,
             thresholds,
-            policy: RetrievalPolicy::new(me, thresholds),
+            policy: RetrievalPolicy::new(me, &sizes),
             backlog: Backlog::default(),
             requests: Requests::new(largest_block),
             holdings: Holdings::new(me, thresholds),
-            buffer: DownloadBuffer::new(thresholds, retrieved, schedule::APPEND_RETRY),
+            buffer: DownloadBuffer::new(sizes.largest(), retrieved, schedule::APPEND_RETRY),
             prefetched: Prefetched::default(),
             backfill: Backfill::new(thresholds, intervals),
-            serving: Serving::new(thresholds, schedule::BLOCK_LAG),
+            serving: Serving::new(&sizes, schedule::BLOCK_LAG),
             checkpoints: Checkpoints::new(verifier, intervals),
             proofs: Proofs::default(),
             duties,
@@ -111,6 +112,24 @@ impl Retriever {
             announced: Default::default(),
             step: Step::default(),
             deadline: Duration::ZERO,
+            sizes,
+        }
+    }
+
+    /// Begins every search anew, since what f + 1 seats have said may be the word of too few, or of too many
+    /// liars, once there is another number of them (rule H12). It goes on answering its peers and readers.
+    pub(super) fn resize(&mut self, now: Duration, verifier: Arc<dyn Verifier>) {
+        self.policy.cancel_all(now);
+        self.act();
+        self.requests.poll(&mut self.step);
+        let fresh = Self::with(verifier, self.me, self.duties.take(), self.buffer.retrieved());
+        let old = std::mem::replace(self, fresh);
+        (self.backlog, self.proofs, self.step) = (old.backlog, old.proofs, old.step);
+        self.serving.take_over(old.serving);
+        self.buffer.take_over(old.buffer);
+        if let Some((duties, me)) = self.duties.as_mut().zip(self.me.seat()) {
+            duties.restoring = Restoring::new(me, self.sizes.clone());
+            duties.legacy.thresholds = self.thresholds;
         }
     }
 

@@ -69,7 +69,9 @@ impl Channel {
 /// The most bytes of a charter with its signatures and a table of accounts.
 pub(super) fn largest_handover(thresholds: Thresholds) -> usize {
     const ACCOUNTS_BYTES: usize = 32 << 10;
-    Charter::most_bytes(thresholds.n) + thresholds.n * size_of::<Ack>() + ACCOUNTS_BYTES
+    Charter::most_bytes(thresholds.most_seats_next())
+        + thresholds.n * size_of::<Ack>()
+        + ACCOUNTS_BYTES
 }
 
 /// Why bytes from a peer are no message for this epoch's orderer.

@@ -41,10 +41,7 @@ fn repairs(damaged: &[u64], time: Duration, disk: impl Fn(&mut VecDeque<Slot>)) 
         for job in retriever.poll(now, &log).jobs {
             let done = job.run(|task| match task {
                 Task::Judge(gathered) => Outcome::Judged(
-                    gathered
-                        .into_iter()
-                        .map(|it| it.judge(ValidatorId(0).into(), THRESHOLDS))
-                        .collect(),
+                    gathered.into_iter().map(|it| it.judge(ValidatorId(0).into())).collect(),
                 ),
                 Task::Repair(entries) => {
                     written.extend(entries.iter().map(|entry| entry.slot().0));

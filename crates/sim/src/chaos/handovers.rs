@@ -38,8 +38,12 @@ pub(super) fn act(nemesis: &mut Nemesis) {
 fn draft(nemesis: &mut Nemesis) -> Terms {
     let replaceable = nemesis.counted_as_faulty();
     let (cluster, rng) = (&mut *nemesis.cluster, &mut *nemesis.rng);
-    let (mut terms, thresholds) = (cluster.draft(), cluster.world.shape.thresholds());
-    terms.first_leader = ValidatorId(rng.random_range(0..thresholds.n as u16));
+    let (mut terms, thresholds) = (cluster.draft(), cluster.verifier().thresholds());
+    let may_change = match cluster.world.shape.spares {
+        0 => thresholds.f,
+        _ => super::resizes::draft(cluster, &mut terms, rng),
+    };
+    terms.first_leader = ValidatorId(rng.random_range(0..terms.seats.len() as u16));
     if rng.random_ratio(1, 3) {
         (terms.window, terms.leader_views) =
             (one_of(rng, [1, 2, 3, 4, 8]), rng.random_range(0..=3));
@@ -47,8 +51,8 @@ fn draft(nemesis: &mut Nemesis) -> Terms {
     if cluster.world.shape.has_payers() {
         change_payers(&mut terms, rng);
     }
-    let changes = one_of(rng, [0, 1, thresholds.f]);
-    for seat in (0..thresholds.n as u16).sample(rng, changes) {
+    let changes = one_of(rng, [0, may_change.min(1), may_change]);
+    for seat in (0..thresholds.n.min(terms.seats.len()) as u16).sample(rng, changes) {
         if replaceable.contains(&seat) && rng.random() {
             cluster.enrol(seat, &mut terms);
         } else if !has_left(cluster, seat) {
@@ -76,7 +80,7 @@ fn has_left(cluster: &Cluster, host: u16) -> bool {
 
 /// Leavers may go once f + 1 other honest validators have the new epoch's first block on their disks.
 fn seat_newcomers(cluster: &mut Cluster, may_go: fn(&Host) -> bool) {
-    let (epoch, f) = (cluster.epoch().clone(), cluster.world.shape.thresholds().f);
+    let (epoch, f) = (cluster.epoch().clone(), cluster.verifier().thresholds().f);
     let has_entered = |id| cluster.world.truth.reached(id) >= epoch.first_block.block.number;
     let stayers =
         cluster.world.honest().filter(|it| has_entered(it.id) && !has_left(cluster, it.id.0));
@@ -84,7 +88,8 @@ fn seat_newcomers(cluster: &mut Cluster, may_go: fn(&Host) -> bool) {
         return;
     }
     for host in 0..cluster.world.hosts.len() as u16 {
-        if has_left(cluster, host) && may_go(&cluster.world.hosts[usize::from(host)]) {
+        let it = &cluster.world.hosts[usize::from(host)];
+        if epoch.verifier.thresholds().contains(it.id) && has_left(cluster, host) && may_go(it) {
             tracing::info!(at = ?cluster.now(), "host {host} is replaced by a newcomer");
             cluster.seat_newcomer(host, epoch.charter.terms()).start(host);
             cluster.world.audit.chains.note("newcomer");

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{Action, CallId, Request, Role};
-use tidelog_core::{Account, ChainQuery, Counting, Digest, Envelope, KeyNumber, ValidatorId};
+use tidelog_core::{Account, ChainQuery, Digest, Envelope, KeyNumber, ValidatorId};
 use tidelog_node::ordering::list_chain;
 
 use crate::Cluster;
@@ -116,12 +116,12 @@ pub(super) fn check_lists(cluster: &mut Cluster) {
     let end = cluster.ordered();
     cluster.run_until("all to list the chains", |Cluster { world, .. }| {
         world.complete_chains();
-        let counting = Counting::of(world.verifier());
+
         let lists = |store, account| {
             let query =
                 ChainQuery { account, below: Some(end), known: Digest::ZERO, limit: u32::MAX };
             let chain = world.audit.chains.chain(account).iter().filter(|it| it.slot < end);
-            list_chain(store, &counting, query).eq(chain.rev().copied().map(Ok))
+            list_chain(store, world.verifier(), query).eq(chain.rev().copied().map(Ok))
         };
         let mut stores = world.honest().filter_map(|host| host.stores());
         stores.all(|it| (0..ACCOUNTS).all(|account| lists(it.store(), Account(account))))

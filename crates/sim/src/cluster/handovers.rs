@@ -54,6 +54,20 @@ impl Cluster {
         *keys = vault.replace_keys(keys, has_share, &mut self.world.rng);
     }
 
+    /// Adds or removes seats at the end until there are `n`, and deals a coin for those. A spare that has never had a seat
+    /// is given its keys, and any other is yet to be [set up](Self::seat_newcomer).
+    pub fn resize(&mut self, n: usize, terms: &mut Terms) -> &mut Self {
+        terms.seats.truncate(n);
+        for seat in terms.seats.len()..n {
+            let vault = self.host(0).held_keys().vault.clone();
+            vault.add_seat(terms, &mut self.world.rng);
+            if seat >= self.verifier().sizes().largest().n {
+                self.world.hosts[seat].held_keys().keys.lock().push(terms.seats[seat].keys.clone());
+            }
+        }
+        self.deal_coin(terms)
+    }
+
     /// Whether a leaver knows that it has left, and has seen all that it accepted into the log.
     pub fn has_handed_on(&self, seat: u16) -> bool {
         self.host(seat).has_handed_on()
@@ -85,8 +99,8 @@ impl Cluster {
     /// The charter of `terms`, with the approvals of some quorum. The liars get a copy.
     pub fn approve(&mut self, terms: &Terms) -> Arc<ApprovedCharter> {
         let (charter, epoch) = (Charter::new(terms.clone()).expect("sound terms"), terms.epoch - 1);
-        let (keys, thresholds) =
-            (self.world.truth.epochs.keys(epoch), self.world.shape.thresholds());
+        let keys = self.world.truth.epochs.keys(epoch);
+        let thresholds = keys.verifier.thresholds();
         let statement = Statement::Approve { charter: charter.hash() };
         let approve =
             |signer| Ack { signer, signature: keys.signer(signer).sign(&statement), epoch };

@@ -79,7 +79,8 @@ impl FalseHoldings {
                 _ if rng.random() => Holding::Invalid(None),
                 _ => {
                     let zeros = vec![0; header.length as usize];
-                    let recoding = Recoding::of(self.thresholds, &zeros, self.me.chunk());
+                    let recoding =
+                        Recoding::of(self.thresholds, &zeros, self.me.chunk_under(self.thresholds));
                     let leaf = Leaf::new(
                         slot,
                         &header,

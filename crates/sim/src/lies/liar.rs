@@ -227,6 +227,7 @@ impl Liar {
     fn enter(&mut self, epoch: &Epoch) {
         self.cx.former = Some(self.cx.setup.signer.clone());
         self.cx.setup.enter(epoch);
+        self.cx.thresholds = epoch.verifier.thresholds();
         self.cx.origin = epoch.origin();
         self.cx.handovers.clone_from(&epoch.handovers);
         self.cx.pool.lock().signers.insert(self.cx.me, self.cx.setup.signer.clone());

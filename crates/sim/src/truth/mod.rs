@@ -39,7 +39,7 @@ use crate::witness::Watched;
 pub(crate) struct Truth {
     pub signed: Arc<Signed>,
     pub epochs: Epochs,
-    thresholds: Thresholds,
+
     coins: HashMap<(BlockNumber, View), Coin>,
     true_aggregates: HashSet<(Statement, Aggregate)>,
     /// The highest block that each validator has ever had on its disk.
@@ -67,13 +67,12 @@ struct Instance {
 }
 
 impl Truth {
-    pub fn new(keys: &Keys, liars: &[ValidatorId]) -> Self {
-        let (thresholds, signed) = (keys.verifier.thresholds(), Arc::<Signed>::default());
-        liars.iter().for_each(|liar| signed.give_away(*liar));
+    pub fn new(keys: &Keys, shape: &crate::Shape) -> Self {
+        let (thresholds, signed) = (shape.most_seats(), Arc::<Signed>::default());
+        shape.liars.iter().for_each(|liar| signed.give_away(*liar));
         Self {
             signed,
             epochs: Epochs::new(keys),
-            thresholds,
             coins: HashMap::new(),
             true_aggregates: HashSet::new(),
             reached: vec![BlockNumber(0); thresholds.n],
@@ -97,7 +96,9 @@ impl Truth {
 
     /// Whether a later block can still order the batch at `tip`.
     pub fn is_unordered(&self, tip: &Tip) -> bool {
-        tip.id() > self.newest.1[tip.lane.index()].id()
+        let is_later =
+            || tip.generation.epoch() > self.epochs.of_block(self.newest.0).verifier.epoch();
+        self.newest.1.get(tip.lane.index()).map_or_else(is_later, |it| tip.id() > it.id())
     }
 
     pub fn on_chunk(&mut self, header: &Header) {
@@ -138,7 +139,9 @@ impl Truth {
                 assert!(*number <= self.newest.0, "validator {who} acks undecided block {number}");
             }
             // A story that speaks for more than f validators can fool the others in any way.
-            Message::Agreement(it) if self.signed.given_away().len() <= self.thresholds.f => {
+            Message::Agreement(it)
+                if self.signed.given_away().len() <= self.thresholds(it.instance).f =>
+            {
                 if let Some(flaw) = self.flaw(sender, it) {
                     panic!("validator {who} says this though {flaw}: {it:?}");
                 }
@@ -149,7 +152,8 @@ impl Truth {
 
     /// Why an honest validator has no grounds for `message`, if it has none.
     fn flaw(&mut self, sender: &Watched, message: &AgreementMessage) -> Option<&'static str> {
-        let (&AgreementMessage { instance, view, ref body }, q) = (message, self.thresholds.q);
+        let (&AgreementMessage { instance, view, ref body }, q) =
+            (message, self.thresholds(message.instance).q);
         if !self.is_open(sender.id(), instance) {
             return Some("it or a quorum lacks the block that opens the instance");
         }
@@ -193,11 +197,22 @@ impl Truth {
         });
         let can_vouch = |tip: Tip| {
             let voters = self.signed.answerable_for(&tip);
-            voters.contains(voter) || voters.len() >= self.thresholds.q
+            voters.contains(voter) || voters.len() >= self.thresholds(ballot.instance).q
         };
         // A laggard may not know yet that a voter has been restored, but its vote comes too late.
         (ballot.instance > self.newest.0 && !batches.all(can_vouch))
             .then_some("it cannot vouch for a batch in the cut")
+    }
+
+    fn thresholds(&self, instance: BlockNumber) -> Thresholds {
+        self.epochs.of_block(instance).verifier.thresholds()
+    }
+
+    /// How many of its seats must have had the block that is `age` before `instance`. Added seats need have none of an earlier epoch.
+    fn quorum_behind(&self, instance: BlockNumber, age: u64) -> usize {
+        let [now, then] =
+            [instance, instance.minus(age)].map(|it| self.epochs.of_block(it).verifier.sizes());
+        if now == then { now.newest().q } else { 0 }
     }
 
     fn rules(&self, instance: BlockNumber) -> &Rules {
@@ -205,7 +220,7 @@ impl Truth {
     }
 
     fn has_quorum(&self, statement: &Statement) -> bool {
-        self.signed.by(statement).len() >= self.thresholds.q
+        self.signed.by(statement).len() >= self.epochs.of_statement(statement).thresholds().q
     }
 
     fn is_open(&self, speaker: ValidatorId, instance: BlockNumber) -> bool {
@@ -213,7 +228,8 @@ impl Truth {
         let has = |id: ValidatorId, age| self.reached[id.index()] >= instance.minus(age);
         let counts = |id: &ValidatorId| has(*id, 2 * window) || liars.contains(*id);
         has(speaker, window)
-            && self.thresholds.validators().filter(counts).count() >= self.thresholds.q
+            && self.thresholds(instance).validators().filter(counts).count()
+                >= self.quorum_behind(instance, 2 * window)
     }
 
     /// An honest validator has this block on its disk.
@@ -259,7 +275,8 @@ impl Truth {
         self.newest = (full.block.number, full.tips.clone());
         for (slot, header) in full.slots() {
             let is_held = *header == self.epochs.opening(header)
-                || self.signed.answerable_for(&header.tip()).len() >= self.thresholds.q;
+                || self.signed.answerable_for(&header.tip()).len()
+                    >= self.thresholds(full.block.number).q;
             assert!(is_held, "slot {slot} has a batch that too few hold: {header:?}");
             self.slots.insert(header.digest(), slot);
             self.log.insert(slot, *header);

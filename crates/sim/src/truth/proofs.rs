@@ -67,7 +67,7 @@ impl Truth {
     /// Whether `acks` are those of f + 1 validators on `statement`.
     pub(super) fn are_acks(&self, statement: &Statement, acks: &[Ack]) -> bool {
         let mut signers = self.signed.by(statement);
-        acks.len() > self.thresholds.f
+        acks.len() > self.epochs.of_acks(acks).thresholds().f
             && acks.iter().all(|ack| {
                 let is_new = signers.contains(ack.signer);
                 signers.remove(ack.signer);
@@ -76,7 +76,8 @@ impl Truth {
     }
 
     pub(super) fn is_quorum(&mut self, statement: Statement, votes: &Aggregate) -> bool {
-        votes.signers.len() >= self.thresholds.q && self.is_aggregate(statement, votes)
+        votes.signers.len() >= self.epochs.of_statement(&statement).thresholds().q
+            && self.is_aggregate(statement, votes)
     }
 
     /// The coin of a view, unless it is a leader view.
@@ -89,7 +90,7 @@ impl Truth {
     /// In a leader view only one proposer gets votes, which [`Truth::see`] checks.
     pub(super) fn has_won(&mut self, ballot: &Ballot) -> bool {
         let coin = self.coin(ballot.instance, ballot.view);
-        coin.is_none_or(|coin| coin.winner(self.thresholds) == ballot.proposer)
+        coin.is_none_or(|coin| coin.winner(self.thresholds(ballot.instance)) == ballot.proposer)
     }
 
     fn is_aggregate(&mut self, statement: Statement, votes: &Aggregate) -> bool {
@@ -144,7 +145,7 @@ impl Truth {
         let signers = votes.iter().flat_map(|(_, votes)| votes.signers.iter());
         let highest = votes.iter().map(|(lock, _)| *lock).max().flatten();
         view > left
-            && signers.collect::<ValidatorSet>().len() >= self.thresholds.q
+            && signers.collect::<ValidatorSet>().len() >= self.thresholds(instance).q
             && highest == lock.as_ref().map(|lock| lock.ballot().view)
             && lock.iter().all(|lock| self.is_lock_up_to(lock, instance, left))
             && votes.iter().all(|(lock, votes)| {

@@ -2,6 +2,7 @@
 //!
 //! Two machines are connected only while each holds the key that the other's charter lists for its seat.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use tidelog_core::{Ack, Epoch, Protocol, Verifier};
@@ -36,7 +37,10 @@ impl World {
         for host in &mut self.hosts {
             host.keychain = Some(Arc::new(HeldKeys {
                 seat: host.id,
-                keys: vec![vault.founding.terms().seats[host.id.index()].keys.clone()].into(),
+                keys: Vec::from_iter(
+                    vault.founding.terms().seats.get(host.id.index()).map(|it| it.keys.clone()),
+                )
+                .into(),
                 speaks: (*Protocol::KNOWN.end()).into(),
                 watched: host.misbehaviour.is_none().then(|| host.signer.clone()),
                 vault: vault.clone(),
@@ -48,6 +52,11 @@ impl World {
     pub(super) fn enter(&mut self, host: HostId, epoch: Epoch) {
         let keys = self.hosts[host].held_keys().vault.keys(&epoch.charter);
         if self.truth.epochs.on_entered(&epoch, &keys) {
+            match keys.verifier.thresholds().n.cmp(&self.verifier().thresholds().n) {
+                Ordering::Less => self.audit.chains.note("fewer-seats"),
+                Ordering::Greater => self.audit.chains.note("more-seats"),
+                Ordering::Equal => {}
+            }
             self.audit.chains.on_epoch(epoch.first_block.block.number, keys.verifier);
         }
         if self.epoch.as_ref().is_none_or(|it| it.number() < epoch.number()) {

@@ -50,8 +50,7 @@ impl World {
         home: ValidatorId,
         deadline: Option<Duration>,
     ) -> GatewayId {
-        let mut validators = Vec::from_iter(self.shape.thresholds().validators());
-        validators.rotate_left(home.index());
+        let validators = self.seats_from(home);
         let config = Config {
             cluster: self.newest_verifier().clone(),
             signer: signer(self.verifier(), account, number),
@@ -63,6 +62,11 @@ impl World {
         let machine = Payer::new(self.now, config.clone(), None, Backlog::default());
         let (outcomes, takeovers, tip, signings, alarm) = Default::default();
         self.resume_gateway(Gateway { config, machine, outcomes, takeovers, tip, signings, alarm })
+    }
+
+    fn seats_from(&self, home: ValidatorId) -> Vec<ValidatorId> {
+        let seats = self.verifier().thresholds();
+        seats.validators().cycle().skip(home.index()).take(seats.n).collect()
     }
 
     /// Runs `gateway` from where it was. It never hears of the calls that it had open.
@@ -85,6 +89,7 @@ impl World {
         it.config.cluster = self.newest_verifier().clone();
         it.config.signer = signer(self.verifier(), it.config.signer.account(), number);
         it.config.seed = Digest(self.rng.random());
+        it.config.validators = self.seats_from(it.config.validators[0]);
         let pending = it.machine.pending();
         let request = |number| Some((number, pending.get(number)?.clone()));
         let backlog = Backlog {
@@ -110,7 +115,16 @@ impl World {
     }
 
     pub(super) fn tell_gateway(&mut self, id: GatewayId, reply: Reply) {
-        let Some(Gateway { machine, .. }) = self.gateways.get_mut(&id) else { return };
+        let Some(home) = self.gateways.get(&id).map(|it| it.config.validators[0]) else { return };
+        let (cluster, validators) = (self.newest_verifier().clone(), self.seats_from(home));
+        let Some(Gateway { machine, config, .. }) = self.gateways.get_mut(&id) else { return };
+        // A client follows handovers before it takes a proof, and need not do so earlier.
+        let has_proof =
+            matches!(reply, Reply::Answer(..) | Reply::Event(_, CarryEvent::Ordered(..)));
+        if has_proof && cluster.sizes() != config.cluster.sizes() {
+            config.cluster = cluster.clone();
+            machine.handle_resize(self.now, cluster, validators);
+        }
         match reply {
             Reply::Event(call, event) => machine.handle_event(self.now, call, event),
             Reply::Answer(call, answer) => machine.handle_answer(self.now, call, answer),

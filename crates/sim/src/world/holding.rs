@@ -75,9 +75,27 @@ impl World {
     pub(super) fn check_release(&self, host: HostId, slots: Slot) {
         let may_keep = |it: &&Host| it.misbehaviour.is_some() || it.longest_log >= slots;
         assert!(
-            self.hosts.iter().filter(may_keep).count() >= self.shape.thresholds().q,
+            self.hosts.iter().filter(may_keep).count()
+                >= self.verifier().sizes().all().map(|it| it.q).fold(usize::MAX, usize::min),
             "host {host} is released from {slots} slots, which too few have judged"
         );
+    }
+
+    /// A host that says that it is restored must have a share of every batch that has another code than today's (rule H12).
+    pub fn check_resized(&self, host: &Host) {
+        let Some(process) = host.process.as_ref().filter(|_| host.is_restored()) else { return };
+        let sizes = process.store.sizes();
+        for slot in (process.store.released().0..self.audit.ordered.0).map(Slot) {
+            let header = self
+                .truth
+                .header_at(slot)
+                .filter(|it| it.length > 0 && sizes.at(slot) != sizes.newest());
+            assert!(
+                !header.is_some_and(|it| lacks(&process.store, slot, it) && host.is_restored()),
+                "validator {} says that it is restored, and has nothing for slot {slot}",
+                host.id
+            );
+        }
     }
 
     /// Reads all that a host owes and may have lost, as its peers might. If anything is missing, it has

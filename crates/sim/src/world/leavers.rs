@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{Batch, Digest};
-use tidelog_protocol::Input;
 use tidelog_protocol::wire::HandoverMessage;
+use tidelog_protocol::{Input, retrieval};
 
 use super::{Host, Turn, World};
 use crate::Request;
@@ -48,16 +48,37 @@ impl World {
         }
         handing_on
             .take_if(|it| it.until <= self.now || self.audit.outcome(it.request).refused.is_some());
-        let member = self.now.as_secs() as usize % self.shape.n;
-        if self.has_left(host) && !self.has_left(member) && self.reaches(host, member) {
+        let member = self.now.as_secs() as usize % self.verifier().thresholds().n;
+        let it = &self.hosts[host];
+        let lacks_seat =
+            it.epoch.as_ref().is_some_and(|epoch| !epoch.verifier.thresholds().contains(it.id));
+        if (self.has_left(host) || lacks_seat)
+            && !self.has_left(member)
+            && self.reaches(host, member)
+        {
             let lacked = self.hosts[host].epoch_number() as usize;
             let known = self.hosts[member].epoch.as_ref();
             if let Some(handover) = known.and_then(|it| it.handovers.get(lacked).cloned()) {
                 self.tell_orderer(host, Input::Handover(handover));
             }
             handing_on = handing_on.or_else(|| self.hand_on(host, member));
+            if lacks_seat {
+                self.give_shares(host, member);
+            }
         }
         self.give_turn(self.now + CALL_EVERY, host, Turn::Leave(handing_on));
+    }
+
+    /// The holder of a removed seat answers a `member` that asks for the shares that it is restoring (rule H12).
+    fn give_shares(&mut self, host: HostId, member: HostId) -> Option<()> {
+        let (own, wanted) =
+            (self.hosts[host].stores()?, self.hosts[member].stores()?.store().shares_to_inherit());
+        let shares = wanted
+            .into_iter()
+            .filter_map(|(slot, header)| Some((slot, own.own_share(slot, &header.digest())?)));
+        let input = retrieval::Input::FromLeaver(self.hosts[host].id, shares.collect());
+        self.tell_retriever(member, input);
+        Some(())
     }
 
     fn reaches(&mut self, host: HostId, member: HostId) -> bool {

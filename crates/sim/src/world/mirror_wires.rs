@@ -44,7 +44,7 @@ fn place(peer: Peer) -> HostId {
 impl World {
     /// All validators and mirrors.
     pub fn peers(&self) -> Vec<Peer> {
-        let validators = self.shape.thresholds().validators().map(Peer::Validator);
+        let validators = self.shape.most_seats().validators().map(Peer::Validator);
         validators.chain(self.shape.mirror_ids().map(Peer::Mirror)).collect()
     }
 

@@ -40,7 +40,7 @@ impl World {
                 && entry.recoding.is_some() == (expected == Judged::Mended),
             "same bytes: slot {slot} is not read as the {expected:?} batch that it is"
         );
-        let judge = |body: Body| body.judge(self.shape.thresholds(), slot, &entry.header);
+        let judge = |body: Body| body.judge(self.verifier().sizes().at(slot), slot, &entry.header);
         assert!(
             entry.body().is_none_or(|body| judge(body) == Ok(entry.batch.clone())),
             "same bytes: a verified read of slot {slot} would fail or differ"
@@ -51,7 +51,8 @@ impl World {
         }
         for (index, transaction, proof) in coding.page_proofs(&entry.header) {
             let claim = [(index, &transaction[..])];
-            let holds = proof.verify(self.shape.thresholds(), &entry.header, claim).is_ok();
+            let holds =
+                proof.verify(self.verifier().sizes().at(slot), &entry.header, claim).is_ok();
             let read = entry.batch.as_ref().and_then(|it| it.transactions().nth(index as usize));
             assert!(
                 !holds || read == Some(&transaction),

@@ -124,9 +124,9 @@ impl World {
     pub fn new(shape: Shape) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(shape.seed);
         let keys = Keys::deal(shape.signatures, shape.n, shape.rules.clone(), shape.seed);
-        let ids = shape.thresholds().validators().chain(shape.twins.iter().copied());
+        let ids = shape.most_seats().validators().chain(shape.twins.iter().copied());
         let liars = Misbehaviour::new(shape.seed);
-        let truth = Truth::new(&keys, &shape.liars);
+        let truth = Truth::new(&keys, &shape);
         let signer = |id| Watched::new(keys.signer(id), truth.signed.clone());
         let hosts: Vec<_> =
             ids.map(|id| Host::found(&shape, signer(id), &liars, rng.random())).collect();
@@ -171,7 +171,8 @@ impl World {
 
     /// The hosts that the promises are about.
     pub fn honest(&self) -> impl Iterator<Item = &Host> {
-        self.hosts.iter().filter(|host| host.misbehaviour.is_none())
+        let seats = self.verifier().thresholds();
+        self.hosts.iter().filter(move |host| host.misbehaviour.is_none() && seats.contains(host.id))
     }
 
     /// Shows the model of the chains those blocks that honest validators have stored and never announced.

@@ -193,7 +193,7 @@ impl World {
     /// Whatever liars send, an honest validator holds at most each lane's allowance of unordered
     /// chunks, and keeps its chunk store within its budget.
     pub fn check_bounds(&self) {
-        let (thresholds, quota) = (self.shape.thresholds(), self.shape.rules.largest_quota());
+        let (thresholds, quota) = (self.verifier().thresholds(), self.shape.rules.largest_quota());
         let padding = (quota.unordered_batches() + 1) * chunk_size(thresholds, 1);
         let allowance = chunk_size(thresholds, quota.unordered_bytes as u32) + padding;
         for host in self.honest() {

@@ -155,7 +155,10 @@ impl World {
         let digest = batch.header.digest(&counting);
         let headers = self.calls.get_mut(&id).and_then(|it| it.headers.as_mut());
         headers.map(|it| it.insert(digest, batch.header));
-        match (CheckedBatch::new(&counting, batch), self.slot_that_counts(host, &batch.header)) {
+        match (
+            CheckedBatch::new(&counting, batch),
+            self.slot_that_counts(host, &batch.header, digest),
+        ) {
             (Err(_), _) => self.tell_stream(id, CarryEvent::Dropped(digest, DropReason::Invalid)),
             (Ok(_), Some(slot)) => {
                 self.audit.chains.note("resent-batch");
@@ -168,8 +171,8 @@ impl World {
         }
     }
 
-    fn slot_that_counts(&self, host: HostId, header: &PayerHeader) -> Option<Slot> {
-        find_counted(self.hosts[host].stores()?.store(), &Counting::of(self.verifier()), header)
+    fn slot_that_counts(&self, host: HostId, header: &PayerHeader, digest: Digest) -> Option<Slot> {
+        find_counted(self.hosts[host].stores()?.store(), self.verifier(), header, digest)
     }
 
     fn tell_stream(&mut self, id: StreamId, event: CarryEvent) {
@@ -184,8 +187,8 @@ impl World {
     fn list(&mut self, id: StreamId, query: ChainQuery) {
         let Some(host) = self.host_of(id) else { return };
         let Some(stores) = self.hosts[host].stores() else { return };
-        let counting = Counting::of(&*self.keys.verifier);
-        let listed = Vec::from_iter(list_chain(stores.store(), &counting, query));
+
+        let listed = Vec::from_iter(list_chain(stores.store(), self.verifier(), query));
         let is_voting =
             self.hosts[host].summary().is_some_and(|it| it.state == VotingState::Voting);
         if !is_voting || listed.first().is_some_and(Result::is_err) {
@@ -291,7 +294,7 @@ impl World {
                     let header =
                         self.calls.get(&id).and_then(|it| it.headers.as_ref()?.get(&digest));
                     let stale = header.filter(|_| proof.before.is_none());
-                    match stale.and_then(|it| self.slot_that_counts(host, it)) {
+                    match stale.and_then(|it| self.slot_that_counts(host, it, digest)) {
                         Some(slot) => self.owe(id, slot, Owed::Carried(digest)),
                         None => self.tell_stream(id, CarryEvent::Ordered(digest, proof)),
                     }

@@ -25,7 +25,7 @@ impl World {
         tracing::trace!("to {:?}: {message:?}", to.iter().map(|id| id.0).collect::<Vec<_>>());
         if self.shape.signatures == Signatures::Real {
             let bytes = message.to_wire(epoch);
-            let thresholds = self.keys.verifier.thresholds();
+            let thresholds = self.truth.epochs.keys(epoch).verifier.thresholds();
             let largest =
                 message.channel().largest_message(thresholds, self.shape.rules.largest_quota());
             assert!(bytes.len() <= largest, "a message is too large");
@@ -56,7 +56,12 @@ impl World {
     }
 
     fn send(&mut self, host: HostId, epoch: u64, to: ValidatorId, payload: &Payload) {
-        let twin = self.shape.twins.iter().position(|id| *id == to).map(|at| self.shape.n + at);
+        let twin = self
+            .shape
+            .twins
+            .iter()
+            .position(|id| *id == to)
+            .map(|at| self.shape.most_seats().n + at);
         for receiver in [to.index()].into_iter().chain(twin) {
             let (from, hosts) = (self.hosts[host].id, (host, receiver));
             let connection = self.network.connection(hosts);

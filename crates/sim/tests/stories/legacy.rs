@@ -5,7 +5,7 @@ use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::Judged;
 
-use crate::handovers::replace;
+use crate::handovers::{replace, resize};
 use crate::listening::Listen;
 use crate::mending::slots_judged;
 use crate::restoring::{fill, read_with_a_new_disk};
@@ -18,11 +18,21 @@ const HONEST: [u16; 6] = [0, 1, 2, 3, 4, 5];
 /// is gone after the upgrade. With `is_sparing`, only validators 0 to 3 get its chunks. Returns an invalid
 /// slot too.
 fn upgraded(released: &[u16], keeps_acks: bool, is_sparing: bool) -> (Cluster, Slot) {
+    upgraded_with(0, released, keeps_acks, is_sparing)
+}
+
+fn upgraded_with(
+    spares: usize,
+    released: &[u16],
+    keeps_acks: bool,
+    is_sparing: bool,
+) -> (Cluster, Slot) {
     let (vote_only, log_budget) = ((0..2).map(ValidatorId).collect(), Some(32_000));
     let mut cluster = Cluster::of(Shape {
         vote_only,
         log_budget,
         hands_over: true,
+        spares,
         ..Shape::of(7).with_liar(LIAR)
     });
     cluster.lose(move |it| is_sparing && it.from.0 == LIAR && it.offer().is_some() && it.to.0 >= 4);

@@ -596,6 +596,13 @@ impl Packs {
         Ok(listing)
     }
 
+    /// Has every pack read again, since more of its frames may now be known for this validator's.
+    pub fn forget_contents(&self) {
+        let mut seen = self.seen.lock();
+        seen.changes += 1;
+        seen.packs.clear();
+    }
+
     fn pack(&self, name: &str) -> Result<Arc<Pack>> {
         if let Some(pack) = self.seen.lock().packs.get(name) {
             return Ok(pack.clone());

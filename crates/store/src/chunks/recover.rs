@@ -6,7 +6,7 @@ use tidelog_core::Digest;
 
 use super::{Chunks, FOLDER, Progress, Stored, Written};
 use crate::{
-    Result, Settings,
+    Result,
     format::{Location, Manifest, Segment, Series, segment_path},
     losses::Loss,
     start_files::mend_series,
@@ -91,12 +91,16 @@ impl Chunks {
         keeps
     }
 
+    /// Whether `it` is this validator's chunk under any code so far. It may have no slot that could say which.
+    pub fn is_own(&self, it: &Stored) -> bool {
+        let verify =
+            |code| it.chunk.clone().verify(code, &it.header, self.settings.me.chunk_under(code));
+        self.losses.sizes(&self.settings).all().any(|code| verify(code).is_some())
+    }
+
     /// The good frames of a segment, without the chunks of other validators. Those count as damage.
     fn own_frames(&self, segment: u32) -> Result<Vec<(Location, Stored)>> {
-        let Settings { thresholds, me, .. } = self.settings;
-        let is_own = |(_, it): &(Location, Stored)| {
-            it.chunk.clone().verify(thresholds, &it.header, me.chunk()).is_some()
-        };
+        let is_own = |(_, it): &(Location, Stored)| self.is_own(it);
         let mut frames = Vec::from_iter(Location::scan::<Stored>(&self.files, FOLDER, segment)?);
         // An empty batch has the same chunk for everybody.
         if !frames.iter().filter(|(_, it)| it.header.length > 0).take(SAMPLED_CHUNKS).all(is_own) {

@@ -26,7 +26,8 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    BlockNumber, Body, Chunk, Contents, Header, Leaf, Recoding, Slot, ValidatorId, check,
+    BlockNumber, Body, Chunk, Contents, Header, Leaf, Peer, Recoding, Sizes, Slot, ValidatorId,
+    check,
 };
 
 use self::{
@@ -70,16 +71,15 @@ pub struct LogEntry {
 
 impl LogEntry {
     /// Whether the bytes give the leaf, and whatever chunks are kept with them say the same.
-    pub(crate) fn is_sound(&self, settings: &Settings) -> bool {
+    pub(crate) fn is_sound(&self, me: Peer, sizes: &Sizes) -> bool {
         let Self { leaf, recoding, header, bytes, chunks, .. } = self.clone();
-        let Settings { thresholds, me, .. } = *settings;
+        let code = sizes.at(leaf.slot);
         let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
-        let batch =
-            leaf.contents.and_then(|_| check(thresholds, &Header { root, ..header }, bytes).ok());
+        let batch = leaf.contents.and_then(|_| check(code, &Header { root, ..header }, bytes).ok());
         leaf.contents == batch.as_ref().map(|batch| Contents::of(batch, leaf.kind))
-            && recoding.is_none_or(|it| it.verify(thresholds, &header, me.chunk()).is_some())
+            && recoding.is_none_or(|it| it.verify(code, &header, me.chunk_under(code)).is_some())
             && (chunks.is_empty()
-                || Body::Chunks(chunks).judge(thresholds, leaf.slot, &header) == Ok(batch))
+                || Body::Chunks(chunks).judge(code, leaf.slot, &header) == Ok(batch))
     }
 }
 

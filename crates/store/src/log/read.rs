@@ -131,7 +131,9 @@ impl WholeLog {
     pub(crate) fn archived_chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
         // The header vouches for the chunk, so neither a row nor a tag is needed.
         let chunk = self.packs.find_map(Section::Log, slot, |archived: Archived| {
-            (archived.header() == header).then(|| archived.into_chunk(&self.settings))?
+            (archived.header() == header).then(|| {
+                archived.into_chunk(self.settings.me, self.losses.sizes(&self.settings).at(slot))
+            })?
         })?;
         if chunk.is_none() {
             self.archived(slot)?;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Encoding, Header, Leaf, Recoding, Slot};
+use tidelog_core::{Chunk, Encoding, Header, Leaf, Peer, Recoding, Sizes, Slot, Thresholds};
 
 use super::{Appender, Extent, FOLDER, LogEntry, WholeLog};
 use crate::{
@@ -26,15 +26,15 @@ pub(crate) enum Archived {
 }
 
 impl Archived {
-    fn of(entry: LogEntry, settings: &Settings) -> Self {
-        if settings.archives_whole() || entry.bytes.is_empty() {
-            return Self::Whole(LogEntry { chunks: Vec::new(), ..entry });
-        }
-        let LogEntry { leaf, recoding, header, bytes, .. } = entry;
-        match recoding {
-            Some(recoding) => Self::Recoded { leaf, header, recoding },
-            None => Self::Thinned { leaf, header, chunk: own_chunk(&bytes, settings) },
-        }
+    fn of(entry: LogEntry, settings: &Settings, sizes: &Sizes) -> Self {
+        let LogEntry { leaf, header, .. } = entry;
+        let thinned = match entry.recoding.clone() {
+            _ if settings.archives_whole() || entry.bytes.is_empty() => None,
+            Some(recoding) => Some(Self::Recoded { leaf, header, recoding }),
+            None => own_chunk(&entry, settings.me, sizes.at(leaf.slot))
+                .map(|chunk| Self::Thinned { leaf, header, chunk }),
+        };
+        thinned.unwrap_or(Self::Whole(LogEntry { chunks: Vec::new(), ..entry }))
     }
 
     pub fn is_whole(&self) -> bool {
@@ -66,33 +66,36 @@ impl Archived {
     }
 
     /// Whether it fits its own header. A whole batch must give its leaf, and a chunk must be this validator's.
-    pub fn is_sound(&self, settings: &Settings) -> bool {
-        let (Settings { thresholds, me, .. }, leaf, header) =
-            (*settings, self.leaf(), self.header());
+    pub fn is_sound(&self, me: Peer, sizes: &Sizes) -> bool {
+        let (leaf, header) = (self.leaf(), self.header());
+        let code = sizes.at(leaf.slot);
         let has_sound_bytes = match self {
-            Self::Whole(entry) => entry.is_sound(settings),
+            Self::Whole(entry) => entry.is_sound(me, sizes),
             Self::Thinned { chunk, .. } => {
-                chunk.clone().verify(thresholds, header, me.chunk()).is_some()
+                chunk.clone().verify(code, header, me.chunk_under(code)).is_some()
             }
             Self::Recoded { recoding, .. } => {
-                recoding.clone().verify(thresholds, header, me.chunk()).is_some()
+                recoding.clone().verify(code, header, me.chunk_under(code)).is_some()
             }
         };
         has_sound_bytes && leaf.header == header.digest()
     }
 
     /// The own chunk under the header's root, which only a clean batch gives.
-    pub fn into_chunk(self, settings: &Settings) -> Option<Chunk> {
+    pub fn into_chunk(self, me: Peer, code: Thresholds) -> Option<Chunk> {
         match self {
             Self::Whole(LogEntry { recoding: Some(_), .. }) | Self::Recoded { .. } => None,
-            Self::Whole(entry) => entry.leaf.contents.map(|_| own_chunk(&entry.bytes, settings)),
+            Self::Whole(entry) => entry.leaf.contents.and_then(|_| own_chunk(&entry, me, code)),
             Self::Thinned { chunk, .. } => Some(chunk),
         }
     }
 }
 
-fn own_chunk(batch: &[u8], settings: &Settings) -> Chunk {
-    Encoding::of(settings.thresholds, batch).chunk_without_row_path(settings.me.chunk())
+/// `None` if `code` is not the batch's, as in the moment after a start that has lost the list of codes.
+fn own_chunk(entry: &LogEntry, me: Peer, code: Thresholds) -> Option<Chunk> {
+    let encoding = Encoding::of(code, &entry.bytes);
+    (encoding.root() == entry.header.root)
+        .then(|| encoding.chunk_without_row_path(me.chunk_under(code)))
 }
 
 impl WholeLog {
@@ -118,8 +121,9 @@ impl WholeLog {
             *lacked_room = false;
         }
         let segment = self.oldest_closed()?;
+        let sizes = self.losses.sizes(&self.settings);
         let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
-            .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings)))
+            .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings, &sizes)))
             .collect();
         self.put_tagged(&archived)?;
         let thinned_below = self.audit(segment, &archived)?;

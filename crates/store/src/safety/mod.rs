@@ -246,7 +246,7 @@ impl Safety {
     fn write(&self, writing: &mut Writing, commit: &Commit, log_length: Slot) -> Result<()> {
         let last_before = writing.own.manifest.last;
         let own = self.write_own(writing, commit)?;
-        let own = own.into_iter().map(|(root, kept)| Change::OwnBatch(root, Some(kept)));
+        let own = own.into_iter().map(|(root, kept)| Change::OwnBatch(root, kept));
         let records =
             commit.records.iter().map(|(key, value)| Change::Record(key.clone(), value.clone()));
         let newest = commit.blocks.iter().map(|full| full.block.number).max();
@@ -296,10 +296,15 @@ impl Safety {
     }
 
     /// Syncs the bytes of new own batches, and says what the journal must learn.
-    fn write_own(&self, writing: &mut Writing, commit: &Commit) -> Result<BTreeMap<Digest, Kept>> {
+    fn write_own(
+        &self,
+        writing: &mut Writing,
+        commit: &Commit,
+    ) -> Result<BTreeMap<Digest, Option<Kept>>> {
         let mut changed = BTreeMap::new();
         for (root, change) in &commit.own {
-            let known = changed.get(root).copied().or(self.state.read().own.get(root).copied());
+            let known =
+                changed.get(root).copied().unwrap_or(self.state.read().own.get(root).copied());
             let kept = match (change, known) {
                 (OwnChange::Put(_), Some(Kept { slot: None, .. })) => continue,
                 (OwnChange::Put(bytes), _) => {
@@ -311,9 +316,10 @@ impl Safety {
                         writing.batches_in_segment = 0;
                     }
                     writing.batches_in_segment += 1;
-                    Kept { location: writing.own.push(&frame), slot: None }
+                    Some(Kept { location: writing.own.push(&frame), slot: None })
                 }
-                (OwnChange::Retire(slot), Some(kept)) => Kept { slot: Some(*slot), ..kept },
+                (OwnChange::Retire(slot), Some(kept)) => Some(Kept { slot: Some(*slot), ..kept }),
+                (OwnChange::Forget, _) => None,
                 (OwnChange::Retire(_), None) => continue,
             };
             changed.insert(*root, kept);

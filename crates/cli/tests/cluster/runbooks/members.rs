@@ -156,7 +156,7 @@ impl Firms {
             it["state"] == "voting" && it["unrestored_slots"] == 0 && it["epoch"] == epoch
         };
         until("all vote in the newest epoch", || {
-            self.statuses().iter().filter(is_well).count() == 4
+            self.statuses().iter().filter(is_well).count() == self.folders.len()
         });
     }
 
@@ -241,6 +241,66 @@ async fn a_payer_and_a_mirror_join_and_a_payers_keys_are_replaced() {
     for payment in ["@payer-0/first 10", "@payer-0/second 20", "@bolt/third 30"] {
         assert_eq!(log.matches(payment).count(), 1, "{log}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seat_is_added_and_removed_while_a_gateway_pays_and_a_mirror_follows() {
+    let mut firms = Firms::dealt().start();
+    let (_gateway, app) = gateway::start(&firms.cluster, &[]);
+    // Its node id is the number of the coming seat.
+    let (client, peer) = (firms.new_port() + 2, firms.new_port() + 3);
+    firms.run(&format!(
+        "tidelog charter enrol m --mirror --peer 127.0.0.1:{peer} --client http://127.0.0.1:{client}
+         tidelog charter draft --add-mirror m.member > next.charter"
+));
+    let mirror = "exec tidelog mirror --config m/node.toml --charter next.charter 2>>node-3.log";
+    let _mirror = Process(firms.shell(mirror).spawn().unwrap());
+    firms.pass();
+    until("the mirror is ready", || get(client, "/readyz").0 == 200);
+    let new_coin = |firms: &Firms| {
+        firms.run("rm -rf exchange");
+        for step in commands(MEMBERS, "## A new coin").lines() {
+            (0..firms.folders.len()).for_each(|seat| drop(firms.run_at(seat, step)));
+        }
+    };
+    let first = app.pay("first", "", "10").await;
+    firms.run("tidelog submit --timeout 120 of-four --receipt 4.json");
+
+    firms.run(commands(MEMBERS, "## More seats"));
+    let early = ["charter", "approve", "next.charter", "--config", ".tidelog/node-0/node.toml"];
+    assert!(firms.cluster.refusal(&early).contains("has no share of it"));
+    firms.folders.push("bank-7".into());
+    new_coin(&firms);
+    assert!(firms.approve(&[0, 1, 2]).contains("Seat 4 is added for bank-7"));
+    let start = commands(MEMBERS, "**The holder of a new seat**").trim();
+    let newcomer = Process(firms.shell(&format!("exec {start} 2>>node-3.log")).spawn().unwrap());
+    firms.submit();
+    let second = app.pay("second", "", "20").await;
+    firms.assert_saves_without_seat_0();
+    assert!(firms.run("tidelog read --current --node 4").contains(" of-four\n"));
+
+    firms.run(commands(MEMBERS, "## Fewer seats"));
+    firms.folders.pop();
+    new_coin(&firms);
+    assert!(firms.approve(&[0, 1, 2, 3]).contains("Seat 4 is removed, and bank-7 leaves."));
+    firms.submit();
+    let ask = format!("tidelog status --via http://127.0.0.1:{}", firms.new_port());
+    until("the leaver may go", || firms.run(&ask).contains("may be switched off"));
+    assert!(newcomer.terminate().success());
+    app.pay("third", "", "30").await;
+
+    // An empty folder reads the chain through all three codes.
+    let (_standby, standby) = gateway::start_in(&firms.cluster, "standby", 1, &[]);
+    for (paid, key, data) in [(first, "first", "10"), (second, "second", "20")] {
+        assert_eq!(gateway::position(&standby.pay(key, "", data).await), gateway::position(&paid));
+    }
+    firms.run("tidelog verify 4.json; tidelog verify r.json");
+    let log = firms.run("tidelog read --current --via m");
+    for payment in ["/first 10", "/second 20", "/third 30"] {
+        assert_eq!(log.matches(payment).count(), 1, "{log}");
+    }
+    firms.cluster.kill(1);
+    firms.run("tidelog fsck --config .tidelog/node-1/node.toml");
 }
 
 /// Only one release speaks this wire version so far, so it stands for both.

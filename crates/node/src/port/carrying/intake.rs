@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidelog_api::{CarryRequest, MAX_REQUEST_BYTES, Malformed};
-use tidelog_core::{Counting, Digest, DropReason, MAX_BATCH_BYTES, PayerHeader, SignedBatch};
+use tidelog_core::{
+    Counting, Digest, DropReason, MAX_BATCH_BYTES, PayerHeader, SignedBatch, Thresholds,
+};
 use tidelog_listener::{Messages, grpc};
 use tidelog_protocol::{CarryNews, CheckedBatch, Input, StreamId};
 use tokio::sync::{Semaphore, mpsc};
@@ -39,7 +41,7 @@ pub struct Intake<'a> {
 impl Intake<'_> {
     /// Ends when the client has closed its side.
     pub async fn run(self, mut requests: Messages) -> Result<(), Rejection> {
-        // This only makes digests, which are the same in every epoch.
+        // This only makes digests, which change only with the number of seats.
         let verifier = self.services.epochs.verifier();
         let counting = Counting::of(&*verifier);
         let places = Arc::new(Semaphore::new(StreamId::MOST_WAITING));
@@ -67,7 +69,15 @@ impl Intake<'_> {
                 _place,
             })));
             let may_have_counted = uncounted_end != Some(header.part.previous);
-            if self.hand_on(SignedBatch { header, bytes }, digest, may_have_counted).await? {
+            if self
+                .hand_on(
+                    SignedBatch { header, bytes },
+                    verifier.thresholds(),
+                    digest,
+                    may_have_counted,
+                )
+                .await?
+            {
                 uncounted_end = Some(header.chain_after(&counting, &header.part.previous));
             }
         }
@@ -103,18 +113,22 @@ impl Intake<'_> {
     async fn hand_on(
         &self,
         batch: SignedBatch,
+        code: Thresholds,
         digest: Digest,
         may_have_counted: bool,
     ) -> Result<bool, Rejection> {
         let services = self.services.clone();
+        let verifier = services.epochs.verifier();
+        if verifier.thresholds() != code {
+            return Err(Rejection::Unavailable("the number of validators has changed".into()));
+        }
         let judge = move || {
-            let verifier = services.epochs.verifier();
             let (counting, store) = (Counting::of(&*verifier), &services.order.store);
             let checked = CheckedBatch::new(&counting, &batch).map_err(|why| {
                 tracing::debug!("dropped a signed batch: {why}");
                 CarryNews::Dropped(digest, DropReason::Invalid)
             })?;
-            match may_have_counted.then(|| find_counted(store, &counting, &batch.header)) {
+            match may_have_counted.then(|| find_counted(store, &*verifier, &batch.header, digest)) {
                 Some(Some(slot)) => Err(CarryNews::Ordered(digest, slot)),
                 _ => Ok(Box::new(checked)),
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidelog_api::{BatchRequest, OrderedBatch};
-use tidelog_core::{Block, ChainPage, ChainQuery, Counting, Slot, SlotProof};
+use tidelog_core::{Block, ChainPage, ChainQuery, Slot, SlotProof};
 use tokio::time::timeout;
 
 use crate::ordering::{MissingBlock, list_chain};
@@ -31,8 +31,8 @@ pub async fn chain(
     let (turn, shared) = (permit.turn_to_list().await, services.clone());
     let list = move || {
         let verifier = shared.epochs.verifier();
-        let (_turn, counting, start) = (turn, Counting::of(&*verifier), Instant::now());
-        let mut batches = list_chain(&shared.order.store, &counting, query);
+        let (_turn, start) = (turn, Instant::now());
+        let mut batches = list_chain(&shared.order.store, &*verifier, query);
         let newest = batches.next().transpose()?;
         let earlier = batches.map_while(Result::ok).take_while(|_| start.elapsed() < LISTING_TIME);
         Ok(newest.map(|newest| (newest, Vec::from_iter(earlier))))

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tidelog_api::CarryResponse;
-use tidelog_core::{CarryEvent, Counting, Digest, OrderProof, Slot};
+use tidelog_core::{CarryEvent, Digest, OrderProof, Slot};
 use tidelog_listener::Messages;
 use tidelog_protocol::{CarryNews, Input, StreamId};
 use tokio::sync::{mpsc, oneshot};
@@ -179,11 +179,7 @@ impl Session<'_> {
             if proof.before.is_none() {
                 let (shared, header) = (services.clone(), batch.header);
                 let find = move || {
-                    find_counted(
-                        &shared.order.store,
-                        &Counting::of(&*shared.epochs.verifier()),
-                        &header,
-                    )
+                    find_counted(&shared.order.store, &*shared.epochs.verifier(), &header, digest)
                 };
                 if let Some(slot) = off_runtime(find).await? {
                     proof = services.order.slot(slot, &permit).await?;

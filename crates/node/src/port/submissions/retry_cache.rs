@@ -128,6 +128,16 @@ impl RetryCache {
         self.bytes += bytes;
     }
 
+    /// Notes that `batch` has this `root` in place of the `former`. A load at that moment may have found neither.
+    pub fn rename(&mut self, former: Digest, root: Digest, batch: &Batch) {
+        if let Some(serial) = self.serials.remove(&former) {
+            self.batches[serial.wrapping_sub(self.oldest) as usize].root = root;
+            self.serials.insert(root, serial);
+        } else if !self.serials.contains_key(&root) {
+            self.take(OwnBatch { root, slot: None }, Some(batch.clone()));
+        }
+    }
+
     /// Notes a batch's slot.
     pub fn ordered(&mut self, root: Digest, slot: Slot) {
         let Some(serial) = self.serials.get(&root) else { return };

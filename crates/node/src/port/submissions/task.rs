@@ -185,6 +185,7 @@ impl Task {
                 self.barriers.sealed(header.nonce);
                 self.receipts.sealed(header.root, batch, pages);
             }
+            Event::Recoded { former, root, batch } => self.tracker.recoded(former, root, &batch),
             Event::Certified { root } => self.tracker.certified(root),
             Event::Ordered { root, slot } => self.tracker.ordered(root, slot),
             Event::Saved(order) => {

@@ -199,6 +199,14 @@ impl Tracker {
         }
     }
 
+    /// The accepted `batch` has this `root` in place of the `former`.
+    pub fn recoded(&mut self, former: Digest, root: Digest, batch: &Batch) {
+        self.retry_cache.rename(former, root, batch);
+        if let Some(Awaited { claims, .. }) = self.awaited.remove(&former) {
+            self.awaited.entry(root).or_default().claims.extend(claims);
+        }
+    }
+
     pub fn certified(&mut self, root: Digest) {
         self.end_stage(root, |timing| &mut timing.certified);
     }

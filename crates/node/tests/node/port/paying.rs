@@ -37,7 +37,8 @@ pub async fn pay_all(cluster: &Cluster, carrier: u16, payments: &[Bytes]) -> Vec
         (Counting::of(&*cluster.committee), TERMS.fetch_add(1, Ordering::Relaxed));
     let (signer, client) = (PayerSigner::new(&counting, &KEY).unwrap(), cluster.pinned(carrier));
     let takeover = signer.sign(&counting, term, Digest(rand::random()), 0, &Batch::default());
-    let mut chain = carry(&client, &[takeover]).await[0].after(&counting);
+    let first = carry(&client, &[takeover]).await[0];
+    let mut chain = first.header.chain_after(&counting, &first.before);
     let batches = Vec::from_iter(payments.chunks(BATCH_BYTES / payments[0].len()).map(|it| {
         let signed = signer.sign(&counting, term, chain, 0, &Batch::of(it).unwrap());
         chain = signed.header.chain_after(&counting, &chain);

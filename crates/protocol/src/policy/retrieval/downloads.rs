@@ -9,7 +9,7 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{Header, Peer, Slot, Thresholds};
+use tidelog_core::{Header, Peer, Sizes, Slot};
 
 use super::interface::Action;
 use super::plan::Plan;
@@ -20,7 +20,7 @@ use crate::timer::Timer;
 use crate::wire::retrieval::Question;
 
 pub(super) struct Downloads {
-    pub thresholds: Thresholds,
+    sizes: Sizes,
     /// One for each slot that the download buffer is gathering.
     pub searches: BTreeMap<Slot, Search>,
     new: BTreeSet<Slot>,
@@ -39,10 +39,10 @@ pub(super) struct Downloads {
 }
 
 impl Downloads {
-    pub fn new(thresholds: Thresholds) -> Self {
+    pub fn new(sizes: Sizes) -> Self {
         let (searches, new, short, sleeping, to_look_up) = Default::default();
         Self {
-            thresholds,
+            sizes,
             searches,
             new,
             short,
@@ -58,7 +58,7 @@ impl Downloads {
     pub fn start(&mut self, now: Duration, wanted: &[(Slot, Header)]) {
         // An empty batch needs no download.
         for &(slot, header) in wanted.iter().filter(|(_, header)| header.length > 0) {
-            let mut search = Search::new(header);
+            let mut search = Search::new(header, self.sizes.at(slot));
             search.pause = Some(Pause::OwnStores);
             self.searches.insert(slot, search);
             self.sleeping.insert((now + LOOK_UP_TIMEOUT, slot));
@@ -94,7 +94,7 @@ impl Downloads {
 
     /// Starts again on a batch whose whole bytes were false.
     pub fn restart(&mut self, slot: Slot, header: Header) {
-        self.searches.insert(slot, Search::by_chunks(header));
+        self.searches.insert(slot, Search::by_chunks(header, self.sizes.at(slot)));
         self.short.insert(slot);
     }
 
@@ -148,14 +148,13 @@ impl Downloads {
     }
 
     fn send_requests(&mut self, retrieved: Slot, sources: &mut Sources, timer: &mut Timer) {
-        let needs =
-            |slot: &Slot| self.searches.get(slot).is_some_and(|it| it.needs(self.thresholds) > 0);
+        let needs = |slot: &Slot| self.searches.get(slot).is_some_and(|it| it.needs() > 0);
         self.short.retain(needs);
         let mut room = (!self.new.is_empty()).then(|| sources.room()).flatten();
         if self.short.is_empty() && room.is_none() {
             return;
         }
-        let mut plan = Plan::new(timer.now, self.thresholds, sources);
+        let mut plan = Plan::new(timer.now, sources);
         for slot in mem::take(&mut self.short) {
             if self.ask(slot, &mut plan, sources, timer).is_none() {
                 self.short.insert(slot);
@@ -193,7 +192,7 @@ impl Downloads {
     ) -> Option<usize> {
         let Some(search) = self.searches.get_mut(&slot) else { return Some(0) };
         let bytes = plan.add(slot, search, sources)?;
-        if search.needs(self.thresholds) > 0 {
+        if search.needs() > 0 {
             let until = timer.now + search.next_round();
             timer.reached(until);
             self.sleeping.insert((until, slot));

@@ -5,7 +5,7 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Header, Peer, Slot, Thresholds, ValidatorId, ValidatorSet};
+use tidelog_core::{BlockNumber, Header, Peer, Sizes, Slot, ValidatorId, ValidatorSet};
 
 use super::downloads::Downloads;
 use super::fetches::{BlockFetch, LeafFetches};
@@ -31,14 +31,15 @@ pub struct RetrievalPolicy {
 
 /// Peers, the link and time.
 impl RetrievalPolicy {
-    pub fn new(me: Peer, thresholds: Thresholds) -> Self {
+    pub fn new(me: Peer, sizes: &Sizes) -> Self {
+        let thresholds = sizes.newest();
         Self {
             sources: Sources::new(me, thresholds),
-            downloads: Downloads::new(thresholds),
+            downloads: Downloads::new(sizes.clone()),
             prefetch: Prefetch::new(thresholds),
             blocks: BlockFetch::default(),
             leaves: LeafFetches::default(),
-            helpers: Helpers::new(me.chunk(), thresholds),
+            helpers: Helpers::new(me.chunk(), sizes.clone()),
             recent: RecentBlocks::default(),
         }
     }
@@ -140,7 +141,7 @@ impl RetrievalPolicy {
     /// The buffer has the chunk of `owner` at `slot`, which `from` gave.
     pub fn handle_chunk(&mut self, slot: Slot, from: ValidatorId, owner: ValidatorId) {
         if let Some(search) = self.downloads.searches.get_mut(&slot) {
-            search.got_chunk(self.downloads.thresholds, from, owner);
+            search.got_chunk(from, owner);
         }
     }
 

@@ -179,7 +179,7 @@ impl LeafFetches {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_core::Thresholds;
+    use tidelog_core::{Sizes, Thresholds};
 
     use super::super::{Action, Reply, RetrievalPolicy};
     use super::*;
@@ -190,7 +190,7 @@ mod tests {
         do_answer: bool,
         fetch: impl Fn(&mut RetrievalPolicy, &mut Timer),
     ) -> Duration {
-        let mut policy = RetrievalPolicy::new(ValidatorId(0).into(), Thresholds::of(4));
+        let mut policy = RetrievalPolicy::new(ValidatorId(0).into(), &Sizes::of(4));
         let (mut now, mut asked) = (Duration::ZERO, 0);
         loop {
             let mut timer = Timer { now, next: None };
@@ -231,7 +231,7 @@ mod tests {
     /// For how long, at the worst, the peers that are back after an outage go unasked while one stays down.
     fn longest_wait_after_an_outage(fetch: impl Fn(&mut RetrievalPolicy, &mut Timer)) -> u64 {
         let wait_after = |outage: u64| {
-            let mut policy = RetrievalPolicy::new(ValidatorId(0).into(), Thresholds::of(4));
+            let mut policy = RetrievalPolicy::new(ValidatorId(0).into(), &Sizes::of(4));
             let is_asked = |second: &u64| {
                 let now = Duration::from_secs(*second);
                 if *second == outage {

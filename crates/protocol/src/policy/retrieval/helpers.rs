@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_core::{Header, Peer, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Header, Peer, Sizes, Slot, ValidatorId};
 
 use super::sources::{Forecast, Sources};
 use crate::policy::parameters::retrieval::helpers::*;
@@ -21,7 +21,7 @@ struct Wanted {
 
 pub(super) struct Helpers {
     me: ValidatorId,
-    thresholds: Thresholds,
+    sizes: Sizes,
     wanted: BTreeMap<Slot, Wanted>,
     /// The slots that wait for their next helper.
     unasked: BTreeSet<Slot>,
@@ -33,9 +33,9 @@ pub(super) struct Helpers {
 }
 
 impl Helpers {
-    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+    pub fn new(me: ValidatorId, sizes: Sizes) -> Self {
         let (wanted, unasked, unhelped, asked_in_vain) = Default::default();
-        Self { me, thresholds, wanted, unasked, unhelped, asked_in_vain }
+        Self { me, sizes, wanted, unasked, unhelped, asked_in_vain }
     }
 
     /// Adds what is new. Slots that had no helper get another chance, since one may have turned up.
@@ -115,7 +115,7 @@ impl Helpers {
             && sources.has_whole(peer.peer, slot)
             && !tried.contains(&peer.peer)
             && (peer.peer.is_mirror()
-                || tried.iter().filter(|it| !it.is_mirror()).count() <= self.thresholds.f)
+                || tried.iter().filter(|it| !it.is_mirror()).count() <= self.sizes.newest().f)
     }
 
     /// Asks `helper` for the oldest slot, and for as many more as it may have and as fit in `room`.
@@ -123,7 +123,7 @@ impl Helpers {
         let (mut slots, mut bytes, mut coded) = (Vec::new(), 0, 0);
         for &slot in self.unasked.iter().filter(|it| self.may_help(helper, **it, sources)) {
             let header = &self.wanted[&slot].header;
-            let weight = share_weight(self.thresholds, header);
+            let weight = share_weight(self.sizes.at(slot), header);
             let is_full =
                 bytes + weight > room || coded >= CODED_BYTES || slots.len() == REQUEST_SLOTS;
             if is_full && !slots.is_empty() {

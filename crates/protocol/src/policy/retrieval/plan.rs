@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::{Header, Slot, Thresholds};
+use tidelog_core::Slot;
 
 use super::search::Search;
 use super::sources::{Forecast, Sources};
@@ -16,7 +16,6 @@ use crate::policy::parameters::retrieval::sources::{AHEAD, WHOLE_BYTES};
 use crate::wire::retrieval::{ANSWER_BYTES, Form, Question, REQUEST_SLOTS};
 
 pub(super) struct Plan {
-    thresholds: Thresholds,
     forecasts: Vec<Forecast>,
     drafts: Vec<Draft>,
     /// The draft to which more can be added, for each kind of request.
@@ -39,50 +38,50 @@ struct Draft {
 }
 
 impl Plan {
-    pub fn new(now: Duration, thresholds: Thresholds, sources: &Sources) -> Self {
+    pub fn new(now: Duration, sources: &Sources) -> Self {
         let mut forecasts = sources.forecasts(now);
         // A source's last request can take only one batch, since it then has no room. So it waits for
         // a second, or a distant validator that has used up its requests would get one batch with each.
         forecasts.iter_mut().filter(|it| it.room == 1).for_each(|it| it.room = 0);
-        Self { thresholds, forecasts, drafts: Vec::new(), newest: BTreeMap::new() }
+        Self { forecasts, drafts: Vec::new(), newest: BTreeMap::new() }
     }
 
     /// Finds sources for as much as it can of what `search` needs, and returns how many bytes that is.
     /// `None` if it must wait, because the best of them have as many requests as they may.
     pub fn add(&mut self, slot: Slot, search: &mut Search, sources: &Sources) -> Option<usize> {
-        let (thresholds, header, patience) = (self.thresholds, search.header, search.patience);
+        let (code, header, patience) = (search.code, search.header, search.patience);
         if let Some(source) =
             self.forecasts.iter().position(|it| it.is_due_for_trial && it.room > 0)
         {
             self.forecasts[source].is_due_for_trial = false;
-            self.draft(Kind { source, form: Form::Chunk, patience: 0 }, slot, &header);
+            self.draft(Kind { source, form: Form::Chunk, patience: 0 }, slot, search);
         }
         if let Some(source) = self.whole_source(slot, search, sources) {
             search.asked_whole(self.forecasts[source].peer);
-            return Some(self.draft(Kind { source, form: Form::Whole, patience }, slot, &header));
+            return Some(self.draft(Kind { source, form: Form::Whole, patience }, slot, search));
         }
-        let weight = Form::Chunk.weight(thresholds, &header);
+        let weight = Form::Chunk.weight(code, &header);
         let rank = |(place, it): (usize, &Forecast)| {
             Some((it.time_for(weight), place, it.peer.seat().filter(|seat| search.may_ask(*seat))?))
         };
         let mut ranked = Vec::from_iter(self.forecasts.iter().enumerate().filter_map(rank));
         ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
-        ranked.truncate(search.needs(thresholds));
+        ranked.truncate(search.needs());
         if ranked.iter().any(|(_, source, _)| self.forecasts[*source].room == 0) {
             return None;
         }
         let ask = |(_, source, peer)| {
-            let form = search.form(thresholds, peer);
+            let form = search.form(peer);
             search.asked(peer, form);
-            self.draft(Kind { source, form, patience }, slot, &header)
+            self.draft(Kind { source, form, patience }, slot, search)
         };
         Some(ranked.into_iter().map(ask).sum())
     }
 
     fn whole_source(&self, slot: Slot, search: &Search, sources: &Sources) -> Option<usize> {
-        let (thresholds, header) = (self.thresholds, &search.header);
-        let whole = Form::Whole.weight(thresholds, header);
-        let chunks = search.needs(thresholds) * Form::Chunk.weight(thresholds, header);
+        let (code, header) = (search.code, &search.header);
+        let whole = Form::Whole.weight(code, header);
+        let chunks = search.needs() * Form::Chunk.weight(code, header);
         if !search.may_ask_whole()
             || whole > ANSWER_BYTES
             || whole as f64 > WHOLE_BYTES * chunks as f64
@@ -103,9 +102,9 @@ impl Plan {
         times.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(place, _)| place)
     }
 
-    fn draft(&mut self, kind: Kind, slot: Slot, header: &Header) -> usize {
+    fn draft(&mut self, kind: Kind, slot: Slot, search: &Search) -> usize {
         let (forecast, weight) =
-            (&mut self.forecasts[kind.source], kind.form.weight(self.thresholds, header));
+            (&mut self.forecasts[kind.source], kind.form.weight(search.code, &search.header));
         forecast.add(weight);
         let fits =
             |it: &&mut Draft| it.bytes + weight <= ANSWER_BYTES && it.slots.len() < REQUEST_SLOTS;

@@ -283,7 +283,8 @@ mod tests {
 
     #[test]
     fn it_takes_k_notices_to_begin_and_at_most_half_as_many_stand_in_for_slow_holders() {
-        let policy = &mut RetrievalPolicy::new(Peer::Mirror(NodeId(16)), Thresholds::of(16));
+        let policy =
+            &mut RetrievalPolicy::new(Peer::Mirror(NodeId(16)), &tidelog_core::Sizes::of(16));
         assert_eq!(requests(policy, 0, 0..5), 0);
         assert_eq!(requests(policy, 100, 5..16), 6);
         assert_eq!(requests(policy, 140, 0..0), 0);
@@ -293,7 +294,8 @@ mod tests {
 
     #[test]
     fn validators_on_thin_links_are_asked_only_once_the_others_have_not_been_enough() {
-        let policy = &mut RetrievalPolicy::new(Peer::Mirror(NodeId(16)), Thresholds::of(16));
+        let policy =
+            &mut RetrievalPolicy::new(Peer::Mirror(NodeId(16)), &tidelog_core::Sizes::of(16));
         policy.handle_links(Duration::ZERO, &[vec![Some(1e6); 6], vec![Some(25e6); 10]].concat());
         assert_eq!(requests(policy, 0, 0..10), 4);
         assert_eq!(requests(policy, 40, 0..0), 0);

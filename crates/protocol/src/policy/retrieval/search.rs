@@ -29,6 +29,7 @@ enum WholeRequest {
 /// The search for k chunks. It goes in rounds, in each of which a peer is asked at most once.
 pub(super) struct Search {
     pub header: Header,
+    pub code: Thresholds,
     /// Whose chunks the download buffer has.
     held: ValidatorSet,
     /// Who has been asked for a chunk in this round.
@@ -53,10 +54,11 @@ pub(super) struct Search {
 }
 
 impl Search {
-    pub fn new(header: Header) -> Self {
+    pub fn new(header: Header, code: Thresholds) -> Self {
         let (held, tried, open) = Default::default();
         Self {
             header,
+            code,
             held,
             tried,
             open,
@@ -74,8 +76,8 @@ impl Search {
     }
 
     /// A search for a batch whose whole bytes have turned out false.
-    pub fn by_chunks(header: Header) -> Self {
-        Self { whole: WholeRequest::Spent, ..Self::new(header) }
+    pub fn by_chunks(header: Header, code: Thresholds) -> Self {
+        Self { whole: WholeRequest::Spent, ..Self::new(header, code) }
     }
 
     pub fn unclean(&mut self) {
@@ -84,11 +86,11 @@ impl Search {
 
     /// How many more peers to ask now. Two that were late are replaced by three, or the search for
     /// the last chunk could wait for f dead peers one after the other.
-    pub fn needs(&self, thresholds: Thresholds) -> usize {
+    pub fn needs(&self) -> usize {
         if self.pause.is_some() || matches!(self.whole, WholeRequest::Awaited(_)) {
             return 0;
         }
-        (thresholds.k + self.late / 2).saturating_sub(self.held.len() + self.open.len())
+        (self.code.k + self.late / 2).saturating_sub(self.held.len() + self.open.len())
     }
 
     /// Whether nobody has been asked yet.
@@ -98,7 +100,7 @@ impl Search {
 
     /// What to ask `peer` for. It is asked to code a chunk again only once stored ones have proved
     /// scarce, and for another's only once it has given its own.
-    pub fn form(&self, thresholds: Thresholds, peer: ValidatorId) -> Form {
+    pub fn form(&self, peer: ValidatorId) -> Form {
         // Each new disk turns a chunk of an unclean batch into a full share, so those are asked for early.
         let is_time = self.round % FULL_SHARE_ROUNDS == FULL_SHARE_ROUNDS - 1
             || self.is_unclean && self.round == 1;
@@ -109,16 +111,17 @@ impl Search {
             return Form::Unclean;
         }
         let in_vain = self.tried.len().saturating_sub(self.open.len() + self.held.len());
-        if self.round == 0 && 2 * in_vain < thresholds.k {
+        if self.round == 0 && 2 * in_vain < self.code.k {
             return Form::Chunk;
         }
-        let mut from_peer_on =
-            thresholds.validators().cycle().skip(peer.index()).take(thresholds.n);
-        Form::ChunkOf(from_peer_on.find(|id| !self.held.contains(*id)).unwrap_or(peer))
+        let mut from_peer_on = self.code.validators().cycle().skip(peer.index()).take(self.code.n);
+        Form::ChunkOf(
+            from_peer_on.find(|id| !self.held.contains(*id)).unwrap_or(self.code.chunk_of(peer)),
+        )
     }
 
     pub fn may_ask(&self, peer: ValidatorId) -> bool {
-        (self.round >= OWN_CHUNK_ROUNDS || !self.held.contains(peer))
+        (self.round >= OWN_CHUNK_ROUNDS || !self.held.contains(self.code.chunk_of(peer)))
             && !self.tried.contains(peer)
             && !self.open.contains(peer)
     }
@@ -146,13 +149,13 @@ impl Search {
     }
 
     /// `peer` has given the chunk of `owner`.
-    pub fn got_chunk(&mut self, thresholds: Thresholds, peer: ValidatorId, owner: ValidatorId) {
+    pub fn got_chunk(&mut self, peer: ValidatorId, owner: ValidatorId) {
         self.held.insert(owner);
         // A peer that gave another's chunk has the whole batch, and can give more.
-        let mut has_more = owner != peer;
+        let mut has_more = owner != self.code.chunk_of(peer);
         if self.asked_for_full_share.contains(peer) {
             let place = self.full_share_places.entry(peer).or_default();
-            *place = (*place + 1) % thresholds.k as u16;
+            *place = (*place + 1) % self.code.k as u16;
             has_more = *place > 0;
             if has_more {
                 self.giving_full_share.insert(peer);
@@ -195,14 +198,14 @@ mod tests {
     #[test]
     fn a_full_share_is_fetched_to_its_end_though_each_round_ends_before_its_answer() {
         let (thresholds, peer) = (Thresholds::of(7), ValidatorId(1));
-        let mut search = Search::new(Header::opening(ValidatorId(6), Generation(1)));
+        let mut search = Search::new(Header::opening(ValidatorId(6), Generation(1)), thresholds);
         (1..FULL_SHARE_ROUNDS).for_each(|_| _ = search.next_round());
         for place in 0..thresholds.k as u16 {
-            assert_eq!(search.form(thresholds, peer), Form::FullShare(place));
+            assert_eq!(search.form(peer), Form::FullShare(place));
             search.asked(peer, Form::FullShare(place));
             search.next_round();
-            search.got_chunk(thresholds, peer, ValidatorId(place));
+            search.got_chunk(peer, ValidatorId(place));
         }
-        assert!(matches!(search.form(thresholds, peer), Form::ChunkOf(_)));
+        assert!(matches!(search.form(peer), Form::ChunkOf(_)));
     }
 }

@@ -27,11 +27,12 @@ fn a_clean_batch_with_false_prints_is_clean_in_the_second_pass_too() {
         chunk.verify(thresholds, &header, id).unwrap().verify_row(thresholds, &header).unwrap()
     });
     let gathered = Gathered {
+        code: thresholds,
         slot: Slot(0),
         header,
         kind: Default::default(),
         material: Material::Unclean(chunks.collect()),
     };
-    let entry = gathered.judge(ME.into(), thresholds).entry.unwrap();
+    let entry = gathered.judge(ME.into()).entry.unwrap();
     assert_eq!((entry.batch, entry.evidence), (Some(batch), None));
 }

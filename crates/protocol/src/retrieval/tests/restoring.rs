@@ -17,7 +17,7 @@ fn payment() -> (Header, Batch, Encoding) {
 }
 
 fn wanting(header: Header) -> Restoring {
-    let mut restoring = Restoring::new(ME, thresholds());
+    let mut restoring = Restoring::new(ME, tidelog_core::Sizes::of(thresholds().n));
     restoring.want(vec![(Slot(0), header)]);
     restoring
 }
@@ -31,9 +31,10 @@ fn share(mut restoring: Restoring) -> Option<Vec<(ValidatorId, Chunk)>> {
 }
 
 fn rebuilt(header: Header, material: Material) -> Option<Vec<(ValidatorId, Chunk)>> {
-    let gathered = Gathered { slot: Slot(0), header, kind: Default::default(), material };
+    let gathered =
+        Gathered { slot: Slot(0), header, code: thresholds(), kind: Default::default(), material };
     let mut restoring = wanting(header);
-    restoring.take_entry(&gathered.judge(ME.into(), thresholds()).entry.unwrap());
+    restoring.take_entry(&gathered.judge(ME.into()).entry.unwrap());
     share(restoring)
 }
 

@@ -37,8 +37,10 @@ impl Disk {
                 Write::Chunk(header, _) => disk.chunks.push(header),
                 Write::Block(block) => _ = disk.blocks.insert(block.block.number, block),
                 Write::OwnBatch(header, bytes) => _ = disk.own_batches.insert(header.root, bytes),
-                Write::Retire { root, .. } => _ = disk.own_batches.remove(&root),
-                Write::TakeOverLosses(_) => {}
+                Write::Retire { root, .. } | Write::ForgetOwnBatch(root) => {
+                    _ = disk.own_batches.remove(&root)
+                }
+                Write::TakeOverLosses(_) | Write::Sizes(_) => {}
                 Write::Bind => disk.is_copy = false,
             }
         }

@@ -87,6 +87,10 @@ impl Verifier for WithRules {
         KEYS.committee.thresholds()
     }
 
+    fn sizes(&self) -> &tidelog_core::Sizes {
+        KEYS.committee.sizes()
+    }
+
     fn rules(&self) -> &Rules {
         &self.0
     }

@@ -186,10 +186,7 @@ impl Reader {
         match task {
             Task::LookUp(_) => Outcome::LookedUp(vec![(Slot(0), self.own.clone())]),
             Task::Judge(gathered) => Outcome::Judged(
-                gathered
-                    .into_iter()
-                    .map(|it| it.judge(ValidatorId(0).into(), THRESHOLDS))
-                    .collect(),
+                gathered.into_iter().map(|it| it.judge(ValidatorId(0).into())).collect(),
             ),
             Task::Append(entries) => {
                 self.log.entries.extend(entries.into_iter().filter(|_| !self.appends_fail));

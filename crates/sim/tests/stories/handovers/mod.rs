@@ -9,6 +9,7 @@ mod members;
 mod mirrors;
 mod pauses;
 mod payments;
+mod resizes;
 mod thieves;
 
 use tidelog_core::{BlockNumber, FullBlock, Terms};
@@ -33,6 +34,13 @@ pub fn replace(cluster: &mut Cluster, seat: u16, at: u16) -> &mut Cluster {
     cluster.enrol(seat, &mut terms).hand_over(at, &terms).run_for(SECOND);
     cluster.seat_newcomer(seat, &terms).start(seat);
     cluster.run_until("it to be restored", |it| it.show_handover(seat).is_restored(seat))
+}
+
+/// Changes the number of seats to `n`, and waits until the running ones have restored their shares.
+#[track_caller]
+pub fn resize(cluster: &mut Cluster, n: usize) -> &mut Cluster {
+    let mut terms = cluster.draft();
+    cluster.resize(n, &mut terms).hand_over(0, &terms).run_until_restored()
 }
 
 /// Has `terms` ordered, and gives the last block ample time to follow.

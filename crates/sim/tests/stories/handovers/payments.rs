@@ -7,7 +7,7 @@ use crate::MOMENT;
 use crate::listening::Listen;
 
 #[track_caller]
-fn pay_all(cluster: &mut Cluster, gateway: u64, keys: u32) -> &mut Cluster {
+pub fn pay_all(cluster: &mut Cluster, gateway: u64, keys: u32) -> &mut Cluster {
     cluster.run_until("all to be paid", |it| {
         (0..keys).filter(|key| !it.pay(gateway, *key)).count() == 0
     })
