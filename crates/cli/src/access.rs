@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{
-    Client, Credentials, Error, Options, ProofStore, Right, STALE_FILE_ADVICE, Via,
+    Client, Credentials, Error, Options, ProofStore, Right, STALE_FILE_ADVICE, Via, mirror_number,
 };
 use tidelog_core::{Cluster, ValidatorId};
 use tidelog_daemon::log::STDERR;
@@ -130,9 +130,9 @@ impl Access {
         options: Options,
         stays: bool,
     ) -> Result<Option<(ValidatorId, Client)>> {
-        let mirror = self
-            .node
-            .filter(|node| cluster.present_mirrors().iter().any(|it| it.node.id.0 == *node));
+        let mirror = self.node.filter(|node| {
+            cluster.present_mirrors().iter().any(|it| mirror_number(cluster, it.node.id).0 == *node)
+        });
         let Some(via) = &self.via.clone().or(mirror.map(|it| it.to_string())) else {
             return Ok(None);
         };
@@ -178,7 +178,8 @@ impl Access {
     fn named(&self, cluster: &Cluster, via: &str) -> Result<ValidatorId> {
         let (validators, mirrors) = (cluster.validators(), cluster.present_mirrors());
         let validators = (0..).map(ValidatorId).zip(validators.iter().map(|it| &it.operator));
-        let mirrors = mirrors.iter().map(|it| (ValidatorId(it.node.id.0), &it.node.operator));
+        let mirrors =
+            mirrors.iter().map(|it| (mirror_number(cluster, it.node.id), &it.node.operator));
         let fitting =
             validators.chain(mirrors).filter(|(id, it)| id.to_string() == via || it.name == via);
         let file = self.cluster.display();
@@ -379,7 +380,10 @@ fn needed_addresses(cluster: &Cluster, options: &Options) -> Vec<String> {
     match &options.via {
         Some(Via::Url(url)) => return vec![url.clone()],
         Some(Via::Home) => {
-            let mirror = mirrors.iter().map(|it| &it.node).find(|it| it.id.0 == options.home.0);
+            let mirror = mirrors
+                .iter()
+                .map(|it| &it.node)
+                .find(|it| mirror_number(cluster, it.id) == options.home);
             nodes = Vec::from_iter(nodes.get(options.home.index()).or(mirror).cloned());
         }
         None => {}
@@ -427,6 +431,11 @@ fn number_of(cluster: &Cluster, id: u32) -> ValidatorId {
     let charters = cluster.charters();
     let seat =
         charters.iter().find_map(|it| it.terms().seats.iter().position(|it| is_it(&it.node)));
-    let mirror = cluster.present_mirrors().iter().find(|it| is_it(&it.node)).map(|it| it.node.id.0);
+    let mirror = cluster
+        .present_mirrors()
+        .iter()
+        .find(|it| is_it(&it.node))
+        .map(|it| mirror_number(cluster, it.node.id).0);
+    let seat = seat.filter(|&it| it < cluster.thresholds().n);
     ValidatorId(seat.map(|it| it as u16).or(mirror).unwrap_or(0))
 }

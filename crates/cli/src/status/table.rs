@@ -62,7 +62,8 @@ pub fn table(rows: &[Row], cluster: &Cluster, agree: Option<usize>) -> String {
 
 fn cells(row: &Row, validators: &[Node], epoch: u64) -> Cells {
     let mbps = |bits: u64| format!("{:.1} Mbps", bits as f64 / 1e6);
-    let id = format!("{}{}", row.id, if row.heard_by.is_some() { "*" } else { "" });
+    let number = if row.is_mirror { row.node.id.0 } else { row.id.0 };
+    let id = format!("{number}{}", if row.heard_by.is_some() { "*" } else { "" });
     let (name, note) = (row.node.operator.name.clone(), notes(row, validators, epoch).join("; "));
     let quota = row.quota_percent.map_or("-".into(), |percent| format!("{percent}%"));
     let Ok(status) = &row.status else {

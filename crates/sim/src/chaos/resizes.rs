@@ -16,7 +16,8 @@ pub(super) fn shape(seed: u64, rng: &mut ChaCha8Rng) -> Shape {
         true => mirrors::shape(seed, payers::ACCOUNTS, rng),
         false => draw::shape_for_handovers(seed, payers::ACCOUNTS, rng),
     };
-    let shape = Shape { hands_over: true, spares: draw::one_of(rng, [1, 3, 3, 6]), ..shape };
+    let mut shape = Shape { hands_over: true, spares: draw::one_of(rng, [1, 3, 3, 6]), ..shape };
+    shape.lying_mirrors.iter_mut().for_each(|id| *id = id.plus(shape.spares as u16));
     let least_budget = |n| Shape { n, ..shape.clone() }.with_least_chunk_budget().chunk_budget;
     let budgets = (shape.n..=shape.most_seats().n).map(least_budget);
     Shape { chunk_budget: budgets.fold(shape.chunk_budget, u64::max), ..shape }

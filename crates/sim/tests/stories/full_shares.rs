@@ -34,8 +34,11 @@ fn assert_has_shares(cluster: &Cluster, id: u16, slots: &[Slot]) {
         let header = block.header(slot).unwrap();
         let own = store.chunk(header, slot).unwrap();
         assert!(
-            own.is_some_and(|it| it.has_both_paths(store.thresholds(), header, ValidatorId(id)))
-                || store.full_share(slot).unwrap().len() == store.thresholds().k,
+            own.is_some_and(|it| it.has_both_paths(
+                store.sizes().newest(),
+                header,
+                ValidatorId(id)
+            )) || store.full_share(slot).unwrap().len() == store.sizes().newest().k,
             "validator {id} has no share of slot {slot}"
         );
     }

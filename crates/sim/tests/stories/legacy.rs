@@ -146,3 +146,10 @@ fn a_cluster_that_no_earlier_program_has_run_has_no_legacy_slots() {
         assert_eq!((store.legacy_end(), store.released()), (Some(Slot(0)), Slot(0)));
     }
 }
+
+#[test]
+fn released_batches_outlast_f_faults_of_a_larger_committee() {
+    let (mut cluster, _) = upgraded_with(3, &HONEST, true, false);
+    let end = resize(&mut cluster, 10).ordered();
+    cluster.kill(2).kill(3).read_back(9, end).read_back(4, end);
+}

@@ -3,7 +3,8 @@
 use tidelog_core::View;
 use tidelog_sim::{
     Tally, play, play_ailing, play_all, play_all_ailing, play_all_handovers,
-    play_all_kept_archives, play_all_old_disks, play_all_payers, play_all_restoring, rehearse,
+    play_all_kept_archives, play_all_old_disks, play_all_payers, play_all_resizes,
+    play_all_restoring, rehearse,
 };
 
 /// How many kinds of each the seeds draw.
@@ -97,6 +98,15 @@ fn histories_with_handovers_keep_every_promise() {
         ["handover", "newcomer", "carried-over-batch", "wipe", "roll-back"].into_iter().chain(lies)
     {
         assert!(tally.troubles[trouble] > 20, "{trouble} is rare");
+    }
+}
+
+#[test]
+fn histories_in_which_the_number_of_seats_changes_keep_every_promise() {
+    let tally = play_all_resizes(0..100);
+    assert_passed(&tally);
+    for trouble in ["more-seats", "fewer-seats"] {
+        assert!(tally.troubles[trouble] > 10, "{trouble} is rare");
     }
 }
 

@@ -42,7 +42,7 @@ fn forge(cluster: &Cluster, id: u16, slot: Slot) {
     let zeros = vec![0; header.length as usize];
     let forged = LogEntry {
         leaf: victim.log().leaf(slot).unwrap().unwrap(),
-        recoding: Some(Box::new(Recoding::of(victim.thresholds(), &zeros, me))),
+        recoding: Some(Box::new(Recoding::of(victim.sizes().newest(), &zeros, me))),
         header,
         bytes: zeros.into(),
         chunks: Vec::new(),
@@ -55,7 +55,7 @@ fn forge(cluster: &Cluster, id: u16, slot: Slot) {
     };
     let entries = Vec::from_iter((0..slot.0).map(filler).chain([forged.clone()]));
 
-    let settings = Settings::new(Digest::ZERO, me, victim.thresholds());
+    let settings = Settings::new(Digest::ZERO, me, victim.sizes().newest());
     let settings = Settings { log_budget: Some(1 << 20), ..settings };
     let disk = Arc::new(MemoryDisk::new(0));
     let archive = Arc::new(FolderArchive::new(disk.clone()));

@@ -37,7 +37,7 @@ async fn steal(cluster: &Cluster, batches: Vec<Vec<Bytes>>) -> Vec<Slot> {
                 _ => {}
             }
         };
-        previous = counted.after(&counting);
+        previous = counted.after(&*committee);
         slots.push(counted.slot);
     }
     slots.split_off(1)
@@ -134,7 +134,7 @@ async fn pay_after_miscoded_batches(cluster: Cluster) -> Vec<serde_json::Value> 
         let batch = Batch::of(payments).unwrap();
         let coding = Miscoding::of(counting.thresholds, &batch, &flaws);
         let mut header =
-            signer.sign(&counting, u64::MAX, newest.after(&counting), 0, &batch).header;
+            signer.sign(&counting, u64::MAX, newest.after(&*committee), 0, &batch).header;
         (header.root, header.prints) = (coding.commitment().root, coding.commitment().prints);
         accomplice.plant(signer.sign_header(&counting, header), coding);
         accomplice.set_lies(vec![Lie::ForgeBatches]);

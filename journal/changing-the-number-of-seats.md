@@ -1,0 +1,39 @@
+# Changing the number of seats
+
+**An old batch keeps its code, and seat j keeps exactly one chunk of it, number j mod n. No node moves. That changes no format and no shape of a share, and it limits shrinking to about half the largest size.**
+
+## The problem
+
+A batch is cut into n chunks, of which k rebuild it, and its header's root covers that coding. Receipts and payers' signatures cover the root, so an ordered batch can never be coded again.
+With another number of seats, somebody must still hold k different chunks after any f faults, where f is the new one.
+
+Growing is not free. From 128 seats to 130, f rises to 43. A batch may have had only 86 voters, and 86 − 43 is less than its k of 44. So seats that never voted for a batch must come to hold a chunk of it.
+
+## Who keeps what
+
+| option | verdict |
+| --- | --- |
+| Code old batches again for the new size. | It needs a second root for each slot, and agreement on it. |
+| Seat j keeps every chunk i ≡ j modulo the lesser size. | This was the first design, and allows any shrinking. But a share becomes a list, in the chunk store, the archive's packs, thinning and every answer of retrieval. |
+| **Seat j keeps chunk j mod n.** | Chosen. It is the same for growth. After a shrinking a quorum has q different chunks, so q must be at least every earlier k: 7 seats can become 4, 16 can become 8, and 128 can become 65. |
+
+The first design also let a node move to another seat, so that any firm could leave a shrinking cluster. All its chunks, thinned segments and packs would then have the wrong number, and it would serve one seat's while it restored another's.
+That is the work of a leaver and a newcomer in one process. So the firm of the last seat enrols a second node instead, and the code for a change of holder does the rest.
+
+After a change, every seat owes a share of every earlier slot. That is the debt of a replaced disk, and the same code pays it. A seat that has its share only finds that out, and downloads nothing.
+
+## Finding a batch's code
+
+| option | verdict |
+| --- | --- |
+| Put n in the header. | It changes what is hashed and signed, in both verifiers and in every receipt. |
+| Take the epoch from the header's generation. | Earlier releases let a thief order any generation. |
+| **Look it up by slot.** | Chosen. Each handover proof has the last block of its epoch, so whoever can check an epoch's acks already has the table. |
+
+## What it costs
+
+- Until the chunks are restored, old batches bear only the former f among the former seats. The protocol does not make the next charter wait for that, since a liar could then block its own removal by saying that it still owes.
+- A signed batch that is in flight dies, and costs its gateway one takeover.
+- Every validator makes a pass over its archive.
+
+The rule is H12 in [the protocol](../docs/protocol.md#epochs), and the argument is Lemma 35 in [the proofs](../docs/proofs.md#another-number-of-seats).
