@@ -33,7 +33,6 @@ type Cell = Arc<OnceCell<Arc<Coded>>>;
 #[derive(Clone)]
 pub struct Receipts {
     evidence: Evidence,
-
     client: Client,
     chains: Chains,
     kept: Arc<Mutex<LruCache<Slot, Cell>>>,

@@ -144,7 +144,6 @@ impl Members {
         let terms = |peer: &Peer| Terms {
             own_key: roster.key.verifying_key(),
             key: peer.key,
-
             both_have_seats: has_seat && seats.contains_key(&peer.id),
         };
 

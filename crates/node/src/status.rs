@@ -50,7 +50,6 @@ pub(crate) struct StatusBoard {
     me: NodeId,
     /// A mirror has none.
     seat: Option<ValidatorId>,
-
     vote_only: bool,
     mesh: Mesh,
     pub quota_use: Arc<QuotaUse>,
@@ -115,7 +114,6 @@ impl StatusBoard {
         Self {
             me: me.node,
             seat: me.seat(),
-
             vote_only: config.is_vote_only(),
             mesh: epochs.mesh.clone(),
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),

@@ -75,6 +75,28 @@ fn changes_that_are_unsafe_or_mixed_up_are_refused_with_the_reason() {
 }
 
 #[test]
+fn an_unsafe_number_of_seats_is_refused_with_the_reason() {
+    let firms = Consortium::new();
+    let (bank, other, mirror) =
+        (firms.enrol("bank", false), firms.enrol("other", false), firms.enrol("m1", true));
+    let change = |added: &[&std::path::PathBuf], removed: &[u16]| Change {
+        add_seats: added.iter().map(|it| it.into()).collect(),
+        remove_seats: removed.iter().copied().map(ValidatorId).collect(),
+        ..Change::default()
+    };
+    for (change, reason) in [
+        (change(&[&bank, &other], &[]), "only 4 seats keep their node and keys"),
+        (change(&[&mirror], &[]), "it is no new validator's"),
+        (change(&[&bank], &[3]), "cannot both add and remove"),
+        (change(&[], &[1]), "the last is seat 3"),
+        (change(&[], &[3]), "4 to"),
+    ] {
+        assert_refused(firms.draft(&change), reason);
+    }
+    assert_eq!(firms.draft(&change(&[&bank], &[])).unwrap().next.terms().seats.len(), 5);
+}
+
+#[test]
 fn a_later_charter_moves_a_founder() {
     let firms = Consortium::new();
     firms.begin(&firms.draft(&Change::default()).unwrap());

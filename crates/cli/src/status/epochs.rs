@@ -42,11 +42,12 @@ pub fn summary(cluster: &Cluster, rows: &[Row]) -> String {
 fn leavers(cluster: &Cluster) -> Vec<(ValidatorId, Node, u64)> {
     let mut leavers = Vec::new();
     for [before, after] in cluster.charters().array_windows().rev() {
-        let seats =
-            (0..).map(ValidatorId).zip(before.terms().seats.iter().zip(&after.terms().seats));
-        let changed = seats.filter(|(_, (old, new))| old.node.id != new.node.id);
+        let seats = (0..).map(ValidatorId).zip(&before.terms().seats);
+        let changed = seats.filter(|(seat, old)| {
+            after.terms().seats.get(seat.index()).is_none_or(|new| new.node.id != old.node.id)
+        });
         leavers.extend(
-            changed.map(|(seat, (old, _))| (seat, cluster.locate(&old.node), after.terms().epoch)),
+            changed.map(|(seat, old)| (seat, cluster.locate(&old.node), after.terms().epoch)),
         );
     }
     leavers

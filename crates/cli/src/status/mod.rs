@@ -62,7 +62,6 @@ async fn survey(access: &Access, cluster: &Cluster) -> Result<Survey> {
 
 pub async fn run(Args { access }: Args) -> Result<()> {
     let mut cluster = access.load()?;
-
     let Survey { client, answers, shown, others } = loop {
         let survey = survey(&access, &cluster).await?;
         if survey

@@ -39,7 +39,6 @@ pub(super) async fn run(epochs: Arc<Epochs>, store: Weak<Store>) -> Option<()> {
         asked.retain(|slot| wanted.binary_search_by_key(slot, |it| it.0).is_ok());
         wanted.retain(|(slot, _)| !asked.contains(slot));
         wanted.reverse();
-
         if wanted.is_empty() && asked_at.elapsed() >= PAUSES.1 {
             // A read may have failed there, or it may have been inheriting too.
             asked.clear();

@@ -34,7 +34,6 @@ const REPAIR_OVERSHOOT: u64 = 32 << 20;
 pub struct LogStores {
     store: Arc<Store>,
     me: Peer,
-
     /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
     failing: Arc<AtomicBool>,
     /// Why the last append failed, if it did, and how long the whole log was then.

@@ -116,7 +116,6 @@ pub(super) fn check_lists(cluster: &mut Cluster) {
     let end = cluster.ordered();
     cluster.run_until("all to list the chains", |Cluster { world, .. }| {
         world.complete_chains();
-
         let lists = |store, account| {
             let query =
                 ChainQuery { account, below: Some(end), known: Digest::ZERO, limit: u32::MAX };

@@ -39,7 +39,6 @@ use crate::witness::Watched;
 pub(crate) struct Truth {
     pub signed: Arc<Signed>,
     pub epochs: Epochs,
-
     coins: HashMap<(BlockNumber, View), Coin>,
     true_aggregates: HashSet<(Statement, Aggregate)>,
     /// The highest block that each validator has ever had on its disk.

@@ -7,6 +7,7 @@ use tidelog_store::Judged;
 
 use super::payments::pay_all;
 use super::{all_save, founded, resize};
+use crate::delays::REGIONS;
 use crate::listening::Listen;
 use crate::mending::slots_judged;
 use crate::restoring::{fill, read_with_a_new_disk};
@@ -121,4 +122,25 @@ fn each_payment_counts_once_wherever_in_a_change_of_size_its_gateway_is_or_fails
             assert_eq!(cluster.run_until_quiet().payments_read(), u64::from(KEYS + 1));
         }
     }
+}
+
+#[test]
+fn a_grown_committee_orders_as_fast_as_one_that_was_founded_at_that_size() {
+    let blocks_in_ten_seconds = |cluster: &mut Cluster| {
+        let before = cluster.newest_block();
+        for at in (0..14).cycle().take(500) {
+            cluster.submit_any(at, 100);
+            cluster.run_for(SECOND / 50);
+        }
+        cluster.newest_block().0 - before.0
+    };
+    let [grown, usual] = [16, 19].map(|n| {
+        let mut cluster = founded(Shape { spares: 19 - n, ..Shape::of(n) });
+        blocks_in_ten_seconds(cluster.set_regions(REGIONS));
+        let mut terms = cluster.draft();
+        cluster.resize(19, &mut terms).hand_over(0, &terms);
+        blocks_in_ten_seconds(&mut cluster)
+    });
+    println!("{grown} blocks against {usual}");
+    assert!(grown * 10 >= usual * 9);
 }
