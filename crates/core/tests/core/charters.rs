@@ -123,7 +123,7 @@ fn a_charter_follows_only_the_one_that_it_was_drafted_from() {
 }
 
 #[test]
-fn the_protocol_never_falls_and_the_number_of_seats_stays() {
+fn the_protocol_never_falls_and_a_seat_may_be_added() {
     let field = |change: fn(&mut Terms)| match follows(change) {
         Err(SuccessionError::Field(field, _)) => field,
         other => panic!("{other:?}"),
@@ -135,7 +135,7 @@ fn the_protocol_never_falls_and_the_number_of_seats_stays() {
         it.coin_key = crate::fixture::cluster(5, 1).0.membership().coin_key.clone();
         it.last_node = NodeId(8);
     };
-    assert_eq!(field(grow), "seats");
+    assert_eq!(follows(grow), Ok(()));
 }
 
 #[test]
