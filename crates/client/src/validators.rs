@@ -122,7 +122,9 @@ impl Validators {
 
     pub fn home(&self) -> ValidatorId {
         let home = *self.later_home.get().unwrap_or(&self.options.home);
-        match self.options.failover && self.is_removed(home) {
+        // With `via`, every seat stands for the same port.
+        let may_move = self.options.failover || self.options.via.is_some();
+        match may_move && self.is_removed(home) {
             true => {
                 let spare = self.options.spares.iter().flatten().find(|it| !self.is_removed(**it));
                 spare.copied().unwrap_or(ValidatorId(home.0 % self.thresholds().n as u16))
