@@ -30,6 +30,23 @@ After a change, every seat owes a share of every earlier slot. That is the debt 
 | Take the epoch from the header's generation. | Earlier releases let a thief order any generation. |
 | **Look it up by slot.** | Chosen. Each handover proof has the last block of its epoch, so whoever can check an epoch's acks already has the table. |
 
+## Measured
+
+`scenarios/membership/grow-16.toml` goes from 16 seats to 19 at 52,000 transactions a second. All five runs shared 32 cores with other work, and none lost or changed anything that was saved.
+
+| run | machine busy | saved a second | longest stall | p99 | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 99% | 21,214 | 8.6 s | not noted | failed |
+| 2 | 98% | 31,019 | 6.1 s | 73 s | failed |
+| 3 | 97% | 21,376 | 7.1 s | 109 s | failed |
+| 4 | 84% | 53,155 | 1.2 s | 2.4 s | passed |
+| 5 | 67% | 51,894 | 1.1 s | 2.4 s | passed |
+
+The first three were behind before the change. In run 3 the validators got 3 cores, and in run 5 they used 10 to 18. A run at a fifth of the load, on a full machine, failed too, with leaders that failed only after the change.
+But they also failed in such a run that kept 16 seats, and in the simulator a grown committee orders 122 blocks in the time that a founded one orders 123.
+
+`shrink-and-grow-7.toml` goes through 7, 5, 4 and 5 seats while seven gateways pay. Each of its 120,226 payments counted once, and p99 was 171 ms. Its first run had failed, since a client that is pinned to a URL stopped working when its home seat was removed.
+
 ## What it costs
 
 - Until the chunks are restored, old batches bear only the former f among the former seats. The protocol does not make the next charter wait for that, since a liar could then block its own removal by saying that it still owes.

@@ -38,8 +38,8 @@ impl Proposals {
 
     /// How many approvals a request may have, and how many bytes.
     pub fn limits(&self) -> (usize, usize) {
-        let seats = self.epochs.verifier().thresholds().most_seats_next();
-        (seats, Charter::most_bytes(seats) + seats * APPROVAL_BYTES)
+        let size = self.epochs.verifier().thresholds();
+        (size.n, Charter::most_bytes(size.most_seats_next()) + size.n * APPROVAL_BYTES)
     }
 
     /// Whether `approved` has begun an epoch.

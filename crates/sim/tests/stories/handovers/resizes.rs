@@ -141,6 +141,6 @@ fn a_grown_committee_orders_as_fast_as_one_that_was_founded_at_that_size() {
         cluster.resize(19, &mut terms).hand_over(0, &terms);
         blocks_in_ten_seconds(&mut cluster)
     });
-    println!("{grown} blocks against {usual}");
-    assert!(grown * 10 >= usual * 9);
+
+    assert!(grown * 10 >= usual * 9, "{grown} blocks against {usual}");
 }
