@@ -284,6 +284,21 @@ tests:
               summary: "The certificate of bad expires within two weeks"
               description: "Renew it, and reload."
 
+  - name: a log whose time stands still, but not one that keeps time or has none
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_log_timestamp_seconds{instance="bad"}', values: 60x12 }
+      - { series: 'tidelog_log_timestamp_seconds{instance="good"}', values: 0+60x12 }
+      - { series: 'tidelog_log_timestamp_seconds{instance="earlier"}', values: 0x12 }
+    alert_rule_test:
+      - alertname: TidelogTimeIsOff
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "The log's time at bad is over three minutes off"
+              description: "Unless the log stands still or this node lags, have every validator's clock checked."
+
   - name: a disk that hangs, but not one slow call
     interval: 1m
     input_series:

@@ -151,6 +151,14 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks"
           description: Renew it, and reload.
 
+      - alert: TidelogTimeIsOff
+        expr: abs((tidelog_log_timestamp_seconds > 0) - time()) > 180
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The log's time at {{ $labels.instance }} is over three minutes off"
+          description: Unless the log stands still or this node lags, have every validator's clock checked.
+
       - alert: TidelogDiskHangs
         expr: tidelog_disk_wait_seconds >= 10
         for: 30s

@@ -74,7 +74,7 @@ def statement_hash(cluster: dict, kind: int, *fields) -> str:
 
 def block_hash(block: dict) -> str:
     names = "number parent first_slot slot_count slots_root tips_root cut"
-    names += " accounts_root" * ("accounts_root" in block)
+    names += " accounts_root" * ("accounts_root" in block) + " minute" * ("minute" in block)
     return digest_of(b"tidelog/block/", *_pick(block, names))
 
 
@@ -96,7 +96,8 @@ def _to_checkpoint(_, receipt):
     kind = COUNTED + kind["counted"] if isinstance(kind, dict) else KINDS[kind]
     label = [b"tidelog/slot/", kind] if kind else []
     of_slot = slot, proof["leaf"]["header"], 1, *_pick(contents, "count root topics")
-    leaf = digest_of(LEAF, *label, *of_slot)
+    minute = [proof["leaf"]["minute"]] if "minute" in proof["leaf"] else []
+    leaf = digest_of(LEAF, *label, *of_slot, *minute)
     leads_up = batch_root == contents["root"] and _climb(leaf, slot, slots, proof["path"]) == root
     return kind if leads_up else None, [CHECKPOINT, slots, root], proof["acks"]
 

@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from io import BytesIO
 from itertools import islice
 from pathlib import Path
@@ -30,7 +31,7 @@ def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_ver
         gateway.pay(key, b"pay bob 11")
     assert refusal.value.status == 422
     [entry] = gateway.read(topic="a&b é", current=True)
-    assert entry == (paid.slot, paid.index, payment.data, payment)
+    assert entry[:4] == (paid.slot, paid.index, payment.data, payment)
     assert (entry.payer, entry.key) == ("payer-0", key)
     assert [*gateway.read(topic="carol", current=True)] == []
 
@@ -120,3 +121,20 @@ def test_a_read_ends_though_its_first_page_overstates_the_log(monkeypatch):
 def test_data_that_a_retry_could_not_send_again_is_refused_before_anything_is_sent(data):
     with pytest.raises(TypeError):
         Gateway("http://127.0.0.1:1", timeout=0.5).pay("key", data)
+
+
+def test_entries_have_a_time_by_which_they_can_be_read(local):
+    local.start_gateway()
+    gateway, client, day = Gateway(local.gateway), Client(local.cluster), timedelta(days=1)
+    assert not [*client.entries(until="2020-01-01")]
+    gateway.pay("k", b"10", topics=["bob"])
+    [paid] = gateway.read(current=True)
+    assert paid.time and timedelta() <= datetime.now(UTC) - paid.time < day
+    assert next(client.entries(topic="bob", since=paid.time)) == paid
+    assert next(gateway.follow(since=paid.time)) == paid
+    assert [*gateway.read(since=paid.time - day, until=paid.time + day, current=True)] == [paid]
+    assert not [*gateway.read(until=paid.time), *gateway.read(since=paid.time + day)]
+    with pytest.raises(Refused, match="give a later"):
+        next(client.entries(since=paid.time, until=paid.time))
+    with pytest.raises(ValueError, match="no zone"):
+        client.entries(since=paid.time.replace(tzinfo=None))

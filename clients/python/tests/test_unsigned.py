@@ -35,5 +35,5 @@ def test_the_published_copies_count():
 @pytest.mark.parametrize("published", VECTORS["topic_pages"])
 def test_a_published_page_holds_for_its_topic(published):
     topic = published["topic"].encode()
-    for _, entries in topic_page(CLUSTER, published["from"], topic, published["page"]):
+    for _, entries, _ in topic_page(CLUSTER, published["from"], topic, published["page"]):
         assert all(topic in (UnsignedPayment.parse(it.data).topics or [b""]) for it in entries)

@@ -171,6 +171,7 @@ impl From<&core::Block> for Block {
             tips_root: bytes(&block.tips_root),
             cut: bytes(&block.cut),
             accounts_root: block.accounts_root.as_ref().map(bytes),
+            minute: block.minute.map(Into::into),
         }
     }
 }
@@ -188,6 +189,7 @@ impl TryFrom<Block> for core::Block {
             tips_root: digest(&block.tips_root)?,
             cut: digest(&block.cut)?,
             accounts_root: block.accounts_root.as_deref().map(digest).transpose()?,
+            minute: crate::minute(block.minute)?,
         })
     }
 }
@@ -250,6 +252,7 @@ impl From<&core::CheckpointProof> for CheckpointProof {
             header: bytes(&proof.leaf.header),
             contents: proof.leaf.contents.map(contents),
             kind: proof.leaf.kind.number(),
+            minute: proof.leaf.minute.map(Into::into),
             path: path(&proof.path),
         }
     }
@@ -277,6 +280,7 @@ impl TryFrom<CheckpointProof> for core::CheckpointProof {
                 header: digest(&proof.header)?,
                 contents: proof.contents.map(contents).transpose()?,
                 kind: kind(proof.kind)?,
+                minute: crate::minute(proof.minute)?,
             },
             path: digests(&proof.path)?,
         })

@@ -8,6 +8,7 @@ mod footprint;
 mod handovers;
 mod health;
 mod receipts;
+mod time;
 mod topics;
 
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated")]
@@ -18,6 +19,7 @@ mod generated {
 pub use convert::{Malformed, account, digest, digests, kind, path, present};
 pub use footprint::{Footprint, decode_bounded, footprint_limit};
 pub use generated::*;
+pub use time::minute;
 
 /// The schema in protobuf's own encoding, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

@@ -419,6 +419,8 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
             "have the missing mirrors started and let this client read there, or name other --signers"
         }
         Error::BeforeCutOver => "add --unsigned to get those too, which name no payer",
+        Error::Period(why) => why.remedy(),
+        Error::TimeNotAgreed => "try again once more than half of them vote",
         Error::Size(_) => "send at least one byte, and split what is larger",
         _ => return error.into(),
     };

@@ -16,7 +16,9 @@ mod mirror_choice;
 mod node;
 mod read;
 mod state;
+mod statement;
 mod status;
+mod strict_json;
 mod submit;
 mod verify;
 
@@ -50,10 +52,12 @@ enum Command {
     Gateway(gateway::Args),
     /// Submit transactions, and wait until they are saved
     Submit(submit::Args),
-    /// Check a receipt against the cluster file, offline
+    /// Check a receipt or a statement against the cluster file, offline
     Verify(verify::Args),
     /// Print verified entries of the log
     Read(read::Args),
+    /// Print all payments of a topic in a period, with the proof that none is missing
+    Statement(statement::Args),
     /// Copy the log into PostgreSQL, with each payment once
     Export(export::Args),
     /// Show what every validator says about itself, and fail if there is no quorum
@@ -107,6 +111,7 @@ fn run(command: Command) -> Result<()> {
         Command::Submit(args) => block_on(submit::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),
         Command::Read(args) => unless_output_closed(block_on(read::run(args))),
+        Command::Statement(args) => unless_output_closed(block_on(statement::run(args))),
         Command::Status(args) => unless_output_closed(block_on(status::run(args))),
         Command::Export(args) => block_on(export::run(args)),
         Command::Found(args) => found::run(args),

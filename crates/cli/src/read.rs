@@ -9,7 +9,7 @@ use base64::engine::general_purpose::STANDARD;
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use serde_json::{Value, json};
 use tidelog_client::{Client, Entry, Options, Origin, Page, Read, Right, Select};
-use tidelog_core::{Envelope, Payment, Position, Slot, SlotKind, ValidatorId};
+use tidelog_core::{Envelope, Minute, Payment, Position, Slot, SlotKind, ValidatorId};
 
 use crate::access::{Access, with_remedy};
 use crate::daemon::{WARNINGS, start_log};
@@ -24,6 +24,17 @@ pub struct Args {
     /// The first position
     #[arg(long, default_value = "0", value_name = "SLOT[.INDEX]")]
     from: Position,
+    /// Print only the entries of this time or later, as in 2027-01-08T09:00:00Z, or a date in UTC
+    #[arg(long, value_name = "TIME", conflicts_with_all = ["copies", "mark_repeats"])]
+    since: Option<Minute>,
+    /// Print only those before this time. If it has passed, that is all of them
+    #[arg(long, value_name = "TIME", conflicts_with_all = ["copies", "mark_repeats"])]
+    until: Option<Minute>,
+    /// Begin each line with its entry's time, or with - if it has none. JSON always has the time
+    // Gains the time in plain text. Off because scripts take a line's first word for its position. Turn it on
+    // when a person reads the output. See journal/agreed-time.md.
+    #[arg(long)]
+    times: bool,
     /// Stop after this many entries
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
@@ -87,11 +98,12 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn read_entries(client: &Client, args: &Args) -> Result<End> {
-    let Args { from, limit, follow, current, .. } = *args;
+    let Args { from, since, until, limit, follow, current, .. } = *args;
     args.topic.iter().try_for_each(|topic| Envelope::check_topic(topic.as_bytes()))?;
     let topic = args.topic.clone().map(Into::into);
     let unsigned = args.unsigned || args.topic.is_none();
-    let select = Select { from: from.slot, topic, follow, current, unsigned, verify: true };
+    let select =
+        Select { from: from.slot, since, until, topic, follow, current, unsigned, verify: true };
     let (mut reader, mut left, mut end) = (client.entries(select), limit.unwrap_or(u64::MAX), None);
     while left > 0
         && let Some(page) = reader.next().await
@@ -99,7 +111,7 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
         let page = page.map_err(with_remedy)?;
         let mut out = BufWriter::new(io::stdout().lock());
         for entry in page.entries.iter().filter(|it| it.position >= from).take(left as usize) {
-            print_entry(&mut out, entry, args.access.json)?;
+            print_entry(&mut out, entry, args.access.json, args.times)?;
             left -= 1;
         }
         out.flush()?;
@@ -109,10 +121,11 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
 }
 
 /// Without `json`, the payer and the key are joined to the position, where no data can imitate them.
-fn print_entry(out: &mut impl Write, entry: &Entry, json: bool) -> io::Result<()> {
+pub fn print_entry(out: &mut impl Write, entry: &Entry, json: bool, times: bool) -> io::Result<()> {
     let (position, data) = (entry.position, entry.data());
+    print_time(out, entry.time, times && !json)?;
     if json {
-        let mut line = in_json(position, &data);
+        let mut line = in_json(position, entry.time, &data);
         match &entry.origin {
             Origin::Payer { name, envelope, .. } => describe(name, envelope, &mut line),
             Origin::Unsigned(payment) => describe_unsigned(payment, &mut line),
@@ -132,19 +145,20 @@ async fn read_copies(client: &Client, args: &Args) -> Result<End> {
     let mut end = None;
     while let Some(page) = reader.next().await {
         let page = page.map_err(with_remedy)?;
-        print(&page, args.access.json)?;
+        print(&page, args.access.json, args.times)?;
         end = Some((page.validator, page.retrieved));
     }
     Ok(end)
 }
 
-fn print(page: &Page, json: bool) -> io::Result<()> {
+fn print(page: &Page, json: bool, times: bool) -> io::Result<()> {
     let mut out = BufWriter::new(io::stdout().lock());
     for content in &page.slots {
         for (position, data) in content.entries() {
             let repeat = content.repeat_of(position.index);
+            print_time(&mut out, content.time, times && !json)?;
             if json {
-                let mut entry = in_json(position, data);
+                let mut entry = in_json(position, content.time, data);
                 if matches!(content.kind, SlotKind::Stale | SlotKind::Counted(_)) {
                     entry["kind"] = json!(content.kind);
                 }
@@ -162,8 +176,18 @@ fn print(page: &Page, json: bool) -> io::Result<()> {
     out.flush()
 }
 
-fn in_json(Position { slot, index }: Position, data: &[u8]) -> Value {
-    json!({"slot": slot, "index": index, "data": STANDARD.encode(data)})
+fn in_json(Position { slot, index }: Position, time: Option<Minute>, data: &[u8]) -> Value {
+    let mut entry = json!({"slot": slot, "index": index, "data": STANDARD.encode(data)});
+    time.inspect(|time| entry["time"] = time.to_string().into());
+    entry
+}
+
+fn print_time(out: &mut impl Write, time: Option<Minute>, is_wanted: bool) -> io::Result<()> {
+    match time {
+        _ if !is_wanted => Ok(()),
+        Some(time) => write!(out, "{time} "),
+        None => write!(out, "- "),
+    }
 }
 
 /// Adds a signed payment's payer, key and topics to a JSON object.

@@ -1,8 +1,8 @@
-//! `tidelog verify`: judges receipts with nothing but the cluster file and its handover proofs.
+//! `tidelog verify`: judges receipts and statements with nothing but the cluster file and its handover proofs.
 //!
 //! It asks the validators only for the proofs of an epoch that it does not know yet, and with `--renew`.
 
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -10,16 +10,19 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidelog_client::{Client, Error, Options, Right, text};
-use tidelog_core::{Account, Cluster, Digest, Meaning, Receipt};
+use tidelog_core::{Account, Cluster, Digest, Meaning, Receipt, decode_text};
 use tidelog_store::durable::replace_file;
 
 use crate::access::{Access, with_remedy};
+use crate::mirror_choice::SignerChoice;
 use crate::read::{describe, describe_unsigned, one_word, printable};
+use crate::statement;
+use crate::strict_json::parse;
 use crate::submit::open;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file with one receipt, or with several in a row; - is standard input
+    /// A file with one receipt, with several in a row, or with a statement; - is standard input
     receipt: PathBuf,
     /// Replace the acks of retired keys in the file by fresh ones, which shows that the receipts are not forged
     // Gains a verdict that does not rest on retired keys. Off because it needs the validators, and rewrites the
@@ -28,6 +31,8 @@ pub struct Args {
     renew: bool,
     #[command(flatten)]
     access: Access,
+    #[command(flatten)]
+    signers: SignerChoice,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -41,7 +46,24 @@ pub async fn run(args: Args) -> Result<()> {
              remedy: name a file that `submit --receipt` wrote, or the `receipt` of an HTTP answer"
         )
     };
-    let text = BufReader::new(open(&args.receipt)?);
+    let (mut text, mut start) = (open(&args.receipt)?, Vec::new());
+    text.by_ref().take(64).read_to_end(&mut start).map_err(|error| not_a_receipt(&error))?;
+    let text = BufReader::new(start.chain(text));
+    if statement::is_statement(&start) {
+        ensure!(
+            !args.renew,
+            "--renew is for receipts\nremedy: make the statement again, which gives it fresh acks"
+        );
+        let (signers, cluster) =
+            (args.signers.of(&judge.cluster)?, Arc::unwrap_or_clone(judge.cluster));
+        return statement::verify(
+            &name.to_string(),
+            BufReader::new(decode_text(text)),
+            cluster,
+            signers,
+            args.access.json,
+        );
+    }
     if args.renew {
         ensure!(
             args.receipt.is_file(),
@@ -132,11 +154,13 @@ impl Judge<'_> {
             self.cluster.payers().name(account).ok_or(Error::UnknownPayer(account))
         };
         let (position, acks, epoch) = (receipt.position(), receipt.acks().len(), receipt.epoch());
+        let time = receipt.time();
         let Receipt { slot, index, transaction, .. } = receipt;
         let (id, retired) = (Digest::of(&transaction), epoch < self.cluster.epoch());
         let mut object = json!({
             "valid": true, "id": id, "slot": slot, "index": index, "acks": acks, "epoch": epoch, "retired": retired,
         });
+        time.inspect(|time| object["time"] = time.to_string().into());
         let keys = match (epoch, retired) {
             (0, false) => String::new(),
             (_, false) => format!(" of epoch {epoch}"),
@@ -179,21 +203,4 @@ fn start_of(data: &[u8]) -> String {
     let text = printable(data);
     let more = if text.chars().count() > 60 { "…" } else { "" };
     format!("{text:.60}{more}")
-}
-
-/// Serde would also take an array of an object's values for that object, and a default for a field that
-/// is absent. Rule F11 takes neither.
-fn parse(text: &str) -> serde_json::Result<Receipt> {
-    let receipt = serde_json::from_str(text)?;
-    let again = serde_json::to_string(&receipt)?;
-    // No string in a receipt has a brace or a colon.
-    let differs = |mark| text.matches(mark).count() != again.matches(mark).count();
-    let problems = [
-        ('{', "it has an array in place of an object"),
-        (':', "it has a field that must be absent"),
-    ];
-    match problems.into_iter().find(|(mark, _)| differs(*mark)) {
-        Some((_, problem)) => Err(serde::de::Error::custom(problem)),
-        None => Ok(receipt),
-    }
 }

@@ -124,7 +124,9 @@ impl Auditor {
         let transactions = batch.iter().flat_map(|batch| {
             batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
         });
-        Ok(SlotContent::new(slot, header.digest(), kind, batch.is_some(), transactions.collect()))
+        let content =
+            SlotContent::new(slot, header.digest(), kind, batch.is_some(), transactions.collect());
+        Ok(SlotContent { time: self.chain.as_ref().and_then(|chain| chain.time(slot)), ..content })
     }
 
     /// All that the slots from `first` on list under `topic`.
@@ -146,9 +148,9 @@ impl Auditor {
         stream: &mut AttestedStream,
         first: Slot,
         topic: &[u8],
-        page: api::AttestedPage,
+        page: tidelog_core::AttestedPage,
     ) -> Result<Vec<tidelog_core::Claim>, Lie> {
-        Ok(stream.verify(&*self.committee, first, topic, page.try_into()?)?)
+        Ok(stream.verify(&*self.committee, first, topic, page)?)
     }
 
     /// A slot that was ordered after `challenge` was drawn.
@@ -174,7 +176,8 @@ impl Auditor {
         holds.then_some(table).ok_or(ProofError::Path("table of accounts").into())
     }
 
-    fn barrier_order(
+    /// The order proof of such a barrier.
+    pub fn barrier_order(
         &mut self,
         proof: api::BarrierProof,
         challenge: &[u8],

@@ -9,8 +9,8 @@ use tidelog_api::{
     MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
 };
 use tidelog_core::{
-    Addresses, ApprovedCharter, Cluster, Committee, NodeId, Operator, Position, Receipt, Slot,
-    ValidatorId, Verifier,
+    Addresses, ApprovedCharter, Cluster, Committee, Minute, NodeId, Operator, Position, Receipt,
+    Slot, ValidatorId, Verifier,
 };
 use tokio::time::timeout;
 
@@ -22,8 +22,8 @@ use crate::read::Scope;
 use crate::recent_head::Head;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{
-    Alerts, EntryReader, Error, Options, Read, Reader, Receipts, Saved, Saves, Scan, Select,
-    Sender, Traffic, audit, charters, fresh_acks, pipeline, text,
+    Alerts, EntryReader, Error, Options, Reached, Read, Reader, Receipts, Saved, Saves, Scan,
+    Select, Sender, StatementWriter, Traffic, audit, charters, fresh_acks, period, pipeline, text,
 };
 
 /// What a validator may let a client do.
@@ -107,6 +107,20 @@ impl Client {
     /// Starts a read of what counts: each payment once, with its payer.
     pub fn entries(&self, select: Select) -> EntryReader {
         EntryReader::new(self.validators.clone(), select)
+    }
+
+    /// Where the log's time reaches `time`, or that it has not yet. Both are proven.
+    pub async fn find_time(&self, time: Minute) -> Result<Reached, Error> {
+        period::find(&self.validators, time).await
+    }
+
+    /// Starts the statement of `topic` for a `period` that is over.
+    pub async fn statement(
+        &self,
+        topic: Bytes,
+        period: Range<Minute>,
+    ) -> Result<StatementWriter, Error> {
+        StatementWriter::start(self.validators.clone(), topic, period).await
     }
 
     /// Submits one plain transaction, and waits until it is saved.

@@ -11,27 +11,35 @@
 use std::collections::HashMap;
 use std::iter::empty;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidelog_core::{Account, Meaning, NodeId, Payment, Slot, ValidatorId};
-use tokio::time::Instant;
+use tidelog_core::{Account, Meaning, Minute, NodeId, Payment, Slot, ValidatorId};
+use tokio::time::{Instant, sleep};
 
 use crate::counting::Counter;
 use crate::members::numbered;
 use crate::memos::Memos;
 use crate::source::Source;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
-use crate::{Entry, Error, Origin, Page, Read, Reader};
+use crate::{Entry, Error, Origin, Page, PeriodError, Reached, Read, Reader, period};
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
 pub const CROWDED_ENTRIES: usize = 50_000;
+
+/// How soon a follower asks again where its period is.
+const SEARCH_PAUSE: Duration = Duration::from_millis(500);
 
 /// Which entries to read.
 #[derive(Clone, Debug)]
 pub struct Select {
     /// The first slot. It need not exist yet.
     pub from: Slot,
+    /// Only the entries of this time or a later one (rule X16).
+    pub since: Option<Minute>,
+    /// Only those of an earlier time. If the log has reached it, the read has all of them or fails. A follower ends there.
+    pub until: Option<Minute>,
     /// Only the payments of this topic, at little more than their size, and with proof that none is
     /// missing. Unless the read is raw, that waits until f + 1 validators have downloaded them, or until
     /// the client's [signers](crate::Options::signers) have attested to them.
@@ -58,6 +66,8 @@ impl Default for Select {
     fn default() -> Self {
         Self {
             from: Slot(0),
+            since: None,
+            until: None,
             topic: None,
             follow: false,
             current: false,
@@ -75,7 +85,8 @@ pub struct Entries {
     /// The slot after those, from which another read can resume.
     pub next: Slot,
     /// How long the validator says that its prefix is. The log may be longer. In a verified current read
-    /// that does not follow, it is the proven length instead, which `next` may pass.
+    /// that does not follow, it is the proven length instead, which `next` may pass. Once the log has
+    /// reached [`Select::until`], it is the slot before which the read ends.
     pub retrieved: Slot,
     /// Whether that prefix holds all that was saved before the read began.
     pub current: bool,
@@ -88,6 +99,11 @@ pub struct EntryReader {
     source: Source,
     reader: Reader,
     unsigned: bool,
+    since: Option<Minute>,
+    until: Option<Minute>,
+    /// Whether the slots of those two have yet to be looked for.
+    must_search: bool,
+    has_given_page: bool,
     /// The name of each account that has paid so far.
     names: HashMap<Account, Arc<str>>,
     counter: Counter,
@@ -108,17 +124,22 @@ pub struct EntryReader {
 
 impl EntryReader {
     pub(crate) fn new(validators: Validators, select: Select) -> Self {
-        let Select { from, topic, follow, current, unsigned, verify } = select;
+        let Select { from, since, until, topic, follow, current, unsigned, verify } = select;
         let cluster = validators.epochs.members().committee.id();
         let memos = |folder| Memos::new(folder, cluster, topic.as_deref(), verify);
         let (memos, wanted) = (validators.options.memos.clone().map(memos), Box::new(|_: &_| true));
-        let source = Source { validators, topic, verify, follow, wanted, witness: None, memos };
+        let source =
+            Source { validators, topic, verify, follow, end: None, wanted, witness: None, memos };
         Self {
             reader: source.open(from, None, Read { follow, current, ..Read::default() }),
             counter: Counter::new(&source.validators, from),
             names: HashMap::new(),
             unsigned,
             unjudged: None,
+            since,
+            until,
+            must_search: since.or(until).is_some(),
+            has_given_page: false,
             failed: false,
             checked_at: None,
             longest: source.validators.ranking.longest(),
@@ -155,8 +176,14 @@ impl EntryReader {
         self.reader =
             self.source.open(self.from, None, Read { follow, current, ..Read::default() });
         self.counter.interrupt();
+        self.has_given_page = false;
         self.longest = self.source.validators.ranking.longest();
         (self.unjudged, self.is_at_second_source, self.failed) = (None, false, false);
+    }
+
+    /// Whether the log is known to have reached [`Select::until`], so that later slots do not matter.
+    pub fn is_period_over(&self) -> bool {
+        self.source.end.is_some()
     }
 
     /// How many unsigned payments it remembers, at 20 to 40 bytes each.
@@ -164,7 +191,46 @@ impl EntryReader {
         self.counter.remembered()
     }
 
+    /// Narrows the read to the slots of its period, as far as the log has them yet.
+    async fn search(&mut self) -> Result<(), Error> {
+        if self.since.zip(self.until).is_some_and(|(since, until)| until <= since) {
+            return Err(PeriodError::Empty.into());
+        }
+        let (validators, follow) = (&self.source.validators, self.source.follow);
+        let find = |time: Option<Minute>| async move {
+            let Some(time) = time else { return Ok(None) };
+            loop {
+                match period::find(validators, time).await {
+                    Err(error @ (Error::Period(_) | Error::Denied { .. })) => return Err(error),
+                    Err(_) if follow => sleep(SEARCH_PAUSE).await,
+                    found => return found.map(Some),
+                }
+            }
+        };
+        let (start, end) = tokio::try_join!(find(self.since), find(self.until))?;
+        if let Some(Reached::At(slot) | Reached::NotYet { end: slot, .. }) = start {
+            self.from = self.from.max(slot);
+            self.counter = Counter::new(validators, self.from);
+        }
+        if let Some(Reached::At(slot)) = end {
+            self.source.end = Some(slot);
+        }
+        self.must_search = false;
+        self.resume(follow, self.current);
+        Ok(())
+    }
+
     async fn advance(&mut self) -> Result<Option<Entries>, Error> {
+        if self.must_search {
+            self.search().await?;
+        }
+        if let Some(retrieved) = self.source.end.filter(|end| self.from >= *end) {
+            self.reader.interrupt();
+            let (next, validator) = (self.from, self.source.validators.home());
+            let last =
+                Entries { entries: Vec::new(), next, retrieved, current: self.current, validator };
+            return Ok((!std::mem::replace(&mut self.has_given_page, true)).then_some(last));
+        }
         let Some(next) = self.prepare().await? else { return Ok(None) };
         let page = self.unjudged.as_mut().expect("it was prepared");
         let counter = &mut self.counter;
@@ -173,7 +239,7 @@ impl EntryReader {
             entries.filter(|it| copy(it).is_none_or(|(slot, it)| counter.counts(slot, it)));
         let judged = Entries { entries: entries.collect(), next, ..*page };
         counter.passed(next);
-        self.from = next;
+        (self.from, self.has_given_page) = (next, true);
         self.unjudged.take_if(|page| page.next == next);
         Ok(Some(judged))
     }
@@ -214,8 +280,15 @@ impl EntryReader {
         if page.is_before_cut_over && !self.unsigned {
             return Err(Error::BeforeCutOver);
         }
-        let mut entries = Vec::new();
+        let reached = page.times.iter().find(|(_, time)| self.until.is_some_and(|it| *time >= it));
+        self.source.end = self.source.end.or(reached.map(|(slot, _)| *slot));
+        let (mut entries, end) = (Vec::new(), self.source.end);
         for (position, transaction, meaning) in page.meanings() {
+            let time = page.time(position.slot);
+            if (time.is_some() && time < self.since) || end.is_some_and(|end| position.slot >= end)
+            {
+                continue;
+            }
             let origin = match meaning {
                 Meaning::Payment(account, envelope) => {
                     Origin::Payer { name: self.name(account)?, account, envelope }
@@ -226,9 +299,10 @@ impl EntryReader {
                 Meaning::Plain if self.unsigned => Origin::Plain,
                 _ => continue,
             };
-            entries.push(Entry { position, transaction: transaction.clone(), origin });
+            entries.push(Entry { position, time, transaction: transaction.clone(), origin });
         }
         let Page { next, retrieved, current, validator, .. } = *page;
+        let (next, retrieved) = end.map_or((next, retrieved), |end| (next.min(end), end));
         Ok(Entries { entries, next, retrieved, current, validator })
     }
 

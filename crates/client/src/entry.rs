@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_core::{Account, Envelope, Payment, Position};
+use tidelog_core::{Account, Envelope, Minute, Payment, Position};
 
 /// A payment, or in an [unsigned](crate::Select::unsigned) read also a plain transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// Where it is.
     pub position: Position,
+    /// The agreed time of its block, unless that is from before the log had one (rule X16).
+    pub time: Option<Minute>,
     /// Its bytes in the log.
     pub transaction: Bytes,
     /// Where it comes from.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
 use tidelog_core::{
-    Account, HandoverError, MAX_TRANSACTION_BYTES, Position, ProofError, ValidatorId,
+    Account, HandoverError, MAX_TRANSACTION_BYTES, Minute, Position, ProofError, StatementError,
+    ValidatorId,
 };
 use tonic::Code;
 
@@ -128,9 +129,48 @@ pub enum Error {
     /// A read by topic lacks the attestations that it needs. The text says where each signer stands.
     #[error("{0}")]
     Unattested(String),
+    /// The log cannot be read by that period.
+    #[error(transparent)]
+    Period(#[from] PeriodError),
+    /// The log is about to get its first time.
+    #[error("the log has no time yet, since most validators have yet to name a minute")]
+    TimeNotAgreed,
+    /// What the sources have sent would not pass as a statement.
+    #[error("the statement would not verify: {0}")]
+    Statement(#[from] StatementError),
     /// The pipeline has failed, or its [`Saves`](crate::Saves) were dropped.
     #[error("the pipeline has stopped")]
     Stopped,
+}
+
+/// Why the log cannot be read by some period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum PeriodError {
+    #[error("the period has no minute, since `until` is not later than `since`")]
+    Empty,
+    #[error("this log has no time, since its cluster runs a protocol before 3")]
+    NoTime,
+    #[error("the log got its time during the minute of {0}, and its earlier entries have none")]
+    BeforeTime(Minute),
+    #[error("the period is not over, since the log's time is only {0}")]
+    Open(Minute),
+}
+
+impl PeriodError {
+    /// What to do about it.
+    pub fn remedy(self) -> &'static str {
+        match self {
+            Self::Empty => "give a later `until`; both are rounded up to a whole minute",
+            Self::NoTime => {
+                "read by slot, or upgrade all nodes and adopt the charter of `tidelog charter draft --protocol 3`"
+            }
+            Self::BeforeTime(_) => {
+                "give only times after that minute, and read the earlier entries by slot"
+            }
+            Self::Open(_) => "ask again when it is over, or give an earlier `until`",
+        }
+    }
 }
 
 impl Error {

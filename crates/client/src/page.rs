@@ -1,7 +1,9 @@
 //! What a read returns.
 
 use bytes::Bytes;
-use tidelog_core::{Digest, Meaning, Payment, Position, Slot, SlotKind, ValidatorId};
+use tidelog_core::{
+    Digest, Meaning, Minute, Payment, Position, Slot, SlotKind, StatementLine, ValidatorId,
+};
 
 /// Consecutive slots of the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,6 +14,10 @@ pub struct Page {
     pub(crate) matches: Vec<Match>,
     /// Whether unsigned payments count in any of the slots (rule X17).
     pub(crate) is_before_cut_over: bool,
+    /// Each time that they have, with the first of them that has it. A raw read by topic knows only those of its matches.
+    pub(crate) times: Vec<(Slot, Minute)>,
+    /// The proof of a page by topic, if the read keeps those.
+    pub(crate) evidence: Option<Box<StatementLine>>,
     /// The slot after them.
     pub next: Slot,
     /// How long the validator says that its prefix is. The log may be longer. In a verified current read
@@ -25,6 +31,11 @@ pub struct Page {
 }
 
 impl Page {
+    /// The agreed time of one of its slots, if that has one (rule X16).
+    pub fn time(&self, slot: Slot) -> Option<Minute> {
+        self.times[..self.times.partition_point(|(first, _)| *first <= slot)].last().map(|it| it.1)
+    }
+
     /// Every transaction with its position, also those that mean nothing.
     pub fn entries(&self) -> impl Iterator<Item = (Position, &Bytes)> {
         self.with_kinds().map(|(position, bytes, _)| (position, bytes))
@@ -70,6 +81,8 @@ pub struct SlotContent {
     pub valid: bool,
     /// What its block says of the batch: whether it counts, and who pays in it.
     pub kind: SlotKind,
+    /// The agreed time of that block, if it has one.
+    pub time: Option<Minute>,
     /// The index of the first of `transactions`: 0, unless the read began inside this slot.
     pub first_index: u32,
     /// Its transactions, as far as the read's limit goes. A lying owner's batch can have empty
@@ -89,8 +102,8 @@ impl SlotContent {
         valid: bool,
         transactions: Vec<Bytes>,
     ) -> Self {
-        let (first_index, repeats) = Default::default();
-        Self { slot, header, valid, kind, first_index, transactions, repeats }
+        let (time, first_index, repeats) = Default::default();
+        Self { slot, header, valid, kind, time, first_index, transactions, repeats }
     }
 
     /// Every transaction with its position. Empty indices are left out.

@@ -8,7 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use tidelog_api::{self as api, ReadRequest, digest, kind, present};
-use tidelog_core::{AttestedStream, ClaimedSlot, Listed, NodeId, Position, Slot, ValidatorId};
+use tidelog_core::{
+    Ack, AttestedPage, AttestedStream, Block, ClaimedSlot, Listed, Minute, NodeId, Position, Slot,
+    StatementLine, ValidatorId,
+};
 use tonic::Streaming;
 
 use crate::audit::Auditor;
@@ -42,6 +45,11 @@ pub(crate) struct PageStream {
     attested: Option<(AttestedStream, Arc<Vetting>)>,
     next: Slot,
     barrier: Option<Slot>,
+    /// Those of the page that is being verified.
+    times: Vec<(Slot, Minute)>,
+    evidence: Option<Box<StatementLine>>,
+    /// Only if pages keep their evidence: the blocks of the last attested page that had any, with their acks.
+    kept_chain: Option<(Vec<Block>, Vec<Ack>)>,
 }
 
 impl PageStream {
@@ -52,6 +60,7 @@ impl PageStream {
         stub: Stub,
         request: ReadRequest,
         vetting: Option<Arc<Vetting>>,
+        keeps_evidence: bool,
     ) -> Answers<'static, Served> {
         if let Err(error) = validators.require_unconvicted(source) {
             return stream::iter([Err(error)]).boxed();
@@ -65,6 +74,9 @@ impl PageStream {
             auditor: Auditor::new(validators.epochs.members().committee.clone()),
             next: Slot(request.from),
             barrier: None,
+            times: Vec::new(),
+            evidence: None,
+            kept_chain: keeps_evidence.then(Default::default),
             request: ReadRequest { challenge, attested: vetting.is_some(), ..request },
             attested: vetting.map(|it| (AttestedStream::default(), it)),
         };
@@ -134,6 +146,8 @@ impl PageStream {
             is_before_cut_over: lists_legacy || slots.iter().any(|it| it.kind.is_legacy()),
             slots,
             matches,
+            times: std::mem::take(&mut self.times),
+            evidence: self.evidence.take(),
             next: self.next,
             retrieved: Slot(page.retrieved),
             current: if self.request.proofs { self.barrier.is_some() } else { page.current },
@@ -152,15 +166,22 @@ impl PageStream {
             let Some(proof) = page.topic.take() else { return Ok((matches, false)) };
             let proven = self.auditor.topic(self.next, topic, proof)?;
             for (offset, slot) in (0..).zip(&proven.slots) {
+                note(&mut self.times, self.next.plus(offset), slot.minute);
                 for (position, bytes) in slot.payments(self.next.plus(offset)) {
                     matches.push(Match { position, transaction: bytes.clone(), kind: slot.kind });
                 }
             }
             let has_legacy = proven.slots.iter().any(|it| it.kind.is_legacy());
-            (self.next.plus(proven.slots.len() as u64), has_legacy)
+            let next = self.next.plus(proven.slots.len() as u64);
+            if self.kept_chain.is_some() {
+                self.evidence =
+                    Some(Box::new(StatementLine::Checkpointed { first: self.next, page: proven }));
+            }
+            (next, has_legacy)
         } else {
             for it in page.matches.drain(..) {
                 let position = Position { slot: Slot(it.slot), index: it.index };
+                note(&mut self.times, position.slot, api::minute(it.minute)?);
                 matches.push(Match { position, transaction: it.transaction, kind: kind(it.kind)? });
             }
             (Slot(page.next), page.before_cut_over)
@@ -180,17 +201,40 @@ impl PageStream {
         else {
             return Ok((matches, has_legacy));
         };
+        let page = AttestedPage::try_from(page).map_err(|it| Lie::from(it).by(self.source))?;
+        let kept = self.kept_chain.as_mut().map(|chain| {
+            if !page.blocks.is_empty() {
+                *chain = (page.blocks.clone(), page.acks.clone());
+            }
+            AttestedPage {
+                blocks: chain.0.clone(),
+                acks: chain.1.clone(),
+                parts: page.parts.clone(),
+            }
+        });
+        let (mut first, mut attestations) = (self.next, Vec::new());
         let claims = self.auditor.claims(stream, self.next, topic, page);
         for claim in claims.map_err(|lie| lie.by(self.source))? {
+            let (block, root) = (*claim.block(), claim.root());
             self.next = claim.end();
-            for ClaimedSlot { slot, kind, payments } in
-                vetting.vet(NodeId(self.source.0), claim).await?
-            {
+            let slots = vetting.vet(NodeId(self.source.0), claim).await?;
+            if slots.is_empty() {
+                // Another source has given all slots so far, with their evidence.
+                (first, attestations) = (self.next, Vec::new());
+            } else if kept.is_some() {
+                attestations.push(vetting.attestations(&block, root));
+            }
+            for ClaimedSlot { slot, kind, payments } in slots {
+                note(&mut self.times, slot, block.time());
                 has_legacy |= kind.is_legacy();
                 for Listed { index, transaction } in payments {
                     matches.push(Match { position: Position { slot, index }, transaction, kind });
                 }
             }
+        }
+        if let Some(mut page) = kept.filter(|_| !attestations.is_empty()) {
+            page.parts.drain(..page.parts.len() - attestations.len());
+            self.evidence = Some(Box::new(StatementLine::Attested { first, page, attestations }));
         }
         Ok((matches, has_legacy))
     }
@@ -202,6 +246,7 @@ impl PageStream {
                 true => self.auditor.slot(self.next, present(content.proof, "proof of a slot")?)?,
                 false => unverified(content)?,
             };
+            note(&mut self.times, content.slot, content.time);
             self.next = self.next.max(content.slot.next());
             Ok(content)
         };
@@ -222,5 +267,14 @@ impl PageStream {
 
 fn unverified(content: api::SlotContent) -> Result<SlotContent, Lie> {
     let (header, kind) = (digest(&content.header)?, kind(content.kind)?);
-    Ok(SlotContent::new(Slot(content.slot), header, kind, content.valid, content.transactions))
+    let time = api::minute(content.minute)?;
+    Ok(SlotContent {
+        time,
+        ..SlotContent::new(Slot(content.slot), header, kind, content.valid, content.transactions)
+    })
+}
+
+fn note(times: &mut Vec<(Slot, Minute)>, slot: Slot, time: Option<Minute>) {
+    let is_new = |time: &Minute| times.last().is_none_or(|(_, last)| last != time);
+    times.extend(time.filter(is_new).map(|time| (slot, time)));
 }

@@ -74,6 +74,8 @@ pub(crate) struct Scope {
     pub topic: Option<Bytes>,
     /// Whether a topic needs checkpoints even if the client has signers.
     pub needs_checkpoints: bool,
+    /// Whether the pages of a topic keep their proofs.
+    pub keeps_evidence: bool,
     /// The read ends before this slot, and not sooner.
     pub until: Option<Slot>,
     /// Whom to ask first.
@@ -193,7 +195,8 @@ impl Reader {
                 None => self.race.insert(Race::new(validators, &self.plan())),
             };
             let ask = |source, stub| {
-                PageStream::open(validators, source, stub, request.clone(), self.vetting.clone())
+                let (vetting, keeps_evidence) = (self.vetting.clone(), self.scope.keeps_evidence);
+                PageStream::open(validators, source, stub, request.clone(), vetting, keeps_evidence)
             };
             // The end may become known while a liar holds the read.
             let Ok(answer) = timeout(END_CHECK, race.next(ask)).await else { continue };

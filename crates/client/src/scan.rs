@@ -102,6 +102,7 @@ impl Scan {
             let scope = Scope {
                 topic,
                 needs_checkpoints: true,
+                keeps_evidence: false,
                 until: Some(self.until),
                 first: Some(witness),
                 longest_lull,

@@ -14,6 +14,8 @@ pub(crate) struct Source {
     pub topic: Option<Bytes>,
     pub verify: bool,
     pub follow: bool,
+    /// The slot before which the read ends, once that is known.
+    pub end: Option<Slot>,
     pub wanted: Box<dyn Fn(&Payment) -> bool + Send + Sync>,
     /// Who served the last page. It has the slots before that, which home may lack.
     pub witness: Option<ValidatorId>,
@@ -24,7 +26,7 @@ pub(crate) struct Source {
 impl Source {
     /// Starts `read` at `from`, and asks `first` before home.
     pub fn open(&self, from: Slot, first: Option<ValidatorId>, read: Read) -> Reader {
-        self.start(from, read, Scope { first, ..Scope::default() })
+        self.start(from, read, Scope { first, until: self.end, ..Scope::default() })
     }
 
     pub fn look_back(&self, from: Slot, until: Slot) -> Reader {

@@ -8,7 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidelog_core::{Claim, ClaimedSlot, Committee, Culprit, NodeId, Ruling, Signers, Slot, Stance};
+use tidelog_core::{
+    Attestation, Block, Charter, Claim, ClaimedSlot, Committee, Culprit, Digest, NodeId, Ruling,
+    Signers, Slot, Stance,
+};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -33,6 +36,7 @@ pub(crate) struct Vetting {
     /// With connections that carry no pages, behind which attestations would queue.
     validators: Validators,
     committee: Arc<Committee>,
+    charter: Arc<Charter>,
     findings: SharedFindings,
     signers: Signers,
     received: watch::Sender<Received>,
@@ -62,6 +66,7 @@ impl Vetting {
         Ok(Some(Arc::new(Self {
             validators,
             committee: members.committee.clone(),
+            charter: members.cluster.charter(),
             findings,
             signers,
             received,
@@ -101,6 +106,17 @@ impl Vetting {
             }
         }
         Ok(Vec::new())
+    }
+
+    /// The attestations to `root` for a `block` whose claim was just accepted, each with its signer's node id.
+    pub fn attestations(&self, block: &Block, root: Digest) -> Vec<(NodeId, Attestation)> {
+        let (received, charter) = (self.received.borrow(), &self.charter);
+        let words = self.signers.iter().zip(&received.signers).filter_map(|(signer, from)| {
+            // A client knows a validator by its seat. The mirrors of epoch 0 are in no charter.
+            let node = charter.terms().nodes().find(|(_, key)| **key == signer.key);
+            Some((node.map_or(signer.id, |(node, _)| node.id), from.on(block)?))
+        });
+        words.filter(|(_, word)| word.topics == root).collect()
     }
 
     /// The read has all slots before `next`.

@@ -21,6 +21,8 @@ pub struct Counting<'a> {
     pub payers: &'a Payers,
     /// Whether every block has a table, also before any signed batch has counted (rule X17).
     pub is_signed_only: bool,
+    /// Whether ticks count (rule X16).
+    pub has_time: bool,
 }
 
 impl<'a> Counting<'a> {
@@ -30,6 +32,7 @@ impl<'a> Counting<'a> {
         thresholds: Thresholds { n: 4, f: 1, q: 3, k: 2 },
         payers: &Payers::NONE,
         is_signed_only: false,
+        has_time: false,
     };
 
     /// That under which the batch at `slot` was ordered, as far as its digest goes (rule H12).
@@ -45,6 +48,7 @@ impl<'a> Counting<'a> {
             thresholds: verifier.thresholds(),
             payers: &rules.payers,
             is_signed_only: rules.protocol.is_signed_only(),
+            has_time: rules.protocol.has_time(),
         }
     }
 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::merkle::{self, Tree};
 use crate::signing::parse_key;
 use crate::{
-    Block, Cluster, Digest, Leaf, Mirrors, NodeId, Signature, Slot, Statement, TopicIndex, Verifier,
+    Block, Charter, Cluster, Digest, Leaf, Mirrors, NodeId, Signature, Slot, Statement, TopicIndex,
+    Verifier,
 };
 
 /// One signer's word on what a block's batches list under every topic.
@@ -109,12 +110,7 @@ impl Signers {
         agree: Option<usize>,
     ) -> Result<Self, SignersError> {
         let (charter, mirrors) = (cluster.charter(), cluster.present_mirrors());
-        let validators = charter.terms().seats.iter().map(|it| Attester {
-            id: it.node.id,
-            name: it.node.operator.name.clone(),
-            key: it.keys.signing_key,
-        });
-        let nodes = Vec::from_iter(attesters(&mirrors).chain(validators));
+        let nodes = Vec::from_iter(Self::candidates(&charter, &mirrors));
         let find = |name: &str| {
             let mut found =
                 nodes.iter().filter(|it| it.name == name || name.parse() == Ok(it.id.0));
@@ -128,6 +124,19 @@ impl Signers {
         };
         let list = names.iter().map(|name| find(name.as_ref())).collect::<Result<_, _>>()?;
         Self::new(list, agree.unwrap_or(names.len()))
+    }
+
+    /// The `mirrors`, and then the validators of `charter`.
+    pub(crate) fn candidates(
+        charter: &Charter,
+        mirrors: &Mirrors,
+    ) -> impl Iterator<Item = Attester> {
+        let validators = charter.terms().seats.iter().map(|it| Attester {
+            id: it.node.id,
+            name: it.node.operator.name.clone(),
+            key: it.keys.signing_key,
+        });
+        attesters(mirrors).chain(validators)
     }
 
     /// Each of them.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::mark::slot_leaf;
 use crate::merkle::{self, Tree};
 use crate::{
-    Accounts, Ack, BlockNumber, Counting, Digest, Fences, Hasher, Header, Mark, ProofError, Slot,
-    SlotKind, Statement, Thresholds, Tip, Verifier, verify_acks,
+    Accounts, Ack, BlockNumber, Clocks, Counting, Digest, Fences, Hasher, Header, Mark, Minute,
+    ProofError, Slot, SlotKind, Statement, Thresholds, Tip, Verifier, verify_acks,
 };
 
 /// What an order ack signs the hash of.
@@ -26,13 +26,16 @@ pub struct Block {
     pub slot_count: u32,
     /// The Merkle root of their header digests, with a mark on each signed batch that counts.
     pub slots_root: Digest,
-    /// The hash of every lane's ordered tip and every validator's fence after it.
+    /// The hash of every lane's ordered tip, fence and minute after it.
     pub tips_root: Digest,
     /// The digest of the cut that was decided.
     pub cut: Digest,
     /// The hash of the table of accounts after it. Blocks have one from the cut-over on (rule X17).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accounts_root: Option<Digest>,
+    /// The agreed minute, which is [unknown](Minute::UNKNOWN) at first. Blocks have one from the first tick on (rule X16).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub minute: Option<Minute>,
 }
 
 impl Block {
@@ -46,7 +49,20 @@ impl Block {
             .digest(&self.slots_root)
             .digest(&self.tips_root)
             .digest(&self.cut);
-        self.accounts_root.iter().fold(hasher, Hasher::digest).finish()
+        let hasher = self.accounts_root.iter().fold(hasher, Hasher::digest);
+        self.minute.map(Minute::number).into_iter().fold(hasher, Hasher::number).finish()
+    }
+
+    /// The time of all its entries, once the log has one.
+    pub fn time(&self) -> Option<Minute> {
+        self.minute.filter(|it| *it != Minute::UNKNOWN)
+    }
+
+    /// Whether it claims nothing that comes after the block `last`.
+    pub(crate) fn ends_by(&self, last: &Self) -> bool {
+        self.number <= last.number
+            && self.end_slot() <= last.end_slot()
+            && self.minute <= last.minute
     }
 
     /// What its order acks sign.
@@ -84,6 +100,9 @@ pub struct FullBlock {
     pub accounts: Accounts,
     /// The signed batches that count, by their place in `headers`, each with the chain hash before it.
     pub counted: BTreeMap<u32, Digest>,
+    /// Every lane's minute after it.
+    #[serde(default, skip_serializing_if = "Clocks::is_empty")]
+    pub clocks: Clocks,
 }
 
 impl FullBlock {
@@ -97,12 +116,13 @@ impl FullBlock {
             first_slot: Slot(0),
             slot_count: 0,
             slots_root: Tree::new(Vec::new()).root(),
-            tips_root: tips_root(&tips, &fences),
+            tips_root: tips_root(&tips, &fences, &Clocks::default()),
             cut: Digest::ZERO,
             accounts_root: None,
+            minute: None,
         };
-        let (headers, decision, accounts, counted) = Default::default();
-        Self { block, headers, tips, fences, decision, accounts, counted }
+        let (headers, decision, accounts, counted, clocks) = Default::default();
+        Self { block, headers, tips, fences, decision, accounts, counted, clocks }
     }
 
     /// The block after this one that gives `headers` the next slots and leaves the lanes at `tips`.
@@ -124,20 +144,22 @@ impl FullBlock {
         };
         let counted = (0..).zip(&headers).filter_map(count).collect();
         let has_table = counting.is_signed_only || !accounts.is_empty();
+        let clocks = self.clocks.after(if counting.has_time { &headers } else { &[] }, tips.len());
         let block = Block {
             number,
             parent: self.block.hash(),
             first_slot,
             slot_count: headers.len() as u32,
             slots_root: slots_tree(&headers, &counted).root(),
-            tips_root: tips_root(&tips, &fences),
+            tips_root: tips_root(&tips, &fences, &clocks),
             cut,
             accounts_root: has_table.then(|| accounts.root()),
+            minute: self.block.minute.max(clocks.median()),
         };
-        Self { block, headers, tips, fences, decision, accounts, counted }
+        Self { block, headers, tips, fences, decision, accounts, counted, clocks }
     }
 
-    /// Whether the headers, marks, tips, fences and accounts are the ones that `block` commits to.
+    /// Whether the headers, marks, tips, fences, minutes and accounts are the ones that `block` commits to.
     pub fn is_consistent(&self) -> bool {
         let is_signed = |at: &u32| self.headers.get(*at as usize).and_then(Header::payer).is_some();
         let has_its_table = match self.block.accounts_root {
@@ -148,7 +170,8 @@ impl FullBlock {
             && has_its_table
             && self.counted.keys().all(is_signed)
             && slots_tree(&self.headers, &self.counted).root() == self.block.slots_root
-            && tips_root(&self.tips, &self.fences) == self.block.tips_root
+            && self.clocks.iter().len() == self.block.minute.map_or(0, |_| self.tips.len())
+            && tips_root(&self.tips, &self.fences, &self.clocks) == self.block.tips_root
     }
 
     /// Its slots, each with its header.
@@ -193,10 +216,11 @@ fn slots_tree(headers: &[Header], counted: &BTreeMap<u32, Digest>) -> Tree {
     Tree::new((0..).zip(headers).map(leaf).collect())
 }
 
-pub(crate) fn tips_root(tips: &[Tip], fences: &Fences) -> Digest {
+pub(crate) fn tips_root(tips: &[Tip], fences: &Fences, clocks: &Clocks) -> Digest {
     let hasher = Hasher::new(b"tidelog/tips/").number(tips.len() as u64);
     let hasher = tips.iter().fold(hasher, |hasher, tip| tip.hash_into(hasher));
-    fences.iter().fold(hasher, |hasher, fence| hasher.number(fence.0)).finish()
+    let hasher = fences.iter().fold(hasher, |hasher, fence| hasher.number(fence.0));
+    clocks.iter().map(Minute::number).fold(hasher, Hasher::number).finish()
 }
 
 /// That a header has a slot for good. It says nothing about any transaction, since the batch may

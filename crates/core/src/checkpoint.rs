@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Batch, Digest, Header, ProofError, Slot, SlotKind, Statement, TopicIndex, Verdict,
+    Ack, Batch, Digest, Header, Minute, ProofError, Slot, SlotKind, Statement, TopicIndex, Verdict,
     Verifier, merkle, verify_acks,
 };
 
@@ -59,10 +59,13 @@ pub struct Leaf {
     /// What the slot's block says of the batch.
     #[serde(default, skip_serializing_if = "SlotKind::is_legacy")]
     pub kind: SlotKind,
+    /// The time of that block, if it has one (rule X16).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub minute: Option<Minute>,
 }
 
 impl Leaf {
-    /// The leaf of a judged batch.
+    /// The leaf of a judged batch, in a block that has no time.
     pub fn new(slot: Slot, header: &Header, kind: SlotKind, verdict: &Verdict) -> Self {
         Self::with_index(slot, header, kind, verdict).0
     }
@@ -76,7 +79,7 @@ impl Leaf {
     ) -> (Self, Option<TopicIndex>) {
         let (contents, index) =
             verdict.as_ref().ok().map(|it| Contents::with_index(it, kind)).unzip();
-        (Self { slot, header: header.digest(), contents, kind }, index)
+        (Self { slot, header: header.digest(), contents, kind, minute: None }, index)
     }
 
     /// Its hash in the log's tree. Unless it is a legacy slot's, that covers a label and its kind too,
@@ -89,7 +92,8 @@ impl Leaf {
         });
         let valid = u64::from(self.contents.is_some());
         let [slot, valid, count] = [self.slot.0, valid, count.into()].map(u64::to_be_bytes);
-        let fields = [&slot[..], &self.header.0, &valid, &count, &root.0, &topics.0].concat();
+        let mut fields = [&slot[..], &self.header.0, &valid, &count, &root.0, &topics.0].concat();
+        fields.extend(self.minute.iter().flat_map(|it| u64::from(it.number()).to_be_bytes()));
         if self.kind.is_legacy() {
             return merkle::leaf(&fields);
         }

@@ -7,8 +7,8 @@ use crate::block::tips_root;
 use crate::codec::{self, blob};
 use crate::signing::verify_enough;
 use crate::{
-    Accounts, Ack, Block, Charter, CharterError, Digest, Fences, FullBlock, Generation, ProofError,
-    Statement, SuccessionError, Thresholds, Tip, ValidatorId, Verifier,
+    Accounts, Ack, Block, Charter, CharterError, Clocks, Digest, Fences, FullBlock, Generation,
+    ProofError, Statement, SuccessionError, Thresholds, Tip, ValidatorId, Verifier,
 };
 
 const MOST_SIGNERS: usize = *Thresholds::SIZES.end();
@@ -127,14 +127,16 @@ impl Handover {
         first.tips.iter_mut().for_each(|tip| tip.generation = Generation::start_of(terms.epoch));
         first.fences = Fences::of_all(thresholds, number);
         first.accounts = self.accounts.clone();
+        first.clocks = Clocks::inherited(&last, thresholds.n);
         let has_table = terms.protocol.is_signed_only() || !self.accounts.is_empty();
         first.block = Block {
             number,
             parent: last.hash(),
             first_slot: last.end_slot(),
-            tips_root: tips_root(&first.tips, &first.fences),
+            tips_root: tips_root(&first.tips, &first.fences, &first.clocks),
             cut: charter.hash(),
             accounts_root: has_table.then(|| self.accounts.root()),
+            minute: last.minute,
             ..first.block
         };
         first

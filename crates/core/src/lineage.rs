@@ -119,6 +119,11 @@ impl Cluster {
         self.epoch() > before
     }
 
+    /// Whether it was founded with time, so that its log has no part from before that (rule X16).
+    pub fn has_time_from_start(&self) -> bool {
+        self.committee.membership().rules.protocol.has_time()
+    }
+
     /// The payers of the newest epoch. They include every earlier account, under the same name.
     pub fn payers(&self) -> &Payers {
         let founders = &self.committee.membership().rules.payers;

@@ -17,8 +17,9 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Accounts, Ack, Block, BlockNumber, Contents, Digest, Fences, FullBlock, Generation, Header,
-    HeaderPart, Height, Leaf, OrderProof, Signature, Slot, SlotKind, Tip, ValidatorId,
+    Accounts, Ack, Block, BlockNumber, Clocks, Contents, Digest, Fences, FullBlock, Generation,
+    Header, HeaderPart, Height, Leaf, Minute, OrderProof, Signature, Slot, SlotKind, Tip,
+    ValidatorId,
 };
 
 /// Writes `head`, and then `tail` if there is one.
@@ -27,9 +28,21 @@ fn write<S: Serializer>(
     head: impl Serialize,
     tail: Option<impl Serialize>,
 ) -> Result<S::Ok, S::Error> {
-    let mut tuple = serializer.serialize_tuple(1 + usize::from(tail.is_some()))?;
+    write_two(serializer, head, tail, None::<()>)
+}
+
+/// The same with a `later` tail, which a later protocol has added.
+fn write_two<S: Serializer>(
+    serializer: S,
+    head: impl Serialize,
+    tail: Option<impl Serialize>,
+    later: Option<impl Serialize>,
+) -> Result<S::Ok, S::Error> {
+    let length = 1 + usize::from(tail.is_some()) + usize::from(later.is_some());
+    let mut tuple = serializer.serialize_tuple(length)?;
     tuple.serialize_element(&head)?;
     tail.map(|tail| tuple.serialize_element(&tail)).transpose()?;
+    later.map(|later| tuple.serialize_element(&later)).transpose()?;
     tuple.end()
 }
 
@@ -38,26 +51,51 @@ fn read<'de, D: Deserializer<'de>, H: Deserialize<'de>, T: Deserialize<'de>>(
     deserializer: D,
     has_tail: fn(&H) -> bool,
 ) -> Result<(H, Option<T>), D::Error> {
-    struct Parts<H, T>(fn(&H) -> bool, PhantomData<T>);
+    let (head, tail, _) = read_two::<_, _, _, ()>(deserializer, |head| [has_tail(head), false])?;
+    Ok((head, tail))
+}
 
-    impl<'de, H: Deserialize<'de>, T: Deserialize<'de>> Visitor<'de> for Parts<H, T> {
-        type Value = (H, Option<T>);
+type WithTails<H, T, L> = (H, Option<T>, Option<L>);
+
+/// The same with a later tail.
+fn read_two<
+    'de,
+    D: Deserializer<'de>,
+    H: Deserialize<'de>,
+    T: Deserialize<'de>,
+    L: Deserialize<'de>,
+>(
+    deserializer: D,
+    has_tails: impl Fn(&H) -> [bool; 2],
+) -> Result<WithTails<H, T, L>, D::Error> {
+    struct Parts<F, V>(F, PhantomData<V>);
+
+    impl<'de, F, H, T, L> Visitor<'de> for Parts<F, (H, T, L)>
+    where
+        F: Fn(&H) -> [bool; 2],
+        H: Deserialize<'de>,
+        T: Deserialize<'de>,
+        L: Deserialize<'de>,
+    {
+        type Value = WithTails<H, T, L>;
 
         fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            f.write_str("a value, and the part that it announces")
+            f.write_str("a value, and the parts that it announces")
         }
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
-            let head = seq.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
-            if !self.0(&head) {
-                return Ok((head, None));
-            }
-            let tail = seq.next_element()?.ok_or_else(|| Error::invalid_length(1, &self))?;
-            Ok((head, Some(tail)))
+            let missing = |index| Error::invalid_length(index, &self);
+            let head = seq.next_element()?.ok_or_else(|| missing(0))?;
+            let [has_tail, has_later] = self.0(&head);
+            let tail =
+                has_tail.then(|| seq.next_element()?.ok_or_else(|| missing(1))).transpose()?;
+            let later =
+                has_later.then(|| seq.next_element()?.ok_or_else(|| missing(2))).transpose()?;
+            Ok((head, tail, later))
         }
     }
 
-    deserializer.deserialize_tuple(2, Parts(has_tail, PhantomData))
+    deserializer.deserialize_tuple(3, Parts(has_tails, PhantomData::<(H, T, L)>))
 }
 
 /// A number of type `N`, with a flag in the bit just above that type.
@@ -139,17 +177,23 @@ impl Header {
 }
 
 impl Block {
+    /// The bit above the flag of its table.
+    const HAS_MINUTE: u64 = Flagged::<u32>::FLAG << 1;
+
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { number, parent, first_slot, slots_root, tips_root, cut, .. } = self;
-        let slot_count = Flagged::new(self.slot_count, self.accounts_root.is_some());
+        let mut slot_count = Flagged::new(self.slot_count, self.accounts_root.is_some());
+        slot_count.0 |= self.minute.map_or(0, |_| Self::HAS_MINUTE);
         let head = (number, parent, first_slot, slot_count, slots_root, tips_root, cut);
-        write(serializer, head, self.accounts_root)
+        write_two(serializer, head, self.accounts_root, self.minute)
     }
 
     fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         type Head = (BlockNumber, Digest, Slot, Flagged<u32>, Digest, Digest, Digest);
-        let (head, accounts_root) = read::<_, Head, _>(deserializer, |head| head.3.flag())?;
-        let (number, parent, first_slot, slot_count, slots_root, tips_root, cut) = head;
+        let has_tails = |head: &Head| [head.3.flag(), head.3.0 & Self::HAS_MINUTE != 0];
+        let (head, accounts_root, minute) = read_two(deserializer, has_tails)?;
+        let (number, parent, first_slot, mut slot_count, slots_root, tips_root, cut) = head;
+        slot_count.0 &= !Self::HAS_MINUTE;
         let slot_count = slot_count.number()?;
         Ok(Self {
             number,
@@ -160,25 +204,31 @@ impl Block {
             tips_root,
             cut,
             accounts_root,
+            minute,
         })
     }
 }
 
 impl FullBlock {
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { block, headers, tips, fences, decision, accounts, counted } = self;
+        let Self { block, headers, tips, fences, decision, accounts, counted, clocks } = self;
         let tail = block.accounts_root.map(|_| (accounts, counted));
-        write(serializer, (block, headers, tips, fences, decision), tail)
+        let offsets = block.minute.map(|it| clocks.offsets(it));
+        write_two(serializer, (block, headers, tips, fences, decision), tail, offsets)
     }
 
     fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         type Head = (Block, Vec<Header>, Vec<Tip>, Fences, Bytes);
         type Tail = (Accounts, BTreeMap<u32, Digest>);
-        let (head, tail) =
-            read::<_, Head, Tail>(deserializer, |head| head.0.accounts_root.is_some())?;
+        let has_tails =
+            |(block, ..): &Head| [block.accounts_root.is_some(), block.minute.is_some()];
+        let (head, tail, offsets) = read_two::<_, _, Tail, _>(deserializer, has_tails)?;
         let ((block, headers, tips, fences, decision), (accounts, counted)) =
             (head, tail.unwrap_or_default());
-        Ok(Self { block, headers, tips, fences, decision, accounts, counted })
+        let clocks =
+            Clocks::from_offsets(block.minute.unwrap_or_default(), offsets.unwrap_or_default())
+                .map_err(Error::custom)?;
+        Ok(Self { block, headers, tips, fences, decision, accounts, counted, clocks })
     }
 }
 
@@ -198,15 +248,22 @@ impl OrderProof {
 
 /// A leaf's kind shares a number with the byte that says whether it has contents.
 impl Leaf {
+    /// A bit above every kind, which leaves that number three bytes long.
+    const HAS_MINUTE: u32 = 1 << 20;
+
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let tag = self.kind.number() << 1 | u32::from(self.contents.is_some());
-        write(serializer, (self.slot, self.header, tag), self.contents)
+        let tag = tag | self.minute.map_or(0, |_| Self::HAS_MINUTE);
+        write_two(serializer, (self.slot, self.header, tag), self.contents, self.minute)
     }
 
     fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let ((slot, header, tag), contents) =
-            read::<_, (Slot, Digest, u32), Contents>(deserializer, |head| head.2 & 1 == 1)?;
-        let kind = SlotKind::from_number(tag >> 1).ok_or_else(|| Error::custom("no such kind"))?;
-        Ok(Self { slot, header, contents, kind })
+        let has_tails =
+            |(.., tag): &(Slot, Digest, u32)| [tag & 1 == 1, tag & Self::HAS_MINUTE != 0];
+        let ((slot, header, tag), contents, minute) =
+            read_two::<_, _, Contents, Minute>(deserializer, has_tails)?;
+        let kind = SlotKind::from_number((tag & !Self::HAS_MINUTE) >> 1)
+            .ok_or_else(|| Error::custom("no such kind"))?;
+        Ok(Self { slot, header, contents, kind, minute })
     }
 }

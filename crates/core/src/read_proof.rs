@@ -11,7 +11,7 @@ use crate::codec::blob;
 use crate::mark::slot_leaf;
 use crate::merkle::Tree;
 use crate::{
-    Ack, Batch, Block, CheckpointProof, Chunk, Contents, Digest, FullBlock, Header, Mark,
+    Ack, Batch, Block, CheckpointProof, Chunk, Contents, Digest, FullBlock, Header, Mark, Minute,
     ProofError, Slot, SlotKind, Statement, Thresholds, ValidatorId, check, mend, rebuild,
 };
 
@@ -162,6 +162,11 @@ impl ChainProof {
         let (link, at) =
             self.locate(slot).filter(|_| self.header(slot) == Some(header.digest()))?;
         Some(SlotKind::of(&link.block, header, link.marks.contains_key(&at)))
+    }
+
+    /// The time of `slot`, which it must list.
+    pub fn time(&self, slot: Slot) -> Option<Minute> {
+        self.locate(slot)?.0.block.time()
     }
 
     /// The link that would hold `slot`, and the slot's place in it.

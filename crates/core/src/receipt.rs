@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    Block, Body, CheckpointProof, Chunk, Digest, Invalid, Meaning, OrderProof, PageProof, Position,
-    Slot, SlotKind, ValidatorId, Verifier,
+    Block, Body, CheckpointProof, Chunk, Digest, Invalid, Meaning, Minute, OrderProof, PageProof,
+    Position, Slot, SlotKind, ValidatorId, Verifier,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -145,10 +145,18 @@ impl Receipt {
     /// Whether its acks are on nothing that comes after the block `last`.
     pub(crate) fn ends_by(&self, last: &Block) -> bool {
         match &self.proof {
-            Proof::Pages { order, .. } | Proof::Whole { order, .. } => {
-                order.block.number <= last.number && order.block.end_slot() <= last.end_slot()
+            Proof::Pages { order, .. } | Proof::Whole { order, .. } => order.block.ends_by(last),
+            Proof::Compact { log, .. } => {
+                log.checkpoint.slots <= last.end_slot() && log.leaf.minute <= last.time()
             }
-            Proof::Compact { log, .. } => log.checkpoint.slots <= last.end_slot(),
+        }
+    }
+
+    /// The time that it claims, if the log had one by then (rule X16).
+    pub fn time(&self) -> Option<Minute> {
+        match &self.proof {
+            Proof::Pages { order, .. } | Proof::Whole { order, .. } => order.block.time(),
+            Proof::Compact { log, .. } => log.leaf.minute,
         }
     }
 

@@ -61,12 +61,19 @@ impl Protocol {
     pub const UNSIGNED: Self = Self(1);
     /// Only signed batches pay.
     pub const SIGNED: Self = Self(2);
+    /// Blocks have a time (rule X16).
+    pub const TIMED: Self = Self(3);
     /// The versions that this release speaks.
-    pub const KNOWN: std::ops::RangeInclusive<Self> = Self::UNSIGNED..=Self::SIGNED;
+    pub const KNOWN: std::ops::RangeInclusive<Self> = Self::UNSIGNED..=Self::TIMED;
 
     /// Whether no unsigned payment is valid under it.
     pub fn is_signed_only(&self) -> bool {
         *self >= Self::SIGNED
+    }
+
+    /// Whether ticks count under it.
+    pub fn has_time(&self) -> bool {
+        *self >= Self::TIMED
     }
 
     pub(crate) fn is_default(&self) -> bool {
@@ -115,7 +122,7 @@ impl Rules {
     /// The defaults for `n` validators.
     pub fn for_size(n: usize) -> Self {
         let (default_quota, lane_rates) = (Quota::for_size(n), BTreeMap::new());
-        let (protocol, payers) = (Protocol::SIGNED, Payers::NONE);
+        let (protocol, payers) = (Protocol::TIMED, Payers::NONE);
         Self { protocol, window: 4, leader_views: 3, default_quota, lane_rates, payers }
     }
 

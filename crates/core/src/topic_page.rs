@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::Branch;
 use crate::{
-    Ack, Checkpoint, Contents, Digest, Leaf, Position, ProofError, Slot, SlotKind, TopicIndex,
-    TopicProof,
+    Ack, Checkpoint, Contents, Digest, Leaf, Minute, Position, ProofError, Slot, SlotKind,
+    TopicIndex, TopicProof,
 };
 
 /// All that some consecutive slots list under one topic.
@@ -38,6 +38,9 @@ pub struct TopicSlot {
     /// What the slot's block says of the batch, and so who pays in it.
     #[serde(default, skip_serializing_if = "SlotKind::is_legacy")]
     pub kind: SlotKind,
+    /// The time of that block, if it has one (rule X16).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub minute: Option<Minute>,
 }
 
 /// What a valid batch holds of one topic.
@@ -57,7 +60,12 @@ impl TopicSlot {
     pub fn new(leaf: &Leaf, index: &TopicIndex, topic: &[u8]) -> Self {
         let narrow =
             |Contents { count, root, .. }| TopicContents { count, root, topic: index.prove(topic) };
-        Self { header: leaf.header, contents: leaf.contents.map(narrow), kind: leaf.kind }
+        Self {
+            header: leaf.header,
+            contents: leaf.contents.map(narrow),
+            kind: leaf.kind,
+            minute: leaf.minute,
+        }
     }
 
     /// Its payments with their positions, if it is at `slot`.
@@ -71,7 +79,7 @@ impl TopicSlot {
             of.topic.root(topic).map(|topics| Contents { count: of.count, root: of.root, topics })
         };
         let contents = self.contents.as_ref().map(widen).transpose()?;
-        Ok(Leaf { slot, header: self.header, contents, kind: self.kind })
+        Ok(Leaf { slot, header: self.header, contents, kind: self.kind, minute: self.minute })
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Read, Select};
-use tidelog_core::{Envelope, Position, Slot};
+use tidelog_core::{Envelope, Minute, Position, Slot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -29,6 +29,8 @@ const REMEMBERED_BYTES: usize = 40;
 const PAGE_BYTES: usize = 8 << 20;
 /// What an entry can take in protobuf beyond the bytes of its transaction: its position, tags and lengths.
 const ENTRY_FRAME_BYTES: usize = 24;
+/// What its time adds to that.
+const TIME_BYTES: usize = 22;
 /// For how long a validator's word on its prefix is passed on with entries that were read ahead.
 const PREFIX_AGE: Duration = Duration::from_secs(1);
 /// A read from here has one empty page, which names the validator's prefix.
@@ -63,6 +65,7 @@ pub struct Cursor {
     reader: EntryReader,
     topic: Option<Bytes>,
     unsigned: bool,
+    period: [Option<Minute>; 2],
     /// The first position that no page has had.
     from: Position,
     ahead: Ahead,
@@ -85,7 +88,9 @@ impl Reads {
     ///
     /// A validator that has not caught up refuses that, and yet serves its slots. So then the cursor is dropped.
     pub async fn update_prefix(&self, select: &Select, limit: u64) {
-        let is_meant = |cursor: &Cursor| cursor.is_at(select) && cursor.overflows(limit);
+        let is_meant = |cursor: &Cursor| {
+            cursor.is_at(select) && cursor.overflows(limit) && !cursor.reader.is_period_over()
+        };
         let is_old = |(it, _): &(Cursor, usize)| is_meant(it) && it.told_at.elapsed() >= PREFIX_AGE;
         if select.current || !self.kept.lock().iter().any(is_old) {
             return;
@@ -132,18 +137,26 @@ impl Reads {
 impl Cursor {
     /// It begins at `index` in the first slot of `select`.
     pub fn new(client: &Client, select: Select, index: u32) -> Result<Self, Refusal> {
-        let Select { from, ref topic, unsigned, .. } = select;
+        let Select { from, since, until, ref topic, unsigned, .. } = select;
         let checked = topic.as_deref().map_or(Ok(()), Envelope::check_topic);
         checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let ahead = Ahead { entries: Vec::new(), next: from, retrieved: from, current: false };
         let from = Position { slot: from, index };
         let (topic, told_at) = (topic.clone(), Instant::now());
-        Ok(Self { topic, unsigned, from, ahead, told_at, reader: client.entries(select) })
+        Ok(Self {
+            topic,
+            unsigned,
+            period: [since, until],
+            from,
+            ahead,
+            told_at,
+            reader: client.entries(select),
+        })
     }
 
     fn is_at(&self, select: &Select) -> bool {
-        (self.from.slot, &self.topic, self.unsigned)
-            == (select.from, &select.topic, select.unsigned)
+        (self.from.slot, &self.topic, self.unsigned, self.period)
+            == (select.from, &select.topic, select.unsigned, [select.since, select.until])
     }
 
     /// Reads on, and returns false at the end. Cancelling this loses nothing.
@@ -256,7 +269,7 @@ fn framed_bytes(entry: &Entry) -> usize {
         }
         _ => 0,
     };
-    entry.transaction.len() + ENTRY_FRAME_BYTES + beyond
+    entry.transaction.len() + ENTRY_FRAME_BYTES + beyond + entry.time.map_or(0, |_| TIME_BYTES)
 }
 
 /// The topics of `entry` that are text, which leaves out those that earlier gateways added for themselves.
@@ -269,4 +282,12 @@ pub fn topics(entry: &Entry) -> Vec<String> {
 pub fn payer_and_key(entry: &Entry) -> Option<(String, String)> {
     let Origin::Payer { name, envelope, .. } = &entry.origin else { return None };
     Some((name.to_string(), envelope.key_as_text().into()))
+}
+
+/// Each of `entries` with its time in RFC 3339, which is formatted once for all that share it.
+pub fn with_times(entries: &[Entry]) -> impl Iterator<Item = (&Entry, Option<String>)> {
+    entries.chunk_by(|one, next| one.time == next.time).flat_map(|run| {
+        let time = run[0].time.map(|it| it.to_string());
+        run.iter().map(move |entry| (entry, time.clone()))
+    })
 }

@@ -153,6 +153,7 @@ impl From<tidelog_client::Error> for Refusal {
     fn from(error: tidelog_client::Error) -> Self {
         match error {
             tidelog_client::Error::BeforeCutOver => Self::BeforeCutOver,
+            tidelog_client::Error::Period(why) => Self::Invalid(format!("{why}; {}", why.remedy())),
             tidelog_client::Error::Unavailable { .. } => {
                 Self::Cluster(format!("{error}; {STALE_FILE_ADVICE}"))
             }

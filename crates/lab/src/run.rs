@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::State;
-use tidelog_core::{Digest, Protocol, Quota, Rules, Thresholds, ValidatorId};
+use tidelog_core::{Digest, Quota, Rules, Thresholds, ValidatorId};
 use tidelog_store::Settings;
 use tokio::time::{Instant, sleep};
 
@@ -145,7 +145,7 @@ impl Run<'_> {
             && scenario.loads.iter().all(|load| load.place == Place::Anywhere);
         let authority = (!is_open).then(|| Authority::new(scenario)).transpose()?;
         let payers = gateways::payers(scenario)?;
-        let rules = Rules { protocol: Protocol::SIGNED, payers: payers.list(), ..self.rules() };
+        let rules = Rules { payers: payers.list(), ..self.rules() };
         let authority = authority.as_ref();
         let tuning = toml::from_str(&options.ordering.join("\n")).context("in --ordering")?;
         let remarks = options.ordering.iter().map(|line| format!("run with --ordering {line}"));

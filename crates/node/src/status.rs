@@ -451,6 +451,7 @@ fn has_spoken(before: u64, now: u64) -> bool {
 fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<String>) {
     status.block = summary.block.0;
     status.ordered = summary.ordered.0;
+    status.log_time_s = summary.time.map_or(0, |it| it.start().as_secs());
     status.lane_height = summary.height.0;
     status.queued_bytes = summary.queued_bytes as u64;
     status.queue_limit_bytes = summary.queue_limit_bytes as u64;

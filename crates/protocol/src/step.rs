@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::{
     ApprovedCharter, Batch, BlockNumber, Chunk, Digest, Epoch, FullBlock, Generation, Handover,
-    Header, Height, NodeId, OrderProof, Pages, Sizes, Slot, ValidatorId, ValidatorSet,
+    Header, Height, Minute, NodeId, OrderProof, Pages, Sizes, Slot, ValidatorId, ValidatorSet,
 };
 
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
@@ -91,6 +91,8 @@ pub enum Input {
     Connected(ValidatorId),
     /// Every orderer waits for this before it takes part (rule X18).
     Witness(Testimony),
+    /// The validator's clock shows this Unix time. It runs on from there, and goes only into ticks (rule X16).
+    Clock(Duration),
     /// The mesh's estimates, in bytes a second. They affect only speed.
     Bandwidth {
         /// What the own uplink carries. It is above zero.
@@ -382,6 +384,8 @@ pub struct Summary {
     pub ordered: Slot,
     /// Whether no later block can hold an unsigned payment that counts (rule X17).
     pub is_cut_over: bool,
+    /// The time of its newest block (rule X16).
+    pub time: Option<Minute>,
     /// The last block that may order a batch on a vote whose chunk is lost (rule K6), once that is known
     /// and the log has reached it. It is block 0 if no chunk was ever lost.
     pub restore_block: Option<BlockNumber>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tidelog_client::{Credentials, Options, OwnTls, ProofStore, Receipts, Select};
-use tidelog_core::{Cluster, Position, Signers, Slot, ValidatorId};
+use tidelog_core::{Cluster, Minute, Position, Signers, Slot, ValidatorId};
 
 use crate::failure::exception;
 use crate::patience::Patience;
@@ -134,10 +134,23 @@ impl Client {
         topic: Option<Vec<u8>>,
         unsigned: bool,
         memos: Option<PathBuf>,
+        period: [Option<String>; 2],
     ) -> PyResult<Results> {
         let (patience, topic) = (self.0.get()?.clone(), topic.map(Into::into));
-        let select =
-            Select { from: Slot(slot), topic, unsigned, follow: true, ..Select::default() };
+        let [since, until] = period.map(|text| {
+            let time = text.map(|it| it.parse::<Minute>()).transpose();
+            time.map_err(|why| PyValueError::new_err(why.to_string()))
+        });
+        let (since, until) = (since?, until?);
+        let select = Select {
+            from: Slot(slot),
+            since,
+            until,
+            topic,
+            unsigned,
+            follow: true,
+            ..Select::default()
+        };
         Results::of(py, |outlet| async move {
             let client = patience.client.with(Receipts::default(), memos);
             reads::entries(Patience { client, ..patience }, select, outlet).await

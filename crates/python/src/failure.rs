@@ -22,6 +22,9 @@ pub fn exception(error: Error) -> PyErr {
     match (refusal_status(&error), error) {
         (Some(status), _) => Failure::new_err(("Refused", status, text)),
         (_, Error::BeforeCutOver) => Failure::new_err(("Refused", 400, BEFORE_CUT_OVER)),
+        (_, Error::Period(why)) => {
+            Failure::new_err(("Refused", 400, format!("{why}; {}", why.remedy())))
+        }
         (_, Error::FalseAnswer { .. }) => Failure::new_err(("Unproven", text)),
         (_, Error::UnknownPayer(_)) => Failure::new_err(("UnknownPayer", text)),
         (_, Error::Setup(_) | Error::Size(_)) => PyValueError::new_err(text),

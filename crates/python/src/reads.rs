@@ -24,27 +24,29 @@ pub async fn transactions(patience: Patience, from: Position, outlet: Outlet) ->
     }
 }
 
-/// Gives lists of [`Row`]s, until it fails.
+/// Gives lists of [`Row`]s, until it fails or its period is over.
 pub async fn entries(patience: Patience, select: Select, outlet: Outlet) -> PyResult<()> {
     let has_topic = select.topic.is_some();
     let mut reader = patience.client.separate().entries(select);
     loop {
-        let page = patience.follow(reader.next(), has_topic).await?;
+        let next = async { Some(reader.next().await.transpose()) };
+        let Some(page) = patience.follow(next, has_topic).await? else { return Ok(()) };
         give_in_parts(page.entries.into_iter().map(row), &outlet).await;
     }
 }
 
-/// A slot and an index. Then a signed payment's data with its payer, key and topics, or any other transaction whole.
-type Row = (u64, u32, Data, Option<(String, Data, Vec<Data>)>);
+/// A slot, an index and a minute. Then a signed payment's data with its payer, key and topics, or any other transaction whole.
+type Row = (u64, u32, Option<u32>, Data, Option<(String, Data, Vec<Data>)>);
 
 fn row(entry: Entry) -> Row {
     let (slot, index) = (entry.position.slot.0, entry.position.index);
+    let minute = entry.time.map(Into::into);
     let Some((payer, key)) = entry.payer().zip(entry.key()) else {
-        return (slot, index, Data(entry.transaction), None);
+        return (slot, index, minute, Data(entry.transaction), None);
     };
     let copy = |bytes| Data(Bytes::copy_from_slice(bytes));
     let topics = entry.topics().into_iter().map(copy).collect();
-    (slot, index, Data(entry.data()), Some((payer.into(), copy(key), topics)))
+    (slot, index, minute, Data(entry.data()), Some((payer.into(), copy(key), topics)))
 }
 
 async fn give_in_parts<T>(mut rows: impl ExactSizeIterator<Item = T>, outlet: &Outlet)

@@ -9,6 +9,7 @@
 //! | all committed | [`Audit::owed`] stays non-empty in a calm network |
 //! | counts once | a reader of payments differs from [`Counting`] |
 //! | those of signed batches | see [`Chains`] |
+//! | those of time | see [`WallClocks`] |
 //!
 //! Besides, a transaction that was refused is never in the log, and no other is in it more often than it
 //! was handed in.
@@ -27,6 +28,7 @@ use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{CarryNews, Event, Refusal, Ticket};
 
 use crate::chains::Chains;
+use crate::clocks::WallClocks;
 use crate::counting::Counting;
 use crate::truth::Epochs;
 
@@ -64,6 +66,7 @@ pub struct Outcome {
 pub(crate) struct Audit {
     liars: ValidatorSet,
     pub chains: Chains,
+    pub clocks: WallClocks,
     blocks: BTreeMap<BlockNumber, Digest>,
     headers: BTreeMap<Slot, Digest>,
     leaves: BTreeMap<Slot, Leaf>,
@@ -96,6 +99,7 @@ impl Audit {
         Self {
             chains: Chains::new(verifier, liars.clone()),
             liars,
+            clocks: WallClocks::default(),
             blocks: BTreeMap::new(),
             headers: BTreeMap::new(),
             leaves: BTreeMap::new(),
@@ -215,6 +219,7 @@ impl Audit {
         }
         agree("prefix", &mut self.blocks, block.number, block.hash());
         self.chains.on_block(full);
+        self.clocks.on_block(block);
         if block.end_slot() > self.ordered {
             assert!(full.is_consistent(), "prefix: block {} is not its roots", block.number);
             self.ordered = block.end_slot();
@@ -242,6 +247,7 @@ impl Audit {
     }
 
     pub fn on_leaf(&mut self, leaf: Leaf) {
+        self.clocks.on_leaf(&leaf);
         agree("prefix", &mut self.headers, leaf.slot, leaf.header);
         if let Some(first) = self.leaves.get(&leaf.slot) {
             assert_eq!(*first, leaf, "same bytes");
@@ -252,6 +258,7 @@ impl Audit {
         let (slot, lane) = (entry.slot(), entry.header.lane);
         let verdict = entry.batch.clone().ok_or(tidelog_core::Invalid::Root);
         let leaf = Leaf::new(slot, &entry.header, entry.leaf.kind, &verdict);
+        let leaf = Leaf { minute: entry.leaf.minute, ..leaf };
         assert_eq!(leaf, entry.leaf, "same bytes: an entry is not what its leaf says");
         assert!(
             verdict.is_ok() && entry.recoding.is_none() || self.liars.contains(lane),

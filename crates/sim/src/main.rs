@@ -63,6 +63,11 @@ struct Arguments {
     // after a change to mirroring or retrieval. See journal/following-without-a-seat.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
     mirrors: bool,
+    /// Plays the histories in which the log has time or gets it by a charter, and clocks are wrong.
+    // Tries rule X16 amid other faults. Off because it replaces the ordinary histories. Turn it on after a change
+    // to blocks, ticks or handovers. See journal/agreed-time.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "mirrors"])]
+    time: bool,
 }
 
 #[derive(Subcommand)]
@@ -105,6 +110,7 @@ fn main() -> ExitCode {
         handovers,
         resizes,
         mirrors,
+        time,
     } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
@@ -112,6 +118,7 @@ fn main() -> ExitCode {
             let tally = match (ailing, kept_archives) {
                 (true, _) => play_all_ailing(seeds),
                 (_, true) => play_all_kept_archives(seeds),
+                _ if time => tidelog_sim::play_all_time(seeds),
                 _ if payers => play_all_payers(seeds),
                 _ if restoring => play_all_restoring(seeds),
                 _ if old_disks => play_all_old_disks(seeds),
@@ -131,6 +138,7 @@ fn main() -> ExitCode {
             let history = match (ailing, kept_archives) {
                 (true, _) => play_ailing(seed),
                 (_, true) => play_kept_archives(seed),
+                _ if time => tidelog_sim::play_time(seed),
                 _ if payers => play_payers(seed),
                 _ if restoring => play_restoring(seed),
                 _ if old_disks => play_old_disks(seed),

@@ -12,6 +12,7 @@ use tidelog_core::View;
 use crate::{
     History, play, play_ailing, play_handovers, play_kept_archives, play_mirrors,
     play_mirrors_and_handovers, play_old_disks, play_payers, play_resizes, play_restoring,
+    play_time,
 };
 
 /// After this many failures the remaining seeds are not played.
@@ -91,6 +92,11 @@ pub fn play_all_mirrors(seeds: Range<u64>) -> Tally {
 /// Like [`play_all`], for the histories of [`play_mirrors_and_handovers`].
 pub fn play_all_mirrors_and_handovers(seeds: Range<u64>) -> Tally {
     tally(seeds, " --mirrors --handovers", play_mirrors_and_handovers)
+}
+
+/// Like [`play_all`], for the histories of [`play_time`].
+pub fn play_all_time(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --time", play_time)
 }
 
 /// `flags` make the command replay a history of `play`.

@@ -47,6 +47,8 @@ pub struct Shape {
     pub has_witnesses: bool,
     /// Whether validators vote for charters, and enter their epochs (rules H3 to H7).
     pub hands_over: bool,
+    /// Whether a random history sets clocks, and has its charters turn time on (rule X16).
+    pub has_wrong_clocks: bool,
 }
 
 impl Shape {
@@ -71,6 +73,7 @@ impl Shape {
             has_tags: true,
             has_witnesses: false,
             hands_over: false,
+            has_wrong_clocks: false,
         }
     }
 

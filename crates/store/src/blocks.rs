@@ -13,7 +13,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, FullBlock, Rules, Slot};
+use tidelog_core::{Block, BlockNumber, FullBlock, Minute, Rules, Slot};
 
 use crate::{
     Result, Settings,
@@ -50,6 +50,7 @@ struct Row {
 pub struct Blocks {
     files: Files,
     segment_bytes: u64,
+    genesis: Block,
     losses: Arc<Losses>,
     rows: Table<Row, 28>,
     held: Mutex<RangeSet<u64>>,
@@ -69,6 +70,7 @@ impl Blocks {
         Self {
             files: files.clone(),
             segment_bytes: settings.segment_bytes.into(),
+            genesis: FullBlock::genesis(settings.thresholds).block,
             losses,
             rows: Table::new(files, "blocks/index"),
             held: Mutex::default(),
@@ -276,6 +278,29 @@ impl Blocks {
         pick: impl FnMut() -> Option<BlockNumber>,
     ) -> Result<Option<Arc<FullBlock>>> {
         std::iter::from_fn(pick).find_map(|number| self.get(number).transpose()).transpose()
+    }
+
+    /// The last block before `time` and the one after that, if both are held. It halves each run of held blocks.
+    pub fn around(&self, time: Minute) -> Result<Option<[Block; 2]>> {
+        let block = |number| match number {
+            0 => Ok(Some(self.genesis)),
+            _ => self.get(BlockNumber(number)).map(|it| it.map(|it| it.block)),
+        };
+        let has_reached = |block: &Block| block.time() >= Some(time);
+        let runs = Vec::from_iter(self.held.lock().iter().cloned());
+        for run in runs {
+            let Some(mut after) = block(run.end - 1)?.filter(has_reached) else { continue };
+            let first = block(if run.start == 1 { 0 } else { run.start })?;
+            let Some(mut before) = first.filter(|it| !has_reached(it)) else { break };
+            while before.number.next() < after.number {
+                let Some(middle) = block(before.number.0.midpoint(after.number.0))? else {
+                    return Ok(None);
+                };
+                *(if has_reached(&middle) { &mut after } else { &mut before }) = middle;
+            }
+            return Ok(Some([before, after]));
+        }
+        Ok(None)
     }
 
     /// The block that gave out `slot`, if it is held.

@@ -1,4 +1,4 @@
-"""Pay through a Tidelog gateway, follow the log, and verify its receipts."""
+"""Pay through a Tidelog gateway, follow the log, and verify its receipts and statements."""
 
 from .client import Client
 from .cluster import Cluster
@@ -7,6 +7,7 @@ from .envelopes import SignedPayment
 from .errors import Expired, LaterEpoch, Refused, UnknownPayer, Unproven
 from .gateway import Gateway, Paid, Status
 from .proofs import Entry, Saved, verify, verify_payment
+from .statements import Statement, verify_statement
 from .unsigned import UnsignedPayment
 
 __all__ = [
@@ -22,9 +23,11 @@ __all__ = [
     "Refused",
     "Saved",
     "SignedPayment",
+    "Statement",
     "Status",
     "UnknownPayer",
     "Unproven",
     "verify",
     "verify_payment",
+    "verify_statement",
 ]

@@ -11,6 +11,7 @@ from .cluster import Cluster
 from .entries import Counted
 from .envelopes import MAX_TOPIC_BYTES, SignedPayment
 from .errors import Refused
+from .minutes import Time, in_rfc_3339, time_of
 from .native import open_client, running
 from .proofs import Entry, Saved, by_receipt
 from .stream import stream, submit
@@ -157,6 +158,8 @@ class Client:
         slot: int = 0,
         *,
         topic: str | bytes | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
         unsigned: bool = False,
         memos: str | os.PathLike[str] | None = None,
     ) -> Iterator[Counted]:
@@ -164,6 +167,9 @@ class Client:
 
         With a `topic` it yields only the payments of that, and downloads little else. That none is left
         out is proven too, which waits for the signers, or without any until f + 1 validators have the slots.
+
+        With `since` and `until` it yields only those with `since <= time < until`, and ends once the log has
+        reached `until`. That raises `Refused` if the log has no time there.
 
         An `unsigned` read also yields plain transactions, and the payments from before the cut-over. Any
         other raises `Refused` if it begins there. For those payments it first looks back, for up to 32,768
@@ -176,7 +182,7 @@ class Client:
         folder = Path(memos).absolute() if unsigned and memos is not None else None
         if folder:
             folder.mkdir(parents=True, exist_ok=True)
-        return self._entries(slot, wanted, unsigned, folder)
+        return self._entries(slot, wanted, unsigned, folder, [*map(in_rfc_3339, [since, until])])
 
     def head(self) -> int:
         """A slot that is later than all that was saved before this call."""
@@ -184,18 +190,24 @@ class Client:
             return next(answers)
 
     def _entries(
-        self, first: int, topic: bytes | None, unsigned: bool, memos: Path | None
+        self,
+        first: int,
+        topic: bytes | None,
+        unsigned: bool,
+        memos: Path | None,
+        period: list[str | None],
     ) -> Iterator[Counted]:
-        with running(self._native.entries(first, topic, unsigned, memos)) as pages:
+        with running(self._native.entries(first, topic, unsigned, memos, period)) as pages:
             for page in pages:
-                for slot, index, data, signed in page:
+                for slot, index, minute, data, signed in page:
+                    time = time_of(minute) if minute else None
                     if signed:
                         payer, key, topics = signed
                         paid = SignedPayment(payer, key, tuple(topics), data)
-                        yield Counted(slot, index, data, paid)
+                        yield Counted(slot, index, data, paid, time)
                     else:
                         earlier = UnsignedPayment.parse(data)
-                        yield Counted(slot, index, earlier.data if earlier else data, earlier)
+                        yield Counted(slot, index, earlier.data if earlier else data, earlier, time)
 
 
 def _check_position(slot: int, index: int = 0) -> None:

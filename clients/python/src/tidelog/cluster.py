@@ -18,6 +18,8 @@ from .untrusted import Json, as_base64, as_hex, as_list, as_number, as_object, r
 
 FILE_VERSION = 2
 HANDOVER = 11
+# The first protocol in which blocks have a time.
+TIMED = 3
 
 
 class Code(Protocol):
@@ -61,6 +63,11 @@ class Cluster:
         default_factory=dict, repr=False, compare=False
     )
     former_codes: tuple[FormerCode, ...] = field(default=(), repr=False, compare=False)
+    has_time_from_start: bool = False
+    # The signing key of each validator and mirror by its id, the mirrors' ids, and how many must agree.
+    node_keys: dict[int, bytes] = field(default_factory=dict, repr=False, compare=False)
+    mirrors: frozenset[int] = field(default=frozenset(), compare=False)
+    agree: int = field(default=0, compare=False)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
@@ -96,7 +103,19 @@ class Cluster:
         listed = charter["rules"].get("payers", [])
         payers = {it["account"]: it["name"] for it in listed}
         addresses = [validator.get("client", "") for validator in validators]
-        return cls(cluster_id, charter["epoch"], signing, addresses, payers, _fingerprint(listed))
+        mirrors = {it["id"]: bytes.fromhex(it["signing_key"]) for it in charter.get("mirror", [])}
+        return cls(
+            cluster_id,
+            charter["epoch"],
+            signing,
+            addresses,
+            payers,
+            _fingerprint(listed),
+            has_time_from_start=protocol >= TIMED,
+            node_keys=dict(enumerate(signing)) | mirrors,
+            mirrors=frozenset(mirrors),
+            agree=charter.get("agree", 0),
+        )
 
     def follow(self, tables: str) -> "Cluster":
         """The cluster after the `[[handover]]` tables in this text, which may come from anybody.
@@ -115,6 +134,10 @@ class Cluster:
         """The same cluster, for which only receipts of the newest epoch hold."""
         return replace(self, retired={})
 
+    def in_epoch(self, epoch: int) -> "Cluster":
+        """The cluster as it was in a known `epoch`."""
+        return self if epoch == self.epoch else self.retired[epoch][0]
+
     def _after(self, proof: str) -> "Cluster":
         """The next epoch. That its charter is a sound one is the word of the quorum that has signed."""
         last, charter, signatures = parse_handover(as_base64(proof))
@@ -132,6 +155,9 @@ class Cluster:
             payers_fingerprint=_fingerprint(charter.payers),
             text=self.text and self.text + table,
             charter=charter.hash,
+            node_keys=charter.validators | charter.mirrors,
+            mirrors=frozenset(charter.mirrors),
+            agree=charter.agree,
             retired={**self.retired, self.epoch: (replace(self, text="", retired={}), last)},
             former_codes=(*self.former_codes, FormerCode(self.n, self.k, last.end_slot)),
         )
@@ -201,18 +227,18 @@ class Cluster:
         require(len(signers) == len(acks), "an ack is repeated")
         for ack in acks:
             require(as_number(ack.get("epoch", 0)) == self.epoch, "its acks are of two epochs")
-            key = VerifyKey(self.signing_keys[ack["signer"]])
+            key = self.signing_keys[ack["signer"]]
             signature = as_hex(ack["signature"], SIGNATURE_BYTES)
             require(
-                any(_has_signed(key, message, signature) for message in messages),
+                any(has_signed(key, message, signature) for message in messages),
                 f"the ack of validator {ack['signer']} does not verify: it is forged, or the cluster "
                 "file has other validators or `[[payer]]` tables than that validator's",
             )
 
 
-def _has_signed(key: VerifyKey, message: bytes, signature: bytes) -> bool:
+def has_signed(key: bytes, message: bytes, signature: bytes) -> bool:
     try:
-        key.verify(message, signature)
+        VerifyKey(key).verify(message, signature)
     except CryptoError:
         return False
     return True

@@ -1,12 +1,14 @@
 """What a reader yields: each payment once, with its payer (rule X14)."""
 
 from collections.abc import Iterable, Iterator
+from datetime import datetime
 from typing import NamedTuple
 
 from .cluster import Cluster
 from .envelopes import Envelope, SignedPayment
 from .errors import Refused
 from .kinds import LEGACY, meaning
+from .minutes import time_of
 from .proofs import Held, signed_payment
 from .unsigned import Deduplicator, UnsignedPayment, ValidCopy
 
@@ -18,6 +20,8 @@ class Counted(NamedTuple):
     index: int  # type: ignore[assignment]
     data: bytes
     payment: SignedPayment | UnsignedPayment | None
+    # The agreed time of its block, which is a whole minute, unless the log had none yet.
+    time: datetime | None = None
 
     @property
     def payer(self) -> str | None:
@@ -33,17 +37,18 @@ class Counted(NamedTuple):
 def counted(cluster: Cluster, log: Iterable[Held], *, unsigned: bool = False) -> Iterator[Counted]:
     """What counts in some verified slots, as the specification has it. An `unsigned` log begins at slot 0."""
     seen = Deduplicator()
-    for kind, entries in log:
+    for kind, entries, minute in log:
+        time = time_of(minute) if minute else None
         if kind == LEGACY and not unsigned:
             raise Refused(400, "the log begins before the cut-over, so it needs `unsigned=True`")
         for slot, index, data in entries:
             match meaning(kind, data):
                 case Envelope(is_cancellation=False) as envelope:
                     paid = signed_payment(cluster, kind, envelope)
-                    yield Counted(slot, index, paid.data, paid)
+                    yield Counted(slot, index, paid.data, paid, time)
                 case UnsignedPayment() as payment:
                     seen.forget_before(slot)
                     if (copy := ValidCopy.of(slot, payment)) and seen.remember(copy):
-                        yield Counted(slot, index, payment.data, payment)
+                        yield Counted(slot, index, payment.data, payment, time)
                 case "plain" if unsigned:
-                    yield Counted(slot, index, data, None)
+                    yield Counted(slot, index, data, None, time)

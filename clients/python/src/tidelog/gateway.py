@@ -4,6 +4,7 @@ import time
 from base64 import b64decode
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from datetime import datetime
 from ssl import SSLContext
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
@@ -12,6 +13,7 @@ from .cluster import Cluster
 from .entries import Counted
 from .envelopes import Envelope, SignedPayment
 from .errors import Expired, Refused
+from .minutes import Time, in_rfc_3339
 from .port import PAUSE_SECONDS, Port
 from .unsigned import UnsignedPayment
 from .untrusted import Json
@@ -130,6 +132,8 @@ class Gateway:
         slot: int = 0,
         *,
         topic: str | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
         current: bool = False,
         unsigned: bool = False,
     ) -> Iterator[Counted]:
@@ -137,13 +141,16 @@ class Gateway:
 
         A `current` read covers all that was saved before it began. An `unsigned` one also yields plain
         transactions, and the payments from before the cut-over. Any other is refused if it begins there.
+
+        With `since` and `until` it yields only those with `since <= time < until`, and all of them if the log
+        has reached `until`. That is refused if the log has no time there.
         """
-        end = BEYOND_THE_LOG
+        end, period = BEYOND_THE_LOG, {"since": in_rfc_3339(since), "until": in_rfc_3339(until)}
         if current:
             # This page only proves the end, so no request lasts as long as the whole read.
-            _, _, end = self._page(BEYOND_THE_LOG, topic, unsigned, current=True)
+            _, _, end = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **period)
         while slot < end:
-            entries, slot, retrieved = self._page(slot, topic, unsigned, current=False)
+            entries, slot, retrieved = self._page(slot, topic, unsigned, current=False, **period)
             yield from entries
             if not current:
                 # Until a page reaches the end, `retrieved` is the word of a validator that may lie.
@@ -152,11 +159,18 @@ class Gateway:
                 time.sleep(PAUSE_SECONDS)
 
     def follow(
-        self, slot: int = 0, *, topic: str | None = None, unsigned: bool = False
+        self,
+        slot: int = 0,
+        *,
+        topic: str | None = None,
+        since: Time | None = None,
+        unsigned: bool = False,
     ) -> Iterator[Counted]:
         """Yields the same from `slot` on, and waits for more at the end."""
         while True:
-            entries, slot, end = self._page(slot, topic, unsigned, current=False)
+            entries, slot, end = self._page(
+                slot, topic, unsigned, current=False, since=in_rfc_3339(since)
+            )
             yield from entries
             if slot >= end:
                 time.sleep(PAUSE_SECONDS)
@@ -180,17 +194,18 @@ class Gateway:
             )
 
     def _page(
-        self, slot: int, topic: str | None, unsigned: bool, current: bool
+        self, slot: int, topic: str | None, unsigned: bool, current: bool, **period: str | None
     ) -> tuple[list[Counted], int, int]:
         flags = {name: "true" for name, on in [("unsigned", unsigned), ("current", current)] if on}
-        query = {"from": slot, "topic": topic, **flags}
+        query = {"from": slot, "topic": topic, **period, **flags}
 
         def entry(it: Json) -> Counted:
             data, payment = b64decode(it["data"]), None
             if "payer" in it:
                 topics = tuple(map(str.encode, it["topics"]))
                 payment = SignedPayment(it["payer"], it["key"].encode(), topics, data)
-            return Counted(it["slot"], it["index"], data, payment)
+            agreed = datetime.fromisoformat(it["time"]) if "time" in it else None
+            return Counted(it["slot"], it["index"], data, payment, agreed)
 
         def page(answer: Any) -> tuple[list[Counted], int, int]:
             return [*map(entry, answer["entries"])], answer["next"], answer["retrieved"]

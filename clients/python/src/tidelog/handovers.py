@@ -7,8 +7,8 @@ from .postcard import Reader
 from .untrusted import Json, require
 
 SIGNATURE_BYTES = 64
-# What a number has added if an optional part follows: a block's table, and an ack's epoch.
-HAS_TABLE, HAS_EPOCH = 1 << 32, 1 << 16
+# What a number has added if an optional part follows: a block's table or minute, or an ack's epoch.
+HAS_TABLE, HAS_MINUTE, HAS_EPOCH = 1 << 32, 1 << 33, 1 << 16
 
 
 class Charter(NamedTuple):
@@ -21,6 +21,10 @@ class Charter(NamedTuple):
     signing_keys: list[bytes]
     # As the cluster file lists them.
     payers: list[dict[str, Any]]
+    # The keys of its validators and of its mirrors by node id, and how many mirrors must agree.
+    validators: dict[int, bytes]
+    mirrors: dict[int, bytes]
+    agree: int
 
 
 class LastBlock(NamedTuple):
@@ -29,6 +33,7 @@ class LastBlock(NamedTuple):
     hash: bytes
     number: int
     end_slot: int
+    minute: int
 
 
 class Handover(NamedTuple):
@@ -44,9 +49,11 @@ def parse_handover(data: bytes) -> Handover:
     """The `proof` of a `[[handover]]` table."""
     it = Reader(data)
     number, parent, first_slot = it.number(), it.fixed(), it.number()
-    has_table, slot_count = divmod(it.number(), HAS_TABLE)
-    roots, table = it.fixed(3 * len(ZERO)), it.fixed(has_table * len(ZERO))
-    block = digest(b"tidelog/block/", number, parent, first_slot, slot_count, roots, table)
+    flagged, roots = it.number(), it.fixed(3 * len(ZERO))
+    table = it.fixed() if flagged & HAS_TABLE else b""
+    minute = [it.number()] if flagged & HAS_MINUTE else []
+    slot_count = flagged & ~(HAS_TABLE | HAS_MINUTE)
+    block = digest(b"tidelog/block/", number, parent, first_slot, slot_count, roots, table, *minute)
     charter, signatures = _charter(it.blob()), it.several(lambda: _ack(it))
     rows = it.several(lambda: join(*(it.number() for _ in range(4)), it.fixed()))
     names = it.fixed()
@@ -54,7 +61,11 @@ def parse_handover(data: bytes) -> Handover:
     is_its_table = table == root if table else (rows, names) == ([], ZERO)
     require(is_its_table, "the table of accounts is not that of the last block")
     require(it.is_done, "something follows the proof")
-    return Handover(LastBlock(block, number, first_slot + slot_count), charter, signatures)
+    return Handover(
+        LastBlock(block, number, first_slot + slot_count, max(minute, default=0)),
+        charter,
+        signatures,
+    )
 
 
 def _ack(it: Reader) -> Json:
@@ -66,11 +77,11 @@ def _ack(it: Reader) -> Json:
 def _charter(data: bytes) -> Charter:
     it = Reader(data)
 
-    def node() -> bytes:
-        _id, _name, _contact, _peer, _client = it.number(), *(it.blob() for _ in range(4))
-        return it.fixed()
+    def node() -> tuple[int, bytes]:
+        number, _name, _contact, _peer, _client = it.number(), *(it.blob() for _ in range(4))
+        return number, it.fixed()
 
-    def seat() -> bytes:
+    def seat() -> tuple[int, bytes]:
         key, _voting_key, _possession, _share = node(), it.fixed(96), it.fixed(48), it.number()
         return key
 
@@ -81,11 +92,20 @@ def _charter(data: bytes) -> Charter:
 
     cluster, epoch, previous = it.fixed(), it.number(), it.fixed()
     _protocol, _window_and_leader_views = it.number(), it.fixed(2)
-    signing_keys, _coin_key, payers = it.several(seat), it.blob(), it.several(payer)
-    _mirrors, _agree = it.several(node), it.fixed(1)
+    seats, _coin_key, payers = it.several(seat), it.blob(), it.several(payer)
+    mirrors, [agree] = dict(it.several(node)), it.fixed(1)
     _last_node, _first_leader, _keep_from = (it.number() for _ in range(3))
     _extension = it.blob()
     require(it.is_done, "something follows the charter")
+    signing_keys = [key for _, key in seats]
     return Charter(
-        digest(b"tidelog/charter/", data), cluster, epoch, previous, signing_keys, payers
+        digest(b"tidelog/charter/", data),
+        cluster,
+        epoch,
+        previous,
+        signing_keys,
+        payers,
+        dict(seats),
+        mirrors,
+        agree,
     )

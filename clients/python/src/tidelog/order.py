@@ -4,6 +4,7 @@ from .cluster import Cluster
 from .handovers import SIGNATURE_BYTES
 from .hashing import digest, join, path_root
 from .kinds import kind_of
+from .minutes import minute_in
 from .untrusted import Json, as_digest, as_hex, as_number, as_object, as_path, require
 
 ORDER_ACK = 1
@@ -21,9 +22,10 @@ def header_digest(header: Json) -> bytes:
 
 
 def block_hash(block: Json) -> bytes:
-    fields = _fields(as_object(block, BLOCK, ["accounts_root"]), BLOCK)
+    fields = _fields(as_object(block, BLOCK, ["accounts_root", "minute"]), BLOCK)
     table = as_digest(block["accounts_root"]) if "accounts_root" in block else b""
-    return digest(b"tidelog/block/", fields, table)
+    minute = minute_in(block)
+    return digest(b"tidelog/block/", fields, table, b"" if minute is None else minute)
 
 
 def marked_leaf(header: bytes, mark: Json) -> bytes:
@@ -66,6 +68,7 @@ def check_order_acks(cluster: Cluster, block: Json, acks: list[Json]) -> None:
     if last := cluster.check_acks(acks, ORDER_ACK, block_hash(block)):
         end_slot = block["first_slot"] + block["slot_count"]
         require(block["number"] <= last.number and end_slot <= last.end_slot, BEYOND_EPOCH)
+        require((minute_in(block) or 0) <= last.minute, BEYOND_EPOCH)
 
 
 def _fields(fields: Json, names: list[str]) -> bytes:

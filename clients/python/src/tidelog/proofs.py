@@ -15,6 +15,7 @@ from .envelopes import Envelope, SignedPayment
 from .errors import Unproven
 from .hashing import ZERO, Branch, join, path_root, whole_branch
 from .kinds import COUNTED, LEGACY, kind_in, meaning
+from .minutes import minute_in
 from .order import BEYOND_EPOCH, ordered_header
 from .pages import Pages
 from .unsigned import UnsignedPayment
@@ -45,10 +46,11 @@ class Entry(NamedTuple):
 
 
 class Held(NamedTuple):
-    """What one slot holds, or lists under a topic, and the slot's kind."""
+    """What one slot holds, or lists under a topic, and the slot's kind and time."""
 
     kind: int
     entries: list[Entry]
+    minute: int | None = None
 
 
 class Saved:
@@ -190,10 +192,9 @@ def by_checkpoint(cluster: Cluster, log: Json, runs: Sequence[Run]) -> list[Save
 
 def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, int, bytes]:
     """A slot, with its kind, and the count and the root of its transactions. An invalid batch has none."""
-    slots, root = acked_checkpoint(
-        cluster, as_object(proof, ["checkpoint", "acks", "leaf", "path"])
-    )
-    leaf = as_object(proof["leaf"], ["slot", "header", "contents"], ["kind"])
+    as_object(proof, ["checkpoint", "acks", "leaf", "path"])
+    leaf = as_object(proof["leaf"], ["slot", "header", "contents"], ["kind", "minute"])
+    slots, root = acked_checkpoint(cluster, proof, minute_in(leaf) or 0)
     slot, kind, contents = as_number(leaf["slot"]), kind_in(leaf), None
     if (fields := leaf["contents"]) is not None:
         as_object(fields, ["count", "root", "topics"])
@@ -202,24 +203,29 @@ def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, int, bytes]:
             as_digest(fields["root"]),
             as_digest(fields["topics"]),
         )
-    data = slot_leaf(slot, kind, as_digest(leaf["header"]), contents)
+    data = slot_leaf(slot, kind, as_digest(leaf["header"]), contents, minute_in(leaf))
     found = path_root(data, slot, slots, as_path(proof["path"]))
     require(found == root, f"the checkpoint has something else in slot {slot}")
     return (slot, kind, *contents[:2]) if contents else (slot, kind, 0, ZERO)
 
 
-def acked_checkpoint(cluster: Cluster, proof: Json) -> tuple[int, bytes]:
-    """The size and the root of a proof's `checkpoint`, if its `acks` sign that."""
+def acked_checkpoint(cluster: Cluster, proof: Json, minute: int) -> tuple[int, bytes]:
+    """The size and the root of a proof's `checkpoint`, if its `acks` sign that and may sign for `minute`."""
     checkpoint = as_object(proof["checkpoint"], ["slots", "root"])
     slots, root = as_number(checkpoint["slots"]), as_digest(checkpoint["root"])
     if last := cluster.check_acks(proof["acks"], CHECKPOINT_ACK, slots, root):
-        require(slots <= last.end_slot, BEYOND_EPOCH)
+        require(slots <= last.end_slot and minute <= last.minute, BEYOND_EPOCH)
     return slots, root
 
 
 def slot_leaf(
-    slot: int, kind: int, header: bytes, contents: tuple[int, bytes, bytes] | None
+    slot: int,
+    kind: int,
+    header: bytes,
+    contents: tuple[int, bytes, bytes] | None,
+    minute: int | None = None,
 ) -> bytes:
     """What a checkpoint holds for a slot. A valid batch's `contents` are its count and its two roots."""
     label = b"" if kind == LEGACY else join(b"tidelog/slot/", kind)
-    return join(label, slot, header, int(contents is not None), *(contents or (0, ZERO, ZERO)))
+    fields = join(slot, header, int(contents is not None), *(contents or (0, ZERO, ZERO)))
+    return join(label, fields, b"" if minute is None else minute)

@@ -7,6 +7,7 @@ from .cluster import Cluster
 from .errors import Unproven
 from .hashing import tree_root
 from .kinds import kind_of
+from .minutes import minute_in
 from .order import block_hash, check_order_acks, header_digest, marked_leaf
 from .proofs import Entry, Held, contents_of
 from .untrusted import Json, as_base64, as_digest, as_object, as_path, require
@@ -43,7 +44,7 @@ class Slots:
         if ordered is None or ordered.header != header_digest(header):
             raise Unproven(f"that is not slot {slot}")
         kind = kind_of(ordered.block, header, ordered.is_marked)
-        return Held(kind, self._judged(slot, header, body))
+        return Held(kind, self._judged(slot, header, body), minute_in(ordered.block) or None)
 
     def _judged(self, slot: int, header: Json, body: Json) -> list[Entry]:
         if "checkpoint" in body:

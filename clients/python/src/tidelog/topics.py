@@ -1,10 +1,16 @@
 """Verifying that a page has all payments of a topic (rules E5 to E7)."""
 
+from collections.abc import Iterable
+
 from .cluster import Cluster
+from .envelopes import Envelope
 from .hashing import digest, join, tree_root, whole_branch
 from .kinds import kind_in
+from .minutes import minute_in
 from .proofs import Entry, Held, acked_checkpoint, slot_leaf
 from .untrusted import Json, as_base64, as_digest, as_list, as_number, as_object, as_path, require
+
+NO_TOPICS = digest(b"tidelog/topics/", 0, tree_root([]))
 
 
 def topic_page(cluster: Cluster, first: int, topic: bytes, page: Json) -> list[Held]:
@@ -13,20 +19,38 @@ def topic_page(cluster: Cluster, first: int, topic: bytes, page: Json) -> list[H
     leaves, found = {}, []
     for slot, given in enumerate(as_list(page["slots"]), first):
         contents, entries = None, list[Entry]()
-        if (fields := as_object(given, ["header", "contents"], ["kind"])["contents"]) is not None:
+        if (
+            fields := as_object(given, ["header", "contents"], ["kind", "minute"])["contents"]
+        ) is not None:
             as_object(fields, ["count", "root", "topic"])
-            topics, entries = _topics_root(slot, topic, fields["topic"])
+            topics, entries = topics_root(slot, topic, fields["topic"])
             contents = as_number(fields["count"]), as_digest(fields["root"]), topics
-        kind = kind_in(given)
-        leaves[slot] = slot_leaf(slot, kind, as_digest(given["header"]), contents)
-        found.append(Held(kind, entries))
-    slots, root = acked_checkpoint(cluster, page)
+        kind, minute = kind_in(given), minute_in(given)
+        leaves[slot] = slot_leaf(slot, kind, as_digest(given["header"]), contents, minute)
+        found.append(Held(kind, entries, minute))
+    slots, root = acked_checkpoint(cluster, page, max(it.minute or 0 for it in found))
     holds = whole_branch(leaves, slots, as_path(page["path"])).root == root
     require(holds, f"the checkpoint has something else for that topic from slot {first} on")
     return found
 
 
-def _topics_root(slot: int, topic: bytes, proof: Json) -> tuple[bytes, list[Entry]]:
+def index_root(entries: Iterable[Entry]) -> bytes:
+    """The topics root of a signed batch that counts, given all of its `entries`."""
+    lists: dict[bytes, list[Entry]] = {}
+    for entry in entries:
+        if (envelope := Envelope.parse(entry.data)) and not envelope.is_cancellation:
+            for topic in envelope.topics or [b""]:
+                lists.setdefault(topic, []).append(entry)
+    leaves = [_list_hash(lists[topic]) + topic for topic in sorted(lists)]
+    return digest(b"tidelog/topics/", len(leaves), tree_root(leaves))
+
+
+def _list_hash(entries: Iterable[Entry]) -> bytes:
+    return digest(b"tidelog/list/", *(join(it.index, digest(b"\x00", it.data)) for it in entries))
+
+
+def topics_root(slot: int, topic: bytes, proof: Json) -> tuple[bytes, list[Entry]]:
+    """The root of an index that lists just the payments of `proof` under `topic`, and those."""
     as_object(proof, ["payments", "neighbours", "size", "first", "path"])
     size, first = as_number(proof["size"]), as_number(proof["first"])
     listed = [as_object(it, ["index", "transaction"]) for it in as_list(proof["payments"])]
@@ -36,8 +60,7 @@ def _topics_root(slot: int, topic: bytes, proof: Json) -> tuple[bytes, list[Entr
 
     if entries:
         require(not neighbours, "a topic with payments has neighbours too")
-        hashed = (join(it.index, digest(b"\x00", it.data)) for it in entries)
-        leaves = [(digest(b"tidelog/list/", *hashed), topic)]
+        leaves = [(_list_hash(entries), topic)]
     elif leaves := neighbours:
         match [name for _, name in neighbours]:
             case [below, above]:
@@ -48,7 +71,7 @@ def _topics_root(slot: int, topic: bytes, proof: Json) -> tuple[bytes, list[Entr
                 absent = False
         require(absent, "the neighbours leave room for the topic")
     else:
-        return digest(b"tidelog/topics/", 0, tree_root([])), []
+        return NO_TOPICS, []
     branch = whole_branch(
         {at: join(*it) for at, it in enumerate(leaves, first)}, size, as_path(proof["path"])
     )

@@ -210,7 +210,8 @@ impl Export<'_> {
     fn feed(&self, from: Slot) -> Feed {
         let topic = self.table.source.topic.clone().map(Into::into);
         let Self { follow, unsigned, .. } = *self;
-        let select = Select { from, topic, follow, current: !follow, unsigned, verify: true };
+        let select =
+            Select { from, topic, follow, current: !follow, unsigned, ..Select::default() };
         let rows = Rows { from, next: from, entries: Vec::new() };
         let (mut reader, (sender, pages)) = (self.client.entries(select), mpsc::channel(1));
         let _reader = JoinSet::from_iter([async move {

@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::str::FromStr;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use tidelog_client::Entry;
@@ -24,10 +25,18 @@ const SUFFIX: &str = "_position";
 const MAX_NAME_BYTES: usize = 63;
 /// The advisory lock under which tables are created: "tidelog" in ASCII.
 const CREATION_LOCK: i64 = 0x74_69_64_65_6c_6f_67;
-/// That of the tables' columns. Those of earlier releases name none.
-const VERSION: i32 = 2;
-const COLUMNS: [Type; 7] =
-    [Type::INT8, Type::INT4, Type::BYTEA, Type::BYTEA_ARRAY, Type::INT8, Type::BYTEA, Type::TEXT];
+/// That of the tables' columns. Version 1 names none, 2 has added `payer`, and 3 `time`.
+const VERSION: i32 = 3;
+const COLUMNS: [Type; 8] = [
+    Type::INT8,
+    Type::INT4,
+    Type::BYTEA,
+    Type::BYTEA_ARRAY,
+    Type::INT8,
+    Type::BYTEA,
+    Type::TEXT,
+    Type::TIMESTAMPTZ,
+];
 
 /// The names of the two tables, quoted for SQL.
 #[derive(Clone)]
@@ -81,7 +90,7 @@ pub struct Written {
 struct Position {
     first: Slot,
     next: Slot,
-    has_version: bool,
+    version: i32,
 }
 
 pub struct Table<'a> {
@@ -117,37 +126,42 @@ impl Table<'_> {
         Ok(first..self.append(client, &nothing, || ()).await?.next)
     }
 
-    /// Adds the column `payer` to the table of an earlier release, and returns the first slot. The rows stay as
-    /// they are, since none from before the cut-over has a payer.
+    /// Adds the columns that the table of an earlier release lacks, and returns the first slot. The rows stay as
+    /// they are, since a release without a column could read no entry that has a value for it.
     ///
-    /// `version` tells that the column is there. A `payer` without it is the table's owner's own.
+    /// `version` tells which columns are there. Any other `payer` or `time` is the table's owner's own.
     async fn migrate(&self, client: &mut Client) -> Result<Slot> {
         let Names { rows, position } = self.names;
         let found = self.position(client, "").await?;
-        if found.has_version {
+        if found.version >= VERSION {
             return Ok(found.first);
         }
         let transaction = client.transaction().await?;
         transaction.batch_execute(&format!("LOCK TABLE {position}")).await?;
         // Another exporter may have been first.
-        if !self.position(&transaction, "").await?.has_version {
-            let alter = format!(
-                "ALTER TABLE {position} ADD version integer NOT NULL DEFAULT {VERSION}; \
-                 ALTER TABLE {rows} ADD payer text"
-            );
+        let version = self.position(&transaction, "").await?.version;
+        if version < VERSION {
+            let alter = match version {
+                ..=1 => format!(
+                    "ALTER TABLE {position} ADD version integer NOT NULL DEFAULT {VERSION}; \
+                     ALTER TABLE {rows} ADD payer text, ADD time timestamptz"
+                ),
+                _ => format!(
+                    "UPDATE {position} SET version = {VERSION}; ALTER TABLE {rows} ADD time timestamptz"
+                ),
+            };
             transaction.batch_execute(&alter).await.map_err(|error| {
                 let remedy = match error.code() {
                     Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
                         format!("have its owner run: {alter}")
                     }
                     Some(&SqlState::DUPLICATE_COLUMN) => {
-                        "rename your own column `payer` or `version`, and run this again".into()
+                        "rename your own column `payer`, `time` or `version`, and run this again"
+                            .into()
                     }
                     _ => return error.into(),
                 };
-                anyhow!(
-                    "{rows} is an earlier release's, and needs two new columns\nremedy: {remedy}"
-                )
+                anyhow!("{rows} is an earlier release's, and needs new columns\nremedy: {remedy}")
             })?;
         }
         transaction.commit().await?;
@@ -160,7 +174,7 @@ impl Table<'_> {
         let tables = format!(
             "CREATE TABLE {rows} (
                  slot bigint, index integer, key bytea, topics bytea[], expiry bigint, data bytea NOT NULL,
-                 payer text, PRIMARY KEY (slot, index));
+                 payer text, time timestamptz, PRIMARY KEY (slot, index));
              CREATE TABLE {position} (
                  cluster text PRIMARY KEY, topic text, first_slot bigint NOT NULL, next_slot bigint NOT NULL,
                  moved_at timestamptz NOT NULL, version integer NOT NULL DEFAULT {VERSION})"
@@ -211,7 +225,7 @@ impl Table<'_> {
     ) -> Result<u64> {
         let rows = &self.names.rows;
         let copy = format!(
-            "COPY {rows} (slot, index, key, topics, expiry, data, payer) FROM STDIN BINARY"
+            "COPY {rows} (slot, index, key, topics, expiry, data, payer, time) FROM STDIN BINARY"
         );
         let mut writer = pin!(BinaryCopyInWriter::new(transaction.copy_in(&copy).await?, &COLUMNS));
         for entry in entries {
@@ -224,9 +238,10 @@ impl Table<'_> {
                 .unsigned_payment()
                 .map(|it| i64::try_from(it.validity().expiry.0))
                 .transpose()?;
+            let time = entry.time.map(|it| UNIX_EPOCH + it.start());
             writer
                 .as_mut()
-                .write(&[&slot, &index, &key, &topics, &expiry, &&entry.data()[..], &payer])
+                .write(&[&slot, &index, &key, &topics, &expiry, &&entry.data()[..], &payer, &time])
                 .await?;
             on_row();
         }
@@ -265,6 +280,7 @@ impl Table<'_> {
              remedy: leave --from out, or name another table with --table"
         );
         let has_version = row.columns().iter().any(|it| it.name() == "version");
-        Ok(Position { first, next: slot("next_slot")?, has_version })
+        let version = if has_version { row.try_get("version")? } else { 1 };
+        Ok(Position { first, next: slot("next_slot")?, version })
     }
 }

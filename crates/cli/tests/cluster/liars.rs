@@ -74,6 +74,13 @@ impl Tidelog for Liar {
         Ok(Response::new(Overview { members: vec![member; 4], ..Overview::default() }))
     }
 
+    async fn find_time(
+        &self,
+        _: Request<tidelog_api::TimeRequest>,
+    ) -> Result<Response<tidelog_api::FoundTime>> {
+        Ok(Response::new(tidelog_api::FoundTime::default()))
+    }
+
     async fn get_handovers(
         &self,
         _: Request<tidelog_api::HandoversRequest>,

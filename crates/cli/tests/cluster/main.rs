@@ -2,6 +2,7 @@
 
 mod blocked_logs;
 mod changes;
+mod clocks;
 mod commands;
 mod crashes;
 mod credentials;
@@ -32,5 +33,6 @@ mod signing;
 mod small_disk;
 mod storage;
 mod survivors;
+mod time;
 mod upgrade;
 mod wire_versions;

@@ -6,11 +6,11 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, json};
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::Slot;
+use tidelog_core::{Position, Slot};
 use tidelog_gateway::api;
 use tidelog_node::port::Tamper;
 
-use crate::gateway::harness::{App, insist, start, tampered};
+use crate::gateway::harness::{App, direct, insist, start, tampered};
 use crate::harness::{Cluster, until};
 use crate::signing::{Writer, before_the_cut_over, block_on, cancellation, payment, unsigned};
 
@@ -32,10 +32,14 @@ impl Story {
     }
 
     /// What a read has in JSON.
-    fn entries(&self) -> Vec<Value> {
-        let entry = |(payer, slot)| {
+    fn entries(&self, cluster: &Cluster) -> Vec<Value> {
+        let entry = |(payer, &slot)| {
+            let receipt =
+                block_on(async { direct(cluster, 1).receipt(Position { slot, index: 0 }).await });
             let (payer, data) = (format!("payer-{payer}"), STANDARD.encode("1000"));
-            json!({"slot": slot, "index": 0, "payer": payer, "key": KEY, "topics": ["bravo"], "data": data})
+            let mut entry = json!({"slot": slot, "index": 0, "payer": payer, "key": KEY, "topics": ["bravo"], "data": data});
+            receipt.unwrap().time().inspect(|time| entry["time"] = time.to_string().into());
+            entry
         };
         self.paid.iter().enumerate().map(entry).collect()
     }
@@ -78,11 +82,11 @@ fn every_read_names_the_payer_and_the_key_and_passes_over_cancellations_and_stal
     let cluster = Cluster::running(4);
     let story = Story::told(&cluster);
     let (_gateway, app) = start(&cluster, &[]);
-    assert_eq!(read(&cluster, &[]), story.entries());
-    assert_eq!(read(&cluster, &["--topic", "bravo"]), story.entries());
+    assert_eq!(read(&cluster, &[]), story.entries(&cluster));
+    assert_eq!(read(&cluster, &["--topic", "bravo"]), story.entries(&cluster));
     for app in [&app, &validator(&cluster)] {
-        assert_eq!(over_http(app, "from=0"), story.entries());
-        assert_eq!(over_http(app, "topic=bravo"), story.entries());
+        assert_eq!(over_http(app, "from=0"), story.entries(&cluster));
+        assert_eq!(over_http(app, "topic=bravo"), story.entries(&cluster));
     }
     let entries = over_grpc(&app, api::ReadRequest::default()).unwrap();
     let named = Vec::from_iter(entries.iter().map(|it| (&*it.payer, &*it.key, &it.data[..])));
@@ -190,8 +194,8 @@ fn a_read_that_begins_before_the_cut_over_is_refused_unless_it_takes_unsigned_en
     // The gateway has kept the cursors of those reads, and must not take them for this one's.
     let from = story.paid[0];
     let (_, page) = get(&app, "/v1/log?unsigned=true&limit=2&current=true");
-    assert_eq!(over_http(&app, &format!("from={}", page["next"])), story.entries()[1..]);
-    assert_eq!(over_http(&app, &format!("from={from}")), story.entries());
+    assert_eq!(over_http(&app, &format!("from={}", page["next"])), story.entries(&cluster)[1..]);
+    assert_eq!(over_http(&app, &format!("from={from}")), story.entries(&cluster));
 }
 
 /// After a restart a validator has no index in memory. Only a batch that is large for its topics has an outline.
@@ -244,8 +248,8 @@ fn a_home_that_lies_about_payers_is_found_out_and_left() {
     for (flags, query) in [(&[][..], "from=0"), (&["--topic", "bravo"], "topic=bravo")] {
         let refusal = cluster.refusal(&[&["read", "--current", "--node", "0"], flags].concat());
         assert!(refusal.contains("does not verify"), "{refusal}");
-        assert_eq!(read(&cluster, flags), story.entries());
-        assert_eq!(over_http(&app, query), story.entries());
+        assert_eq!(read(&cluster, flags), story.entries(&cluster));
+        assert_eq!(over_http(&app, query), story.entries(&cluster));
     }
 }
 

@@ -296,6 +296,10 @@ impl Tidelog for Port {
         Ok(Response::new(api::BarrierProof { order: Some((&order).into()), ..barrier }))
     }
 
+    async fn find_time(&self, _: Request<api::TimeRequest>) -> Result<Response<api::FoundTime>> {
+        Ok(Response::new(api::FoundTime::default()))
+    }
+
     async fn get_handovers(
         &self,
         request: Request<api::HandoversRequest>,

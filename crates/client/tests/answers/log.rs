@@ -33,7 +33,7 @@ pub static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
     Arc::new(Committee::new(membership).unwrap())
 });
 
-fn key(id: u8) -> SigningKey {
+pub fn key(id: u8) -> SigningKey {
     SigningKey::from_bytes(&[id; 32])
 }
 
@@ -55,12 +55,23 @@ pub fn batch(slot: usize) -> Batch {
 /// The proof that the last slot of the long log has nothing of any topic.
 pub fn end_of_long_log() -> api::TopicPage {
     let leaf = |slot| {
-        Leaf { slot: Slot(slot), header: Digest::ZERO, contents: None, kind: SlotKind::Legacy }
-            .hash()
+        Leaf {
+            minute: None,
+            slot: Slot(slot),
+            header: Digest::ZERO,
+            contents: None,
+            kind: SlotKind::Legacy,
+        }
+        .hash()
     };
     let tree = Tree::new((0..LONG).map(leaf).collect());
     let checkpoint = Checkpoint { slots: Slot(LONG), root: tree.root() };
-    let slots = vec![TopicSlot { header: Digest::ZERO, contents: None, kind: SlotKind::Legacy }];
+    let slots = vec![TopicSlot {
+        minute: None,
+        header: Digest::ZERO,
+        contents: None,
+        kind: SlotKind::Legacy,
+    }];
     let (path, acks) = (tree.path(LONG as usize - 1), acks(checkpoint.statement()));
     TopicPage { slots, path, checkpoint, acks }.into()
 }

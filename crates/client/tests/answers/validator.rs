@@ -32,6 +32,8 @@ pub enum Script {
     Head(Box<BarrierProof>),
     /// Answers `GetBatch` in this way.
     Batch(Box<dyn Fn(BatchRequest) -> OrderedBatch + Send + Sync>),
+    /// Answers `FindTime` in this way.
+    Time(Box<tidelog_api::FoundTime>),
     /// Gives this for any position.
     Receipt(Box<Receipt>),
     /// Refuses any receipt in this way.
@@ -144,6 +146,14 @@ impl Tidelog for Script {
         _: Request<StatusRequest>,
     ) -> Result<Response<tidelog_api::Overview>> {
         Err(unscripted())
+    }
+
+    async fn find_time(
+        &self,
+        _: Request<tidelog_api::TimeRequest>,
+    ) -> Result<Response<tidelog_api::FoundTime>> {
+        let Self::Time(found) = self else { return Err(tonic::Status::unimplemented("")) };
+        Ok(Response::new((**found).clone()))
     }
 
     async fn get_handovers(

@@ -114,7 +114,7 @@ impl SignedLog {
         kinds
     }
 
-    fn acks(&self, statement: Statement) -> Vec<Ack> {
+    pub fn acks(&self, statement: Statement) -> Vec<Ack> {
         let ack =
             |key: &Keyring| Ack { signer: key.id(), signature: key.sign(&statement), epoch: 0 };
         self.keys[..2].iter().map(ack).collect()
@@ -133,12 +133,13 @@ impl SignedLog {
     pub fn leaves(&self) -> Vec<Leaf> {
         let leaf = |(slot, batch): (u64, &Batch)| {
             let order = self.order_proof(Slot(slot));
-            Leaf::new(order.slot, &order.header, order.kind(), &Ok(batch.clone()))
+            let leaf = Leaf::new(order.slot, &order.header, order.kind(), &Ok(batch.clone()));
+            Leaf { minute: order.block.time(), ..leaf }
         };
         (0..).zip(&self.batches).map(leaf).collect()
     }
 
-    fn checkpoint(&self) -> (Checkpoint, Vec<Ack>, Tree) {
+    pub fn checkpoint(&self) -> (Checkpoint, Vec<Ack>, Tree) {
         let tree = Tree::new(self.leaves().iter().map(Leaf::hash).collect());
         let checkpoint = Checkpoint { slots: self.head().block.end_slot(), root: tree.root() };
         (checkpoint, self.acks(checkpoint.statement()), tree)

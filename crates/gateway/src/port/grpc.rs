@@ -109,10 +109,26 @@ async fn read(
     body: Body,
 ) -> Result<Response, Failed> {
     require(&permit, Right::Read)?;
-    let api::ReadRequest { from, limit, topic, follow, current, parts, from_index, unsigned } =
-        only_message(permit.messages(body)).await?;
+    let api::ReadRequest {
+        from,
+        limit,
+        topic,
+        follow,
+        current,
+        parts,
+        from_index,
+        unsigned,
+        since,
+        until,
+    } = only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());
-    let select = Select { from: Slot(from), topic, follow, current, unsigned, verify: true };
+    let time = |name: &str, text: String| {
+        let time = (!text.is_empty()).then(|| text.parse()).transpose();
+        time.map_err(|why| Refusal::Invalid(format!("`{name}`: {why}")))
+    };
+    let (since, until) = (time("since", since)?, time("until", until)?);
+    let select =
+        Select { from: Slot(from), since, until, topic, follow, current, unsigned, verify: true };
     // An application that stops reading then holds up no connection but this read's own.
     let cursor = Cursor::new(&shared.reads.client.separate(), select, from_index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
@@ -173,10 +189,18 @@ impl Read {
             self.cursor.page_within(self.remaining.max(1), PAGE_BYTES, self.takes_parts);
         self.remaining = self.remaining.saturating_sub(entries.len() as u64);
         self.shared.metrics.entries_read.inc_by(entries.len() as u64);
-        let entries = entries.iter().map(|entry| {
+        let entries = reads::with_times(&entries).map(|(entry, time)| {
             let (payer, key) = reads::payer_and_key(entry).unwrap_or_default();
             let (slot, index) = (entry.position.slot.0, entry.position.index);
-            api::Entry { slot, index, data: entry.data(), topics: reads::topics(entry), payer, key }
+            api::Entry {
+                slot,
+                index,
+                data: entry.data(),
+                topics: reads::topics(entry),
+                payer,
+                key,
+                time: time.unwrap_or_default(),
+            }
         });
         api::Page {
             entries: entries.collect(),

@@ -15,7 +15,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use tidelog_client::Select;
-use tidelog_core::{Receipt, Slot};
+use tidelog_core::{Minute, Receipt, Slot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::listener::{Permit, require};
@@ -82,6 +82,8 @@ enum Transaction {
 struct Entry {
     slot: Slot,
     index: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<String>,
     data: String,
     topics: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -165,7 +167,10 @@ async fn read(
     RawQuery(query): RawQuery,
 ) -> Result<Json<Entries>, Refusal> {
     require(&permit, Right::Read)?;
-    let query = Parameters::new(query, &["from", "limit", "topic", "current", "unsigned"])?;
+    let query = Parameters::new(
+        query,
+        &["from", "limit", "topic", "current", "since", "until", "unsigned"],
+    )?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
@@ -173,6 +178,8 @@ async fn read(
     let must_be_current = query.one("current")?.unwrap_or(false);
     let select = Select {
         from: Slot(query.one("from")?.unwrap_or(0)),
+        since: query.time("since")?,
+        until: query.time("until")?,
         topic: query.one::<String>("topic")?.map(Into::into),
         current: must_be_current,
         unsigned: query.one("unsigned")?.unwrap_or(false),
@@ -201,10 +208,18 @@ async fn read(
     if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
     let Page { entries, next, retrieved, current } = cursor.page(limit);
     shared.metrics.entries_read.inc_by(entries.len() as u64);
-    let entries = entries.iter().map(|entry| {
+    let entries = reads::with_times(&entries).map(|(entry, time)| {
         let (payer, key) = reads::payer_and_key(entry).unzip();
         let (data, topics) = (STANDARD.encode(entry.data()), reads::topics(entry));
-        Entry { slot: entry.position.slot, index: entry.position.index, data, topics, payer, key }
+        Entry {
+            slot: entry.position.slot,
+            index: entry.position.index,
+            time,
+            data,
+            topics,
+            payer,
+            key,
+        }
     });
     Ok(Json(Entries { entries: entries.collect(), next: next.slot, retrieved, current }))
 }
@@ -253,6 +268,15 @@ impl Parameters {
 
     fn all(&self, name: &str) -> Vec<String> {
         self.0.iter().filter(|(it, _)| it == name).map(|(_, value)| value.clone()).collect()
+    }
+
+    /// A `+` that was not percent-encoded has become a space, and can only have been that of the zone.
+    fn time(&self, name: &str) -> Result<Option<Minute>, Refusal> {
+        let mend = |text: String| match text.rsplit_once(' ') {
+            Some((start, zone)) if start.contains(':') => (name.into(), format!("{start}+{zone}")),
+            _ => (name.into(), text),
+        };
+        Self(self.all(name).into_iter().map(mend).collect()).one(name)
     }
 
     fn one<T: FromStr<Err: ToString>>(&self, name: &str) -> Result<Option<T>, Refusal> {

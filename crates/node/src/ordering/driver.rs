@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{io, thread};
 
 use tidelog_core::Handover;
@@ -125,6 +125,7 @@ impl Driver {
         self.hear_witness();
         loop {
             self.missed_handover().into_iter().for_each(|it| self.handle(Input::Handover(it)));
+            self.handle(Input::Clock(UNIX_EPOCH.elapsed().unwrap_or_default()));
             let step = self.orderer.poll(self.start.elapsed());
             self.epoch = step.epoch;
             if let Some(epoch) = &step.entered {

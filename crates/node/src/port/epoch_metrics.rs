@@ -18,7 +18,7 @@ pub fn encode(encoder: &mut DescriptorEncoder, status: &Status) -> fmt::Result {
 }
 
 /// Each with its name and its help.
-pub fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 4] {
+pub fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 5] {
     [
         ("epoch", "The epoch that it is in.", status.epoch as f64),
         ("protocol", "The protocol of that epoch.", status.protocol.into()),
@@ -26,6 +26,11 @@ pub fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 4] {
             "newest_protocol",
             "The newest protocol that its release speaks.",
             status.newest_protocol.into(),
+        ),
+        (
+            "log_timestamp_seconds",
+            "The agreed time of its newest block, or 0 if that has none.",
+            status.log_time_s as f64,
         ),
         (
             "lacks_coin_share",

@@ -23,6 +23,7 @@ use tonic_health::ServingStatus;
 
 use super::Right;
 use super::carrying;
+use super::find_time;
 use super::head::{self, head};
 use super::permit::Permit;
 use super::position_receipt;
@@ -64,6 +65,7 @@ pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
         .route(&method("Submit"), post(submit))
         .route(&method("GetHead"), post(get_head))
         .route(&method("Read"), post(read))
+        .route(&method("FindTime"), post(find_time))
         .route(&method("GetReceipt"), post(get_receipt))
         .route(&method("Carry"), post(carry))
         .route(&method("GetChain"), post(get_chain))
@@ -197,6 +199,15 @@ async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Res
         bill.pace(encode(&page), permit.answers()).map(Ok::<_, Rejection>)
     });
     Ok(respond_encoded(paced.try_flatten()))
+}
+
+async fn find_time(
+    State(shared): State<Arc<Shared>>,
+    request: Request,
+) -> Result<Response, Failed> {
+    let permit = Permit::of(request.extensions())?.require(Right::Read)?;
+    let (asked, services) = (only_message(request, &permit).await?, shared.services()?);
+    Ok(respond_with(find_time::find_time(&services, &permit, asked).await?))
 }
 
 async fn get_receipt(

@@ -23,6 +23,7 @@ mod epoch_metrics;
 mod epochs;
 mod error;
 mod events;
+mod find_time;
 mod grpc;
 mod head;
 mod http;

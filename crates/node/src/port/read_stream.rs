@@ -385,6 +385,7 @@ fn content(entry: &Entry) -> SlotContent {
         header: entry.leaf.header.0.to_vec().into(),
         valid: entry.batch.is_some(),
         kind: entry.leaf.kind.number(),
+        minute: entry.leaf.minute.map(Into::into),
         transactions: transactions.collect(),
         proof: None,
     }

@@ -374,10 +374,12 @@ impl LogStores {
         if let Some(leaf) = or_later(log.leaf(slot)) {
             return leaf.header == header.digest() && leaf.contents.is_none();
         }
-        let Some(kind) = self.block_of(slot).and_then(|block| block.kind(slot)) else {
+        let Some((kind, minute)) =
+            self.block_of(slot).and_then(|it| Some((it.kind(slot)?, it.block.time())))
+        else {
             return false;
         };
-        let invalid = Leaf { slot, header: header.digest(), contents: None, kind };
+        let invalid = Leaf { slot, header: header.digest(), contents: None, kind, minute };
         or_later(log.path(slot, size)).zip(or_later(log.root(size))).is_some_and(|(path, root)| {
             merkle::root_from_path(invalid.hash(), slot.0, size.0, &path) == Some(root)
         })

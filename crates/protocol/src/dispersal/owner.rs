@@ -14,7 +14,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
     Batch, BatchId, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock, Generation,
-    Header, HeaderPart, Pages, Quota, Slot, Thresholds, Tip, ValidatorId,
+    Header, HeaderPart, Minute, Pages, Quota, Slot, Thresholds, Tip, ValidatorId,
 };
 
 use super::carried::{CarriedQueue, can_get_votes};
@@ -502,6 +502,23 @@ impl Owner {
             true => self.seal_own(cx, head, 0),
             false => self.carry_over(cx, head).map(Launch::Sealed),
         }
+    }
+
+    /// Whether a tick is on its way. One is enough, however long the order stalls.
+    pub fn has_unordered_tick(&self) -> bool {
+        self.live().any(|it| it.signed.header.minute().is_some())
+    }
+
+    /// Seals a tick that names `minute`, if the quota allows it (rule X16).
+    pub fn seal_tick(
+        &mut self,
+        cx: &mut Context,
+        head: &FullBlock,
+        minute: Minute,
+    ) -> Option<Header> {
+        let header = Header::tick(&self.room(cx)?.0, minute, cx.env.rng.random());
+        self.seal_empty(cx, head, header);
+        Some(header)
     }
 
     fn carry_over(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Header> {

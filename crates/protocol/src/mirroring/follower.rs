@@ -256,6 +256,7 @@ impl Ordering for Follower {
             is_only_a_copy: false,
             block: head.number,
             first_needed_block: BlockNumber(u64::MAX),
+            time: head.time(),
             is_cut_over: head.accounts_root.is_some(),
             restore_block: Some(BlockNumber(0)),
             ordered: head.end_slot(),

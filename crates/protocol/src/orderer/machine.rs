@@ -311,6 +311,9 @@ impl Orderer {
             }
             // An idle cluster would leave a recovery or an epoch unfinished for good (rules K4, K6 and H4).
             let is_ending = self.ending.last_block().is_some_and(|last| head < last);
+            if knows_the_order && self.keeps_seat() && self.ending.last_block().is_none() {
+                self.own_lane().tick();
+            }
             self.own_lane().drive(restoration.last_block(head).is_none() || is_ending);
         }
         if knows_the_order {
@@ -397,6 +400,7 @@ impl Ordering for Orderer {
             Input::Witness(testimony) => {
                 self.recovery.on_witness(cx, self.ledger.head().block.number, testimony)
             }
+            Input::Clock(unix_time) => self.policy.ticker.on_clock(&cx.env, unix_time),
             Input::Bandwidth { uplink, downlink, downlinks } => {
                 self.policy.on_bandwidth(&cx.env, [uplink, downlink], &downlinks)
             }
@@ -471,6 +475,7 @@ impl Ordering for Orderer {
             block: self.head(),
             first_needed_block: self.head().minus(env.window()).max(env.first_block).next(),
             ordered: head.block.end_slot(),
+            time: head.block.time(),
             is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
             restore_block: self.recovery.restore_block(self.head()),
             restore_to: self.recovery.restore_to(&self.ledger),

@@ -69,7 +69,25 @@ impl OwnLane<'_> {
         while self.policy.has_room(&self.owner.disperser) && self.launch(blocks_wanted) {
             self.send_offers();
         }
-        self.shed();
+        // No other validator would take them sooner.
+        if !self.policy.ticker.awaits_first_time(&self.cx.env, &self.ledger.head().block) {
+            self.shed();
+        }
+    }
+
+    /// Seals a tick if one is due, after whatever must come first. It takes no turn of the lane, so no client waits for it.
+    pub fn tick(&mut self) {
+        let Self { cx, policy, owner, ledger, .. } = self;
+        let (head, ordered) = (ledger.head(), ledger.head().clocks.of(cx.me()));
+        let Some(minute) = policy.ticker.due(&mut cx.env, ordered) else { return };
+        while !owner.has_unordered_tick()
+            && policy.has_room(&owner.disperser)
+            && let Some(header) = owner.resume(cx, head, true).or_else(|| {
+                owner.seal_tick(cx, head, minute).inspect(|_| policy.ticker.on_sealed(&cx.env))
+            })
+        {
+            policy.on_launched(&mut cx.env, &owner.disperser, &header);
+        }
     }
 
     /// Starts on the lane's next batch. False if there is none, or it must wait.
@@ -81,6 +99,9 @@ impl OwnLane<'_> {
                 policy.on_launched(&mut cx.env, &owner.disperser, &header);
             }
             return true;
+        }
+        if !blocks_wanted && policy.ticker.awaits_first_time(&cx.env, &ledger.head().block) {
+            return false;
         }
         let own = owner.has_own_to_seal(blocks_wanted).then(|| owner.pending.bytes());
         let Some(turn) = policy.next_turn(&mut cx.env, own, owner.carried.streams()) else {

@@ -63,9 +63,13 @@ impl BatchTimer {
         self.busy_until.resize(env.thresholds.n, env.now);
     }
 
-    pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
+    pub fn on_block(&mut self, env: &Env, block: &FullBlock, has_only_ticks: bool) {
         self.unordered.retain(|(id, _)| *id > block.tip(env.me).id());
-        for header in &block.headers {
+        // Every lane ticks, so ticks say nothing about who is busy, or about to be.
+        if has_only_ticks {
+            return;
+        }
+        for header in block.headers.iter().filter(|it| it.minute().is_none()) {
             self.busy_until[header.lane.index()] = env.now + BUSY;
         }
         let weight = |lane| env.loads.share(lane).sqrt().max(f64::EPSILON);

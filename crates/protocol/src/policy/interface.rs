@@ -20,6 +20,7 @@ use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
 use super::parameters::ordering::views::VOTE_DELAY;
 use super::proof_sources::ProofSources;
+use super::ticker::Ticker;
 use super::tuning::{Tuning, duration};
 use super::turns::Turns;
 use super::unfit::{OpenView, Unfit};
@@ -36,6 +37,7 @@ pub(crate) struct Policy {
     batch_timer: BatchTimer,
     batch_limit: BatchLimit,
     turns: Turns,
+    pub ticker: Ticker,
     offers: Offers,
     idle_link: IdleLink,
     view_timer: ViewTimer,
@@ -68,6 +70,7 @@ impl Policy {
             batch_timer: BatchTimer::new(env, tuning),
             batch_limit: BatchLimit::default(),
             turns: Turns::default(),
+            ticker: Ticker::default(),
             offers: Offers::new(env),
             idle_link: IdleLink::default(),
             view_timer: ViewTimer::new(tuning),
@@ -87,7 +90,7 @@ impl Policy {
     /// An epoch begins. What has been measured of the links and the load still holds, and nothing else does.
     pub fn on_epoch(&mut self, env: &Env) {
         let old = std::mem::replace(self, Self::new(env, self.tuning));
-        (self.links, self.turns) = (old.links, old.turns);
+        (self.links, self.turns, self.ticker) = (old.links, old.turns, old.ticker);
         (self.batch_timer, self.batch_limit) = (old.batch_timer, old.batch_limit);
         (self.offers.uplink, self.idle_link) = (old.offers.uplink, old.idle_link);
         self.links.on_epoch(env);
@@ -96,7 +99,9 @@ impl Policy {
 
     /// There is a new head.
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
-        self.batch_timer.on_block(env, block);
+        let has_only_ticks = block.headers.iter().map(|it| it.minute().is_some()).min();
+        has_only_ticks.inspect(|only| self.links.on_ordered(env, *only));
+        self.batch_timer.on_block(env, block, has_only_ticks == Some(true));
         self.offers.peers.on_block(env, block);
         self.acks.on_block(env, block);
         self.catch_up.on_block(block.block.number);

@@ -26,6 +26,8 @@ pub(super) struct Links {
     leader_send_time: Duration,
     next_ping: Duration,
     busy_until: Duration,
+    /// The same, going only by the ordered batches that are no ticks.
+    worked_until: Duration,
     roll_call: Option<RollCall>,
     /// As of the last ping: the relays, and who is near this validator.
     pub relays: ValidatorSet,
@@ -64,6 +66,7 @@ impl Links {
             usual_quorum_round_trip: Duration::ZERO,
             leader_send_time: Duration::ZERO,
             next_ping: env.now,
+            worked_until: Duration::ZERO,
             busy_until: env.now + PING_WHILE_IDLE,
             roll_call: Some(RollCall::new(env)),
             relays: ValidatorSet::default(),
@@ -186,6 +189,14 @@ impl Links {
     fn measured(&self, env: &Env) -> impl Iterator<Item = Option<Duration>> {
         let now = env.now;
         self.links.iter().map(move |link| link.round_trip.filter(|_| link.answers(now)))
+    }
+
+    /// A block has ordered some batches. Pings do not go on after ticks, or no cluster would ever be quiet.
+    pub fn on_ordered(&mut self, env: &Env, are_all_ticks: bool) {
+        match are_all_ticks {
+            true => self.busy_until = self.busy_until.min(self.worked_until),
+            false => self.worked_until = env.now + PING_WHILE_IDLE,
+        }
     }
 
     /// The nonce and the report of a ping to everybody, if one is due. Pings go on while there is

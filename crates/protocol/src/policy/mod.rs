@@ -12,6 +12,7 @@
 //! | --- | --- |
 //! | `links` | nothing: it measures round trips for the others |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
+//! | `ticker` | when to seal a tick |
 //! | `turns` | whose batch that is |
 //! | `offers`, `peer_selection`, `bursts` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
@@ -44,6 +45,7 @@ mod proof_sources;
 mod relays;
 pub(crate) mod retrieval;
 mod roll_call;
+mod ticker;
 mod tuning;
 mod turns;
 mod unfit;

@@ -50,7 +50,7 @@ impl ViewTimer {
     pub fn on_proposed(&mut self, env: &Env, links: &Links, view: View) {
         let has_leader = env.rules.has_leader(view);
         let each = if has_leader { BLOCK_INTERVAL } else { ASYNCHRONOUS_BLOCK_INTERVAL };
-        let spread = links.quorum_round_trip() * 5 / 2 / env.rules.window.into();
+        let spread = links.quorum_round_trip() * 5 / 2 / u32::from(env.rules.window);
         let interval = spread.max(each * env.thresholds.n as u32);
         self.next_start[usize::from(has_leader)] =
             env.now + self.configured_interval.unwrap_or(interval);

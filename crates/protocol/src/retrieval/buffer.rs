@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Slot, SlotKind, Thresholds};
+use tidelog_core::{FullBlock, Header, Minute, Slot, SlotKind, Thresholds};
 
 use super::chunks::Chunks;
 use super::judge::{Entry, Failure, Gathered, Judgement, Material};
@@ -71,6 +71,7 @@ struct Buffered {
     header: Header,
     code: Thresholds,
     kind: SlotKind,
+    minute: Option<Minute>,
     claim: Claim,
     stage: Stage,
 }
@@ -296,8 +297,9 @@ impl DownloadBuffer {
             else {
                 break;
             };
+            let minute = self.block.as_ref().and_then(|it| it.block.time());
             let stage = Stage::Gathering(Box::default());
-            self.slots.insert(slot, Buffered { header, code, kind, claim, stage });
+            self.slots.insert(slot, Buffered { header, code, kind, minute, claim, stage });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
@@ -330,8 +332,8 @@ impl DownloadBuffer {
             && matches!(buffered.stage, Stage::Gathering(_))
         {
             buffered.stage = Stage::Gathered;
-            let Buffered { header, code, kind, .. } = *buffered;
-            self.gathered.push(Gathered { slot, header, code, kind, material });
+            let Buffered { header, code, kind, minute, .. } = *buffered;
+            self.gathered.push(Gathered { slot, header, code, kind, minute, material });
         }
     }
 

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Peer, Recoding, Slot,
-    SlotKind, Thresholds, TopicOutline, ValidatorId, Verdict, VerifiedChunk, check, mend, rebuild,
+    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Minute, Peer, Recoding,
+    Slot, SlotKind, Thresholds, TopicOutline, ValidatorId, Verdict, VerifiedChunk, check, mend,
+    rebuild,
 };
 
 /// One slot of the log, judged.
@@ -85,6 +86,7 @@ pub struct Gathered {
     pub(super) header: Header,
     pub(super) code: Thresholds,
     pub(super) kind: SlotKind,
+    pub(super) minute: Option<Minute>,
     pub(super) material: Material,
 }
 
@@ -159,6 +161,7 @@ impl Material {
         slot: Slot,
         header: &Header,
         kind: SlotKind,
+        minute: Option<Minute>,
     ) -> Result<Found, Failure> {
         let clean = |verdict: Option<Verdict>| verdict.and_then(Result::ok).ok_or(Failure::Unclean);
         Ok(match self {
@@ -178,8 +181,9 @@ impl Material {
             }
             Self::Recoded(claim, chunks) => {
                 let verdict = rebuild(thresholds, &Header { root: claim.root, ..*header }, &chunks);
-                let gives_leaf =
-                    |it: &Verdict| Leaf::new(slot, header, kind, it).hash() == claim.leaf;
+                let gives_leaf = |it: &Verdict| {
+                    Leaf { minute, ..Leaf::new(slot, header, kind, it) }.hash() == claim.leaf
+                };
                 let verdict = verdict.filter(|it| it.is_ok() && gives_leaf(it));
                 Found::Unclean(verdict.ok_or(Failure::FalseRecoding(claim))?, None)
             }
@@ -196,9 +200,9 @@ impl Gathered {
     }
 
     fn into_entry(self, me: Peer) -> Result<Entry, Failure> {
-        let Self { slot, header, code, kind, material } = self;
+        let Self { slot, header, code, kind, minute, material } = self;
         let downloaded = material.bytes_from_peers(me.seat().map(|it| code.chunk_of(it)), &header);
-        let (verdict, is_clean, chunks) = match material.read(code, slot, &header, kind)? {
+        let (verdict, is_clean, chunks) = match material.read(code, slot, &header, kind, minute)? {
             Found::Clean(batch) => (Ok(batch), true, None),
             Found::Unclean(verdict, chunks) => (verdict, false, chunks),
         };
@@ -212,6 +216,7 @@ impl Gathered {
         let mended = batch.as_ref().filter(|_| !is_clean);
         let recoding =
             mended.map(|batch| Recoding::of(code, batch.bytes(), me.chunk_under(code)).into());
+        let leaf = Leaf { minute, ..leaf };
         Ok(Entry { header, leaf, batch, outline, recoding, evidence, downloaded })
     }
 }

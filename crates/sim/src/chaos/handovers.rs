@@ -51,6 +51,9 @@ fn draft(nemesis: &mut Nemesis) -> Terms {
     if cluster.world.shape.has_payers() {
         change_payers(&mut terms, rng);
     }
+    if cluster.world.shape.has_wrong_clocks && rng.random() {
+        terms.protocol = Protocol::TIMED;
+    }
     let changes = one_of(rng, [0, may_change.min(1), may_change]);
     for seat in (0..thresholds.n.min(terms.seats.len()) as u16).sample(rng, changes) {
         if replaceable.contains(&seat) && rng.random() {
@@ -67,7 +70,7 @@ fn draft(nemesis: &mut Nemesis) -> Terms {
 
 fn change_payers(terms: &mut Terms, rng: &mut ChaCha8Rng) {
     match rng.random_range(0..8) {
-        0 => terms.protocol = Protocol::SIGNED,
+        0 => terms.protocol = terms.protocol.max(Protocol::SIGNED),
         1 => payers::add_account(&mut terms.payers),
         2 => payers::strike_first_key(&mut terms.payers, Account(rng.random_range(0..ACCOUNTS))),
         _ => {}
@@ -114,7 +117,10 @@ pub(super) fn finish(cluster: &mut Cluster) {
         }
     });
     // A last charter cancels all that are still on their way.
-    let terms = cluster.draft();
+    let mut terms = cluster.draft();
+    if cluster.world.shape.has_wrong_clocks {
+        terms.protocol = Protocol::TIMED;
+    }
     let approved = cluster.approve(&terms);
     cluster.run_until("a last handover", |cluster| {
         for id in Vec::from_iter(cluster.world.honest().map(|it| it.id.0)) {
@@ -128,4 +134,8 @@ pub(super) fn finish(cluster: &mut Cluster) {
             .honest()
             .all(|it| it.epoch_number() >= terms.epoch)
     });
+    // A rival may have been ordered in its place.
+    if cluster.epoch().charter.terms().protocol < terms.protocol {
+        finish(cluster);
+    }
 }

@@ -10,6 +10,7 @@ mod impersonation;
 mod mirrors;
 mod paying;
 mod settling;
+mod time;
 mod upgrade;
 mod witnesses;
 

@@ -270,6 +270,7 @@ impl World {
             "validator {id} gives up a disk that was never harmed"
         );
         process.testimony.into_iter().for_each(|it| orderer.handle(now, Input::Witness(it)));
+        orderer.handle(now, Input::Clock(self.audit.clocks.shown_at(host)));
         // Damage that struck while it ran takes effect now, with all that it has written since.
         if holding.writes_to_damaged_files {
             witness.pardon_lanes();

@@ -199,6 +199,7 @@ impl World {
         {
             self.agenda.pop();
             self.now = Duration::from_nanos(nanos);
+            self.audit.clocks.now = self.now;
             self.events += 1;
             self.history.write_u64(nanos ^ order.rotate_right(20));
             self.vacant.push(place);
@@ -220,7 +221,7 @@ impl World {
                 _ => {}
             }
         }
-        self.now = end;
+        (self.now, self.audit.clocks.now) = (end, end);
     }
 
     fn take_turn(&mut self, host: HostId, turn: Turn) {

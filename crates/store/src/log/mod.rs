@@ -138,7 +138,8 @@ impl Row {
     }
 }
 
-/// Wide enough for any slot below 2⁶³, since a batch has fewer than 2²¹ indices.
+/// Wide enough for any slot below 2⁴² in any segment below 2²⁸, with its minute, since a batch has fewer than 2²¹ indices
+/// and a frame fewer than 2²⁸ bytes. A thousand slots a second stay below that for 139 years.
 type Rows = Table<Row, 129>;
 
 fn rows(files: &Files, origin: Origin) -> Rows {
@@ -344,5 +345,23 @@ impl WholeLog {
     fn damaged(&self, slot: Slot) -> Held {
         self.losses.add(Loss::Slots(slot.0..slot.next().0));
         Held::Damaged
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::{Account, Digest, Minute, SlotKind, codec};
+
+    use super::*;
+
+    #[test]
+    fn the_widest_row_fits_its_table() {
+        let contents =
+            Some(Contents { count: (1 << 21) - 1, root: Digest::ZERO, topics: Digest::ZERO });
+        let (slot, kind) = (Slot((1 << 42) - 1), SlotKind::Counted(Account(u16::MAX)));
+        let leaf = Leaf { slot, header: Digest::ZERO, contents, kind, minute: Some(Minute::LAST) };
+        let location = Location { segment: (1 << 28) - 1, offset: u32::MAX, size: (1 << 28) - 1 };
+        let row = Row { leaf, mended: true, location, repaired: true, is_tagged: true };
+        assert_eq!(codec::encode(&row).len(), 129);
     }
 }

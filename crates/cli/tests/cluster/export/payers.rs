@@ -1,9 +1,12 @@
-//! The column `payer`, and the tables that earlier releases have made without it.
+//! The columns `payer` and `time`, and the tables that earlier releases have made without them.
 
 use super::postgres::Postgres;
 use super::{Exporter, export, refusal};
+use crate::clocks::{Clocked, at};
 use crate::harness::{Cluster, until};
-use crate::signing::{Writer, before_the_cut_over, cancellation, payment, unsigned};
+use crate::signing::{
+    Writer, before_the_cut_over, cancellation, created_unsigned, payment, unsigned,
+};
 
 fn rows(postgres: &Postgres, table: &str) -> Vec<String> {
     let columns = "payer, encode(key, 'escape'), expiry, encode(data, 'escape')";
@@ -123,4 +126,23 @@ fn an_exporter_goes_on_when_its_validator_is_replaced() {
         exporter.assert_running();
         rows(&postgres, "tidelog") == ["|||before", "|||after"]
     });
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_table_without_the_column_time_gets_it_and_each_later_row_has_its_time() {
+    let cluster = created_unsigned();
+    let (clocks, postgres) = (Clocked::start(&cluster), Postgres::running(cluster.spare_port()));
+    cluster.submit(0, "before");
+    export(&cluster, &postgres, &[]);
+    postgres.query("ALTER TABLE tidelog DROP time; UPDATE tidelog_position SET version = 2");
+    cluster.change_charter(&["--protocol", "3"]);
+    clocks.reach(&cluster, "09:00");
+    cluster.submit(0, "after");
+    export(&cluster, &postgres, &[]);
+    let query = format!(
+        "SELECT encode(data, 'escape'), time = '{}' FROM tidelog ORDER BY slot",
+        at("09:00")
+    );
+    assert_eq!(Vec::from_iter(postgres.query(&query).lines()), ["before|", "after|t"]);
 }

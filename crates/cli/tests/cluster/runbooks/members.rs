@@ -327,12 +327,12 @@ fn a_release_is_rolled_out_rolled_back_and_given_its_protocol() {
         firms.until_well(0);
     }
     firms.run(commands(MEMBERS, "**When all run the new release,**"));
-    assert!(firms.approve(&[0, 1]).contains("The protocol changes from 1 to 2."));
+    assert!(firms.approve(&[0, 1]).contains("The protocol changes from 1 to 3."));
     let refusal = firms.cluster.refusal(&["charter", "submit", "next.charter", "approvals"]);
     assert!(refusal.contains("2 of the 3") && refusal.contains("(node-3): missing"), "{refusal}");
     firms.pass();
     firms.submit();
-    assert!(firms.statuses()[..4].iter().all(|it| it["protocol"] == 2 && it["epoch"] == 1));
+    assert!(firms.statuses()[..4].iter().all(|it| it["protocol"] == 3 && it["epoch"] == 1));
     firms.assert_saves_without_seat_0();
 }
 

@@ -80,6 +80,7 @@ impl Log {
         let second = child(&first, &slots[LARGE..]);
 
         let leaf = |(slot, stored): (usize, &Stored)| Leaf {
+            minute: None,
             slot: Slot(slot as u64),
             header: stored.header.digest(),
             kind: SlotKind::Legacy,

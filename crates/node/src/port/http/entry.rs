@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::Serialize;
-use tidelog_core::{Meaning, Payers, SlotKind};
+use tidelog_core::{Meaning, Minute, Payers, SlotKind};
 use utoipa::ToSchema;
 
 use crate::port::rejection::Rejection;
@@ -16,6 +16,10 @@ pub struct Entry {
     slot: u64,
     /// Its place in that batch.
     index: u32,
+    /// The agreed time of its block in RFC 3339, if the log had one by then.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "in_rfc_3339")]
+    #[schema(value_type = String, format = DateTime, required = false)]
+    time: Option<Minute>,
     /// In base64: a signed payment's data, or all the bytes of any other transaction.
     data: String,
     // A batch can have two million plain transactions, which should not each have room for this.
@@ -44,7 +48,7 @@ impl Entry {
         payers: &Payers,
         slot: u64,
         index: u32,
-        kind: u32,
+        (kind, minute): (u32, Option<u32>),
         transaction: &Bytes,
     ) -> Result<Option<Self>, Rejection> {
         let kind = SlotKind::from_number(kind).ok_or_else(Rejection::away)?;
@@ -65,6 +69,14 @@ impl Entry {
                 (envelope.data(), Some(Box::new(signed)))
             }
         };
-        Ok(Some(Self { slot, index, data: STANDARD.encode(data), signed }))
+        let time = tidelog_api::minute(minute)?;
+        Ok(Some(Self { slot, index, time, data: STANDARD.encode(data), signed }))
     }
+}
+
+fn in_rfc_3339<S: serde::Serializer>(
+    time: &Option<Minute>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    time.map(|it| it.to_string()).serialize(serializer)
 }

@@ -141,13 +141,13 @@ pub async fn read(
             bytes += page.encoded_len();
             pages.push(page.try_into().map_err(|_| Rejection::away())?);
         }
-        for Match { slot, index, transaction, kind } in page.matches {
+        for Match { slot, index, transaction, kind, minute } in page.matches {
             bytes += transaction.len();
             answer.entries.extend(Entry::of(
                 &verifier.rules().payers,
                 slot,
                 index,
-                kind,
+                (kind, minute),
                 &transaction,
             )?);
         }
@@ -160,7 +160,7 @@ pub async fn read(
             let indices = (0..).zip(content.transactions);
             for (index, transaction) in indices.filter(|(_, bytes)| !bytes.is_empty()) {
                 bytes += transaction.len();
-                let (slot, kind) = (content.slot, content.kind);
+                let (slot, kind) = (content.slot, (content.kind, content.minute));
                 answer.entries.extend(Entry::of(
                     &verifier.rules().payers,
                     slot,

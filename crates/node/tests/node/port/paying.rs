@@ -21,7 +21,7 @@ const UNANSWERED: usize = 16;
 pub fn with_payer(tamper: Option<Arc<dyn Tamper>>) -> Cluster {
     let keys = vec![NumberedKey { number: KeyNumber(0), public: KEY.public() }];
     let payers = Payers::new([Payer { account: Account(0), name: "acme".into(), keys }]).unwrap();
-    let rules = Rules { payers, ..Rules::for_size(4) };
+    let rules = Rules { payers, ..crate::cluster::rules() };
     Cluster::start_with(rules, own_address(), PortConfig::default(), tamper)
 }
 

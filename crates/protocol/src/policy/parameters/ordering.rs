@@ -70,6 +70,15 @@ pub mod batch_timer {
     pub const LONGEST_WAIT: Duration = ms(900);
 }
 
+pub mod ticker {
+    use super::{Duration, ms};
+
+    /// Each lane's tick is this much later than that of the lane before, so 128 of them take a second.
+    pub const TURN: Duration = ms(8);
+    /// However its clock jumps, a lane seals ticks no more often than this.
+    pub const SHORTEST_INTERVAL: Duration = ms(2000);
+}
+
 pub mod batch_limit {
     use super::{Duration, ms};
 

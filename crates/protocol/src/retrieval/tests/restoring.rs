@@ -31,8 +31,14 @@ fn share(mut restoring: Restoring) -> Option<Vec<(ValidatorId, Chunk)>> {
 }
 
 fn rebuilt(header: Header, material: Material) -> Option<Vec<(ValidatorId, Chunk)>> {
-    let gathered =
-        Gathered { slot: Slot(0), header, code: thresholds(), kind: Default::default(), material };
+    let gathered = Gathered {
+        slot: Slot(0),
+        header,
+        code: thresholds(),
+        kind: Default::default(),
+        minute: None,
+        material,
+    };
     let mut restoring = wanting(header);
     restoring.take_entry(&gathered.judge(ME.into()).entry.unwrap());
     share(restoring)

@@ -1,0 +1,189 @@
+"""Checking a statement: all payments of one topic in one period (rule X20)."""
+
+from codecs import BOM_UTF16_BE, BOM_UTF16_LE
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from datetime import datetime
+from io import TextIOWrapper
+from itertools import pairwise
+from os import PathLike
+
+from .attested import attesters, block_part
+from .cluster import Cluster
+from .entries import Counted, counted
+from .handovers import parse_handover
+from .kinds import COUNTED
+from .minutes import as_minute, minute_in, time_of
+from .order import block_hash, check_order_acks
+from .proofs import Held
+from .reads import Slots
+from .topics import index_root, topic_page
+from .untrusted import (
+    Json,
+    as_base64,
+    as_digest,
+    as_list,
+    as_number,
+    as_object,
+    parse,
+    require,
+    untrusted,
+)
+
+MAX_LINE_BYTES = 64 << 20
+
+
+@dataclass(frozen=True)
+class Statement:
+    """What a true and complete statement is about, and how many `payments` it has.
+
+    If it rests on `retired` keys, it is only as good as those are secret.
+    """
+
+    topic: bytes
+    since: datetime
+    until: datetime
+    payments: int
+    retired: bool
+
+
+def verify_statement(
+    cluster: Cluster,
+    path: str | PathLike[str],
+    on_payment: Callable[[Counted], object] = lambda _: None,
+    *,
+    signers: Iterable[int] | None = None,
+    agree: int | None = None,
+) -> Statement:
+    """Checks a file that `tidelog statement` has printed, offline and one line at a time.
+
+    It calls `on_payment` with each payment once that is proven. Only its return shows that they are all:
+    otherwise it raises `Unproven`. Attestations count from the listed mirrors, or else from `agree` of
+    the nodes with the ids `signers`, and by default from all of those.
+    """
+    if agree is not None and (signers is None or agree < 1):
+        raise ValueError("`agree` is how many of `signers` must attest: name them, and at least 1")
+    with open(path, "rb") as file:
+        is_wide = file.peek(2).startswith((BOM_UTF16_LE, BOM_UTF16_BE))
+        lines, count = _lines(TextIOWrapper(file, "utf-16" if is_wide else "utf-8-sig")), 0
+        with untrusted():
+            heading = as_object(next(lines), ["statement"])["statement"]
+            checker = _Checker(cluster, heading, None if signers is None else {*signers}, agree)
+        for payment in checker.payments(lines):
+            on_payment(payment)
+            count += 1
+    retired = checker.oldest_epoch < checker.cluster.epoch
+    return Statement(checker.topic, time_of(checker.since), time_of(checker.until), count, retired)
+
+
+def _lines(text: TextIOWrapper) -> Iterator[Json]:
+    while line := text.readline(MAX_LINE_BYTES + 1):
+        require(len(line) <= MAX_LINE_BYTES, "a line has more than 64 MiB")
+        if line.strip(" \t\n"):
+            yield parse(line)
+
+
+class _Checker:
+    def __init__(
+        self, cluster: Cluster, heading: Json, signers: set[int] | None, agree: int | None
+    ):
+        as_object(heading, ["cluster", "topic", "since", "until"])
+        require(as_digest(heading["cluster"]) == cluster.id, "it is about another cluster")
+        self.cluster, self.topic = cluster, as_base64(heading["topic"])
+        self.since, self.until = as_minute(heading["since"]), as_minute(heading["until"])
+        require(self.since < self.until, "its period does not end after it begins")
+        self.oldest_epoch = 1 << 64
+        self._signers, self._agree = signers, agree
+        # The blocks that were proven last, and the epoch of their acks.
+        self._blocks, self._epoch = list[Json](), 0
+        self._faulty = set[tuple[int, int]]()
+
+    def payments(self, lines: Iterable[Json]) -> Iterator[Counted]:
+        """Those of the period. The slots must run without a gap from one before it to one after it."""
+        next_slot, untimed, has_time, is_complete = None, list[Held](), False, False
+        with untrusted():
+            for line in lines:
+                require(not is_complete, "a line follows its end")
+                for slot, held in self._slots(line):
+                    if next_slot is None:
+                        is_before = held.minute is not None and held.minute < self.since
+                        begins_the_log = slot == 0 and self.cluster.has_time_from_start
+                        require(is_before or begins_the_log, "it begins after the period does")
+                    elif slot < next_slot:
+                        continue
+                    require(next_slot in (None, slot), f"slot {next_slot} is missing from it")
+                    next_slot = slot + 1
+                    untimed += [held] if held.kind >= COUNTED and held.entries else []
+                    if held.minute is None:
+                        require(not has_time, f"slot {slot} has no time")
+                        continue
+                    if self.since <= held.minute < self.until:
+                        yield from counted(
+                            self.cluster, [it._replace(minute=held.minute) for it in untimed]
+                        )
+                    untimed, has_time = [], True
+                    is_complete |= held.minute >= self.until
+        require(is_complete, "it ends before the period does")
+
+    def _slots(self, line: Json) -> Iterable[tuple[int, Held]]:
+        [(kind, body)] = line.items()
+        if kind == "checkpointed":
+            first = as_number(as_object(body, ["first", "page"])["first"])
+            slots = topic_page(self.cluster, first, self.topic, body["page"])
+            self._rely_on(body["page"]["acks"])
+            return enumerate(slots, first)
+        if kind == "attested":
+            first = as_number(as_object(body, ["first", "page", "attestations"])["first"])
+            return enumerate(self._attested(first, body["page"], body["attestations"]), first)
+        if kind == "faulty":
+            self._convict(as_number(as_object(body, ["slot", "proof"])["slot"]), body["proof"])
+        else:
+            require(kind == "handover", "it has a line where none of that kind belongs")
+            epoch = parse_handover(as_base64(body)).charter.epoch
+            self.cluster = self.cluster.follow(f'[[handover]]\nepoch = {epoch}\nproof = "{body}"')
+        return []
+
+    def _rely_on(self, acks: list[Json]) -> int:
+        """Notes the epoch of `acks`, which are verified."""
+        epoch = int(acks[0].get("epoch", 0))
+        self.oldest_epoch = min(self.oldest_epoch, epoch)
+        return epoch
+
+    def _attested(self, first: int, page: Json, attestations: list[list[Json]]) -> list[Held]:
+        if blocks := as_list(as_object(page, ["blocks", "acks", "parts"])["blocks"]):
+            check_order_acks(self.cluster, blocks[-1], page["acks"])
+            for one, other in pairwise(blocks):
+                rises = all(a <= b for a, b in zip(_reach(one), _reach(other), strict=True))
+                is_parent = block_hash(one) == as_digest(other["parent"])
+                require(rises and is_parent, "the blocks do not form a chain")
+            self._blocks, self._epoch = blocks, self._rely_on(page["acks"])
+        else:
+            require(page["acks"] == [], "it has acks on no block")
+        epoch, found = self.cluster.in_epoch(self._epoch), list[Held]()
+        ids = epoch.mirrors if self._signers is None else self._signers
+        agree = epoch.agree if self._signers is None else self._agree or len(ids)
+        require(agree > 0, "it rests on attestations, and no mirrors are listed: name `signers`")
+        keys = {node: key for node, key in epoch.node_keys.items() if node in ids}
+        for part, words in zip(as_list(page["parts"]), as_list(attestations), strict=True):
+            slot = first + len(found)
+            block = next((it for it in self._blocks if slot < _reach(it)[1]), {})
+            require(bool(block), f"it has no block for slot {slot}")
+            slots, root = block_part(block, slot, self.topic, part, self._faulty)
+            is_attested = attesters(epoch, keys, block, root, words) >= agree
+            require(is_attested, f"too few of the signers attest to slot {slot}")
+            found += slots
+        return found
+
+    def _convict(self, slot: int, proof: Json) -> None:
+        held = Slots(self.cluster).held(slot, proof)
+        self._rely_on(proof["chain"]["acks"])
+        if "checkpoint" in proof["body"]:
+            self._rely_on(proof["body"]["checkpoint"]["log"]["acks"])
+        payer = proof["header"]["part"]["payer"]
+        is_faulty = held.kind >= COUNTED and index_root(held.entries) != as_digest(payer["topics"])
+        require(is_faulty, f"slot {slot} does not prove a payer's key faulty")
+        self._faulty.add((payer["account"], payer["term"]["key"]))
+
+
+def _reach(block: Json) -> tuple[int, int, int]:
+    return block["number"], block["first_slot"] + block["slot_count"], minute_in(block) or 0

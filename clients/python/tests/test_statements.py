@@ -1,0 +1,63 @@
+"""The published statements, true and forged (rules X16 and X20)."""
+
+import json
+from datetime import datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tidelog import Cluster, Counted, Unproven, verify_payment, verify_statement
+from tidelog.order import block_hash
+
+VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors/statements.json").read_text())
+CASES = {case["name"]: case for case in VECTORS["cases"]}
+NINE = datetime.fromisoformat(VECTORS["tick"]["time"])
+
+
+def files(folder: Path, name: str, **how: Any) -> tuple[Cluster, Path]:
+    case, cluster, statement = CASES[name], folder / "cluster.toml", folder / "statement"
+    cluster.write_text(VECTORS["cluster_files"][case["cluster_file"]])
+    statement.write_text("\n".join(VECTORS["lines"][it] for it in case["lines"]), **how)
+    return Cluster.load(cluster), statement
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_each_statement_gets_its_published_verdict(tmp_path: Path, name: str) -> None:
+    payments: list[Counted] = []
+    if (keys := CASES[name]["keys"]) is None:
+        with pytest.raises(Unproven) as refusal:
+            verify_statement(*files(tmp_path, name))
+        assert "malformed" not in str(refusal.value)
+    else:
+        assert verify_statement(*files(tmp_path, name), payments.append).payments == len(keys)
+        assert [it.key for it in payments] == keys
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_a_statement_saved_on_windows_gives_its_period_and_times(
+    tmp_path: Path, encoding: str
+) -> None:
+    payments: list[Counted] = []
+    saved = files(tmp_path, "three pages", encoding=encoding, newline="\r\n")
+    found, minute = verify_statement(*saved, payments.append), timedelta(minutes=1)
+    assert (found.topic, found.since, found.until) == (b"bob", NINE + minute, NINE + 4 * minute)
+    assert [(it.payer, it.time) for it in payments] == [("acme", NINE + n * minute) for n in (1, 2)]
+
+
+def test_a_verifier_can_choose_whose_attestations_count(tmp_path: Path) -> None:
+    statement = files(tmp_path, "one mirror")
+    assert verify_statement(*statement, signers=[4, 5], agree=1).payments == 0
+    for signers in [[4, 5], [5], []]:
+        with pytest.raises(Unproven):
+            verify_statement(*statement, signers=signers)
+
+
+def test_blocks_and_receipts_cover_their_time(tmp_path: Path) -> None:
+    cluster, _ = files(tmp_path, "three pages")
+    for published in VECTORS["blocks"]:
+        assert block_hash(published["block"]).hex() == published["hash"]
+    for text in map(json.dumps, VECTORS["receipts"]):
+        assert verify_payment(cluster, text).key == b"at-1"
+        with pytest.raises(Unproven):
+            verify_payment(cluster, text.replace('"minute": 2', '"minute": 3'))

@@ -1,0 +1,82 @@
+//! Validators that run in this process, on clocks that a test sets, so that it need not wait for a minute to pass.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tidelog_client::{Error, PeriodError, Reached};
+use tidelog_core::Minute;
+use tidelog_node::Hooks;
+use tidelog_protocol::{Input, Ordering, Step, Summary};
+use tokio::sync::oneshot;
+
+use crate::gateway::harness::{cluster_file, run_hooked};
+use crate::harness::{Cluster, until};
+use crate::signing::block_on;
+
+/// A time of one day, given as `09:00`.
+pub fn at(time: &str) -> String {
+    format!("2027-01-08T{time}:00Z")
+}
+
+/// Four validators whose clocks stand still. They show 09:00 at first.
+pub struct Clocked {
+    shown: Arc<Mutex<Minute>>,
+    _validators: [oneshot::Sender<()>; 4],
+}
+
+impl Clocked {
+    pub fn start(cluster: &Cluster) -> Self {
+        let shown = Arc::new(Mutex::new(at("09:00").parse().unwrap()));
+        let _validators = [0, 1, 2, 3].map(|node| {
+            let shown = shown.clone();
+            let wrap =
+                move |orderer, _: &_| Box::new(OnClock { orderer, shown: shown.clone() }) as _;
+            run_hooked(cluster, node, Hooks { ordering: Some(Box::new(wrap)), ..Hooks::default() })
+        });
+        (0..4).for_each(|node| cluster.until_ready(node));
+        Self { shown, _validators }
+    }
+
+    /// Sets all clocks, and waits until the log has that time. The barriers of those questions wake the validators.
+    pub fn reach(&self, cluster: &Cluster, time: &str) {
+        let minute = at(time).parse().unwrap();
+        *self.shown.lock().unwrap() = minute;
+        let find = || async {
+            tidelog_client::Client::of(cluster_file(cluster), Default::default())?
+                .find_time(minute)
+                .await
+        };
+        until("the log has that time", || {
+            matches!(
+                block_on(find()),
+                Ok(Reached::At(_)) | Err(Error::Period(PeriodError::BeforeTime(_)))
+            )
+        });
+    }
+}
+
+struct OnClock {
+    orderer: Box<dyn Ordering>,
+    shown: Arc<Mutex<Minute>>,
+}
+
+impl Ordering for OnClock {
+    fn handle(&mut self, now: Duration, mut input: Input) {
+        if let Input::Clock(time) = &mut input {
+            *time = self.shown.lock().unwrap().start() + Duration::from_secs(1);
+        }
+        self.orderer.handle(now, input);
+    }
+
+    fn poll(&mut self, now: Duration) -> Step {
+        self.orderer.poll(now)
+    }
+
+    fn deadline(&self) -> Duration {
+        self.orderer.deadline()
+    }
+
+    fn summary(&self) -> Summary {
+        self.orderer.summary()
+    }
+}

@@ -1,0 +1,214 @@
+//! The end of day: reads by time, and statements (rules X16 and X20).
+
+use std::fs;
+
+use serde_json::Value;
+use tidelog_gateway::api::ReadRequest;
+
+use crate::clocks::{Clocked, at};
+use crate::gateway::harness::{insist, send, start_with};
+use crate::harness::Cluster;
+use crate::signing::{Writer, block_on, created_unsigned, payment};
+
+/// Pays Bob under the keys `0900`, `0901`, `1200` and `1700` at those times, and Carol beside him. `at_noon` comes
+/// after the third.
+fn a_day(cluster: &Cluster, clocks: &Clocked, at_noon: impl Fn(&mut Writer)) {
+    clocks.reach(cluster, "09:00");
+    let mut acme = Writer::new(cluster, 0);
+    for time in ["09:00", "09:01", "12:00", "17:00"] {
+        clocks.reach(cluster, time);
+        let key = time.replace(':', "");
+        acme.extend(&[payment(&key, "bob", "10"), payment(&format!("c{key}"), "carol", "20")]);
+        if time == "12:00" {
+            at_noon(&mut acme);
+        }
+    }
+}
+
+/// The key and the time of day of each entry in this JSON.
+fn listed<'a>(entries: impl IntoIterator<Item = &'a Value>) -> Vec<String> {
+    let entry = |it: &Value| {
+        Some(format!(
+            "{} {}",
+            it["key"].as_str()?,
+            it["time"].as_str().map_or("-", |it| &it[11..16])
+        ))
+    };
+    entries.into_iter().filter_map(entry).collect()
+}
+
+fn printed(cluster: &Cluster, args: &[&str]) -> Vec<String> {
+    let text = cluster.ok(&[args, &["--json"]].concat());
+    listed(&Vec::from_iter(text.lines().map(|line| serde_json::from_str(line).unwrap())))
+}
+
+fn statement(cluster: &Cluster, since: &str, until: &str) -> String {
+    let text =
+        cluster.ok(&["statement", "--topic", "bob", "--since", &at(since), "--until", &at(until)]);
+    fs::write(cluster.path("statement"), &text).unwrap();
+    text
+}
+
+/// Leaves `verify` with the founders' keys, no stored proof and no validator's address.
+fn go_offline(cluster: &Cluster) {
+    drop(fs::remove_dir_all(cluster.path("state")));
+    let mut file = crate::gateway::harness::cluster_file(cluster);
+    assert_eq!(file.epoch(), 0);
+    file.addresses
+        .iter_mut()
+        .for_each(|it| it.client = format!("http://127.0.0.1:{}", cluster.spare_port()));
+    fs::write(cluster.path("offline.toml"), file.to_toml()).unwrap();
+}
+
+const VERIFY: [&str; 4] = ["verify", "statement", "--cluster", "offline.toml"];
+
+#[test]
+fn commands_and_a_gateway_read_exactly_the_entries_of_a_period() {
+    let cluster = Cluster::created(4);
+    let clocks = Clocked::start(&cluster);
+    a_day(&cluster, &clocks, |_| ());
+    let (since, until, tomorrow) = (&at("09:01")[..], &at("17:00")[..], "2027-01-09");
+    let read = |flags: &[&str]| printed(&cluster, &[&["read"], flags].concat());
+    let bob = |flags: &[&str]| read(&[&["--topic", "bob"], flags].concat());
+    let within = ["0901 09:01", "1200 12:00"];
+    assert_eq!(bob(&["--since", since, "--until", until]), within);
+    assert_eq!(bob(&["--since", since, "--until", until, "--follow"]), within);
+    assert_eq!(read(&["--since", "2027-01-08", "--until", since]), ["0900 09:00", "c0900 09:00"]);
+    assert_eq!(bob(&["--since", &at("12:01"), "--until", tomorrow, "--current"]), ["1700 17:00"]);
+    assert_eq!([read(&["--since", tomorrow]), read(&["--until", "2027-01-08"])], [[""; 0]; 2]);
+    assert!(
+        cluster.ok(&["read", "--since", since, "--until", until, "--times"]).starts_with(since)
+    );
+    assert!(
+        cluster
+            .refusal(&["read", "--since", until, "--until", since])
+            .contains("remedy: give a later")
+    );
+
+    let (_gateway, app) = start_with(&cluster, 0, &[]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut follower = runtime.block_on(async {
+        let path =
+            format!("/v1/log?topic=bob&since=2027-01-08T10:01:00+01:00&until={until}&limit=1");
+        let first = insist(app.get(&path)).await.1;
+        let second = insist(app.get(&format!("{path}&from={}", first["next"]))).await.1;
+        assert_eq!(
+            listed(
+                [&first, &second].map(|it| it["entries"].as_array().unwrap()).into_iter().flatten()
+            ),
+            within
+        );
+        assert_eq!([&first["retrieved"], &second["retrieved"]], [&second["next"]; 2]);
+        assert_eq!(send(app.get("/v1/log?since=noon")).await.0, 400);
+
+        let (topic, since, until) = ("bob".into(), at("17:01"), at("18:00"));
+        let request = ReadRequest { topic, since, until, follow: true, ..ReadRequest::default() };
+        let mut pages = app.grpc().read(request).await.unwrap().into_inner();
+        assert_eq!(pages.message().await.unwrap().unwrap().entries, []);
+        pages
+    });
+    let mut bolt = Writer::new(&cluster, 1);
+    for time in ["17:00", "17:30", "18:00"] {
+        clocks.reach(&cluster, time);
+        bolt.extend(&[payment(time, "bob", "30")]);
+    }
+    let mut followed = Vec::new();
+    while let Some(page) = runtime.block_on(follower.message()).unwrap() {
+        followed.extend(page.entries.into_iter().map(|it| (it.key, it.time)));
+    }
+    assert_eq!(followed, [("17:30".into(), at("17:30"))]);
+}
+
+#[test]
+fn a_statement_across_a_handover_verifies_offline_and_not_without_any_of_its_lines() {
+    let cluster = Cluster::created(4);
+    let clocks = Clocked::start(&cluster);
+    a_day(&cluster, &clocks, |_| cluster.change_charter(&[]));
+    let open = ["statement", "--topic", "bob", "--since", "2027-01-08", "--until", "2027-01-09"];
+    assert!(cluster.refusal(&open).contains(&format!("the log's time is only {}", at("17:00"))));
+
+    let text = statement(&cluster, "08:00", "17:00");
+    go_offline(&cluster);
+    assert_eq!(printed(&cluster, &VERIFY), ["0900 09:00", "0901 09:01", "1200 12:00"]);
+    let verdict = cluster.ok(&VERIFY);
+    assert!(verdict.ends_with(&format!(
+        "bob has 3 payments from {} until {}\n",
+        at("08:00"),
+        at("17:00")
+    )));
+    fs::write(cluster.path("statement"), format!("\u{feff}{}\r\n", text.replace('\n', "\r\n")))
+        .unwrap();
+    assert_eq!(cluster.ok(&VERIFY), verdict);
+
+    let without_a_line = text.lines().map(|line| text.replace(line, ""));
+    for forged in
+        without_a_line.chain([text[..text.len() - 9].into(), text.replacen("Ym9i", "Ym9j", 1)])
+    {
+        fs::write(cluster.path("statement"), forged).unwrap();
+        assert!(cluster.refusal(&VERIFY).contains("remedy:"));
+    }
+}
+
+#[test]
+fn a_statement_rests_on_mirrors_and_has_the_payment_that_a_payer_tried_to_hide() {
+    let mut cluster = Cluster::created_with_mirrors(4, 2);
+    let clocks = Clocked::start(&cluster);
+    (4..6).for_each(|node| cluster.start(node));
+    a_day(&cluster, &clocks, |acme| {
+        acme.cheat(&[payment("hidden", "bob", "1")], &[payment("hidden", "carol", "1")]);
+        cluster.change_charter(&[]);
+    });
+    (4..6).for_each(|node| cluster.until_ready(node));
+    let text = statement(&cluster, "09:01", "17:00");
+    assert!(text.contains(r#"{"attested":"#) && text.contains(r#"{"faulty":"#));
+    let within = ["0901 09:01", "1200 12:00", "hidden 12:00"];
+    let read = ["read", "--topic", "bob", "--since", &at("09:01"), "--until", &at("17:00")];
+    assert_eq!(printed(&cluster, &read), within);
+    go_offline(&cluster);
+    assert_eq!(printed(&cluster, &VERIFY), within);
+    assert!(
+        cluster
+            .refusal(&[&VERIFY[..], &["--signers", "0"]].concat())
+            .contains("too few of the signers")
+    );
+}
+
+#[test]
+fn a_log_without_time_is_refused_with_a_remedy_that_works() {
+    let cluster = created_unsigned();
+    let clocks = Clocked::start(&cluster);
+    let mut acme = Writer::new(&cluster, 0);
+    let from = acme.extend(&[payment("before", "bob", "10")]).to_string();
+    let (_gateway, app) = start_with(&cluster, 0, &[]);
+    let (status, problem) = block_on(send(app.get("/v1/log?since=2027-01-08")));
+    assert_eq!(status, 400);
+    for refusal in [
+        problem.to_string(),
+        cluster.refusal(&["read", "--until", "2027-01-08", "--follow"]),
+        cluster.refusal(&[
+            "statement",
+            "--topic",
+            "bob",
+            "--since",
+            "2027-01-07",
+            "--until",
+            "2027-01-08",
+        ]),
+    ] {
+        assert!(refusal.contains("tidelog charter draft --protocol 3"), "{refusal}");
+    }
+
+    cluster.change_charter(&["--protocol", "3"]);
+    ["09:00", "09:01"].into_iter().for_each(|time| clocks.reach(&cluster, time));
+    acme.extend(&[payment("after", "bob", "10")]);
+    clocks.reach(&cluster, "09:02");
+    assert_eq!(
+        printed(&cluster, &["read", "--current", "--from", &from]),
+        ["before -", "after 09:01"]
+    );
+    let refusal = cluster.refusal(&["read", "--since", &at("09:00")]);
+    assert!(refusal.contains(&format!("got its time during the minute of {}", at("09:00"))));
+    statement(&cluster, "09:01", "09:02");
+    go_offline(&cluster);
+    assert_eq!(printed(&cluster, &VERIFY), ["after 09:01"]);
+}

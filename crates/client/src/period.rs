@@ -1,0 +1,85 @@
+//! Finding the slots of a period, with proof (rule X16).
+//!
+//! A source shows the two blocks between which the time comes. Or it orders a barrier, which shows that the time has not come.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelog_api::{FoundTime, MAX_SMALL_RESPONSE_BYTES, TimeRequest};
+use tidelog_core::{Block, Committee, Minute, Slot, TimeProof};
+
+use crate::audit::Auditor;
+use crate::connection::Stub;
+use crate::error::Lie;
+use crate::members::numbered;
+use crate::race::first_answer;
+use crate::validators::Validators;
+use crate::{Error, PeriodError};
+
+/// Where the log's time reaches some minute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reached {
+    /// With this slot. Those of a new cluster's first moments, which have no time, belong to its first minute.
+    At(Slot),
+    /// Not yet. All that was saved before the question is before the slot `end`, and no later than `time`.
+    NotYet {
+        /// A length that the log has had since then.
+        end: Slot,
+        /// Its time at that length.
+        time: Minute,
+    },
+}
+
+pub(crate) async fn find(validators: &Validators, time: Minute) -> Result<Reached, Error> {
+    let ask = |source, stub: Stub| async move {
+        let (source, challenge) = (numbered(source), rand::random::<[u8; 32]>());
+        let request =
+            TimeRequest { minute: time.number(), challenge: Bytes::copy_from_slice(&challenge) };
+        let answer =
+            stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES).find_time(request).await;
+        let answer = answer.map_err(|status| Error::from_status(source, &status))?.into_inner();
+        verify(validators.epochs.committee()?, time, &challenge, answer)
+            .map_err(|lie| lie.by(source))
+    };
+    let found = first_answer(validators, || validators.readers(None), ask).await;
+    let cluster = validators.epochs.members().cluster.clone();
+    if !cluster.charter().terms().protocol.has_time() {
+        match found {
+            // The nodes may be of a release that lacks this call. One that answers another is not just down.
+            Err(Error::Unavailable { .. } | Error::Unserved(_)) => {
+                validators.epochs.update().await?
+            }
+            other => _ = other?,
+        }
+        return match validators.epochs.newest() > cluster.epoch() {
+            true => Box::pin(find(validators, time)).await,
+            false => Err(PeriodError::NoTime.into()),
+        };
+    }
+    let (earlier, reached) = found?;
+    match (earlier.time(), reached) {
+        (Some(_), Some(block)) => Ok(Reached::At(block.first_slot)),
+        (Some(time), None) => Ok(Reached::NotYet { end: earlier.end_slot(), time }),
+        (None, Some(_)) if cluster.has_time_from_start() => Ok(Reached::At(Slot(0))),
+        (None, Some(block)) => {
+            Err(PeriodError::BeforeTime(block.minute.unwrap_or_default()).into())
+        }
+        (None, None) => Err(Error::TimeNotAgreed),
+    }
+}
+
+/// A block before `time`, and the next one if that has reached it.
+fn verify(
+    committee: Arc<Committee>,
+    time: Minute,
+    challenge: &[u8],
+    mut answer: FoundTime,
+) -> Result<(Block, Option<Block>), Lie> {
+    if let Some(barrier) = answer.barrier.take() {
+        let block = Auditor::new(committee).barrier_order(barrier, challenge)?.block;
+        return (block.time() < Some(time)).then_some((block, None)).ok_or(Lie::Stale);
+    }
+    let proof = TimeProof::try_from(answer)?;
+    proof.verify(&*committee, time)?;
+    Ok((proof.parent, Some(proof.block)))
+}

@@ -1,0 +1,145 @@
+//! Making a statement (rule X20), line by line.
+//!
+//! It is a read by topic that keeps its proofs. Each line passes the offline checker before it is given out.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidelog_api::{ReadRequest, present};
+use tidelog_core::{
+    Ack, Block, Heading, Minute, Position, Slot, SlotProof, StatementChecker, StatementError,
+    StatementLine, codec,
+};
+
+use crate::audit::Auditor;
+use crate::connection::Stub;
+use crate::error::Lie;
+use crate::members::numbered;
+use crate::race::first_answer;
+use crate::read::Scope;
+use crate::validators::Validators;
+use crate::{Error, PeriodError, Reached, Read, Reader, period};
+
+/// A statement in the making.
+pub struct StatementWriter {
+    validators: Validators,
+    reader: Reader,
+    checker: StatementChecker,
+    unsent: VecDeque<StatementLine>,
+    /// How many handovers it has so far. It has them all, so that the founders' cluster file is enough to check it.
+    handovers: usize,
+    /// The blocks of the last attested page that has any, with their acks.
+    chain: (Vec<Block>, Vec<Ack>),
+    payments: u64,
+}
+
+impl StatementWriter {
+    pub(crate) async fn start(
+        validators: Validators,
+        topic: Bytes,
+        period: Range<Minute>,
+    ) -> Result<Self, Error> {
+        let Range { start: since, end: until } = period;
+        if until <= since {
+            return Err(PeriodError::Empty.into());
+        }
+        let (start, end) = (slot_of(&validators, since).await, slot_of(&validators, until).await);
+        // One slot on either side shows that the period is covered.
+        let (from, end) = (Position { slot: start?.minus(1), index: 0 }, end?.next());
+        let cluster = (*validators.epochs.members().cluster).clone();
+        let heading =
+            Heading { cluster: cluster.committee.id(), topic: topic.clone(), since, until };
+        let scope = Scope {
+            topic: Some(topic),
+            keeps_evidence: true,
+            until: Some(end),
+            ..Scope::default()
+        };
+        Ok(Self {
+            checker: StatementChecker::new(
+                cluster,
+                validators.options.signers.clone(),
+                heading.clone(),
+            )?,
+            reader: Reader::new(validators.clone(), Read { from, ..Read::default() }, scope),
+            unsent: [StatementLine::Statement(heading)].into(),
+            handovers: 0,
+            chain: Default::default(),
+            payments: 0,
+            validators,
+        })
+    }
+
+    /// The next line, or `None` once the statement is complete.
+    pub async fn next(&mut self) -> Result<Option<StatementLine>, Error> {
+        while self.unsent.is_empty() && self.checker.finish().is_err() {
+            let page = self.reader.next().await.ok_or(StatementError::EarlyEnd)??;
+            let cluster = self.validators.epochs.members().cluster.clone();
+            for handover in cluster.handovers().iter().skip(self.handovers) {
+                self.add(StatementLine::Handover(codec::encode(&**handover)))?;
+                self.handovers += 1;
+            }
+            if let Some(line) = page.evidence {
+                self.add_page(*line).await?;
+            }
+        }
+        Ok(self.unsent.pop_front())
+    }
+
+    /// How many payments of the period it has so far.
+    pub fn payments(&self) -> u64 {
+        self.payments
+    }
+
+    async fn add_page(&mut self, mut line: StatementLine) -> Result<(), Error> {
+        if let StatementLine::Attested { page, .. } = &mut line {
+            if (&page.blocks, &page.acks) == (&self.chain.0, &self.chain.1) {
+                (page.blocks, page.acks) = Default::default();
+            } else {
+                self.chain = (page.blocks.clone(), page.acks.clone());
+            }
+        }
+        // Each round proves another key faulty, or fails.
+        loop {
+            let slot = match self.add(line.clone()) {
+                Err(StatementError::Disputed(slot)) => slot,
+                outcome => return Ok(outcome?),
+            };
+            let proof = Box::new(whole_slot(&self.validators, slot).await?);
+            self.add(StatementLine::Faulty { slot, proof })?;
+        }
+    }
+
+    fn add(&mut self, line: StatementLine) -> Result<(), StatementError> {
+        self.payments += self.checker.take(line.clone())?.len() as u64;
+        self.unsent.push_back(line);
+        Ok(())
+    }
+}
+
+async fn slot_of(validators: &Validators, time: Minute) -> Result<Slot, Error> {
+    match period::find(validators, time).await? {
+        Reached::At(slot) => Ok(slot),
+        Reached::NotYet { time, .. } => Err(PeriodError::Open(time).into()),
+    }
+}
+
+/// The verified proof of all that `slot` holds.
+async fn whole_slot(validators: &Validators, slot: Slot) -> Result<SlotProof, Error> {
+    let ask = |source, mut stub: Stub| async move {
+        let (source, from, until) = (numbered(source), slot.0, slot.next().0);
+        let request = ReadRequest { from, until, proofs: true, ..ReadRequest::default() };
+        let failed = |status| Error::from_status(source, &status);
+        let page = stub.read(request).await.map_err(failed)?.into_inner().message().await;
+        let content = page.map_err(failed)?.and_then(|it| it.slots.into_iter().next());
+        let mut auditor = Auditor::new(validators.epochs.committee()?);
+        let verify = || {
+            let proof = present(content.and_then(|it| it.proof), "proof of a slot")?;
+            auditor.slot(slot, proof.clone())?;
+            Ok(proof.try_into()?)
+        };
+        verify().map_err(|lie: Lie| lie.by(source))
+    };
+    first_answer(validators, || validators.readers(None), ask).await
+}

@@ -1,0 +1,234 @@
+//! True, forged and shortened statements (rule X20). They make `docs/vectors/statements.json`, which
+//! `UPDATE_VECTORS=1` writes anew.
+
+use std::ops::Range;
+
+use serde_json::{Value, json};
+use tidelog_core::StatementError::*;
+use tidelog_core::{
+    Batch, Body, Charter, Cluster, Digest, FullBlock, HandoverProof, Mirrors, ProofError, Protocol,
+    Slot, SlotKind, SlotProof, Statement, StatementError, StatementLine, TopicIndex, TopicPage,
+    codec,
+};
+
+use crate::epochs::sign;
+use crate::signed_log::{ACME, SignedLog, payment};
+use crate::timed_log::{at, keys_in, tick};
+
+#[test]
+fn every_range_of_slots_proves_a_period_only_if_it_has_a_slot_on_either_side() {
+    let log = SignedLog::timed();
+    let (cluster, report) = (log.cluster(), log.report());
+    let periods: [(_, Range<usize>, &[&str]); 4] = [
+        (0..1, 0..7, &["untimed", "at-0"]),
+        (1..2, 5..11, &["at-1"]),
+        (1..4, 5..15, &["at-1", "at-2"]),
+        (3..5, 13..15, &[]),
+    ];
+    for slots in (0..18).flat_map(|first| (first + 1..=18).map(move |end| first..end)) {
+        for page in [log.checkpointed(slots.clone()), report.attested(slots.clone(), &[4, 6])] {
+            for (minutes, needed, keys) in &periods {
+                let found = keys_in(&cluster, &[log.heading(minutes.clone()), page.clone()]);
+                // Slot 1 has no time, and does not begin the log either.
+                let covers =
+                    slots.start != 1 && slots.start <= needed.start && slots.end >= needed.end;
+                assert_eq!(found.is_ok(), covers, "{minutes:?} by {slots:?}");
+                assert!(found.is_err() || found.unwrap() == *keys);
+            }
+        }
+    }
+}
+
+/// Each line and cluster file is published once, and the cases name them by number.
+#[derive(Default, serde::Serialize)]
+struct Vectors {
+    cluster_files: Vec<String>,
+    lines: Vec<String>,
+    cases: Vec<Value>,
+}
+
+fn number(known: &mut Vec<String>, text: String) -> usize {
+    known.iter().position(|it| *it == text).unwrap_or_else(|| {
+        known.push(text);
+        known.len() - 1
+    })
+}
+
+type Verdict<'a> = Result<&'a [&'a str], StatementError>;
+
+impl Vectors {
+    fn case(&mut self, cluster: &Cluster, name: &str, lines: &[&StatementLine], verdict: Verdict) {
+        let found = keys_in(cluster, &Vec::from_iter(lines.iter().copied().cloned()));
+        assert_eq!(found.clone().map(|it| it.join(" ")), verdict.map(|it| it.join(" ")), "{name}");
+        let lines =
+            Vec::from_iter(lines.iter().map(|it| number(&mut self.lines, json!(it).to_string())));
+        let file = number(&mut self.cluster_files, cluster.to_toml());
+        self.cases
+            .push(json!({"name": name, "cluster_file": file, "lines": lines, "keys": found.ok()}));
+    }
+}
+
+fn edited(line: &StatementLine, edit: impl FnOnce(&mut TopicPage)) -> StatementLine {
+    let StatementLine::Checkpointed { first, mut page } = line.clone() else { unreachable!() };
+    edit(&mut page);
+    StatementLine::Checkpointed { first, page }
+}
+
+const BOTH: Verdict = Ok(&["at-1", "at-2"]);
+
+fn with_checkpoints(vectors: &mut Vectors) {
+    let log = SignedLog::timed();
+    let cluster = log.cluster();
+    let mut case = |name, lines: &[&_], verdict| vectors.case(&cluster, name, lines, verdict);
+    let (head, [one, two, three]) =
+        (log.heading(1..4), [5..9, 9..12, 12..15].map(|it| log.checkpointed(it)));
+    case("three pages", &[&head, &one, &two, &three], BOTH);
+    case("pages that overlap", &[&head, &one, &two, &one, &two, &three], BOTH);
+    case("minutes that no block has", &[&log.heading(3..5), &three], Ok(&[]));
+    let start = log.checkpointed(0..7);
+    case("a cluster's first minute", &[&log.heading(0..1), &start], Ok(&["untimed", "at-0"]));
+    case("the minute after that", &[&log.heading(1..2), &start, &one, &two], Ok(&["at-1"]));
+    case(
+        "the first minute without its first slots",
+        &[&log.heading(0..1), &log.checkpointed(1..7)],
+        Err(LateStart(Slot(1))),
+    );
+    case("no heading", &[&one, &two, &three], Err(Misplaced));
+    case("a second heading", &[&head, &one, &head, &two, &three], Err(Misplaced));
+    case("no page", &[&head], Err(EarlyEnd));
+    case("no first page", &[&head, &two, &three], Err(LateStart(Slot(9))));
+    case("no second page", &[&head, &one, &three], Err(Gap(Slot(9))));
+    case("no last page", &[&head, &one, &two], Err(EarlyEnd));
+    case("a page after the last", &[&head, &one, &two, &three, &three], Err(Misplaced));
+    case("an earlier start", &[&log.heading(0..4), &one, &two, &three], Err(LateStart(Slot(5))));
+    case("a later end", &[&log.heading(1..6), &one, &two, &three], Err(EarlyEnd));
+    case("an empty period", &[&log.heading(1..1), &one], Err(EmptyPeriod));
+
+    let mut forged = |name, edit: fn(&mut TopicPage), error| {
+        case(name, &[&head, &one, &edited(&two, edit), &three], Err(Proof(error)))
+    };
+    let false_path = || ProofError::Path("slots");
+    forged(
+        "a payment left out",
+        |it| it.slots[0].contents.as_mut().unwrap().topic = Default::default(),
+        false_path(),
+    );
+    forged("a batch called invalid", |it| it.slots[0].contents = None, false_path());
+    forged("a batch called stale", |it| it.slots[0].kind = SlotKind::Stale, false_path());
+    forged("a payment dated back", |it| it.slots[0].minute = Some(at(0)), false_path());
+    forged("a payment without its time", |it| it.slots[0].minute = None, false_path());
+    forged("an end that is dated ahead", |it| it.slots[2].minute = Some(at(4)), false_path());
+    forged("one ack", |it| it.acks.truncate(1), ProofError::TooFewAcks { held: 1, needed: 2 });
+}
+
+fn with_mirrors(vectors: &mut Vectors) {
+    let mut log = SignedLog::timed();
+    let [real, shown] =
+        ["bob", "carol"].map(|topic| Batch::of([payment("hidden", topic)]).unwrap());
+    let mut signed = log.sign_next(ACME, &real);
+    signed.header.part.topics = TopicIndex::of(&shown, SlotKind::Counted(ACME)).root();
+    signed.header = log.signer(ACME, 0).sign_header(&log.counting(), signed.header);
+    log.order([SignedLog::carried(&signed)]);
+    log.order([0, 1, 2].map(|lane| tick(lane, at(6))));
+
+    let (mut cluster, report, head) = (log.cluster(), log.report(), log.heading(1..4));
+    let mut case = |name, lines: &[&_], verdict| vectors.case(&cluster, name, lines, verdict);
+    let (one, mut two) = (report.attested(5..8, &[4, 5]), report.attested(8..15, &[5, 6]));
+    if let StatementLine::Attested { page, .. } = &mut two {
+        (page.blocks, page.acks) = Default::default();
+    }
+    case("two attested pages", &[&head, &one, &two], BOTH);
+    case("attestations and a checkpoint", &[&head, &one, &log.checkpointed(7..15)], BOTH);
+    case(
+        "an attested page without blocks",
+        &[&head, &log.checkpointed(5..8), &two],
+        Err(Proof(ProofError::Elsewhere)),
+    );
+    let quiet = log.heading(3..5);
+    for (name, signers) in
+        [("one mirror", &[4][..]), ("one mirror twice", &[4, 4]), ("a stranger", &[4, 9])]
+    {
+        case(name, &[&quiet, &report.attested(13..15, signers)], Err(Unattested(Slot(13))));
+    }
+    let whole = |slot: u64| {
+        let (chain, header) = (Some(log.chain_proof()), log.order_proof(Slot(slot)).header);
+        let body = Body::Batch(log.batches[slot as usize].bytes().clone());
+        StatementLine::Faulty {
+            slot: Slot(slot),
+            proof: Box::new(SlotProof { chain, header, body }),
+        }
+    };
+    let hiding = report.clone().lying(9, None).attested(5..15, &[4, 5, 6]);
+    case("all mirrors hide a payment", &[&head, &hiding], Err(Disputed(Slot(9))));
+    case("they blame its honest payer", &[&head, &whole(9), &hiding], Err(NotFaulty(Slot(9))));
+    let (late, cheated) = (log.heading(5..6), report.attested(13..20, &[4, 5]));
+    case("a payer has signed a false root", &[&late, &cheated], Err(Disputed(Slot(18))));
+    case("its batch proves that", &[&late, &whole(18), &cheated], Ok(&["at-5", "hidden"]));
+    cluster.mirrors = Mirrors::default();
+    vectors.case(&cluster, "a cluster without mirrors", &[&head, &one, &two], Err(NoSigners));
+}
+
+fn across_handovers(vectors: &mut Vectors) {
+    let log = SignedLog::timed();
+    let (founders, next) =
+        (log.cluster(), Charter::new(log.cluster().charter().draft_next()).unwrap());
+    // The epoch ends with slot 13, in minute 2.
+    let FullBlock { block, accounts, .. } = log.blocks[8].clone();
+    let statement = Statement::Handover { block: block.hash(), charter: next.hash() };
+    let signatures = sign(&founders.charter(), &log.secrets[1..], statement);
+    let handover = tidelog_core::Handover {
+        proof: HandoverProof { block, charter: next.bytes().clone(), signatures },
+        accounts,
+    };
+    let (mut updated, line) = (founders.clone(), StatementLine::Handover(codec::encode(&handover)));
+    updated.follow(handover.into()).unwrap();
+
+    let (head, old) = (log.heading(1..4), log.checkpointed(5..15));
+    let new =
+        edited(&old, |it| it.acks = sign(&next, &log.secrets[..2], it.checkpoint.statement()));
+    vectors.case(&founders, "a later epoch with its proof", &[&head, &line, &new], BOTH);
+    vectors.case(&updated, "a proof that is known already", &[&head, &line, &new], BOTH);
+    let unknown = Proof(ProofError::OtherEpoch { named: 1, known: 0 });
+    vectors.case(&founders, "a later epoch without its proof", &[&head, &new], Err(unknown));
+    let beyond = || Err(Proof(ProofError::BeyondEpoch(0)));
+    vectors.case(&updated, "retired keys on later slots", &[&head, &old], beyond());
+
+    let mut invented = SignedLog::empty(Protocol::TIMED);
+    for minute in [0, 9] {
+        invented.order([0, 1, 2].map(|lane| tick(lane, at(minute))));
+    }
+    for (name, page) in [
+        ("retired keys on a later time", invented.checkpointed(2..4)),
+        ("the same with mirrors", invented.report().attested(2..4, &[4, 5])),
+    ] {
+        vectors.case(&updated, name, &[&head, &page], beyond());
+    }
+
+    let mut earlier = SignedLog::empty(Protocol::SIGNED);
+    earlier.order([earlier.takeover(ACME, 0, 1)]);
+    let lines = [&earlier.heading(0..1), &earlier.checkpointed(0..1)];
+    vectors.case(
+        &earlier.cluster(),
+        "the start of a log that had no time",
+        &lines,
+        Err(LateStart(Slot(0))),
+    );
+    let other: Digest = earlier.committee.id();
+    vectors.case(&founders, "another cluster", &lines, Err(OtherCluster(other)));
+}
+
+#[test]
+fn forged_and_shortened_statements_are_refused_as_published() {
+    let mut vectors = Vectors::default();
+    with_checkpoints(&mut vectors);
+    with_mirrors(&mut vectors);
+    across_handovers(&mut vectors);
+    let (log, mut vectors) = (SignedLog::timed(), json!(vectors));
+    let block =
+        |it: &FullBlock| json!({"block": it.block, "hash": it.block.hash(), "clocks": it.clocks});
+    vectors["blocks"] = log.blocks[2..5].iter().map(block).collect();
+    vectors["tick"] =
+        json!({"header": tick(0, at(0)).0, "minute": at(0), "time": at(0).to_string()});
+    vectors["receipts"] = json!(log.receipts(9, 0));
+    crate::golden::assert_published("vectors/statements.json", &vectors);
+}

@@ -1,0 +1,45 @@
+//! Setting clocks (rule X16).
+
+use std::time::Duration;
+
+use tidelog_core::Minute;
+use tidelog_protocol::Input;
+
+use super::Cluster;
+
+impl Cluster {
+    /// The minute that a right clock shows.
+    pub fn true_time(&self) -> Minute {
+        Minute::at(self.world.audit.clocks.true_time())
+    }
+
+    /// The time of the newest block of any honest validator.
+    pub fn agreed_time(&self) -> Option<Minute> {
+        self.world.audit.clocks.agreed()
+    }
+
+    /// Puts a validator's clock so many `seconds` ahead of the true time.
+    pub fn set_clock(&mut self, of: u16, seconds: i64) -> &mut Self {
+        self.world.audit.clocks.errors.insert(of.into(), seconds);
+        self.show_clock(of.into());
+        self
+    }
+
+    /// Moves the true time on, and every clock with it, while nothing else happens.
+    pub fn skip_time(&mut self, by: Duration) -> &mut Self {
+        self.world.audit.clocks.skipped += by;
+        (0..self.world.hosts.len()).for_each(|host| self.show_clock(host));
+        self
+    }
+
+    /// Lets time pass until the log has the minute that is now.
+    #[track_caller]
+    pub fn run_until_on_time(&mut self) -> &mut Self {
+        let now = Some(self.true_time());
+        self.run_until("the log's time to catch up", |it| it.agreed_time() >= now)
+    }
+
+    fn show_clock(&mut self, host: usize) {
+        self.world.tell_orderer(host, Input::Clock(self.world.audit.clocks.shown_at(host)));
+    }
+}

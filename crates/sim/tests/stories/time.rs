@@ -1,0 +1,156 @@
+//! Agreed time (rule X16). Every story also fails if the log's time falls, or gets ahead of the true time.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use tidelog_core::{Minute, Protocol, Terms};
+use tidelog_sim::{Cluster, Shape};
+
+use crate::SECOND;
+
+const MINUTE: Duration = Minute::LENGTH;
+const YEAR: i64 = 365 * 86_400;
+
+fn timed(n: usize) -> Cluster {
+    let mut shape = Shape { hands_over: true, ..Shape::of(n) };
+    shape.rules.protocol = Protocol::TIMED;
+    let mut cluster = Cluster::of(shape);
+    cluster.run_until_on_time();
+    cluster
+}
+
+fn set_clocks(cluster: &mut Cluster, of: impl IntoIterator<Item = u16>, seconds: i64) {
+    of.into_iter().for_each(|id| _ = cluster.set_clock(id, seconds));
+    cluster.run_for(5 * SECOND);
+}
+
+fn ticks(cluster: &Cluster, lane: u16) -> usize {
+    cluster.ordered_in_lane(0, lane).iter().filter(|it| it.minute().is_some()).count()
+}
+
+#[test]
+fn an_idle_log_keeps_time_with_one_tick_a_minute_in_each_lane() {
+    let mut cluster = timed(4);
+    for _ in 0..5 {
+        assert_eq!(cluster.run_for(MINUTE).agreed_time(), Some(cluster.true_time()));
+    }
+    assert_eq!([0, 1, 2, 3].map(|lane| ticks(&cluster, lane)), [6; 4]);
+}
+
+#[test]
+fn f_liars_and_one_wrong_clock_cannot_move_time_ahead() {
+    for (n, f) in [(4, 1), (5, 1), (6, 1), (7, 2)] {
+        let mut cluster = timed(n);
+        set_clocks(&mut cluster, 0..=f, YEAR);
+        assert_eq!(cluster.run_for(MINUTE).agreed_time(), Some(cluster.true_time()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "is of the future")]
+fn a_majority_of_fast_clocks_does_move_time_ahead() {
+    set_clocks(&mut timed(4), 0..3, YEAR);
+}
+
+#[test]
+fn f_validators_that_are_late_or_down_cannot_hold_time_back() {
+    let mut cluster = timed(7);
+    cluster.set_clock(1, -YEAR).kill(2).run_for(2 * MINUTE);
+    assert_eq!(cluster.agreed_time(), Some(cluster.true_time()));
+}
+
+#[test]
+fn clocks_that_were_ahead_one_after_another_do_not_add_up() {
+    let mut cluster = timed(4);
+    for id in 0..4 {
+        set_clocks(&mut cluster, [id], YEAR);
+        set_clocks(&mut cluster, [id], 0);
+    }
+    cluster.run_until_on_time();
+}
+
+#[test]
+fn false_minutes_of_one_epoch_do_not_add_to_those_of_the_next() {
+    let mut cluster = timed(7);
+    set_clocks(&mut cluster, [5, 6], YEAR);
+    let (terms, before) = (cluster.kill(5).kill(6).draft(), cluster.agreed_time());
+    assert!(cluster.hand_over(0, &terms).agreed_time() >= before);
+    set_clocks(&mut cluster, 0..3, YEAR);
+    cluster.run_for(MINUTE).run_until_on_time();
+}
+
+#[test]
+fn a_stalled_lane_holds_one_tick_and_names_the_present_minute_afterwards() {
+    let mut cluster = timed(4);
+    cluster.run_for(SECOND).kill(2).kill(3).run_for(10 * MINUTE);
+    cluster.start(2).start(3).run_until_on_time().run_for(10 * SECOND);
+    assert_eq!(ticks(&cluster, 0), 3);
+}
+
+#[test]
+fn nothing_ticks_before_the_charter_and_a_validator_that_is_upgraded_late_joins_in() {
+    let mut shape = Shape { hands_over: true, ..Shape::of(4) };
+    shape.rules.protocol = Protocol::SIGNED;
+    let mut cluster = Cluster::of(shape);
+    cluster.install(3, Protocol::SIGNED).run_for_blocks(0, 3).run_for(2 * MINUTE);
+    assert_eq!((cluster.agreed_time(), ticks(&cluster, 0)), (None, 0));
+
+    let terms = Terms { protocol: Protocol::TIMED, ..cluster.draft() };
+    cluster.hand_over(0, &terms).run_until_on_time();
+    cluster
+        .install(3, Protocol::TIMED)
+        .run_until_quiet()
+        .kill(1)
+        .run_for(MINUTE)
+        .run_until_on_time();
+}
+
+/// How many batches a light lane beside a heavy one gets ordered in the 4 s around the start of a minute.
+fn batches_around_a_minute(n: usize, protocol: Protocol) -> usize {
+    let mut shape = Shape::of(n);
+    shape.rules.protocol = protocol;
+    shape.tuning.cluster_batches_per_s = NonZero::new(40);
+    let mut cluster = Cluster::of(shape);
+    cluster.submit_any(1, 900_000);
+    // The first new minute begins 30 s after the founding.
+    cluster.run_for(25 * SECOND - cluster.now());
+    let [before, after] = [(); 2].map(|()| {
+        for _ in 0..400 {
+            cluster.run_for(SECOND / 100).submit_any(0, 16);
+            cluster.submit_any(1, 16);
+        }
+        cluster.ordered_in_lane(0, 0).iter().filter(|it| it.count > 0).count()
+    });
+    after - before
+}
+
+#[test]
+fn the_ticks_of_idle_lanes_do_not_slow_a_busy_one() {
+    let [without, with] =
+        [Protocol::SIGNED, Protocol::TIMED].map(|it| batches_around_a_minute(16, it));
+    assert!(100 * with >= 95 * without, "{with} batches with ticks, and {without} without");
+}
+
+#[test]
+fn the_first_transaction_of_a_new_cluster_has_a_time() {
+    let mut shape = Shape::of(4);
+    shape.rules.protocol = Protocol::TIMED;
+    for seed in 0..10 {
+        let mut cluster = Cluster::starting(Shape { seed, ..shape.clone() });
+        let request = cluster.submit_any(0, 100);
+        cluster.run_until("a receipt", |it| it.is_saved(request));
+        let slot = cluster.outcome(request).saved.unwrap().slot;
+        assert!(
+            cluster
+                .stores(0)
+                .store()
+                .blocks()
+                .containing(slot)
+                .unwrap()
+                .unwrap()
+                .block
+                .time()
+                .is_some()
+        );
+    }
+}
