@@ -3,15 +3,17 @@
 
 use std::ops::Range;
 
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use serde_json::{Value, json};
 use tidelog_core::StatementError::*;
 use tidelog_core::{
-    Batch, Body, Charter, Cluster, Digest, FullBlock, HandoverProof, Mirrors, ProofError, Protocol,
-    Slot, SlotKind, SlotProof, Statement, StatementError, StatementLine, TopicIndex, TopicPage,
-    codec,
+    Ack, Batch, Body, ChainProof, Charter, Cluster, Digest, FullBlock, HandoverProof, Mirrors,
+    ProofError, Protocol, Rules, Seat, SecretKeys, Slot, SlotKind, SlotProof, Statement,
+    StatementError, StatementLine, Terms, TopicIndex, TopicPage, codec, deal,
 };
 
-use crate::epochs::sign;
+use crate::epochs::{node, sign};
 use crate::signed_log::{ACME, SignedLog, payment};
 use crate::timed_log::{at, keys_in, tick};
 
@@ -121,7 +123,8 @@ fn with_checkpoints(vectors: &mut Vectors) {
     forged("one ack", |it| it.acks.truncate(1), ProofError::TooFewAcks { held: 1, needed: 2 });
 }
 
-fn with_mirrors(vectors: &mut Vectors) {
+/// The payer of slot 18 has signed a root that hides its payment to Bob.
+fn log_with_a_false_root() -> SignedLog {
     let mut log = SignedLog::timed();
     let [real, shown] =
         ["bob", "carol"].map(|topic| Batch::of([payment("hidden", topic)]).unwrap());
@@ -130,7 +133,18 @@ fn with_mirrors(vectors: &mut Vectors) {
     signed.header = log.signer(ACME, 0).sign_header(&log.counting(), signed.header);
     log.order([SignedLog::carried(&signed)]);
     log.order([0, 1, 2].map(|lane| tick(lane, at(6))));
+    log
+}
 
+fn faulty(log: &SignedLog, slot: u64, acks: Vec<Ack>) -> StatementLine {
+    let chain = Some(ChainProof { acks, ..log.chain_proof() });
+    let header = log.order_proof(Slot(slot)).header;
+    let body = Body::Batch(log.batches[slot as usize].bytes().clone());
+    StatementLine::Faulty { slot: Slot(slot), proof: Box::new(SlotProof { chain, header, body }) }
+}
+
+fn with_mirrors(vectors: &mut Vectors) {
+    let log = log_with_a_false_root();
     let (mut cluster, report, head) = (log.cluster(), log.report(), log.heading(1..4));
     let mut case = |name, lines: &[&_], verdict| vectors.case(&cluster, name, lines, verdict);
     let (one, mut two) = (report.attested(5..8, &[4, 5]), report.attested(8..15, &[5, 6]));
@@ -150,14 +164,7 @@ fn with_mirrors(vectors: &mut Vectors) {
     {
         case(name, &[&quiet, &report.attested(13..15, signers)], Err(Unattested(Slot(13))));
     }
-    let whole = |slot: u64| {
-        let (chain, header) = (Some(log.chain_proof()), log.order_proof(Slot(slot)).header);
-        let body = Body::Batch(log.batches[slot as usize].bytes().clone());
-        StatementLine::Faulty {
-            slot: Slot(slot),
-            proof: Box::new(SlotProof { chain, header, body }),
-        }
-    };
+    let whole = |slot| faulty(&log, slot, log.chain_proof().acks);
     let hiding = report.clone().lying(9, None).attested(5..15, &[4, 5, 6]);
     case("all mirrors hide a payment", &[&head, &hiding], Err(Disputed(Slot(9))));
     case("they blame its honest payer", &[&head, &whole(9), &hiding], Err(NotFaulty(Slot(9))));
@@ -168,20 +175,70 @@ fn with_mirrors(vectors: &mut Vectors) {
     vectors.case(&cluster, "a cluster without mirrors", &[&head, &one, &two], Err(NoSigners));
 }
 
-fn across_handovers(vectors: &mut Vectors) {
-    let log = SignedLog::timed();
-    let (founders, next) =
-        (log.cluster(), Charter::new(log.cluster().charter().draft_next()).unwrap());
-    // The epoch ends with slot 13, in minute 2.
-    let FullBlock { block, accounts, .. } = log.blocks[8].clone();
+/// Has the holders of `secrets` end the newest epoch of `cluster` with the block `last`.
+fn hand_over(
+    cluster: &mut Cluster,
+    secrets: &[SecretKeys],
+    last: &FullBlock,
+    terms: Terms,
+) -> StatementLine {
+    let (FullBlock { block, accounts, .. }, next) = (last.clone(), Charter::new(terms).unwrap());
     let statement = Statement::Handover { block: block.hash(), charter: next.hash() };
-    let signatures = sign(&founders.charter(), &log.secrets[1..], statement);
+    let signatures = sign(&cluster.charter(), secrets, statement);
     let handover = tidelog_core::Handover {
         proof: HandoverProof { block, charter: next.bytes().clone(), signatures },
         accounts,
     };
-    let (mut updated, line) = (founders.clone(), StatementLine::Handover(codec::encode(&handover)));
-    updated.follow(handover.into()).unwrap();
+    let line = StatementLine::Handover(codec::encode(&handover));
+    cluster.follow(handover.into()).unwrap();
+    line
+}
+
+/// Four seats order the log, and then become five and seven. Seven need three acks, and code batches differently.
+fn after_growing(vectors: &mut Vectors) {
+    let log = log_with_a_false_root();
+    let (founders, mut grown, mut secrets) = (log.cluster(), log.cluster(), log.secrets.clone());
+    let [to_five, to_seven] = [5, 7].map(|n| {
+        let (dealt, mut next) =
+            deal(n, Rules::for_size(n), &mut ChaCha20Rng::seed_from_u64(n as u64)).unwrap();
+        for (new, old) in next.iter_mut().zip(&secrets) {
+            (new.signing, new.voting) = (old.signing, old.voting);
+        }
+        let mut terms = grown.charter().draft_next();
+        terms.coin_key = dealt.membership().coin_key.clone();
+        for (coin_share, keys) in (0..).zip(&next).skip(secrets.len()) {
+            terms.last_node.0 += 1;
+            terms.seats.push(Seat {
+                node: node(terms.last_node.0),
+                keys: keys.member(),
+                coin_share,
+            });
+        }
+        hand_over(&mut grown, &std::mem::replace(&mut secrets, next)[1..], log.head(), terms)
+    });
+    let acks = |count: usize, statement| sign(&grown.charter(), &secrets[7 - count..], statement);
+    let mut case = |name, minutes, pages: &[&StatementLine], verdict| {
+        let head = log.heading(minutes);
+        vectors.case(&founders, name, &[&[&head, &to_five, &to_seven], pages].concat(), verdict)
+    };
+    let (by_four, rest) = (log.checkpointed(5..10), log.checkpointed(10..15));
+    let [by_seven, too_few] =
+        [3, 2].map(|count| edited(&rest, |it| it.acks = acks(count, it.checkpoint.statement())));
+    case("pages from four seats and from seven", 1..4, &[&by_four, &by_seven], BOTH);
+    let refusal = Err(Proof(ProofError::TooFewAcks { held: 2, needed: 3 }));
+    case("two acks from seven seats", 1..4, &[&by_four, &too_few], refusal);
+    let batch = faulty(&log, 18, acks(3, log.head().block.statement()));
+    let pages = [&batch, &log.report().attested(13..20, &[4, 5])];
+    case("seven seats prove a batch of four faulty", 5..6, &pages, Ok(&["at-5", "hidden"]));
+}
+
+fn across_handovers(vectors: &mut Vectors) {
+    let log = SignedLog::timed();
+    let (founders, mut updated) = (log.cluster(), log.cluster());
+    // The epoch ends with slot 13, in minute 2.
+    let line =
+        hand_over(&mut updated, &log.secrets[1..], &log.blocks[8], founders.charter().draft_next());
+    let next = updated.charter();
 
     let (head, old) = (log.heading(1..4), log.checkpointed(5..15));
     let new =
@@ -223,6 +280,7 @@ fn forged_and_shortened_statements_are_refused_as_published() {
     with_checkpoints(&mut vectors);
     with_mirrors(&mut vectors);
     across_handovers(&mut vectors);
+    after_growing(&mut vectors);
     let (log, mut vectors) = (SignedLog::timed(), json!(vectors));
     let block =
         |it: &FullBlock| json!({"block": it.block, "hash": it.block.hash(), "clocks": it.clocks});

@@ -12,7 +12,11 @@ const MINUTE: Duration = Minute::LENGTH;
 const YEAR: i64 = 365 * 86_400;
 
 fn timed(n: usize) -> Cluster {
-    let mut shape = Shape { hands_over: true, ..Shape::of(n) };
+    with_spare_seats(n, 0)
+}
+
+fn with_spare_seats(n: usize, spares: usize) -> Cluster {
+    let mut shape = Shape { hands_over: true, spares, ..Shape::of(n) };
     shape.rules.protocol = Protocol::TIMED;
     let mut cluster = Cluster::of(shape);
     cluster.run_until_on_time();
@@ -76,6 +80,29 @@ fn false_minutes_of_one_epoch_do_not_add_to_those_of_the_next() {
     let (terms, before) = (cluster.kill(5).kill(6).draft(), cluster.agreed_time());
     assert!(cluster.hand_over(0, &terms).agreed_time() >= before);
     set_clocks(&mut cluster, 0..3, YEAR);
+    cluster.run_for(MINUTE).run_until_on_time();
+}
+
+fn resize(cluster: &mut Cluster, n: usize) -> &mut Cluster {
+    let mut terms = cluster.run_until_quiet().draft();
+    cluster.resize(n, &mut terms).hand_over(0, &terms)
+}
+
+#[test]
+fn after_growing_the_founders_clocks_are_no_majority() {
+    let mut cluster = with_spare_seats(4, 3);
+    resize(resize(&mut cluster, 5), 7).run_until_quiet();
+    for error in [YEAR, -YEAR] {
+        set_clocks(&mut cluster, 0..3, error);
+        cluster.run_for(MINUTE).run_until_on_time();
+    }
+}
+
+#[test]
+fn after_shrinking_the_removed_lanes_do_not_hold_time_back() {
+    let mut cluster = timed(7);
+    resize(&mut cluster, 5).run_until_quiet().kill(5).kill(6);
+    set_clocks(&mut cluster, [3, 4], -YEAR);
     cluster.run_for(MINUTE).run_until_on_time();
 }
 
