@@ -309,7 +309,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A start on a full disk deleted a segment before its manifest said so](bug-segment-deleted-before-its-manifest.md)
 - [Reads that failed now and then kept the cue away for good](bug-pass-that-never-ends.md)
 - [A validator on a full disk paged nobody](bug-full-disk-never-paged.md)
-- [The size of the archive begins at 0 after each start (open)](bug-archive-size-after-a-restart.md)
+- [The size of the archive began at 0 after each start](bug-archive-size-after-a-restart.md)
 
 **The gateway**
 

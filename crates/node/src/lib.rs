@@ -4,6 +4,7 @@
 //! through [`reading`], and leaves at the port again. [`run()`] starts all three from a [`Config`],
 //! whose files were written by [`found`].
 
+mod archive_size;
 pub mod config;
 mod epochs;
 mod error;

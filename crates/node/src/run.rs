@@ -35,7 +35,7 @@ use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
 use crate::witnessing::Witnessing;
-use crate::{Config, Error, Hooks, observer, vote_only, warnings};
+use crate::{Config, Error, Hooks, archive_size, observer, vote_only, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -215,7 +215,8 @@ async fn serve(
 
     let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
     let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());
-    let open = move || Store::open(disk.clone(), archive.clone(), settings);
+    let its_archive = archive.clone();
+    let open = move || Store::open(disk.clone(), its_archive.clone(), settings);
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
     store.learn_sizes(epochs.known().cluster.sizes());
     let store = Arc::new(store);
@@ -225,6 +226,7 @@ async fn serve(
         &store,
         board.clone(),
     )?);
+    tokio::spawn(archive_size::measure(archive, Arc::downgrade(&store)));
     if let Some(bucket) = bucket {
         tokio::spawn(warnings::probe_bucket(bucket, Arc::downgrade(&store), board.clone()));
     }

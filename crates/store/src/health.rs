@@ -11,7 +11,7 @@ pub struct Health {
     pub log_bytes: u64,
     /// How much room the disk has beside the reserve.
     pub free_bytes: u64,
-    /// How much has gone to the archive since the store was opened.
+    /// The size of the archive. Until the store [has learnt it](crate::Store::learn_archive_size), only what it has put there.
     pub archived_bytes: u64,
     /// Roughly where the slots begin that have not moved to the archive.
     pub thinned_below: Slot,

@@ -60,7 +60,7 @@ mod upgrade;
 mod witness;
 mod writer;
 
-pub use archive::{Archive, BucketArchive, FolderArchive, packs::ArchivePlace};
+pub use archive::{Archive, BucketArchive, Census, FolderArchive, packs::ArchivePlace};
 pub use archive_key::ArchiveKey;
 pub use blocks::Blocks;
 pub use commit::Commit;

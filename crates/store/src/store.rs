@@ -457,6 +457,11 @@ impl Store {
         self.accused.lock().keys().copied().collect()
     }
 
+    /// Takes the result of a [`Census`](crate::Census) for the size of the archive. Later puts add to it.
+    pub fn learn_archive_size(&self, bytes: u64) {
+        self.packs.learn_size(bytes);
+    }
+
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
         // These come first, since each lists what it has missed before it goes on.
@@ -473,7 +478,7 @@ impl Store {
             chunk_bytes: self.chunks.used(),
             log_bytes: self.log.bytes(),
             free_bytes: self.room.load(SeqCst),
-            archived_bytes: self.packs.bytes_put(),
+            archived_bytes: self.packs.size(),
             thinned_below: self.log.thinned_below(),
             owed_up_to: lost.restoration.0,
             must_retrieve_below: lost.must_retrieve_below(),

@@ -92,6 +92,9 @@ fn the_first_slot_is_read_after_every_validator_has_thinned_it_and_one_is_gone()
     }
     (0..3).for_each(|node| cluster.until_voting(node));
     (0..3).for_each(|node| assert_eq!(first_entry(&cluster, node), first));
+    until("it knows the size of its archive", || {
+        cluster.status(0)["archive_bytes"].as_u64() > Some(0)
+    });
 
     // The lost one gets the whole log back from nothing but thinned copies.
     cluster.start(3);

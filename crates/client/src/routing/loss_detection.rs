@@ -108,11 +108,7 @@ pub(super) fn tend_streams(state: &mut State, now: Instant) {
             Stream::Open { since } => {
                 // An honest validator accepts or refuses far sooner, and is asked again. This also
                 // bounds what is kept for one that never answers what others have saved long since.
-                let stuck = now - since > LONGEST_WAIT
-                    && route.owed.iter().any(|(_, attempt)| {
-                        now - attempt.sent > LONGEST_WAIT
-                            && (attempt.abandoned || !attempt.accepted)
-                    });
+                let stuck = now - since > LONGEST_WAIT && route.is_stuck(now, since);
                 let idle = now - since.max(route.used.unwrap_or(since)) > IDLE;
                 if stuck || (idle && !needed) {
                     state.close(rank, now);

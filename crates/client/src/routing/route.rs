@@ -156,6 +156,15 @@ impl Route {
         self.oldest.is_some_and(|sent| now - sent > LATE)
     }
 
+    /// Whether the stream that is open `since` then has left something unanswered for too long. A new stream
+    /// sends all again, so a large transaction gets as long as the full messages that it stands for.
+    pub fn is_stuck(&self, now: Instant, since: Instant) -> bool {
+        let unanswered = self.owed.iter().filter(|(_, it)| it.abandoned || !it.accepted);
+        let Some(sent) = unanswered.map(|(_, it)| it.sent).min() else { return false };
+        let waited = now - sent.max(since);
+        self.owed.iter().all(|(run, _)| waited > LONGEST_WAIT * run.messages_of_largest())
+    }
+
     /// For how long it may fail to deliver before that means anything.
     pub fn grace(&self) -> Duration {
         self.delay + LATE

@@ -41,6 +41,12 @@ impl Run {
         self.transactions().iter().map(Bytes::len).sum()
     }
 
+    /// How many messages its largest transaction would fill if it could be split, and at least one.
+    pub(super) fn messages_of_largest(&self) -> u32 {
+        self.transactions().iter().fold(1, |most, it| most.max(it.len().div_ceil(MESSAGE_BYTES)))
+            as u32
+    }
+
     /// This run in parts that each fit a message.
     pub(crate) fn messages(mut self) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {

@@ -59,6 +59,10 @@ impl Archive for Bucket {
         self.folder.put_if_absent(name, bytes)
     }
 
+    fn sizes(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.folder.sizes(folder)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         drop(self.gate.read());
         self.folder.list(folder)

@@ -107,6 +107,12 @@ impl BucketArchive {
         answered.recv().map_err(io::Error::other)?.map_err(too_slow)
     }
 
+    fn listing(&self, folder: &str) -> io::Result<object_store::ListResult> {
+        let (bucket, path) = (self.requests.clone(), Path::from(folder));
+        let listing = async move { bucket.list_with_delimiter(Some(&path)).await };
+        self.wait(longest_wait(LARGEST_ANSWER), listing)?.map_err(with_root_cause)
+    }
+
     fn upload(
         &self,
         name: &str,
@@ -177,9 +183,7 @@ impl Archive for BucketArchive {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let (bucket, path) = (self.requests.clone(), Path::from(folder));
-        let listing = async move { bucket.list_with_delimiter(Some(&path)).await };
-        let found = self.wait(longest_wait(LARGEST_ANSWER), listing)?.map_err(with_root_cause)?;
+        let found = self.listing(folder)?;
         let paths =
             found.objects.iter().map(|object| &object.location).chain(&found.common_prefixes);
         // Consoles, and servers that keep objects as files, list an empty object for the folder itself.
@@ -188,6 +192,11 @@ impl Archive for BucketArchive {
         names.sort();
         names.dedup();
         Ok(names)
+    }
+
+    fn sizes(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        let objects = self.listing(folder)?.objects.into_iter();
+        Ok(objects.filter_map(|it| Some((it.location.filename()?.to_owned(), it.size))).collect())
     }
 
     fn is_remote(&self) -> bool {

@@ -56,4 +56,13 @@ impl Archive for FolderArchive {
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.disk.list(&path(folder))
     }
+
+    fn sizes(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        let sized = |name| {
+            // A draft may have been renamed since the listing.
+            let size = if_present(self.disk.size(&path(&format!("{folder}/{name}"))))?;
+            Ok((name, size.unwrap_or(0)))
+        };
+        self.list(folder)?.into_iter().map(sized).collect()
+    }
 }

@@ -3,6 +3,7 @@
 mod bad_puts;
 mod bucket;
 mod bucket_settings;
+mod census;
 mod doubles;
 mod folder;
 pub(crate) mod name;
@@ -16,6 +17,7 @@ use std::io;
 
 pub use bucket::BucketArchive;
 use bytes::Bytes;
+pub use census::Census;
 pub use folder::FolderArchive;
 
 /// Named objects, with `/` between the parts of a name. None is ever deleted. Calls may be slow, but must end.
@@ -31,6 +33,9 @@ pub trait Archive: Send + Sync {
 
     /// The last parts of the names of the objects and folders in a folder, sorted.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// The last parts of the names of the objects in a folder, with their sizes in bytes.
+    fn sizes(&self, folder: &str) -> io::Result<Vec<(String, u64)>>;
 
     /// Whether its objects come over a link, which the validator's peers may need too.
     fn is_remote(&self) -> bool {

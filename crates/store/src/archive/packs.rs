@@ -119,7 +119,8 @@ struct Seen {
     packs: LruCache<String, Arc<Pack>>,
     /// Rises with each put, so that a read which raced with one is not cached.
     changes: u64,
-    bytes_put: u64,
+    /// What a census has found, and what was put since.
+    size: u64,
     read_fault: Option<String>,
     write_fault: Option<String>,
     unreadable: Unreadable,
@@ -139,7 +140,7 @@ impl Packs {
             listings: LruCache::new(CACHED_LISTINGS),
             packs: LruCache::unbounded(),
             changes: 0,
-            bytes_put: 0,
+            size: 0,
             read_fault: None,
             write_fault: None,
             unreadable: Unreadable::default(),
@@ -231,7 +232,7 @@ impl Packs {
                     }
                 }
                 self.write("store", &path, || self.archive.put(&path, file.clone()))?;
-                self.seen.lock().bytes_put += size;
+                self.seen.lock().size += size;
                 let is_doubted = is_second || pack_name.first < repairs_end || bad_copies > 0;
                 let is_doubted = self.seen.lock().unreadable.note_put(&path, pack_name, is_doubted);
                 if !is_doubted
@@ -579,8 +580,13 @@ impl Packs {
         seen.write_fault.clone().or_else(|| seen.read_fault.clone()).or(of_second).or(of_one)
     }
 
-    pub fn bytes_put(&self) -> u64 {
-        self.seen.lock().bytes_put
+    pub fn size(&self) -> u64 {
+        self.seen.lock().size
+    }
+
+    pub fn learn_size(&self, bytes: u64) {
+        let mut seen = self.seen.lock();
+        seen.size = seen.size.max(bytes);
     }
 
     fn listing(&self, folder: String) -> Result<Arc<Listing>> {

@@ -230,6 +230,10 @@ impl Archive for FickleArchive {
         self.reach()?.list(folder)
     }
 
+    fn sizes(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.reach()?.sizes(folder)
+    }
+
     fn is_remote(&self) -> bool {
         self.remote.load(Relaxed)
     }

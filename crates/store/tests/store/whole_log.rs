@@ -1,7 +1,7 @@
 //! The whole log: its tree, its budget, and repair.
 
 use tidelog_core::{BlockNumber, Leaf, Slot};
-use tidelog_store::{Disk, Error, Held, LogEntry, Retention, Settings, Store};
+use tidelog_store::{Census, Disk, Error, Held, LogEntry, Retention, Settings, Store};
 
 use crate::{
     history::{History, decide, settings},
@@ -175,11 +175,20 @@ fn a_thinned_slot_keeps_its_leaf_its_path_and_the_own_chunk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_size_of_the_archive_outlasts_a_restart() {
-    let store = thinned(Retention::Thin).0.open();
-    tidy(&store).unwrap();
-    assert!(store.health().archived_bytes > 0, "known issue: it counts only from the start");
+    let machine = thinned(Retention::Thin).0;
+    let packs = machine.bytes_in("archive/log") + machine.bytes_in("archive/spilled");
+    assert!(packs > 0);
+    machine.disk.write("archive/log/000000/000/stray", 0, b"no pack").unwrap();
+    let (store, mut census) = (machine.open(), Census::new(machine.archive.clone()));
+    while census.bytes().is_none() {
+        machine.archive.set_down(true);
+        census.step().unwrap_err();
+        machine.archive.set_down(false);
+        census.step().unwrap();
+    }
+    store.learn_archive_size(census.bytes().unwrap());
+    assert_eq!(store.health().archived_bytes, packs);
 }
 
 #[test]

@@ -137,6 +137,9 @@ fn assert_nothing_is_restored(cluster: &mut Cluster, log: &[String]) {
         let status = cluster.status(3);
         status["retrieved"].as_u64() > Some(0) && status["unrestored_slots"] == 0
     });
+    until("it knows the size of its archive", || {
+        cluster.status(3)["archive_bytes"].as_u64() > Some(0)
+    });
     (0..2).for_each(|node| cluster.start(node));
     until_the_cue(cluster, 3);
     assert!(caught_up_log(cluster, 3) == log, "the logs differ");
