@@ -137,6 +137,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [an-independent-review](an-independent-review.md) | What a reader who played the liar found, and how each hole was closed. |
 | [a-lost-log](a-lost-log.md) | A validator that lost only its log called itself restored. The journal now knows how long the log was. |
 | [one-check-of-the-promises](one-check-of-the-promises.md) | Two black-box checks became one, whose judge works out for itself which batches count. |
+| [the-known-issues-of-190bdfcc](the-known-issues-of-190bdfcc.md) | What became of each of its 33 open bugs. Two redesigns ended eleven. |
+| [replaced-tests-and-promises](replaced-tests-and-promises.md) | Every test and promise of 190bdfcc that is gone, by the mechanism that replaced it. |
 | [checking-mirrors](checking-mirrors.md) | The check of the promises has mirrors that fail, and mirrors that lie with their own keys. |
 | [reads-that-never-ended](reads-that-never-ended.md) | A gateway asked a home that was cut off for ever, and began each look back anew. The outside check found both. |
 | [shaping-links](shaping-links.md) | A model of TCP in user space shapes links with no root, and the kernel confirms it. |
