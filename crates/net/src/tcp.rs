@@ -32,6 +32,8 @@ pub(crate) struct Throttle {
     socket: Weak<Mutex<TcpStream>>,
     bytes_per_s: f64,
     packets: (u32, u32),
+    #[cfg(target_os = "linux")]
+    may_restart: Option<bool>,
 }
 
 /// Has the kernel end the connection once the other machine has acknowledged nothing for `limit`,
@@ -61,12 +63,14 @@ impl Tcp {
         #[cfg(target_os = "linux")]
         {
             let _ = SockRef::from(&*stream).set_tcp_user_timeout(None);
-            linux::choose_bbr(&stream);
+            linux::choose(&stream, linux::BBR);
         }
         Throttle {
             socket: Arc::downgrade(&self.0),
             bytes_per_s: f64::INFINITY,
             packets: ((written / PACKET_BYTES) as u32, 0),
+            #[cfg(target_os = "linux")]
+            may_restart: None,
         }
     }
 }
@@ -86,10 +90,17 @@ impl Throttle {
     }
 
     /// Has BBR begin anew, unless data waits for the path, when what it has learned is needed.
-    pub fn restart_bbr(&self) {
+    pub fn restart_bbr(&mut self) {
         #[cfg(target_os = "linux")]
-        if let Some(socket) = self.socket.upgrade() {
-            linux::restart_bbr(&socket.lock());
+        self.restart(linux::BBR);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn restart(&mut self, algorithm: &[u8]) {
+        if *self.may_restart.get_or_insert_with(|| linux::may_return_to(algorithm))
+            && let Some(socket) = self.socket.upgrade()
+        {
+            linux::restart(&socket.lock(), algorithm);
         }
     }
 
@@ -131,6 +142,7 @@ mod linux {
     use std::sync::Once;
 
     use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
+    use socket2::{Domain, Socket, Type};
 
     use super::{SockRef, TcpStream};
 
@@ -172,27 +184,38 @@ mod linux {
         let _ = nix::sys::socket::setsockopt(stream, MaxPacingRate, &(bytes_per_s as u32));
     }
 
-    pub fn restart_bbr(stream: &TcpStream) {
+    /// A route or a default can give a socket an algorithm that this process may not choose. A restart would then
+    /// leave it with Reno for good, so that is tried on another socket.
+    pub fn may_return_to(algorithm: &[u8]) -> bool {
+        Socket::new(Domain::IPV4, Type::STREAM, None).is_ok_and(|socket| {
+            [b"reno", algorithm].iter().all(|it| socket.set_tcp_congestion(it).is_ok())
+        })
+    }
+
+    pub fn restart(stream: &TcpStream, algorithm: &[u8]) {
         let Some([states, .., unsent_bytes, _]) = longer_info(stream) else { return };
         let (socket, is_recovering) = (SockRef::from(stream), states.to_ne_bytes()[1] != 0);
-        let has_bbr = || socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"));
-        if unsent_bytes == 0 && !is_recovering && has_bbr() {
+        let has_it = || socket.tcp_congestion().is_ok_and(|name| name.starts_with(algorithm));
+        if unsent_bytes == 0 && !is_recovering && has_it() {
             // Choosing the present one does nothing, and every kernel has Reno.
             let _ = socket.set_tcp_congestion(b"reno");
-            choose_bbr(stream);
+            choose(stream, algorithm);
         }
     }
 
     /// The default takes each lost packet for congestion, and then carries 2 Mbps between continents
-    /// that lose one in two hundred. This is done once connected, since a route can override a
-    /// choice that was made before.
-    pub fn choose_bbr(stream: &TcpStream) {
+    /// that lose one in two hundred.
+    pub const BBR: &[u8] = b"bbr";
+
+    /// This is done once connected, since a route can override a choice that was made before.
+    pub fn choose(stream: &TcpStream, algorithm: &[u8]) {
         static WARNED: Once = Once::new();
-        if let Err(error) = SockRef::from(stream).set_tcp_congestion(b"bbr") {
+        if let Err(error) = SockRef::from(stream).set_tcp_congestion(algorithm) {
             WARNED.call_once(|| {
                 tracing::warn!(
                     "cannot choose BBR, so a link that loses packets will be slow: {error}; run \
-                     `modprobe tcp_bbr` and restart"
+                     `modprobe tcp_bbr`, see that the sysctl `net.ipv4.tcp_allowed_congestion_control` \
+                     lists it, and restart"
                 );
             });
         }

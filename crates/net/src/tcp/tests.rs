@@ -56,6 +56,20 @@ async fn the_kernel_tells_a_new_sockets_segment_and_round_trip() {
     assert!((1..30_000_000).contains(&round_trip_us), "{round_trip_us}");
 }
 
+/// It is so on a kernel whose default is called `bbr2`, and where BBR comes from a route and is not allowed.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_restart_leaves_an_algorithm_alone_that_could_not_be_chosen_again() {
+    let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let tcp = Tcp::new(TcpStream::connect(port.local_addr().unwrap()).await.unwrap()).unwrap();
+    let mut throttle = tcp.adopt(0);
+    let algorithm = || SockRef::from(&*tcp.0.lock()).tcp_congestion().unwrap();
+    let before = algorithm();
+    throttle.restart(&before[..2]);
+    assert_eq!(algorithm(), before);
+    assert!(linux::may_return_to(b"reno"));
+}
+
 #[test]
 fn a_socket_with_a_long_round_trip_can_still_be_slowed_to_a_trickle() {
     let bursts = [0, 1100, 3100, 300_000].map(|round_trip_us| burst(1448, round_trip_us));
