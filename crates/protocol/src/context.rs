@@ -16,7 +16,7 @@ use crate::check_budget::CheckBudget;
 use crate::env::Env;
 use crate::rate_limiter::RateLimiter;
 use crate::step::{Event, Outgoing, Step, Write};
-use crate::wire::{Key, Message, Record};
+use crate::wire::{AvailabilityCertificate, DispersalMessage, Key, Message, Record};
 
 /// What each peer may make this validator look up, sign or send again, in requests a second.
 const REQUESTS_PER_S: f64 = 200.0;
@@ -152,6 +152,14 @@ impl Context {
         let to: ValidatorSet = to.into_iter().filter(|peer| *peer != me).collect();
         if !to.is_empty() {
             self.step.now.push(Outgoing { to, message, lazy: false });
+        }
+    }
+
+    /// Sends a `certificate` as soon as rule K1 allows. An own one may hold an own vote that is not yet durable.
+    pub fn forward(&mut self, to: ValidatorSet, certificate: AvailabilityCertificate) {
+        match certificate.header.lane == self.me() {
+            true => self.send_to(to, DispersalMessage::Certified(certificate)),
+            false => self.send_now(to.iter(), DispersalMessage::Certified(certificate)),
         }
     }
 

@@ -10,8 +10,8 @@ use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::tally::Tally;
 use crate::wire::{
-    AgreementMessage, AvailabilityCertificate, DispersalMessage, OwnProposal, Proposal,
-    QuorumCertificate, ViewChangeCertificate, ViewMessage,
+    AgreementMessage, AvailabilityCertificate, OwnProposal, Proposal, QuorumCertificate,
+    ViewChangeCertificate, ViewMessage,
 };
 
 pub(super) struct Proposer {
@@ -52,7 +52,7 @@ impl Proposer {
             self.early.clear();
             let to = self.lock_votes.missing(&cx.env.everyone());
             for certificate in certificates {
-                cx.send_now(to.iter(), DispersalMessage::Certified(certificate));
+                cx.forward(to.clone(), certificate);
             }
         }
     }

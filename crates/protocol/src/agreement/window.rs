@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
+use tidelog_core::{Ballot, BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
 
 use super::instance::Instance;
 use super::leaders::leaders;
@@ -98,8 +98,19 @@ impl Agreement {
     }
 
     /// Takes no further part in an instance whose decision a peer has proved.
-    pub fn on_decided(&mut self, number: BlockNumber) {
-        self.decided.insert(number);
+    ///
+    /// Liars can have a leader's commit certificate before it does. It still sends that to everybody, or
+    /// they could make it look like a leader that hides its decisions (rule V2).
+    pub fn on_decided(&mut self, cx: &mut Context, proof: &ElectedCertificate) {
+        let Ballot { instance, view, proposer, .. } = *proof.ballot();
+        if proposer == cx.me()
+            && cx.rules().has_leader(view)
+            && self.undecided().contains(&instance)
+        {
+            let body = ViewMessage::CommitCertificate(proof.certificate.clone());
+            cx.broadcast(AgreementMessage { instance, view, body });
+        }
+        self.decided.insert(instance);
     }
 
     /// Prunes the instances up to a new `head`, and notes the leaders that its decision names.

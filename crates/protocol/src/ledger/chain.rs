@@ -224,7 +224,7 @@ impl Ledger {
             if !proof.is_decision(&*cx.verifier) {
                 return cx.env.ignore(from, "a false decision");
             }
-            agreement.on_decided(instance);
+            agreement.on_decided(cx, &proof);
             self.decide(cx, proof);
         }
     }

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::ledger::Ledger;
 use crate::policy::{OpenView, Policy};
-use crate::wire::{DispersalMessage, LinkMessage};
+use crate::wire::LinkMessage;
 
 pub(super) struct Views<'a> {
     pub cx: &'a mut Context,
@@ -66,7 +66,7 @@ impl Views<'_> {
             let late = policy.lanes_to_forward(&mut cx.env, leader);
             if !late.is_empty() {
                 for certificate in lanes.certified(cx, &late).1 {
-                    cx.send_now([leader], DispersalMessage::Certified(certificate));
+                    cx.forward([leader].into_iter().collect(), certificate);
                 }
             }
         }

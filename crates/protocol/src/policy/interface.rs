@@ -419,7 +419,9 @@ impl Policy {
     ) {
         match &message.body {
             ViewMessage::Propose(proposal) => {
-                proposal.compact.iter().for_each(|cut| self.unordered.on_proposal(from, &cut.tips));
+                if let Some(cut) = &proposal.compact {
+                    self.unordered.on_proposal(from, message.instance, &cut.tips);
+                }
                 if message.view == View(0) && self.tuning.watch_decisions != Some(false) {
                     self.hidden_decisions.on_proposal(env, from, message.instance);
                 }

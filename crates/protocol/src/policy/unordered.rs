@@ -8,10 +8,10 @@
 //! link is in trouble. So a leader is sent only those that its proposal leaves out, and the oldest,
 //! which gives it a reason to propose.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidelog_core::{BatchId, FullBlock, Tip, ValidatorId, ValidatorSet};
+use tidelog_core::{BatchId, BlockNumber, FullBlock, Tip, ValidatorId, ValidatorSet};
 
 use crate::env::Env;
 
@@ -27,9 +27,16 @@ pub(super) struct Unordered {
 struct Waiting {
     id: BatchId,
     since: Duration,
-    /// The leaders that have proposed it, or have been sent its certificate.
-    known_to: ValidatorSet,
-    is_forwarded: bool,
+    /// The leaders that propose it, and in which instance. A proposal that has failed shows nothing, since it may
+    /// have had an early tip of a lying owner's.
+    proposed_by: BTreeMap<ValidatorId, BlockNumber>,
+    forwarded_to: ValidatorSet,
+}
+
+impl Waiting {
+    fn is_known_to(&self, leader: ValidatorId) -> bool {
+        self.proposed_by.contains_key(&leader) || self.forwarded_to.contains(leader)
+    }
 }
 
 impl Unordered {
@@ -53,17 +60,25 @@ impl Unordered {
         }
     }
 
-    pub fn on_proposal(&mut self, leader: ValidatorId, tips: &[(ValidatorId, BatchId)]) {
+    pub fn on_proposal(
+        &mut self,
+        leader: ValidatorId,
+        instance: BlockNumber,
+        tips: &[(ValidatorId, BatchId)],
+    ) {
         self.proposers.insert(leader);
         for (lane, tip) in tips {
             let batches = self.lanes.get_mut(lane.index()).into_iter().flatten();
-            batches.filter(|it| it.id <= *tip).for_each(|it| _ = it.known_to.insert(leader));
+            batches
+                .filter(|it| it.id <= *tip)
+                .for_each(|it| _ = it.proposed_by.insert(leader, instance));
         }
     }
 
     pub fn on_block(&mut self, block: &FullBlock) {
         for (lane, tip) in self.lanes.iter_mut().zip(&block.tips) {
             lane.retain(|it| it.id > tip.id());
+            lane.iter_mut().for_each(|it| it.proposed_by.retain(|_, at| *at > block.block.number));
         }
     }
 
@@ -82,7 +97,8 @@ impl Unordered {
         let (mut oldest, f) = (Vec::from_iter(self.oldest()), env.thresholds.f);
         let many = (oldest.len() > f).then(|| *oldest.select_nth_unstable(f).1);
         let start = |it: &Waiting| {
-            it.since + self.late_after(timeout) * (it.is_forwarded || !self.is_tight).into()
+            it.since
+                + self.late_after(timeout) * (!it.forwarded_to.is_empty() || !self.is_tight).into()
         };
         let one = self.lanes.iter().filter_map(VecDeque::front).map(start).min()?;
         Some(many.unwrap_or(one).min(one) + timeout)
@@ -99,15 +115,12 @@ impl Unordered {
         let (has_proposed, mut due) = (self.proposers.contains(leader), ValidatorSet::default());
         self.proposers.remove(leader);
         for (id, lane) in env.thresholds.validators().zip(&mut self.lanes) {
-            let Some(it) = lane.iter().find(|it| !it.known_to.contains(leader)) else { continue };
+            let Some(it) = lane.iter().find(|it| !it.is_known_to(leader)) else { continue };
             let is_oldest = oldest.take_if(|since| *since == it.since).is_some();
             if (is_oldest && env.reached(it.since + late_after))
                 || (has_proposed && env.now >= it.since + late_after)
             {
-                for it in lane {
-                    it.known_to.insert(leader);
-                    it.is_forwarded = true;
-                }
+                lane.iter_mut().for_each(|it| _ = it.forwarded_to.insert(leader));
                 due.insert(id);
             }
         }

@@ -229,6 +229,52 @@ fn a_leader_is_sent_only_the_oldest_late_certificate_until_it_leaves_others_out(
     }
 }
 
+/// A lying owner has given the leader a fork of that batch, which it has proposed early and withdrawn.
+#[test]
+fn a_certificate_is_forwarded_once_the_proposal_that_seemed_to_have_it_has_failed() {
+    let (mut solo, lane) = (follower(), chain(2, 1, 2));
+    solo.order(&lane[..1]);
+    solo.send(2, DispersalMessage::Certified(certificate(lane[1])));
+    solo.wait(Duration::ZERO);
+    let fork = offer_after(&lane[0].tip(), b"a fork").signed.header;
+    solo.propose_in(6, 1, &cut_at(&[fork]));
+    assert_eq!(forwarded(&solo.wait(TIMEOUT / 2)), []);
+    assert_eq!(forwarded(&solo.order(&[])), [2]);
+}
+
+/// Its own vote is in that certificate, and may have been the last. On a slow disk that is not yet durable (rule K1).
+#[test]
+fn an_own_certificate_is_forwarded_only_after_the_sync() {
+    let (mut solo, as_of) = (follower(), BlockNumber(0));
+    let tip = solo.submit(1, &[b"pay alice 10"]).offered()[0].tip();
+    for from in [2, 3] {
+        let vote = signer(from).vote(&Statement::Batch { tip, as_of });
+        solo.send(from, DispersalMessage::Vote(tip.id(), as_of, vote));
+    }
+    solo.wait(Duration::ZERO);
+    let mut answers = solo.wait(TIMEOUT / 2);
+    assert_eq!(forwarded(&answers), [0]);
+    answers.0.after_sync.clear();
+    assert_eq!(forwarded(&answers), []);
+}
+
+/// Liars can give their votes only to a relay of theirs, which then has the decision first. If the leader kept that
+/// to itself, everybody would take it for one that hides its decisions.
+#[test]
+fn a_leader_that_is_told_its_own_decision_still_sends_everybody_the_commit_certificate() {
+    for proposer in [0, 1] {
+        let mut solo = Solo::with(with_leaders());
+        show_certificates(&mut solo, &[2]);
+        let mut decided = decision(1, &cut(0));
+        decided.proof.certificate = commit_certificate(ballot(proposer.into(), proposer, &cut(0)));
+        let answers = solo.tell(3, LedgerMessage::Decided(Box::new(decided), Vec::new()));
+        assert_eq!(solo.summary().block, FIRST);
+        let is_commit = |it: &Message| matches!(it, Message::Agreement(it) if matches!(it.body, ViewMessage::CommitCertificate(_)));
+        let told = answers.sent().find(|it| is_commit(&it.message)).map(|it| it.to.clone());
+        assert_eq!(told, (proposer == 0).then(|| set(&OTHERS)));
+    }
+}
+
 /// Otherwise liars could hide more certificates than an honest leader may be sent.
 #[test]
 fn forwarded_certificates_that_are_news_cost_their_sender_no_budget() {
