@@ -25,8 +25,9 @@ impl RateLimiter {
         self.per_second = per_second;
     }
 
-    /// From `now` on it earns at another rate. What it owes and what it may save up stay the same amounts.
-    fn earn_at(&mut self, now: Duration, per_second: f64) {
+    /// From `now` on it earns at another rate. What it owes and what it may save up stay the same amounts, or liars
+    /// could gain by passing the spare batches around.
+    pub fn earn_at(&mut self, now: Duration, per_second: f64) {
         if per_second != self.per_second {
             let stretch = std::mem::replace(&mut self.per_second, per_second) / per_second;
             self.paid_until = now + self.paid_until.saturating_sub(now).mul_f64(stretch);
@@ -61,40 +62,40 @@ pub(crate) fn batches_per_s(quota: Quota, thresholds: Thresholds) -> u64 {
     covered_batches_per_s(quota, thresholds).max(1).min(quota.batches_per_s.into())
 }
 
-/// Holds a lane to all three rates of its quota (rule L7).
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct QuotaLimiter {
-    batches: RateLimiter,
-    transactions: RateLimiter,
-    bytes: RateLimiter,
+/// The batches, transactions and bytes that a lane with this `quota` may always have in a second.
+pub(crate) fn rates(quota: Quota, thresholds: Thresholds) -> [f64; 3] {
+    [batches_per_s(quota, thresholds), quota.transactions_per_s, quota.bytes_per_s]
+        .map(|it| it as f64)
 }
+
+/// What a batch uses of each of those [`rates`].
+pub(crate) fn amounts(header: &Header) -> [usize; 3] {
+    [1, header.count as usize, header.length as usize]
+}
+
+/// Holds an owner to all three rates of its quota (rule L7).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct QuotaLimiter([RateLimiter; 3]);
 
 impl QuotaLimiter {
     /// Allows this `share` of each rate.
     pub fn new(quota: Quota, thresholds: Thresholds, share: f64, burst: Duration) -> Self {
-        let limiter = |per_second: u64| RateLimiter::new(share * per_second as f64, burst);
-        Self {
-            batches: limiter(batches_per_s(quota, thresholds)),
-            transactions: limiter(quota.transactions_per_s),
-            bytes: limiter(quota.bytes_per_s),
-        }
+        Self(rates(quota, thresholds).map(|rate| RateLimiter::new(share * rate, burst)))
     }
 
-    /// The lane's part of the spare batches has changed. Its burst stays that of its quota, or liars could gain by
-    /// passing them around.
+    /// The lane's part of the spare batches has changed.
     pub fn set_batches_per_s(&mut self, now: Duration, rate: f64) {
-        self.batches.earn_at(now, rate);
+        let [batches, ..] = &mut self.0;
+        batches.earn_at(now, rate);
     }
 
     /// The earliest time at which another batch may pass.
     pub fn ready_at(&self) -> Duration {
-        self.batches.ready_at().max(self.transactions.ready_at()).max(self.bytes.ready_at())
+        self.0.iter().map(RateLimiter::ready_at).max().unwrap_or_default()
     }
 
     pub fn spend(&mut self, now: Duration, header: &Header) {
-        self.batches.spend(now, 1);
-        self.transactions.spend(now, header.count as usize);
-        self.bytes.spend(now, header.length as usize);
+        self.0.iter_mut().zip(amounts(header)).for_each(|(it, amount)| it.spend(now, amount));
     }
 }
 

@@ -161,7 +161,7 @@ impl Lanes {
             }
         }
         for header in &block.headers {
-            self.lanes[header.lane.index()].voter.ordered_rates.spend(cx.now(), header);
+            self.lanes[header.lane.index()].voter.rates.on_ordered(cx.now(), header);
         }
         self.fences.insert(block.block.number, block.fences.clone());
         self.fences.retain(|number, _| number.plus(cx.env.window()) > block.block.number);

@@ -15,6 +15,7 @@ mod owner;
 mod pending;
 mod proofs;
 mod rounds;
+mod vote_limiter;
 mod voter;
 
 pub(crate) use disperser::Disperser;

@@ -3,33 +3,25 @@
 //! A vote says only that this validator holds its chunk of that one batch, so a voter may skip
 //! batches. An offer beyond the lane's quota waits in a short queue, for time or for a block to
 //! free some. So does one that wants a vote as of a block which has not arrived here.
-//!
-//! A certificate needs only about half of the honest validators. A liar could therefore get nearly
-//! twice its quota, by offering its batches to different halves. So a voter holds a lane to its rates
-//! twice: in what it votes for, and in what blocks order, whoever voted for that.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use tidelog_core::{
     Batch, BatchId, BlockNumber, Digest, FingerprintedChunk, Header, HeaderPart, Height,
     MAX_TRANSACTION_BYTES, Quota, Statement, Thresholds, Tip, Vote, chunk_size,
 };
 
+use super::vote_limiter::{ORDERED_BURST, VoteLimiter};
 use crate::context::Context;
-use crate::rate_limiter::{QuotaLimiter, batches_per_s};
+use crate::rate_limiter::batches_per_s;
 use crate::step::Write;
 use crate::wire::{DispersalMessage, Key, Offer, Record, SignedHeader};
 
 /// The most offers that wait in one lane. An honest owner has fewer than this in flight.
 const MOST_WAITING: usize = 8;
-/// How far ahead of its rates a lane may be. Blocks come in bunches after a stall or a pause, so
-/// what they order gets the longer burst.
-const VOTED_BURST: Duration = Duration::from_secs(2);
-const ORDERED_BURST: Duration = Duration::from_secs(10);
 
 /// Whether an owner with these `unordered` batches waits before it seals another. After a stall they are
-/// all ordered at once, and voters would hold the lane up for as long as they exceed the burst of any rate.
+/// all ordered at once, and voters would slow the lane down for as long as they exceed the burst of any rate.
 pub(super) fn is_backlog_full(
     unordered: impl Iterator<Item = Header>,
     quota: Quota,
@@ -64,8 +56,7 @@ pub(super) struct Voter {
     waiting: VecDeque<Waiting>,
     /// How many more offers it has checked free of charge than it has cast votes.
     unpaid_checks: usize,
-    voted_rates: QuotaLimiter,
-    pub ordered_rates: QuotaLimiter,
+    pub rates: VoteLimiter,
     /// Whether proof that the owner signed two headers for one height is on disk.
     pub accused: bool,
 }
@@ -91,8 +82,7 @@ impl Voter {
             votes: BTreeMap::new(),
             waiting: VecDeque::new(),
             unpaid_checks: 0,
-            voted_rates: QuotaLimiter::new(quota, cx.thresholds(), 1.0, VOTED_BURST),
-            ordered_rates: QuotaLimiter::new(quota, cx.thresholds(), 1.0, ORDERED_BURST),
+            rates: VoteLimiter::new(quota, cx.thresholds()),
             accused: false,
         }
     }
@@ -129,9 +119,7 @@ impl Voter {
 
     /// Takes up the lane's present part of the spare batches.
     pub fn on_loads(&mut self, cx: &Context) {
-        let rate = cx.env.batches_per_s(self.ordered.lane);
-        self.voted_rates.set_batches_per_s(cx.now(), rate);
-        self.ordered_rates.set_batches_per_s(cx.now(), rate);
+        self.rates.set_batches_per_s(cx.now(), cx.env.batches_per_s(self.ordered.lane));
     }
 
     pub fn forget_all(self, cx: &mut Context) {
@@ -202,14 +190,18 @@ impl Voter {
     /// With no `room`, an offer with a new chunk is dropped, and its owner offers it again. All
     /// others are answered, since they lead to the blocks that free room.
     pub fn drive(&mut self, cx: &mut Context, head: BlockNumber, room: bool) -> bool {
-        let mut voted = false;
+        let (mut voted, mut is_within_rates) = (false, true);
         for offer in std::mem::take(&mut self.waiting) {
             let (header, is_due) = (&offer.signed.header, offer.as_of <= head);
             if is_due && (self.answer_without_new_vote(cx, &offer) || (!room && header.length > 0))
             {
                 continue;
             }
-            if is_due && self.within_quota(cx, header) {
+            let is_next = is_due && self.has_allowance(cx, header);
+            // Smaller batches must not overtake one that waits for the rates, since none is ordered before it.
+            is_within_rates =
+                is_within_rates && (!is_next || cx.env.reached(self.rates.ready_at(header)));
+            if is_next && is_within_rates {
                 self.vote(cx, offer);
                 voted = true;
             } else {
@@ -244,13 +236,12 @@ impl Voter {
 
     /// An opening batch needs no allowance, or a lane that is full of forgotten batches could never
     /// void them (rule L8).
-    fn within_quota(&self, cx: &mut Context, header: &Header) -> bool {
+    fn has_allowance(&self, cx: &Context, header: &Header) -> bool {
         let quota = cx.rules().quota(header.lane);
         let lengths = self.votes.values().map(|voted| u64::from(voted.signed.header.length));
         let has_allowance = self.votes.len() <= quota.unordered_batches()
             && lengths.sum::<u64>() + u64::from(header.length) <= quota.unordered_bytes;
-        (header.height == Height(1) || has_allowance)
-            && cx.env.reached(self.voted_rates.ready_at().max(self.ordered_rates.ready_at()))
+        header.height == Height(1) || has_allowance
     }
 
     fn vote(&mut self, cx: &mut Context, offer: Waiting) {
@@ -264,7 +255,7 @@ impl Voter {
                 cx.delete(Key::LaneVote(tip.lane, id));
             }
         }
-        self.voted_rates.spend(cx.now(), &header);
+        self.rates.on_voted(cx.now(), &header);
         self.unpaid_checks = self.unpaid_checks.saturating_sub(1);
         if header.length > 0 {
             cx.write(Write::Chunk(header, offer.chunk.into_chunk()));

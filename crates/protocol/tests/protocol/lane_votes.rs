@@ -168,6 +168,23 @@ fn an_offer_beyond_the_rate_waits_for_its_vote() {
 }
 
 #[test]
+fn in_a_lane_in_debt_a_small_batch_does_not_overtake_a_large_one() {
+    let mut rules = with_leaders();
+    rules.default_quota.bytes_per_s = 1000;
+    let mut solo = Solo::with(rules);
+    let ordered = offer_after(&opening(1, 1).tip(), &[7; 100_000]).signed.header;
+    solo.order(&[opening(1, 1), ordered]);
+    let (large, answers) = solo.offer(&ordered.tip(), &[7; 997]);
+    assert!(!answers.has_lane_vote() && !solo.offer(&large.tip(), b"x").1.has_lane_vote());
+    assert!(!solo.wait(16 * MOMENT).has_lane_vote());
+    let answers = solo.wait(2 * MOMENT);
+    assert_eq!(
+        answers.dispersal().filter(|it| matches!(it, DispersalMessage::Vote(..))).count(),
+        2
+    );
+}
+
+#[test]
 fn with_no_room_for_chunks_only_offers_that_add_none_get_a_vote() {
     let mut solo = Solo::new();
     solo.make_offer(payment());

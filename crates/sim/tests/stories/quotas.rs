@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tidelog_core::{LaneRates, Quota, ValidatorId};
+use tidelog_protocol::VotingState;
 use tidelog_sim::lies::Lie;
-use tidelog_sim::{Cluster, Shape};
+use tidelog_sim::{Cluster, Packet, Shape};
 
 use crate::listening::Listen;
 use crate::{MOMENT, SECOND};
@@ -173,12 +174,12 @@ fn a_batch_that_was_accepted_before_the_allowance_was_lowered_does_not_block_its
     }
 }
 
-/// Lowers the quota to 5 transactions a second while a batch of 1,000 is certified and not yet ordered.
-fn after_a_much_lower_quota() -> Cluster {
+/// Lowers the quota to 5 transactions a second while a batch of 1,000 is not yet ordered, since packets are `lost`.
+fn after_a_much_lower_quota(lost: fn(&Packet) -> bool) -> Cluster {
     let shape = Shape::of(4);
     let lowered = Quota { transactions_per_s: 5, ..shape.rules.default_quota };
     let mut cluster = Cluster::of(shape);
-    cluster.lose(|packet| packet.agreement().is_some());
+    cluster.lose(lost);
     for _ in 0..1000 {
         cluster.submit_any(0, 16);
     }
@@ -189,18 +190,38 @@ fn after_a_much_lower_quota() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn batches_that_were_certified_before_a_quota_was_lowered_do_not_stop_their_lane() {
-    let mut cluster = after_a_much_lower_quota();
-    cluster.wipe(0).start(0).run_for(60 * SECOND);
-    let payment = cluster.submit_any(0, 16);
-    cluster.run_for(60 * SECOND);
-    assert!(cluster.is_saved(payment), "known issue: they are charged at the new rates");
+    for has_new_disk in [false, true] {
+        let mut cluster = after_a_much_lower_quota(|packet| packet.agreement().is_some());
+        if has_new_disk {
+            cluster.wipe(0).start(0).run_for(10 * SECOND);
+        }
+        // Every voter is needed now. Two a second are just under half of the new rate.
+        cluster.kill(2).run_for(5 * SECOND);
+        let mut payments = Vec::new();
+        for _ in 0..40 {
+            payments.push(cluster.submit_any(0, 16));
+            cluster.run_for(SECOND / 2);
+        }
+        cluster.run_for(SECOND);
+        assert!(payments.iter().all(|it| cluster.is_saved(*it)));
+    }
+}
+
+/// No voter can tell such a batch from a liar's, so it uses up 200 s of the new rate of transactions.
+#[test]
+fn a_large_batch_that_gets_its_votes_under_a_lowered_quota_holds_up_no_recovery_or_current_read() {
+    let mut cluster = after_a_much_lower_quota(|_| true);
+    cluster.wipe(0).start(0).run_for(10 * SECOND);
+    assert_eq!(cluster.summary(0).state, VotingState::Voting);
+    let read = cluster.read_current(0);
+    cluster.run_for(SECOND);
+    assert!(cluster.is_saved(read), "{:?}", cluster.outcome(read));
 }
 
 #[test]
 fn a_lane_that_a_lower_quota_has_stopped_goes_on_once_its_batches_are_paid_for() {
-    let mut cluster = after_a_much_lower_quota();
+    let mut cluster = after_a_much_lower_quota(|_| true);
     cluster.wipe(0).start(0).run_for(200 * SECOND);
     let payment = cluster.submit_any(0, 16);
     cluster.run_for(5 * SECOND);

@@ -115,20 +115,11 @@ async fn at_10_mbps_every_key_counts_once_though_the_lane_is_voided_and_its_quot
     );
     std::fs::remove_dir_all(cluster.data(0)).unwrap();
     (0..4).for_each(|node| cluster.start(node));
-    let (start, mut warnings) = (Instant::now(), [0; 4]);
+    let start = Instant::now();
     // Nothing is left to pack afresh if every held batch was certified in time.
     while app.metric("takeovers_total").await == takeovers
         && app.metric("unanswered_batches").await > 0
     {
-        // A batch that was certified before the stall can still be ordered, and then uses up minutes of this quota,
-        // which is a known issue. A voter that has charged it warns, and forgets the debt when it is restarted.
-        for (node, known) in warnings.iter_mut().enumerate().skip(1) {
-            let count = cluster.logged(node).matches("is at its quota").count();
-            if std::mem::replace(known, count) < count {
-                cluster.kill(node);
-                cluster.start(node);
-            }
-        }
         assert!(start.elapsed() < TIMEOUT, "it does not pack its batches afresh");
         sleep(Duration::from_millis(50)).await;
     }
