@@ -26,11 +26,11 @@ use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
-use crate::epochs::{self, Epochs};
+use crate::epochs::{self, Epochs, Known};
 use crate::found::{CharterFile, redeem_mark, remove_mark};
 use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
-use crate::port::{Backend, Port, connection_limit};
+use crate::port::{Admission, Backend, Members, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
@@ -185,7 +185,9 @@ async fn serve(
     tokio::spawn(board.clone().watch_room());
     tokio::spawn(board.clone().publish());
     tokio::spawn(observer::run(board.clone()));
-    let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
+    let changes = epochs.watch_known();
+    let port = Arc::new(open_port(config, &epochs.known(), &board, hooks.port, clients).await?);
+    clients.spawn(follow_members(config.clone(), changes, port.clone()));
     port.watch_disk(board.disk.clone());
     tokio::spawn(warnings::watch_certificate(port.clone(), board.clone()));
     tokio::spawn(warnings::watch_submissions(port.clone(), board.clone()));
@@ -316,6 +318,7 @@ fn setup(config: &Config, epochs: &Epochs) -> Option<Setup> {
 
 async fn open_port(
     config: &Config,
+    known: &Known,
     board: &Arc<StatusBoard>,
     tamper: Option<Arc<dyn crate::port::Tamper>>,
     clients: &Handle,
@@ -330,10 +333,30 @@ async fn open_port(
     let watched = board.clone();
     let overview = Arc::new(move || watched.overview());
     let status = Arc::new(move || board.status());
+    let members = members(config, known);
     let bind = clients.spawn(async move {
-        Port::bind(address, &settings, connections, quota, status, overview, tamper).await
+        let access = Admission::new(&settings, quota, connections, members)?;
+        Port::bind(address, access, status, overview, tamper).await
     });
     Ok(bind.await.map_err(|_| Error::Crashed)??)
+}
+
+fn members(config: &Config, known: &Known) -> Members {
+    Members::of(&known.charters, config.coming.as_deref(), config.me.node)
+}
+
+/// The port goes by the newest proven charter, also while the node starts or is halted, and so enters no epoch.
+async fn follow_members(
+    config: Arc<Config>,
+    mut changes: watch::Receiver<Arc<Known>>,
+    port: Arc<Port>,
+) {
+    while changes.changed().await.is_ok() {
+        let known = changes.borrow_and_update().clone();
+        if let Err(error) = port.set_members(members(&config, &known)) {
+            tracing::error!("the list of clients does not follow epoch {}: {error}", known.epoch());
+        }
+    }
 }
 
 /// What outlasts each incarnation of ordering.
@@ -400,7 +423,6 @@ impl LongLived<'_> {
             is_cut_over: is_cut_over.clone(),
             epoch: self.epochs.durable(),
             keychain: self.epochs.keychain(),
-            me: me.node,
             log: self.reading.reader(),
             store: store.clone(),
             mirror_key: me.is_mirror().then(|| self.epochs.known().own_key.clone()),

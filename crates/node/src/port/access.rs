@@ -32,48 +32,55 @@ pub fn connection_limit(validators: usize) -> Result<usize, PortError> {
 
 /// The listener's access list, and the two things that it is made from.
 pub struct Admission {
-    pub list: Arc<AccessList<Client>>,
+    pub(super) list: Arc<AccessList<Client>>,
     /// That of this validator's lane.
-    quota: Quota,
+    pub(super) quota: Quota,
     sources: Mutex<Sources>,
 }
 
 struct Sources {
     config: PortConfig,
-    /// Until they are known, the port serves only probes and status.
-    members: Option<Members>,
+    members: Members,
 }
 
 impl Admission {
-    pub fn new(config: &PortConfig, quota: Quota, connections: usize) -> Result<Self, PortError> {
-        let all = Access { tls: tls_of(config, quota)?, clients: clients(config, quota, None) };
-        let sources = Mutex::new(Sources { config: config.clone(), members: None });
-        Ok(Self { list: AccessList::new(all, connections)?, quota, sources })
+    /// It has as many `connections` as [`connection_limit`] allows. Clients' default rates follow from the lane's `quota`.
+    pub fn new(
+        config: &PortConfig,
+        quota: Quota,
+        connections: usize,
+        members: Members,
+    ) -> Result<Self, PortError> {
+        let (tls, clients) = (tls_of(config, quota)?, clients(config, quota, |it| members.admit(it)));
+        let sources = Mutex::new(Sources { config: config.clone(), members });
+        Ok(Self { list: AccessList::new(Access { tls, clients }, connections)?, quota, sources })
     }
 
-    pub fn reload(&self, config: &PortConfig) -> Result<(), PortError> {
+    pub(super) fn reload(&self, config: &PortConfig) -> Result<(), PortError> {
         let tls = tls_of(config, self.quota)?;
         let mut sources = self.sources.lock();
-        let clients = clients(config, self.quota, sources.members.as_ref());
+        let clients = clients(config, self.quota, |it| sources.members.admit(it));
         self.list.replace(Access { tls, clients })?;
         sources.config = config.clone();
         Ok(())
     }
 
     /// This reads no file, so that a broken one cannot keep a former member's clients in.
-    pub fn set_members(&self, members: Members) -> Result<(), PortError> {
-        let Sources { config, members: known } = &mut *self.sources.lock();
-        Ok(self.list.set_clients(clients(config, self.quota, Some(known.insert(members))))?)
+    pub(super) fn set_members(&self, members: Members) -> Result<(), PortError> {
+        let mut sources = self.sources.lock();
+        let clients = clients(&sources.config, self.quota, |it| members.admit(it));
+        sources.members = members;
+        Ok(self.list.set_clients(clients)?)
     }
 }
 
 /// Reads the certificate and the key, if the port has them.
 fn tls_of(config: &PortConfig, quota: Quota) -> Result<Option<Tls>, PortError> {
     let files = config.certificate.as_ref().zip(config.key.as_ref());
-    files.map(|(chain, key)| load_tls(chain, key, &clients(config, quota, None))).transpose()
+    files.map(|(chain, key)| load_tls(chain, key, &clients(config, quota, |_| true))).transpose()
 }
 
-fn clients(config: &PortConfig, quota: Quota, members: Option<&Members>) -> Vec<Entry<Client>> {
+fn clients(config: &PortConfig, quota: Quota, admits: impl Fn(&ClientEntry) -> bool) -> Vec<Entry<Client>> {
     let entry = |client: ClientEntry, credential, shares| Entry {
         name: client.name.clone(),
         credential,
@@ -83,7 +90,7 @@ fn clients(config: &PortConfig, quota: Quota, members: Option<&Members>) -> Vec<
     let listed = config
         .clients
         .iter()
-        .filter(|client| members.is_none_or(|it| it.admit(client)))
+        .filter(|client| admits(client))
         .filter_map(|client| {
             let token = client.token_sha256.map(Credential::Token);
             let credential = token.or(client.certificate_sha256.map(Credential::Certificate))?;

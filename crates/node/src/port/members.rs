@@ -4,44 +4,40 @@
 //! it must not take each of those operators to lock them out.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use tidelog_core::{Epoch, Keychain, NodeId, Terms, codec};
+use tidelog_core::{Charter, NodeId};
 
 use super::config::ClientEntry;
 
 /// The names of the validators, mirrors and payers.
+#[derive(Default)]
 pub struct Members {
     present: BTreeSet<String>,
     former: BTreeSet<String>,
 }
 
 impl Members {
-    /// As of `epoch`. A node keeps every name that it has had. This node, `me`, always counts as present, so that a
-    /// leaver's operator can still see when to switch it off.
-    pub fn of(epoch: &Epoch, keychain: &dyn Keychain, me: NodeId) -> Self {
-        let newest = epoch.charter.terms();
+    /// As of the last of `charters`. A node keeps every name that it has had. This node, `me`, always counts as present,
+    /// also if only a `coming` charter lists it, so that the operator of a leaver or a newcomer can see its status.
+    pub(crate) fn of(charters: &[Arc<Charter>], coming: Option<&Charter>, me: NodeId) -> Self {
+        let newest = charters.last().expect("the founding charter is one").terms();
         let stay = BTreeSet::from_iter(newest.nodes().map(|(node, _)| node.id).chain([me]));
         let payers = newest.payers.iter().filter(|it| !it.keys.is_empty());
         let mut members =
             Self { present: payers.map(|it| it.name.clone()).collect(), former: BTreeSet::new() };
-        let later =
-            epoch.handovers.iter().filter_map(|it| codec::decode::<Terms>(&it.proof.charter).ok());
-        for terms in later.chain([keychain.founding().terms().clone()]) {
-            for (node, _) in terms.nodes() {
-                let names = if stay.contains(&node.id) {
-                    &mut members.present
-                } else {
-                    &mut members.former
-                };
-                names.insert(node.operator.name.clone());
-            }
+        let own = coming.into_iter().flat_map(|it| it.terms().nodes()).filter(|it| it.0.id == me);
+        for (node, _) in charters.iter().flat_map(|it| it.terms().nodes()).chain(own) {
+            let names =
+                if stay.contains(&node.id) { &mut members.present } else { &mut members.former };
+            names.insert(node.operator.name.clone());
         }
         members
     }
 
     /// An entry that names its member is admitted only while that is one. Any other is, unless it has the name
     /// of a node that has left.
-    pub fn admit(&self, client: &ClientEntry) -> bool {
+    pub(super) fn admit(&self, client: &ClientEntry) -> bool {
         let is_admitted = match &client.member {
             Some(member) => self.present.contains(member),
             None => self.present.contains(&client.name) || !self.former.contains(&client.name),

@@ -51,7 +51,8 @@ mod topic_indexes;
 mod topic_read;
 mod unproven;
 
-pub use self::access::connection_limit;
+pub use self::access::{Admission, connection_limit};
+pub use self::members::Members;
 pub use self::attesting_key::AttestingKey;
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;

@@ -30,7 +30,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidelog_api::EPOCH_HEADER;
-use tidelog_core::{Epoch, Keychain, NodeId, Quota, Slot};
+use tidelog_core::{Epoch, Keychain, Slot};
 use tidelog_daemon::DiskWatch;
 use tidelog_listener::Listener;
 use tidelog_protocol::{Event, Input};
@@ -54,8 +54,6 @@ pub struct Backend {
     pub epoch: watch::Receiver<Epoch>,
     /// For the founding charter.
     pub keychain: Arc<dyn Keychain>,
-    /// This node.
-    pub me: NodeId,
     /// The retrieved log.
     pub log: Reader,
     /// For the blocks, and the validator's own recent batches.
@@ -73,18 +71,15 @@ pub struct Port {
 }
 
 impl Port {
-    /// Starts serving at `address`, with as many `connections` as [`connection_limit`](super::connection_limit) allows.
-    /// Clients' default rates follow from the lane's `quota`. Until a backend is attached, only probes and status work.
+    /// Starts serving at `address`. Until a backend is attached, only probes and status work.
     pub async fn bind(
         address: SocketAddr,
-        config: &PortConfig,
-        connections: usize,
-        quota: Quota,
+        access: Admission,
         status: StatusSource,
         overview: OverviewSource,
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Result<Self, PortError> {
-        let access = Arc::new(Admission::new(config, quota, connections)?);
+        let (quota, access) = (access.quota, Arc::new(access));
         let listener = Listener::open(address, access.list.clone())?;
         let shared = Arc::new(Shared {
             services: RwLock::new(None),
@@ -113,6 +108,11 @@ impl Port {
         let checked = config.check(self.address);
         checked.map_err(|(problem, remedy)| PortError::Setting { problem, remedy })?;
         self.access.reload(config)
+    }
+
+    /// Shuts out the clients of all but these `members`, and closes their connections.
+    pub(crate) fn set_members(&self, members: Members) -> Result<(), PortError> {
+        self.access.set_members(members)
     }
 
     /// Calls `report` with the reason when clients begin to reject the port's certificate, and with
@@ -161,19 +161,15 @@ impl Port {
             is_cut_over,
             epoch,
             keychain,
-            me,
             log,
             store,
             mirror_key,
         } = backend;
         let epochs = Epochs::new(epoch.clone(), mirror_key);
-        let proposals = Proposals::new(epochs.clone(), keychain.clone(), inputs.clone());
-        let (access, reader) = (self.access.clone(), log.clone());
+        let proposals = Proposals::new(epochs.clone(), keychain, inputs.clone());
+        let reader = log.clone();
         on_each_epoch(epoch, inputs.clone(), move |epoch| {
             reader.forget_checkpoints_before(epoch.number());
-            if let Err(error) = access.set_members(Members::of(epoch, &*keychain, me)) {
-                tracing::error!("the list of clients does not follow {epoch:?}: {error}");
-            }
         });
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone(), epochs.clone()));

@@ -8,7 +8,7 @@ use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
 use hyper::Request;
 use tidelog_core::Digest;
-use tidelog_node::port::{ClientEntry, Port, PortConfig, PortError, Right};
+use tidelog_node::port::{Admission, Members, ClientEntry, Port, PortConfig, PortError, Right};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 
@@ -31,16 +31,8 @@ pub fn listing(clients: impl IntoIterator<Item = ClientEntry>) -> PortConfig {
 /// A port of 64 connections, which answers probes and `/v1/status`.
 pub async fn small_port(config: &PortConfig) -> Result<Port, PortError> {
     let (status, overview) = (Arc::new(Default::default), Arc::new(Default::default));
-    Port::bind(
-        ([127, 0, 0, 1], 0).into(),
-        config,
-        64,
-        tidelog_core::Quota::for_size(4),
-        status,
-        overview,
-        None,
-    )
-    .await
+    let access = Admission::new(config, tidelog_core::Quota::for_size(4), 64, Members::default())?;
+    Port::bind(([127, 0, 0, 1], 0).into(), access, status, overview, None).await
 }
 
 /// An HTTP/2 connection, whose requests carry `token`.
