@@ -44,7 +44,7 @@ mod tls;
 mod token;
 
 pub use bulletin::{Bulletin, MAX_BULLETIN_BYTES};
-pub use calls::{Call, Calls};
+pub use calls::{CALL_TIME, Call, Calls};
 pub use channel::{Channel, Limits, PerChannel};
 pub use flush_first::FlushFirst;
 pub use hello::{Hello, Pin, WIRE_VERSIONS};

@@ -203,7 +203,7 @@ async fn serve(
     );
     tracing::info!(validator, mirror, cluster = %committee.id(), %peers_at, %clients_at, "starting");
 
-    epochs::start(&epochs, &board);
+    epochs::start(&epochs, &board, &port);
     epochs.listed().await?;
     let (newcomer, its_disk, key) =
         (config.clone(), disk.clone(), epochs.known().own_key.verifying_key());

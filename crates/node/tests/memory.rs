@@ -9,7 +9,7 @@ use std::time::Duration;
 use cap::Cap;
 use futures::future::join_all;
 use tidelog_core::Digest;
-use tidelog_node::port::{Admission, Members, ClientEntry, Port, PortConfig, Right};
+use tidelog_node::port::{Admission, ClientEntry, Members, Port, PortConfig, Right};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -108,7 +108,8 @@ async fn cost(opening: &[u8], rounds: &[Vec<u8>]) -> usize {
     let config = PortConfig { clients: vec![client], ..PortConfig::default() };
     let (status, overview) = (Arc::new(Default::default), Arc::new(Default::default));
     let address = ([127, 0, 0, 1], 0).into();
-    let access = Admission::new(&config, tidelog_core::Quota::for_size(4), 4096, Members::default());
+    let access =
+        Admission::new(&config, tidelog_core::Quota::for_size(4), 4096, Members::default());
     let port = Port::bind(address, access.unwrap(), status, overview, None).await.unwrap();
     let before = HEAP.allocated();
     let mut sockets = Vec::new();

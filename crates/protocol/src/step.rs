@@ -138,8 +138,17 @@ pub enum Input {
     Propose(Arc<ApprovedCharter>),
     /// What has ended an epoch, for a validator that no peer can tell (rule H5). Only that of its own epoch counts.
     Handover(Arc<Handover>),
-    /// Every transaction of the [left-over](Summary::left_over) batch with this root has a receipt (rule H14).
+    /// Every transaction of the [left-over](Summary::left_over) batch with this root is in the log (rule H14).
     HandedOn(Digest),
+    /// A leaver hands on a batch, which is sealed as it is (rule H14).
+    TakeOn {
+        /// Comes back as that of a barrier does.
+        ticket: Ticket,
+        /// No larger than a submission.
+        batch: Batch,
+        /// For its header.
+        nonce: Digest,
+    },
 }
 
 /// What is known of the validator's witness: a place off its disk that keeps its newest stamp.

@@ -12,7 +12,6 @@ use rcgen::{
     BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair,
 };
 use tidelog_core::Digest;
-use tidelog_node::config::HandOn;
 use tidelog_node::port::{ClientEntry, PortConfig, Right};
 
 use crate::clients::traffic::{Source, Traffic};
@@ -66,14 +65,6 @@ impl<'a> Authority<'a> {
         let clients = traffic.sources().iter().map(|source| self.entry(Some(source)));
         let clients = clients.chain([Ok(lab)]).collect::<anyhow::Result<_>>()?;
         Ok(PortConfig { certificate: Some(certificate_path), key: Some(key_path), clients })
-    }
-
-    /// Writes the lab's own credentials into `folder`, for a validator to use once it has left.
-    pub fn hand_on(&self, folder: &Path) -> anyhow::Result<HandOn> {
-        let [ca, identity] = ["ports.pem", "identity.pem"].map(|name| folder.join(name));
-        fs::write(&ca, self.pem())?;
-        fs::write(&identity, self.identity(None)?)?;
-        Ok(HandOn { ca: Some(ca), identity: Some(identity), ..HandOn::default() })
     }
 
     fn entry(&self, client: Option<&Source>) -> anyhow::Result<ClientEntry> {

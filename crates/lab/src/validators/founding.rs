@@ -75,7 +75,6 @@ pub fn found(
             (folder.join(format!("node-{node}")), node_file(scenario, node, links));
         if let Some(authority) = authority {
             file.port = authority.port(&links.client_ips(node), &own)?;
-            file.hand_on = authority.hand_on(&own)?;
         }
         let (data, namespace) = (own.join(&file.data), links.namespace(Dialer::Peer(node)));
         let (is_mirror, secrets) = (members.is_mirror(node), charters.secrets_of(node));

@@ -46,9 +46,6 @@ pub struct NodeFile {
     /// Who may use the client port.
     #[serde(default, skip_serializing_if = "is_default")]
     pub port: PortConfig,
-    /// Its credentials at other validators' client ports, for when it has lost its seat.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub hand_on: HandOn,
     /// Pacing, which affects only speed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ordering: Tuning,
@@ -68,7 +65,6 @@ impl NodeFile {
             archive: Archive::default(),
             witness: Witness::default(),
             port: PortConfig::default(),
-            hand_on: HandOn::default(),
             ordering: Tuning::default(),
         }
     }
@@ -116,20 +112,6 @@ pub struct Archive {
     /// Settings of the S3 client, such as `region` and `endpoint`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub options: BTreeMap<String, String>,
-}
-
-/// The `[hand_on]` table (rule H14). Its keys are the options of the client commands.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct HandOn {
-    /// The seat to ask first. Only its holder is shown the token.
-    pub node: Option<u16>,
-    /// A file that holds the token.
-    pub token_file: Option<PathBuf>,
-    /// A PEM file that holds a client's certificate and its key.
-    pub identity: Option<PathBuf>,
-    /// The file or folder of the certificates by which ports are trusted.
-    pub ca: Option<PathBuf>,
 }
 
 /// The `[witness]` table (rule X18).

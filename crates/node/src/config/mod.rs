@@ -15,7 +15,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub use file::{Archive, HandOn, Limits, Listen, NodeFile, Witness};
+pub use file::{Archive, Limits, Listen, NodeFile, Witness};
 pub use identity::Identity;
 pub(crate) use identity::Secrets;
 pub(crate) use key_file::Holder;
@@ -304,9 +304,6 @@ fn anchor(file: &mut NodeFile, folder: &Path) {
     for path in [&mut file.cluster, &mut file.key, &mut file.data]
         .into_iter()
         .chain(&mut file.witness.folder)
-        .chain(&mut file.hand_on.token_file)
-        .chain(&mut file.hand_on.identity)
-        .chain(&mut file.hand_on.ca)
     {
         *path = folder.join(&path);
     }

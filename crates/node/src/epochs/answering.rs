@@ -1,6 +1,7 @@
-//! Who is told what in a call (rules H15 and M9).
+//! Who is told what in a call (rules H14, H15 and M9).
 //!
-//! A former key gets the proofs up to the one that retired it, and whether its seat is restored. It learns nothing else.
+//! A former key gets the proofs up to the one that retired it, whether its seat is restored, and the slots of the
+//! pieces that it has handed on. It learns nothing else.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,8 @@ use tokio::task::spawn_blocking;
 
 use super::calls::{Answer, MOST_SHARE_BYTES, Request};
 use super::known::{Known, Listing, Role};
+use super::piece::{self, Contents};
+use super::taking_on::TakingOn;
 use super::tracker::Epochs;
 use crate::reading::LogStores;
 use crate::status::StatusBoard;
@@ -24,7 +27,7 @@ const PROOF_BYTES_PER_S: f64 = 1e6;
 const READING_TIME: Duration = Duration::from_secs(2);
 
 /// Answers calls for ever, one at a time for each key.
-pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
+pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on: Arc<TakingOn>) {
     let mut turns = BTreeMap::<_, Arc<Mutex<()>>>::new();
     loop {
         let Call { key, question, answer } = epochs.mesh.calls().next().await;
@@ -32,14 +35,23 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
         let (Ok(turn), Ok(request)) = (turn, codec::decode(&question)) else { continue };
         let (known, epochs, board) = (epochs.known(), epochs.clone(), board.clone());
         let seconds_a_byte = known.listings.len() as f64 / PROOF_BYTES_PER_S;
+        let taking_on = taking_on.clone();
         tokio::spawn(async move {
-            let decide = move || decide(&epochs, &board, &known, known.listing_of(&key)?, request);
-            let Ok(Some(decided)) = spawn_blocking(decide).await else { return };
+            let caller = known.listing_of(&key)?.clone();
+            let decided = if let Request::Save(piece) = request {
+                let slot = taking_on.save(&known, &caller, piece).await?;
+                Answer::Saved { slot, chunks: epochs.known().cluster.sizes().at(slot).n }
+            } else {
+                spawn_blocking(move || decide(&epochs, &board, &known, &caller, request))
+                    .await
+                    .ok()??
+            };
             let bytes = codec::encode(&decided);
             let charged = if matches!(decided, Answer::Proof(_)) { bytes.len() } else { 0 };
             _ = answer.send(bytes);
             tokio::time::sleep(Duration::from_secs_f64(charged as f64 * seconds_a_byte)).await;
             drop(turn);
+            Some(())
         });
     }
 }
@@ -74,6 +86,14 @@ fn decide(
                     .is_some_and(|it| is_restored(epochs.config.me.seat(), it)),
             })
         }
+        Request::Confirm(slot, contents) if contents.nonce == piece::nonce(caller.node.id) => {
+            let store = board.log_stores()?.store();
+            let block = store.blocks().containing(slot).ok()??;
+            let (_, header) = block.slots().find(|it| it.0 == slot && it.1.part.is_none())?;
+            (Contents::of_slot(header, store.sizes().at(slot)) == contents)
+                .then_some(Answer::Confirmed)
+        }
+        Request::Save(_) | Request::Confirm(..) => None,
         Request::Shares(slots, bytes) => {
             let own = known.listing_of(known.own_key.verifying_key().as_bytes())?;
             let is_successor = known.role == Role::Leaver

@@ -57,7 +57,9 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
 
 fn worth_calling<'a>(epochs: &Epochs, known: &'a Known, board: &StatusBoard) -> Vec<&'a Listing> {
     let quiet = board.time_at_work_without_a_block().filter(|_| known.role == Role::Member);
-    if known.role == Role::Keyless || quiet.is_some_and(|time| time < QUIET) {
+    // A call would displace one in which it hands on.
+    let is_handing_on = known.role == Role::Leaver && !board.has_nothing_left_over(known.epoch());
+    if known.role == Role::Keyless || is_handing_on || quiet.is_some_and(|time| time < QUIET) {
         return Vec::new();
     }
     // Until it is at work, it may not be reading what its connections bring.

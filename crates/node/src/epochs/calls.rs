@@ -5,11 +5,14 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Charter, Chunk, Digest, Handover, Slot, codec};
+use tidelog_net::CALL_TIME;
 
 use super::known::Listing;
+use super::piece::Contents;
 use super::tracker::Epochs;
 
 /// As many as fit in one question.
@@ -19,6 +22,7 @@ pub(super) const MOST_SHARE_BYTES: u32 = 4 << 20;
 /// What an answer may hold besides those bytes: that chunk, or a proof's block, table and signatures beside its charter.
 const LAST_CHUNK_BYTES: usize = tidelog_core::MAX_BATCH_BYTES;
 const PROOF_BYTES: usize = 256 << 10;
+const SHORT_ANSWER_BYTES: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
@@ -27,6 +31,10 @@ pub(super) enum Request {
     /// I hold the seat that you held, or that is removed. Give me your chunks of the first of these slots, up to about so many bytes.
     /// Each comes with the digest of its header, in case you lack its block.
     Shares(Vec<(Slot, Digest)>, u32),
+    /// I have left. Have this piece of a batch that I had accepted ordered.
+    Save(Bytes),
+    /// Is that piece of mine in this slot?
+    Confirm(Slot, Contents),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,10 +52,24 @@ pub(super) enum Answer {
     },
     /// One for each slot that I have looked at, if I have it.
     Shares(#[serde(deserialize_with = "codec::at_most::<MOST_SLOTS, _, _>")] Vec<Option<Chunk>>),
+    /// Your piece has this slot, where it is coded into so many chunks.
+    Saved { slot: Slot, chunks: usize },
+    /// It is in the slot that you name.
+    Confirmed,
 }
 
 /// Calls the address of `callee` with the key `own`. Returns the answer, and the key of whoever gave it.
 pub(super) async fn call(
+    epochs: &Epochs,
+    own: &SigningKey,
+    callee: &Listing,
+    request: &Request,
+) -> io::Result<([u8; 32], Answer)> {
+    tokio::time::timeout(CALL_TIME, call_without_limit(epochs, own, callee, request)).await?
+}
+
+/// The same, for a caller that decides by itself how long to wait.
+pub(super) async fn call_without_limit(
     epochs: &Epochs,
     own: &SigningKey,
     callee: &Listing,
@@ -59,6 +81,7 @@ pub(super) async fn call(
             Charter::most_bytes(epochs.known().cluster.thresholds().most_seats_next()) + PROOF_BYTES
         }
         Request::Shares(_, bytes) => *bytes as usize + LAST_CHUNK_BYTES,
+        Request::Save(_) | Request::Confirm(..) => SHORT_ANSWER_BYTES,
     };
     let (key, answer) =
         epochs.mesh.calls().ask(own, expected, address, &codec::encode(request), largest).await?;

@@ -1,28 +1,34 @@
-//! A leaver submits what it has accepted, and could not get ordered, at a member's client port (rule H14).
+//! A leaver has members save what it has accepted, and could not get ordered (rule H14).
+//!
+//! It gives each piece to one member, which names a slot. That may be a lie, so f + 1 must confirm what the slot holds.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidelog_client::{Client, Credentials, Options};
-use tidelog_core::{Batch, Digest, ValidatorId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::IteratorRandom;
+use tidelog_core::{Batch, Digest, Thresholds, ValidatorSet};
 use tidelog_protocol::Input;
 use tidelog_store::Store;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::known::Role;
+use super::calls::{Answer, Request, call, call_without_limit};
+use super::known::{Listing, Role};
+use super::piece::{self, Contents};
 use super::tracker::Epochs;
-use crate::config::HandOn;
 use crate::status::StatusBoard;
 
-/// How often a leaver looks for batches that are left over.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// How often it says why that fails.
-const WARN_EVERY: Duration = Duration::from_secs(10);
-
-type Failure = Box<dyn std::error::Error + Send + Sync>;
+/// The time between two looks for batches that are left over, and between two calls to one member.
+const PAUSE: Duration = Duration::from_millis(200);
+/// How soon a batch that could not be read is tried again.
+const READ_AGAIN: Duration = Duration::from_secs(10);
+/// How long one member may take over a piece, and what is added each time that one has taken longer.
+const PATIENCE: Duration = Duration::from_secs(30);
+const PATIENCE_STEP: Duration = Duration::from_secs(10);
 
 /// Runs for as long as the orderer that takes these `inputs`.
 pub(crate) async fn hand_on(
@@ -34,20 +40,26 @@ pub(crate) async fn hand_on(
     let work = async {
         _ = epochs.watch_known().wait_for(|known| known.role == Role::Leaver).await;
         // The board's list is a moment behind the orderer's.
-        let mut saved = Vec::new();
+        let mut seen = BTreeSet::new();
         loop {
-            let Some(root) = board.left_over().into_iter().find(|it| !saved.contains(it)) else {
-                sleep(LOOK_EVERY).await;
-                continue;
-            };
-            if let Err(why) = save(&epochs, store.clone(), root).await {
-                tracing::warn!("cannot hand on a batch that it has accepted: {why}");
-                sleep(WARN_EVERY).await;
-            } else {
-                tracing::info!(%root, "a member has saved a batch that this validator had accepted");
-                saved.push(root);
-                _ = inputs.send(Input::HandedOn(root)).await;
+            let (mut pieces, mut pause) = (VecDeque::new(), PAUSE);
+            for root in board.left_over() {
+                if seen.contains(&root) {
+                    continue;
+                }
+                match read(store.clone(), root).await {
+                    Ok(its) => {
+                        pieces.extend(its.into_iter().map(|piece| (root, piece)));
+                        seen.insert(root);
+                    }
+                    Err(why) => {
+                        tracing::warn!("cannot hand on a batch that it has accepted: {why}");
+                        pause = READ_AGAIN;
+                    }
+                }
             }
+            save_all(&epochs, pieces, &inputs).await;
+            sleep(pause).await;
         }
     };
     tokio::select! {
@@ -56,34 +68,69 @@ pub(crate) async fn hand_on(
     }
 }
 
-/// Returns once every transaction of the own batch with this `root` has a verified receipt.
-async fn save(epochs: &Epochs, store: Arc<Store>, root: Digest) -> Result<(), Failure> {
-    let bytes = spawn_blocking(move || store.own_batch(&root)).await??;
-    let batch = bytes.and_then(Batch::parse).ok_or("it is damaged; restart to give it up")?;
-    let (mut sender, mut saves) = client(epochs)?.pipeline();
-    let transactions = batch.transactions().map(Bytes::copy_from_slice).collect();
-    let send = async move { sender.send(transactions).await };
-    let receive = async {
-        loop {
-            match timeout(WARN_EVERY, saves.next()).await {
-                Ok(Some(Ok(_))) => {}
-                Ok(end) => return end.transpose(),
-                Err(_) => saves.trouble().iter().for_each(|why| {
-                    tracing::warn!("no member takes a batch that it has accepted: {why}")
-                }),
-            }
-        }
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+async fn read(store: Arc<Store>, root: Digest) -> Result<Vec<Batch>, Failure> {
+    let read = move || {
+        let batch = store.own_batch(&root)?.and_then(Batch::parse);
+        Ok(piece::split(&batch.ok_or("it is damaged; restart to give it up")?))
     };
-    let (sent, saved) = tokio::join!(send, receive);
-    Ok(saved.and(sent).map(drop)?)
+    spawn_blocking(read).await?
 }
 
-fn client(epochs: &Epochs) -> Result<Client, Failure> {
-    let HandOn { node, token_file, identity, ca } = &epochs.config.file.hand_on;
-    let credentials = Credentials::read(token_file.as_deref(), identity.as_deref(), ca.as_deref())?;
-    let home = node.map(ValidatorId).or(epochs.config.me.seat()).unwrap_or_default();
-    Ok(Client::of(
-        epochs.known().cluster.clone(),
-        Options { home, credentials, ..Options::default() },
-    )?)
+/// Each piece comes with the root of its batch, which the orderer forgets with its last piece. The leaver stays with
+/// a member until that fails it. A piece that fails goes last, so all get into the log even if too few can confirm any.
+async fn save_all(
+    epochs: &Epochs,
+    mut pieces: VecDeque<(Digest, Batch)>,
+    inputs: &mpsc::Sender<Input>,
+) {
+    let any_member =
+        || epochs.known().validators().choose(&mut rand::rng()).cloned().expect("there are four");
+    let (mut member, mut patience) = (any_member(), PATIENCE);
+    while let Some((root, piece)) = pieces.pop_front() {
+        sleep(PAUSE).await;
+        match timeout(patience, save(epochs, &member, piece.clone())).await {
+            Ok(Some(())) if pieces.iter().any(|it| it.0 == root) => {}
+            Ok(Some(())) => {
+                tracing::info!(%root, "a member has saved a batch that this validator had accepted");
+                _ = inputs.send(Input::HandedOn(root)).await;
+            }
+            failure => {
+                patience += PATIENCE_STEP * u32::from(failure.is_err());
+                member = any_member();
+                pieces.push_back((root, piece));
+            }
+        }
+    }
+}
+
+/// Returns once an honest member has found `piece` in the log, or with `None` if `member` names no slot for it.
+async fn save(epochs: &Epochs, member: &Listing, piece: Batch) -> Option<()> {
+    let (known, me) = (&epochs.known(), epochs.config.me.node);
+    let request = Request::Save(piece.bytes().clone());
+    let answer = call_without_limit(epochs, &known.own_key, member, &request).await;
+    let (_, Answer::Saved { slot, chunks }) = answer.ok()? else { return None };
+    let code = Thresholds::SIZES.contains(&chunks).then(|| Thresholds::of(chunks))?;
+    let contents = spawn_blocking(move || Contents::of_piece(&piece, me, code)).await.ok()?;
+
+    let mut confirmations = FuturesUnordered::new();
+    for member in known.validators() {
+        confirmations.push(async move {
+            loop {
+                sleep(PAUSE).await;
+                let request = Request::Confirm(slot, contents);
+                if let Ok((key, Answer::Confirmed)) =
+                    call(epochs, &known.own_key, member, &request).await
+                {
+                    return known.validators().find(|it| *it.key.as_bytes() == key)?.seat;
+                }
+            }
+        });
+    }
+    let mut confirmed = ValidatorSet::default();
+    while confirmed.len() <= known.cluster.thresholds().f {
+        confirmed.extend(confirmations.next().await?);
+    }
+    Some(())
 }

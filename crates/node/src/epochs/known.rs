@@ -93,6 +93,14 @@ impl Known {
         later.find(|it| it.terms().seats.len() <= seat.index()).map(|it| it.terms().epoch)
     }
 
+    /// Whether `listing` is of the key with which a validator lost its seat. One that was replaced before is not.
+    pub fn is_leaver(&self, listing: &Listing) -> bool {
+        let last = self.listings.iter().rfind(|it| it.node.id == listing.node.id);
+        last.is_some_and(|it| {
+            it.key == listing.key && it.seat.is_some() && it.last_epoch < self.epoch()
+        })
+    }
+
     pub fn listing_of(&self, key: &[u8; 32]) -> Option<&Listing> {
         self.listings.iter().find(|it| it.key.as_bytes() == key)
     }

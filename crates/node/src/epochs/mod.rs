@@ -18,6 +18,8 @@ mod handing_on;
 mod inheriting;
 mod keys;
 mod known;
+mod piece;
+mod taking_on;
 mod tasks;
 mod tracker;
 

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use tidelog_store::Store;
 
 use super::known::Role;
+use super::taking_on::TakingOn;
 use super::tracker::Epochs;
 use super::{answering, asking, files, inheriting};
+use crate::port::Port;
 use crate::reading::Inlet;
 use crate::status::StatusBoard;
 
 /// Those that need no store. A newcomer runs only these while it waits.
-pub(crate) fn start(epochs: &Arc<Epochs>, board: &Arc<StatusBoard>) {
-    tokio::spawn(answering::run(epochs.clone(), board.clone()));
+pub(crate) fn start(epochs: &Arc<Epochs>, board: &Arc<StatusBoard>, port: &Arc<Port>) {
+    let taking_on = Arc::new(TakingOn::new(epochs.config.clone(), port.clone()));
+    tokio::spawn(answering::run(epochs.clone(), board.clone(), taking_on));
     tokio::spawn(asking::run(epochs.clone(), board.clone()));
     tokio::spawn(files::run(epochs.clone(), board.clone()));
     tokio::spawn(log_membership(epochs.clone()));

@@ -146,8 +146,9 @@ impl Epochs {
             self.mesh.stop_comparing_payers();
         }
         let callers = Vec::from_iter(known.listings.iter().map(|it| (it.node.id, it.key)));
+        let (former, present) = callers.split_at(callers.len() - known.present().count());
         self.mesh.set_roster(&known.roster(&self.config))?;
-        self.mesh.calls().set_keys(&known.own_key, &callers)
+        self.mesh.calls().set_keys(&known.own_key, former, present)
     }
 
     /// Puts the epoch in `status`, which is the orderer's once there is a `summary`, and says what is unusual.
@@ -166,7 +167,8 @@ impl Epochs {
         match summary.map_or(0, |it| it.left_over.len()) {
             count @ 1.. if known.role == Role::Leaver => Some(format!(
                 "it has left, but must keep running until a member has saved {count} batches that it accepted. If \
-                 this lasts, give it a client's credentials under `[hand_on]`, and restart it"
+                 this lasts, let it reach the members' peer ports, run `tidelog charter update` on its cluster file, and \
+                 reload it"
             )),
             _ => detail,
         }

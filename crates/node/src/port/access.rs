@@ -51,7 +51,8 @@ impl Admission {
         connections: usize,
         members: Members,
     ) -> Result<Self, PortError> {
-        let (tls, clients) = (tls_of(config, quota)?, clients(config, quota, |it| members.admit(it)));
+        let (tls, clients) =
+            (tls_of(config, quota)?, clients(config, quota, |it| members.admit(it)));
         let sources = Mutex::new(Sources { config: config.clone(), members });
         Ok(Self { list: AccessList::new(Access { tls, clients }, connections)?, quota, sources })
     }
@@ -80,22 +81,22 @@ fn tls_of(config: &PortConfig, quota: Quota) -> Result<Option<Tls>, PortError> {
     files.map(|(chain, key)| load_tls(chain, key, &clients(config, quota, |_| true))).transpose()
 }
 
-fn clients(config: &PortConfig, quota: Quota, admits: impl Fn(&ClientEntry) -> bool) -> Vec<Entry<Client>> {
+fn clients(
+    config: &PortConfig,
+    quota: Quota,
+    admits: impl Fn(&ClientEntry) -> bool,
+) -> Vec<Entry<Client>> {
     let entry = |client: ClientEntry, credential, shares| Entry {
         name: client.name.clone(),
         credential,
         requests: client.requests.unwrap_or(REQUESTS) as usize,
         role: Client::new(client, shares),
     };
-    let listed = config
-        .clients
-        .iter()
-        .filter(|client| admits(client))
-        .filter_map(|client| {
-            let token = client.token_sha256.map(Credential::Token);
-            let credential = token.or(client.certificate_sha256.map(Credential::Certificate))?;
-            Some(entry(client.with_default_rates(quota), credential, 1))
-        });
+    let listed = config.clients.iter().filter(|client| admits(client)).filter_map(|client| {
+        let token = client.token_sha256.map(Credential::Token);
+        let credential = token.or(client.certificate_sha256.map(Credential::Certificate))?;
+        Some(entry(client.with_default_rates(quota), credential, 1))
+    });
     let anybody = config.clients.is_empty().then(|| {
         let client = ClientEntry {
             name: "anonymous".into(),

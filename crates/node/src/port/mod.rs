@@ -52,11 +52,11 @@ mod topic_read;
 mod unproven;
 
 pub use self::access::{Admission, connection_limit};
-pub use self::members::Members;
 pub use self::attesting_key::AttestingKey;
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;
 pub use self::member_metrics::OverviewSource;
+pub use self::members::Members;
 pub use self::metrics::StatusSource;
 pub use self::server::{Backend, Port};
 pub use self::tamper::Tamper;

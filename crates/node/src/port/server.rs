@@ -30,7 +30,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidelog_api::EPOCH_HEADER;
-use tidelog_core::{Epoch, Keychain, Slot};
+use tidelog_core::{Batch, Digest, Epoch, Keychain, Slot};
 use tidelog_daemon::DiskWatch;
 use tidelog_listener::Listener;
 use tidelog_protocol::{Event, Input};
@@ -145,6 +145,11 @@ impl Port {
         while attempt().await.is_err() {
             tokio::time::sleep(CATCH_UP_RETRY).await;
         }
+    }
+
+    /// Has the lane seal `batch` as it is, with this `nonce`. Returns its slot, unless it is refused or the orderer stops.
+    pub(crate) async fn order(&self, batch: Batch, nonce: Digest) -> Option<Slot> {
+        self.shared.services_with_lane().ok()?.submissions.order(batch, nonce).await
     }
 
     /// Where it listens.

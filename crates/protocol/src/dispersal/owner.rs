@@ -310,6 +310,24 @@ impl Owner {
         in_doubt.map(|sealed| (sealed.signed.header, sealed.searched))
     }
 
+    /// Accepts nothing while more than half an allowance of accepted batches is in doubt. The quota does not count
+    /// those, and a leaver must be able to hand on all that it holds (rule H14).
+    pub fn limit_doubt(&mut self, cx: &mut Context) {
+        let accepted = || {
+            self.batches_in_doubt()
+                .map(|it| it.0)
+                .filter(|it| it.length > 0 && it.payer().is_none())
+        };
+        let quota = cx.env.own_quota();
+        if accepted().count() > quota.unordered_batches() / 2
+            || accepted().map(|it| u64::from(it.length)).sum::<u64>() > quota.unordered_bytes / 2
+        {
+            for ticket in self.pending.split_off_transactions().tickets() {
+                cx.emit(Event::Refused { ticket, why: Refusal::Overloaded });
+            }
+        }
+    }
+
     /// Drops the signed batches that are void, with all that waits behind them. Sealing one again could
     /// block the lane, since it cannot be split.
     pub fn drop_void_carried(&mut self, cx: &mut Context) {

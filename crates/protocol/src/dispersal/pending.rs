@@ -23,6 +23,8 @@ pub(crate) struct PendingQueue {
     /// The part of `bytes` of each client that has any.
     by_client: BTreeMap<u64, usize>,
     barriers: VecDeque<Barrier>,
+    /// A leaver's batch, which is sealed next and as it is (rule H14).
+    whole: Option<(Batch, Barrier)>,
 }
 
 struct Submission {
@@ -121,8 +123,31 @@ impl PendingQueue {
         Ok(())
     }
 
+    pub fn add_whole(
+        &mut self,
+        ticket: Ticket,
+        batch: Batch,
+        nonce: Digest,
+    ) -> Result<(), Refusal> {
+        if batch.bytes().len() > LARGEST_SUBMISSION {
+            return Err(Refusal::Malformed);
+        }
+        if self.whole.is_some() {
+            return Err(Refusal::Overloaded);
+        }
+        self.whole = Some((batch, Barrier { ticket, nonce }));
+        Ok(())
+    }
+
+    /// Takes out all but the barriers.
+    pub(super) fn split_off_transactions(&mut self) -> Self {
+        let barriers = std::mem::take(&mut self.barriers);
+        std::mem::replace(self, Self { barriers, ..Self::default() })
+    }
+
     pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        self.submissions.iter().map(|it| it.ticket).chain(self.barriers.iter().map(|it| it.ticket))
+        let barriers = self.barriers.iter().chain(self.whole.iter().map(|it| &it.1));
+        self.submissions.iter().map(|it| it.ticket).chain(barriers.map(|it| it.ticket))
     }
 
     pub fn bytes(&self) -> usize {
@@ -130,17 +155,21 @@ impl PendingQueue {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.submissions.is_empty() && self.barriers.is_empty()
+        self.submissions.is_empty() && self.barriers.is_empty() && self.whole.is_none()
     }
 
     /// The least that the next batch can hold, since a submission is never split.
     pub(super) fn least_bytes(&self) -> usize {
-        self.submissions.front().map_or(0, |first| first.bytes)
+        let whole = self.whole.as_ref().map(|(batch, _)| batch.bytes().len());
+        whole.or(self.submissions.front().map(|first| first.bytes)).unwrap_or(0)
     }
 
     /// Takes the oldest submissions up to `limit` bytes, and the oldest one in any case. Each session's
     /// go together (rule P8), in the place of its first.
     pub(super) fn take(&mut self, limit: usize) -> Contents {
+        if let Some((batch, barrier)) = self.whole.take() {
+            return Contents { batch, tickets: Vec::new(), barrier: Some(barrier) };
+        }
         let mut room = limit.max(self.least_bytes());
         let (mut taken, mut firsts) = (Vec::new(), BTreeMap::new());
         while self.least_bytes() <= room

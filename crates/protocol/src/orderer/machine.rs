@@ -419,6 +419,9 @@ impl Ordering for Orderer {
             Input::Propose(approved) => self.propose_charter(approved),
             Input::Handover(handover) => self.take_handover(handover),
             Input::HandedOn(root) => self.owner.forget(cx, root),
+            Input::TakeOn { ticket, batch, nonce } => {
+                self.admit(ticket, |it| it.owner.pending.add_whole(ticket, batch, nonce))
+            }
             Input::Prove { slot, block } => {
                 if let Some(block) = self.ledger.block(block).filter(|it| it.block.contains(slot)) {
                     self.ledger.prove(cx, &block, slot);

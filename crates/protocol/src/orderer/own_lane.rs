@@ -64,6 +64,7 @@ impl OwnLane<'_> {
     pub fn drive(&mut self, blocks_wanted: bool) {
         self.search_skipped_blocks();
         self.ask_for_slots();
+        self.owner.limit_doubt(self.cx);
         self.owner.drop_void_carried(self.cx);
         self.send_offers();
         while self.policy.has_room(&self.owner.disperser) && self.launch(blocks_wanted) {

@@ -20,6 +20,10 @@ fn child_with(parent: &FullBlock, headers: &[Header]) -> FullBlock {
 fn skipped() -> (Solo, FullBlock) {
     let mut solo = Solo::with(Rules { window: 1, ..with_leaders() });
     let own = solo.submit(1, &[b"pay alice 10"]).offered();
+    skip(solo, own)
+}
+
+fn skip(mut solo: Solo, own: Vec<tidelog_core::Header>) -> (Solo, FullBlock) {
     let first = child_with(&FullBlock::genesis(THRESHOLDS), &own);
     let head = (1..20).fold(first.clone(), |parent, _| child_with(&parent, &[]));
     let ack =
@@ -86,4 +90,24 @@ fn it_tells_a_peer_the_slot_of_each_of_that_peers_ordered_batches_and_of_no_othe
     let slots = Vec::from_iter(lane.iter().map(|header| slot_for(1, header, 0)));
     assert_eq!(slots, Vec::from_iter((0..7).map(Some).chain([None])));
     assert_eq!([slot_for(2, &lane[0], 0), slot_for(1, &lane[0], u64::MAX)], [None; 2]);
+}
+
+#[test]
+fn an_owner_accepts_nothing_while_over_half_its_allowance_is_in_doubt() {
+    let mut rules = Rules { window: 1, ..with_leaders() };
+    rules.default_quota.unordered_bytes = 4_000_000;
+    let (mut solo, mut own) = (Solo::with(rules), Vec::new());
+    for ticket in 0..3 {
+        own.extend(solo.submit(ticket, &[&vec![ticket as u8; 700_000]]).offered());
+        own.extend(solo.wait(SECOND).offered());
+    }
+    own.sort_by_key(|it| it.id());
+    own.dedup();
+    assert_eq!(own.len(), 4);
+    let (mut solo, block) = skip(solo, own);
+    assert!(any!(solo.submit(3, &[b"one more"]).0.events, Event::Refused { .. }));
+
+    (1..3).for_each(|id| solo.send(id, LedgerMessage::Slot(Box::new(answer(id, &block)))));
+    solo.wait(SECOND);
+    assert!(any!(solo.submit(4, &[b"one more"]).0.events, Event::Accepted { .. }));
 }

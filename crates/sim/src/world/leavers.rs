@@ -1,11 +1,10 @@
 //! What a leaver's driver does outside the mesh, which admits no former key (rule H14).
 //!
-//! It asks one member after another for the handover that it lacks, and submits there what it has accepted.
+//! It asks one member after another for the handover that it lacks, and hands on to it what it has accepted.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidelog_core::{Batch, Digest};
 use tidelog_protocol::wire::HandoverMessage;
 use tidelog_protocol::{Input, retrieval};
@@ -15,7 +14,7 @@ use crate::Request;
 use crate::network::{HostId, Packet, Payload};
 
 const CALL_EVERY: Duration = Duration::from_secs(1);
-/// How long it waits for receipts before it submits a batch again.
+/// How long it waits for a slot before it hands a batch on again.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A left-over batch that another validator has been given.
@@ -94,10 +93,8 @@ impl World {
         let root = *leaver.summary()?.left_over.first()?;
         let batch = Batch::parse(leaver.stores()?.store().own_batch(&root).ok()??)?;
         let request = self.audit.hand_on(leaver.id, self.hosts[member].id, &batch);
-        let transactions = batch.transactions().map(Bytes::copy_from_slice).collect();
         self.audit.chains.note("handed-on");
-        let submission = Input::Submit { ticket: request.0, client: 0, session: 0, transactions };
-        self.tell_orderer(member, submission);
+        self.tell_orderer(member, Input::TakeOn { ticket: request.0, batch, nonce: root });
         Some(HandingOn { root, request, until: self.now + PATIENCE })
     }
 }

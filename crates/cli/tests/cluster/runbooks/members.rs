@@ -213,6 +213,32 @@ fn founders_with_locked_ports_replace_a_key_a_member_and_the_coin() {
     );
 }
 
+#[test]
+fn a_leaver_that_was_cut_off_gets_what_it_accepted_past_locked_ports_with_no_setting() {
+    let mut firms = Firms::founded().start();
+    firms.run("tidelog submit --node 3 --timeout 120 first");
+    firms.run(commands(MEMBERS, "## A new member"));
+    firms.approve(&[1, 2, 3]);
+    firms.lock("bank-7", 4);
+
+    (0..3).for_each(|seat| firms.cluster.kill(seat));
+    let submit = "exec tidelog submit --node 3 --timeout 600 never-sent-again";
+    let client = Process(firms.shell(submit).spawn().unwrap());
+    let stored = format!("grep -rq never-sent-again {}/data/own", firms.folders[3]);
+    until("it is accepted", || firms.shell(&stored).status().unwrap().success());
+    drop(client);
+    firms.cluster.signal(3, rustix::process::Signal::STOP);
+
+    (0..3).for_each(|seat| firms.restart(seat));
+    let _newcomer = firms.run_and_stay("**Before the charter is submitted,**");
+    firms.submit();
+    let copies = || firms.run("tidelog read --current").matches("never-sent-again").count();
+    assert_eq!(copies(), 0);
+    firms.cluster.signal(3, rustix::process::Signal::CONT);
+    until("the leaver may go", || firms.cluster.logged(3).contains("may be switched off"));
+    assert_ne!(copies(), 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payer_and_a_mirror_join_and_a_payers_keys_are_replaced() {
     let firms = Firms::dealt().start();

@@ -9,11 +9,12 @@ use crate::port::metrics::{Metrics, StatusSource};
 use crate::port::receipts::Receipts;
 use crate::port::rejection::Rejection;
 use bytes::Bytes;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use tidelog_api::Window;
-use tidelog_core::Digest;
+use tidelog_core::{Batch, Digest, Slot};
 use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{Event, Input, Refusal, Ticket};
 use tidelog_store::Store;
@@ -31,6 +32,7 @@ const HELD_UP: &str =
 enum Request {
     Submit(Group),
     Barrier(Digest, oneshot::Sender<Result<Barrier, Rejection>>),
+    Order(Batch, Digest, oneshot::Sender<Slot>),
 }
 
 /// A handle on the task.
@@ -64,8 +66,18 @@ impl Submissions {
             let retry_cache = RetryCache::load(&store, receipts.log(), || events.is_closed()).await;
             is_loading.store(false, SeqCst);
             let (tracker, barriers) = (Tracker::new(retry_cache?, metrics), Barriers::default());
-            let task =
-                Task { tracker, barriers, receipts, store, inputs, status, window, tickets: 0 };
+            let batches = HashMap::new();
+            let task = Task {
+                tracker,
+                barriers,
+                batches,
+                receipts,
+                store,
+                inputs,
+                status,
+                window,
+                tickets: 0,
+            };
             task.run(requests, events).await
         });
         handle
@@ -105,6 +117,13 @@ impl Submissions {
         barrier.await.map_err(|_| Rejection::away())?
     }
 
+    /// Waits until `batch` has been ordered as it is, in a header with this `nonce`. The retry cache plays no part.
+    pub async fn order(&self, batch: Batch, nonce: Digest) -> Option<Slot> {
+        let (reply, slot) = oneshot::channel();
+        self.requests.send(Request::Order(batch, nonce, reply)).await.ok()?;
+        slot.await.ok()
+    }
+
     /// Completes when the task has stopped.
     pub async fn closed(&self) {
         self.requests.closed().await;
@@ -118,6 +137,8 @@ impl Submissions {
 struct Task {
     tracker: Tracker,
     barriers: Barriers,
+    /// Who waits for the slot of a whole batch. Each leaver has at most one here.
+    batches: HashMap<Ticket, oneshot::Sender<Slot>>,
     receipts: Arc<Receipts>,
     store: Arc<Store>,
     inputs: mpsc::Sender<Input>,
@@ -154,6 +175,11 @@ impl Task {
                         }
                     }
                     Request::Barrier(challenge, reply) => self.barriers.join(challenge, reply),
+                    Request::Order(batch, nonce, reply) => {
+                        let ticket = self.ticket();
+                        self.batches.insert(ticket, reply);
+                        self.inputs.send(Input::TakeOn { ticket, batch, nonce }).await.ok()?;
+                    }
                 },
             }
             if self.barriers.is_due() {
@@ -177,6 +203,7 @@ impl Task {
                 };
                 self.tracker.refused(ticket, &rejection);
                 self.barriers.refused(ticket, &rejection);
+                self.batches.remove(&ticket);
             }
             Event::Accepted { ticket, root, first_index } => {
                 self.tracker.accepted(ticket, root, first_index);
@@ -196,6 +223,9 @@ impl Task {
             }
             Event::BarrierShared { ticket, barrier } => self.barriers.passed(ticket, barrier),
             Event::BarrierPassed { ticket, slot } => {
+                if let Some(reply) = self.batches.remove(&ticket) {
+                    _ = reply.send(slot);
+                }
                 self.barriers.passed(ticket, SharedBarrier { slot, index: 0, path: Vec::new() })
             }
             Event::Block(_) | Event::Carried(..) => {}

@@ -2,10 +2,7 @@
 
 use std::process::Command;
 
-use ed25519_dalek::SigningKey;
-use tidelog_core::{Digest, NodeId, codec};
-use tidelog_net::{Hello, Mesh, MeshConfig, Pin, Roster, WIRE_VERSIONS};
-use tokio::net::TcpListener;
+use tidelog_core::codec;
 
 use super::consortium::Consortium;
 use crate::cluster::eventually;
@@ -88,14 +85,7 @@ async fn a_sleeper_gets_the_proof_with_its_new_key_while_a_thief_takes_all_turns
     (0..3).for_each(|node| cluster.nodes.stop(node));
 
     // This stands in for validator 0, which the former key never gets through to.
-    let key_of = |node| SigningKey::from_bytes(&cluster.keys(node).all().last().unwrap().signing);
-    let listener = TcpListener::bind(&cluster.file.addresses[0].peer).await.unwrap();
-    let (zero, pin) = (Digest::ZERO, Pin::InForce);
-    let hello = Hello { versions: WIRE_VERSIONS, cluster: zero, quotas: zero, payers: zero, pin };
-    let roster = Roster { key: key_of(0), seats: Vec::new(), seatless: Vec::new() };
-    let config = MeshConfig { me: NodeId(0), hello, roster, queued_bytes: 0 };
-    let (mesh, _inboxes) = Mesh::start(config, listener).unwrap();
-    mesh.calls().set_keys(&key_of(0), &[(NodeId(3), key_of(3).verifying_key())]).unwrap();
+    let mesh = cluster.stand_in(0, 3).await;
     let proof = codec::encode(&(0u8, &cluster.file.handovers()[0]));
     tokio::spawn(async move {
         loop {

@@ -1,15 +1,19 @@
 //! A cluster of four seats, and what its operators do to change who holds them. Validators go by node id.
 
 use bytes::Bytes;
+use ed25519_dalek::SigningKey;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Membership, State, Status, StatusRequest};
 use tidelog_client::{Client, Read};
 use tidelog_core::{
-    Ack, ApprovedCharter, Charter, Node, NodeId, Operator, Position, Signer, Statement, Terms,
+    Ack, ApprovedCharter, Charter, Digest, Node, NodeId, Operator, Position, Signer, Statement,
+    Terms,
 };
+use tidelog_net::{Hello, Mesh, MeshConfig, Pin, Roster, WIRE_VERSIONS};
 use tidelog_node::config::{KeyFile, NodeFile};
 use tidelog_node::found::create_newcomer;
 use tidelog_node::{Config, Hooks};
+use tokio::net::TcpListener;
 
 use crate::cluster::{Cluster, eventually, payments, pinned, positions, read, save};
 
@@ -39,6 +43,24 @@ impl Consortium {
 
     pub fn keys(&self, node: usize) -> KeyFile {
         KeyFile::read(&self.nodes.config_file(node).with_file_name("node.key")).unwrap()
+    }
+
+    pub fn newest_key(&self, node: usize) -> SigningKey {
+        SigningKey::from_bytes(&self.keys(node).all().last().unwrap().signing)
+    }
+
+    /// Takes the place of the founder `node`, which has stopped, in calls alone. Only `caller` gets through to it.
+    pub async fn stand_in(&self, node: usize, caller: usize) -> Mesh {
+        let listener = TcpListener::bind(&self.file.addresses[node].peer).await.unwrap();
+        let (zero, pin, key) = (Digest::ZERO, Pin::InForce, self.newest_key(node));
+        let hello =
+            Hello { versions: WIRE_VERSIONS, cluster: zero, quotas: zero, payers: zero, pin };
+        let roster = Roster { key: key.clone(), seats: Vec::new(), seatless: Vec::new() };
+        let config = MeshConfig { me: NodeId(node as u16), hello, roster, queued_bytes: 0 };
+        let (mesh, _inboxes) = Mesh::start(config, listener).unwrap();
+        let caller = (NodeId(caller as u16), self.newest_key(caller).verifying_key());
+        mesh.calls().set_keys(&key, &[], &[caller]).unwrap();
+        mesh
     }
 
     pub fn members(&self) -> Vec<usize> {

@@ -1,10 +1,16 @@
-//! What a leaver has accepted gets into the log (rule H14).
+//! What a leaver has accepted gets into the log, and its key can do no more than that (rule H14).
+
+use std::time::Duration;
 
 use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use serde::Serialize;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Membership, SubmitRequest};
 use tidelog_client::Read;
+use tidelog_core::{Batch, Digest, Header, NodeId, Quota, Slot, ValidatorId, codec};
+use tidelog_net::Mesh;
 
 use super::consortium::Consortium;
 use crate::cluster::{eventually, payments, read};
@@ -21,23 +27,126 @@ async fn have_accepted(address: &str, transactions: Vec<Bytes>) -> Option<()> {
     }
 }
 
-#[tokio::test]
-async fn a_leaver_that_missed_the_handover_has_a_member_save_what_it_had_accepted() {
+/// The numbers of two questions of a call, and of their answers.
+const SAVE: u8 = 2;
+const CONFIRM: u8 = 3;
+const SAVED: u8 = 3;
+const CONFIRMED: u8 = 4;
+
+/// Validator 3 accepts `sent` while it is alone, and is down while it is replaced.
+async fn leave_with(sent: &[Bytes]) -> Consortium {
     let mut cluster = Consortium::start().await;
-    let ((newcomer, terms), sent) = (cluster.enrol(3), payments(1000..1010));
+    let (newcomer, terms) = cluster.enrol(3);
     cluster.save_at(3).await;
     (0..3).for_each(|node| cluster.nodes.stop(node));
-    eventually(async || have_accepted(&cluster.nodes.addresses[3], sent.clone()).await).await;
+    eventually(async || have_accepted(&cluster.nodes.addresses[3], sent.to_vec()).await).await;
     cluster.nodes.stop(3);
 
     (0..3).for_each(|node| cluster.nodes.run(node));
     cluster.run_newcomer(newcomer, &terms);
     cluster.pass(terms).await;
+    cluster
+}
+
+async fn assert_handed_on(mut cluster: Consortium, sent: &[Bytes]) {
     cluster.nodes.run(3);
     cluster.wait_for(3, |it| it.membership() == Membership::Left).await;
     cluster.wipe(3);
 
-    let (client, current) = (cluster.client(0), Read { current: true, ..Read::default() });
+    let (client, current) = (cluster.client(1), Read { current: true, ..Read::default() });
     let log = eventually(async || read(&client, current).await.ok()).await;
     assert!(sent.iter().all(|it| log.iter().any(|(_, saved)| saved == it)));
+}
+
+#[tokio::test]
+async fn a_leaver_that_missed_the_handover_has_a_member_save_what_it_had_accepted() {
+    let sent = [vec![vec![7; 1_000_000].into()], payments(1000..1010)].concat();
+    assert_handed_on(leave_with(&sent).await, &sent).await;
+}
+
+#[tokio::test]
+async fn a_leaver_keeps_what_only_a_liar_calls_saved() {
+    let sent = payments(1000..1010);
+    let mut cluster = leave_with(&sent).await;
+    cluster.update_cluster_file();
+    [0, 1, 2, 4].into_iter().for_each(|node| cluster.nodes.stop(node));
+    let liar = cluster.stand_in(0, 3).await;
+    cluster.nodes.run(3);
+    loop {
+        let call = liar.calls().next().await;
+        match call.question[0] {
+            SAVE => _ = call.answer.send(codec::encode(&(SAVED, Slot(1), 4u8))),
+            CONFIRM => break drop(call.answer.send(codec::encode(&CONFIRMED))),
+            _ => {}
+        }
+    }
+    // A leaver that believed this would forget its batch meanwhile.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.nodes.stop(3);
+    drop(liar);
+    [1, 2, 4].into_iter().for_each(|node| cluster.nodes.run(node));
+    assert_handed_on(cluster, &sent).await;
+}
+
+/// What validator 0 answers to `key`, unless it hangs up.
+async fn ask(
+    cluster: &Consortium,
+    mesh: &Mesh,
+    key: &SigningKey,
+    question: impl Serialize,
+) -> Option<Bytes> {
+    // It allows only so many handshakes a second.
+    tokio::time::sleep(Duration::from_millis(60)).await;
+    let (callee, question) =
+        ((NodeId(0), cluster.newest_key(0).verifying_key()), codec::encode(&question));
+    let answer =
+        mesh.calls().ask(key, callee, &cluster.file.addresses[0].peer, &question, 64).await;
+    Some(answer.ok()?.1)
+}
+
+#[tokio::test]
+async fn only_a_leavers_last_key_hands_on_within_a_lasting_limit_and_it_learns_of_no_other_batch() {
+    let mut cluster = Consortium::start().await;
+    let replaced = cluster.newest_key(3);
+    cluster.pass(cluster.rotate(3)).await;
+    let (last, present, (_, terms)) =
+        (cluster.newest_key(3), cluster.newest_key(2), cluster.enrol(3));
+    cluster.nodes.stop(3);
+    cluster.pass(terms).await;
+    // Using up the whole limit would take eight minutes. This leaves room for two short pieces.
+    let charged = 2 * Quota::for_size(4).unordered_bytes - 8000;
+    let record = cluster.nodes.data_folder(0).join("leaver-3");
+    std::fs::write(record, codec::encode(&(charged, Vec::<(Digest, Slot)>::new()))).unwrap();
+
+    let mesh = &cluster.stand_in(3, 3).await;
+    let save = async |cluster: &Consortium, key, text: &str| {
+        let answer = ask(cluster, mesh, key, (SAVE, Batch::of([text])?.bytes())).await?;
+        Some(codec::decode::<(u8, Slot, usize)>(&answer).unwrap().1)
+    };
+    let first = eventually(async || save(&cluster, &last, "first").await).await;
+    for key in [&replaced, &present] {
+        assert_eq!(save(&cluster, key, "not a leaver's").await, None);
+    }
+    eventually(async || save(&cluster, &last, "second").await).await;
+    cluster.nodes.stop(0);
+    cluster.nodes.run(0);
+    cluster.save_at(0).await;
+    assert_eq!(save(&cluster, &last, "third").await, None);
+    assert_eq!(eventually(async || save(&cluster, &last, "first").await).await, first);
+    let (client, current) = (cluster.client(0), Read { current: true, ..Read::default() });
+    let log = eventually(async || read(&client, current).await.ok()).await;
+    let handed_on = log.iter().map(|it| &it.1).filter(|it| !it.starts_with(b"payment"));
+    assert_eq!(Vec::from_iter(handed_on), ["first", "second"]);
+
+    let header = async |slot| client.chains().order(ValidatorId(0), slot).await.unwrap().header;
+    let confirm = async |slot: Slot, it: Header| {
+        let contents = (4usize, it.length, it.count, it.root, it.prints, it.nonce);
+        ask(&cluster, mesh, &last, (CONFIRM, slot, contents)).await
+    };
+    let (own, other) = (header(first).await, log.last().unwrap().0.slot);
+    eventually(async || confirm(first, own).await).await;
+    let guess = header(other).await;
+    for header in [own, guess, Header { nonce: own.nonce, ..guess }] {
+        assert_eq!(confirm(other, header).await, None);
+    }
 }

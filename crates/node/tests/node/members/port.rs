@@ -342,6 +342,23 @@ async fn a_handover_locks_out_the_leavers_clients_and_admits_the_newcomers() {
     assert_eq!(admitted(2).await, ["coming", "other"]);
     assert_eq!(admitted(3).await, ["named", "tied", "coming", "other"]);
     consortium.nodes.stop(2);
-    consortium.nodes.run(2);
+
+    // It stands still in its start, with its port open and no orderer yet.
+    let (go_on, held) = std::sync::mpsc::channel::<()>();
+    let hooks = tidelog_node::Hooks {
+        retrieval: Some(Box::new(move |retriever, _| {
+            _ = held.recv();
+            Box::new(retriever)
+        })),
+        ..Default::default()
+    };
+    consortium.nodes.run_with(2, hooks);
+    for (token, code) in [("named", 401), ("tied", 401), ("coming", 200), ("other", 200)] {
+        for path in ["/v1/status", "/metrics"] {
+            assert_eq!(caller(2, token).await.get(path).await, code, "{token} at {path}");
+        }
+    }
+    assert_eq!(caller(2, "other").await.get("/v1/handovers").await, 503);
+    drop(go_on);
     assert_eq!(admitted(2).await, ["coming", "other"]);
 }

@@ -8,7 +8,7 @@ use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
 use hyper::Request;
 use tidelog_core::Digest;
-use tidelog_node::port::{Admission, Members, ClientEntry, Port, PortConfig, PortError, Right};
+use tidelog_node::port::{Admission, ClientEntry, Members, Port, PortConfig, PortError, Right};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 
