@@ -110,3 +110,11 @@ Reading the code found a fork that more than 25,000 seeds had not: a lying leade
 borrows another lane's digest (`tests/stories/attacks.rs`). No liar here had ever put a stale tip in a
 cut. The equivocator now does, but the lesson is the general one: seeds explore schedules and faults,
 and only the lies that somebody has thought of.
+
+## The first long runs
+
+| run | commit | result |
+| --- | --- | --- |
+| 100,000 seeds: 3.8 billion events, 4.3 million blocks, 9,839 s of one core | `1d08d94` | no fork or wrong answer, but 10 failed: 8 from two bugs that are fixed since, 1 from a chunk store too small for the quota, 1 from the simulator itself |
+| the same seeds again: 3.8 billion events, 4.3 million blocks, 8,870 s | `68920cd` | all passed, and 45,224 reached a fourth view |
+| `rehearse` at n = 1,000: 17 million events, 333 s, 2.5 GB | `1d08d94` | passed; above 256 validators it has no asynchronous view |
