@@ -46,7 +46,7 @@ impl Retriever {
                     self.backfill.look();
                 }
                 self.backlog.handle_block(now, &full.block);
-                self.policy.handle_block(now, full.block.first_slot);
+                self.policy.handle_block(now, full.block.first_slot, &full.headers);
             }
             Input::Epoch(epoch) => {
                 if *epoch.verifier.sizes() != self.sizes {

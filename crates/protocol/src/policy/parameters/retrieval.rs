@@ -27,15 +27,24 @@ pub mod sources {
     /// A late source rests for the first time, and twice as long at each failure that follows within
     /// the second. That is also how long a liar rests.
     pub const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(64));
-    /// A mirror spares a validator whose link is below this share of the median one, or was within `THIN_MEMORY`.
-    pub const THIN_SHARE: f64 = 0.2;
-    pub const THIN_MEMORY: Duration = Duration::from_secs(10);
-    /// It prefers any source that would answer at most this much later.
-    pub const THIN_HANDICAP: Duration = Duration::from_millis(600);
     /// A batch may come whole if that is at most this many times the bytes of its missing chunks.
     pub const WHOLE_BYTES: f64 = 1.03;
     /// A reader keeps up while it asks for slots that were ordered within this time.
     pub const KEEPING_UP: Duration = Duration::from_secs(10);
+}
+
+/// Leaving validators' uplinks to their payments.
+pub mod sparing {
+    use std::time::Duration;
+
+    /// A link is thin if it is below this share of the median one, or was within `THIN_MEMORY`.
+    pub const THIN_SHARE: f64 = 0.2;
+    pub const THIN_MEMORY: Duration = Duration::from_secs(10);
+    /// A mirror counts a validator as this much further away if its link is thin, or if its lane fills it.
+    /// A lighter lane counts in proportion.
+    pub const HANDICAP: Duration = Duration::from_millis(600);
+    /// A lane's rate is averaged over about this long.
+    pub const LANE_MEMORY: Duration = Duration::from_secs(2);
 }
 
 /// Finding batches, blocks and leaves.
@@ -67,10 +76,21 @@ pub mod prefetch {
     pub const NOTICE_GAP: Duration = Duration::from_millis(40);
     /// The time between two rounds of requests. The open requests of one source must cover its round trip.
     pub const ROUND: Duration = Duration::from_millis(40);
-    /// One chunk more than k is asked for, for every so many.
-    pub const CHUNKS_PER_SPARE: usize = 11;
-    /// A chunk is counted on for this many times the delay that was expected of it, and `SLACK` more.
-    pub const PATIENCE: f64 = 1.25;
+    /// The link is busy while more than this part of its budget comes.
+    pub const BUSY: f64 = 0.5;
+    /// Rounds are then further apart, so that the same chunks take fewer packets.
+    pub const BUSY_ROUND: Duration = Duration::from_millis(80);
+    /// While the link has room, this share of k is asked for beyond k: one chunk at 32 validators, and two at 128.
+    pub const SPARES: f64 = 0.05;
+    /// It has none if it is busy, and over a third of the sources show a longer queue than this.
+    pub const FULL: Duration = Duration::from_millis(60);
+    /// Without room the spare chunks go one by one within the first time, and with room they return within the second.
+    pub const SPARES_GO: Duration = Duration::from_millis(400);
+    pub const SPARES_RETURN: Duration = Duration::from_secs(20);
+    /// No further batch is begun while what is asked for takes the link this much longer than a usual round trip.
+    pub const QUEUE: Duration = Duration::from_millis(300);
+    /// A chunk is counted on for so many times its source's distance and the queue that all sources share, and `SLACK` more.
+    pub const PATIENCE: (f64, f64) = (1.25, 3.0);
     /// Time in a source's queue counts this many times as much as distance. A queue shows a full uplink, which
     /// the source's own firm needs for its payments.
     pub const QUEUE_WEIGHT: u32 = 4;
@@ -78,10 +98,8 @@ pub mod prefetch {
     pub const SLACK: Duration = Duration::from_millis(50);
     /// For about how long it is remembered that a source had a queue.
     pub const MEMORY: Duration = Duration::from_secs(4);
-    /// An ordered batch is searched for in the usual way after this long.
-    pub const GRACE: Duration = Duration::from_secs(1);
     /// A mirror that is this far behind asks for no notices.
-    pub const LAG: Duration = Duration::from_secs(3);
+    pub const LAG: Duration = Duration::from_secs(8);
 }
 
 /// Asking helpers for lost shares.

@@ -14,9 +14,8 @@ use super::interface::{Action, Reply};
 use super::prefetch::Prefetch;
 use super::readers::RecentBlocks;
 use super::sources::{End, Report, Sources};
-use crate::policy::parameters::retrieval::prefetch::GRACE;
 use crate::timer::Timer;
-use crate::wire::retrieval::{BatchName, Question, RequestId};
+use crate::wire::retrieval::{BatchName, PREFETCH_TIME, Question, RequestId};
 
 /// Decides whom to ask for what, and when.
 pub struct RetrievalPolicy {
@@ -61,7 +60,7 @@ impl RetrievalPolicy {
 
     /// What each validator says that its link carries.
     pub fn handle_links(&mut self, now: Duration, rates: &[Option<f64>]) {
-        self.sources.handle_links(now, rates);
+        self.sources.sparing.handle_links(now, rates);
     }
 
     /// A new connection to `peer` is up, and all that was under way on the old one is lost.
@@ -74,8 +73,9 @@ impl RetrievalPolicy {
         self.sources.handle_progress(peer, whole);
     }
 
-    /// A new block begins with `first_slot`.
-    pub fn handle_block(&mut self, now: Duration, first_slot: Slot) {
+    /// A new block begins with `first_slot`, and has these `headers`.
+    pub fn handle_block(&mut self, now: Duration, first_slot: Slot, headers: &[Header]) {
+        self.sources.sparing.handle_block(now, headers);
         self.recent.add(now, first_slot);
         self.sources.fresh_from = self.recent.fresh_from();
     }
@@ -244,7 +244,7 @@ impl RetrievalPolicy {
     /// It is the batch at `slot`, which has just been given to [`Self::want`].
     pub fn handle_ordered(&mut self, now: Duration, name: &BatchName, slot: Slot) {
         if self.prefetch.handle_ordered(now, name, slot) {
-            self.downloads.await_prefetch(now, slot, now + GRACE);
+            self.downloads.await_prefetch(now, slot, now + PREFETCH_TIME);
         }
     }
 }

@@ -11,22 +11,30 @@
 //! | `sources` | knows what each peer has been asked and how soon it answers, and times requests out |
 //! | `overdue` | keeps the few late requests whose answers still count |
 //! | `downloads`, `search`, `plan` | choose when to ask for each batch, and whom |
-//! | `prefetch` | chooses whom a mirror asks for batches that are not ordered yet |
+//! | `prefetch`, `round` | choose when a mirror asks for batches that it has had notice of, and whom |
+//! | `sparing` | says which validators need their uplinks for payments |
 //! | `fetches` | chooses whom to ask for blocks and leaves |
 //! | `helpers` | chooses whom to ask for lost shares, and when to rebuild their batches instead |
 //! | `readers` | says which peers to serve first |
+//! | `model`, `tests` | try mirrors among 128 validators, on links with limits |
 
 mod downloads;
 mod facade;
 mod fetches;
 mod helpers;
 mod interface;
+#[cfg(test)]
+mod model;
 mod overdue;
 mod plan;
 mod prefetch;
 mod readers;
+mod round;
 mod search;
 mod sources;
+mod sparing;
+#[cfg(test)]
+mod tests;
 
 pub use self::facade::RetrievalPolicy;
 pub use self::interface::{Action, Reply};

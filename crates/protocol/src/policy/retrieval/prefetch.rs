@@ -1,93 +1,55 @@
-//! Whom a mirror asks for the chunks of batches that are not ordered yet (rule U4).
+//! When a mirror asks for the chunks of batches that validators have given notice of (rule U4).
 //!
 //! Agreement takes longer than a round trip, so a batch can be here before its block. Once k validators have
-//! given notice of a chunk, those that have lately answered soonest are asked, with a few to spare. One that takes
-//! longer than it should is not waited for, and another is asked beside it.
+//! given notice of a chunk, k are asked, and a few to spare unless the own link is short. One that takes much longer
+//! than the others is not waited for, and another is asked beside it.
 //!
-//! A batch that is ordered meanwhile stays here for a moment more, since only here is it known who has its
-//! chunks. After that, or if no holder is left to ask, it is searched for like any other.
+//! A batch that is ordered meanwhile stays here, since only here is it known who has its chunks. Asking blindly takes
+//! several round trips, and a mirror that had fallen behind would never catch up that way. If too few holders are
+//! left to ask, or its notices have expired, the batch is searched for like any other.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_core::{Slot, Thresholds, ValidatorId, ValidatorSet};
 
+use super::round::{Delay, Round};
 use super::sources::{Forecast, Sources};
 use crate::policy::parameters::retrieval::prefetch::*;
 use crate::timer::Timer;
-use crate::wire::retrieval::{
-    ANSWER_BYTES, BatchName, NAMES, PREFETCH_BYTES, PREFETCH_TIME, Question,
-};
+use crate::wire::retrieval::{BatchName, PREFETCH_BYTES, PREFETCH_TIME, Question};
 
 /// Of how many of the known batches one validator may have been the first to tell.
 const FIRST_NOTICES: usize = 4096;
 
+/// Who was the first to tell of a batch: a validator, or else its block.
+type Teller = Option<ValidatorId>;
+
+#[derive(Default)]
 struct Known {
     holders: ValidatorSet,
     /// Whether it has been fetched or ordered, so that further notices begin nothing.
     is_taken: bool,
-    /// What it counts for against [`PREFETCH_BYTES`], until it is ordered.
+    /// What it counts for against [`PREFETCH_BYTES`], from its first request until it is ordered.
     reserved: usize,
 }
 
 struct Fetch {
     since: Duration,
     asked: ValidatorSet,
-    /// Who owes its chunk, and until when that is counted on.
+    /// Who owes its chunk, and when it was asked.
     awaited: BTreeMap<ValidatorId, Duration>,
     got: usize,
     /// Its slot, and when it got that.
     ordered: Option<(Slot, Duration)>,
 }
 
-/// How long a validator has lately taken to answer, and when it last did.
-#[derive(Clone, Copy, Default)]
-struct Delay {
-    took: Duration,
-    at: Duration,
-}
-
-/// A validator that can be asked in this round, and what for so far.
-struct Draft {
-    seat: ValidatorId,
-    forecast: Forecast,
-    /// How long it is expected to take, and the same with its queue counted several times.
-    delay: Duration,
-    cost: Duration,
-    names: Vec<BatchName>,
-    bytes: usize,
-}
-
-impl Draft {
-    /// `false` if the validator has as many requests as it may.
-    fn add(
-        &mut self,
-        now: Duration,
-        name: BatchName,
-        weight: usize,
-        sources: &mut Sources,
-    ) -> bool {
-        if self.bytes + weight > ANSWER_BYTES || self.names.len() == NAMES {
-            self.send(now, sources);
-        }
-        if self.forecast.room > 0 {
-            self.names.push(name);
-            self.bytes += weight;
-        }
-        self.forecast.room > 0
-    }
-
-    fn send(&mut self, now: Duration, sources: &mut Sources) {
-        if !self.names.is_empty() {
-            let (names, bytes) = (std::mem::take(&mut self.names), std::mem::take(&mut self.bytes));
-            sources.ask(
-                now,
-                self.seat.into(),
-                Question::Unordered { names, bytes: bytes as u32 },
-                0,
-            );
-            self.forecast.room -= 1;
-        }
+impl Fetch {
+    /// How many chunks are here, or still counted on.
+    fn expected(&self, now: Duration, round: &Round) -> usize {
+        let awaited = self.awaited.iter();
+        self.got + awaited.filter(|(seat, at)| now < **at + round.patience[seat.index()]).count()
     }
 }
 
@@ -95,51 +57,78 @@ pub(super) struct Prefetch {
     thresholds: Thresholds,
     known: BTreeMap<BatchName, Known>,
     /// The same batches by when they were first told of, and by whom.
-    arrivals: VecDeque<(Duration, ValidatorId, BatchName)>,
-    first_notices: Vec<usize>,
+    arrivals: VecDeque<(Duration, Teller, BatchName)>,
+    first_notices: BTreeMap<Teller, usize>,
     reserved: usize,
     /// The batches that lack chunks.
     fetches: BTreeMap<BatchName, Fetch>,
     delays: Vec<Delay>,
     next_round: Duration,
+    /// The part of the spare chunks that the own link has room for, from 0 to 1.
+    spares: f64,
 }
 
 impl Prefetch {
     pub fn new(thresholds: Thresholds) -> Self {
-        let (known, arrivals, reserved, fetches, next_round) = Default::default();
-        let (first_notices, delays) = (vec![0; thresholds.n], vec![Delay::default(); thresholds.n]);
-        Self { thresholds, known, arrivals, first_notices, reserved, fetches, delays, next_round }
+        let (known, arrivals, first_notices, reserved, fetches, next_round) = Default::default();
+        let delays = vec![Delay::default(); thresholds.n];
+        Self {
+            thresholds,
+            known,
+            arrivals,
+            first_notices,
+            reserved,
+            fetches,
+            delays,
+            next_round,
+            spares: 1.0,
+        }
     }
 
     /// `from` says that it has its chunk of this batch. Of k who say so one is honest, so liars alone begin nothing.
     pub fn handle_notice(&mut self, now: Duration, from: ValidatorId, name: BatchName) {
-        if !self.known.contains_key(&name) && self.first_notices[from.index()] < FIRST_NOTICES {
-            self.first_notices[from.index()] += 1;
-            self.arrivals.push_back((now, from, name));
-            let holders = ValidatorSet::default();
-            self.known.insert(name, Known { holders, is_taken: false, reserved: 0 });
-        }
-        let bytes = self.wanted() * name.weight(self.thresholds);
-        let Some(known) = self.known.get_mut(&name) else { return };
+        let k = self.thresholds.k;
+        let Some(known) = self.learn_of(now, name, Some(from)) else { return };
         known.holders.insert(from);
-        let has_room = self.reserved + bytes <= PREFETCH_BYTES;
-        if !known.is_taken && known.holders.len() >= self.thresholds.k && has_room {
-            (known.is_taken, known.reserved, self.reserved) = (true, bytes, self.reserved + bytes);
+        if !known.is_taken && known.holders.len() >= k {
+            known.is_taken = true;
             let (asked, awaited) = Default::default();
             self.fetches.insert(name, Fetch { since: now, asked, awaited, got: 0, ordered: None });
         }
     }
 
+    /// `None` if the batch is new, and the `teller` has been the first too often.
+    fn learn_of(&mut self, now: Duration, name: BatchName, teller: Teller) -> Option<&mut Known> {
+        if let Entry::Vacant(entry) = self.known.entry(name) {
+            let count = Some(self.first_notices.entry(teller).or_default());
+            *count.filter(|it| **it < FIRST_NOTICES)? += 1;
+            self.arrivals.push_back((now, teller, name));
+            entry.insert(Known::default());
+        }
+        self.known.get_mut(&name)
+    }
+
     /// How many chunks of a batch are to be here or on their way.
     fn wanted(&self) -> usize {
-        self.thresholds.k + self.thresholds.k / CHUNKS_PER_SPARE
+        let k = self.thresholds.k;
+        k + (self.spares * SPARES * k as f64).round() as usize
+    }
+
+    /// Spare chunks hide slow sources, but on a full link they only lengthen the queue.
+    fn adjust_spares(&mut self, interval: Duration, is_full: bool) {
+        let change = match is_full {
+            true => -interval.div_duration_f64(SPARES_GO),
+            false => interval.div_duration_f64(SPARES_RETURN),
+        };
+        self.spares = (self.spares + change).clamp(0.0, 1.0);
     }
 
     /// The batch has this `slot`. Says whether more of its chunks are being fetched.
     pub fn handle_ordered(&mut self, now: Duration, name: &BatchName, slot: Slot) -> bool {
-        if let Some(known) = self.known.get_mut(name) {
-            self.reserved -= std::mem::take(&mut known.reserved);
+        // Notices can come after the block, and must not have the batch fetched again.
+        if let Some(known) = self.learn_of(now, *name, None) {
             known.is_taken = true;
+            self.reserved -= std::mem::take(&mut known.reserved);
         }
         self.fetches.get_mut(name).map(|it| it.ordered = Some((slot, now))).is_some()
     }
@@ -166,9 +155,7 @@ impl Prefetch {
         names: &[BatchName],
         took: Duration,
     ) {
-        let delay = &mut self.delays[peer.index()];
-        let took = if delay.took.is_zero() { took } else { (3 * delay.took + took) / 4 };
-        *delay = Delay { took, at: now };
+        self.delays[peer.index()].add(now, took);
         for name in names {
             self.fetches.entry(*name).and_modify(|it| _ = it.awaited.remove(&peer));
         }
@@ -182,84 +169,136 @@ impl Prefetch {
         timer: &mut Timer,
     ) -> Vec<Slot> {
         let now = timer.now;
-        self.expire(now);
+        let mut given_up = self.expire(now);
         if self.fetches.is_empty() || !timer.reached(self.next_round) {
-            return Vec::new();
+            return given_up;
         }
-        self.next_round = now + ROUND;
+        let is_busy = sources.utilization() > BUSY;
+        let interval = if is_busy { BUSY_ROUND } else { ROUND };
+        self.next_round = now + interval;
         timer.reached(self.next_round);
         self.fetches.retain(|_, it| it.ordered.is_none_or(|(slot, _)| is_searched(slot)));
-        if sources.room().is_some() {
-            self.ask(now, sources);
-        }
-        let is_hopeless = |it: &Fetch| {
-            let is_short = it.awaited.is_empty() || it.got + it.awaited.len() < self.thresholds.k;
-            it.ordered.is_some_and(|(_, at)| is_short || now >= at + GRACE)
-        };
-        let given_up = self.fetches.extract_if(.., |_, it| is_hopeless(it));
-        given_up.filter_map(|(_, it)| Some(it.ordered?.0)).collect()
+
+        let round = Round::new(now, &self.delays, sources);
+        self.cancel_needless(now, &round, sources);
+        self.adjust_spares(interval, is_busy && round.is_congested);
+        given_up.extend(self.ask_for_all(now, round, sources));
+        given_up
     }
 
-    fn expire(&mut self, now: Duration) {
+    /// Serves ordered batches first, and otherwise the oldest. Returns the slots that it gives up on.
+    fn ask_for_all(&mut self, now: Duration, mut round: Round, sources: &mut Sources) -> Vec<Slot> {
+        let window = (sources.pace() * (round.usual_distance + QUEUE).as_secs_f64()) as usize;
+        let window = window.min(sources.ahead());
+        // Searches have the first call on the link, but must not starve batches that are ordered too.
+        let own = sources.owed(|it| matches!(it, Question::Unordered { .. }));
+        let (all, mut asked, mut given_up) = (sources.owed(|_| true), 0, Vec::new());
+        let turn =
+            |(name, it): (&BatchName, &Fetch)| (it.ordered.is_none(), it.ordered, it.since, *name);
+        let mut turns = Vec::from_iter(self.fetches.iter().map(turn));
+        turns.sort_unstable();
+        for (.., name) in turns {
+            let fetch = &self.fetches[&name];
+            let owed = asked + if fetch.ordered.is_some() { own } else { all };
+            // A batch that is begun goes on without room, since all later ones wait for it.
+            if owed <= window || !fetch.asked.is_empty() {
+                asked += self.ask(now, name, &mut round, sources).unwrap_or(0);
+                given_up.extend(self.give_up_if_hopeless(now, &name, &round));
+            }
+        }
+        round.drafts.iter_mut().for_each(|draft| draft.send(now, sources));
+        given_up
+    }
+
+    /// Forgets old notices, and returns the slots whose fetches end with them.
+    fn expire(&mut self, now: Duration) -> Vec<Slot> {
+        let mut slots = Vec::new();
         while let Some((_, first, name)) =
             self.arrivals.pop_front_if(|it| now >= it.0 + PREFETCH_TIME)
         {
-            self.first_notices[first.index()] -= 1;
+            self.first_notices.entry(first).and_modify(|count| *count -= 1);
             self.reserved -= self.known.remove(&name).map_or(0, |it| it.reserved);
-            self.fetches.remove(&name);
+            slots.extend(self.fetches.remove(&name).and_then(|it| Some(it.ordered?.0)));
+        }
+        slots
+    }
+
+    /// Withdraws what slow validators have yet to send of batches that have come from others.
+    fn cancel_needless(&self, now: Duration, round: &Round, sources: &mut Sources) {
+        let is_wanted = |question: &Question| match question {
+            Question::Unordered { names, .. } => {
+                names.iter().any(|it| self.fetches.contains_key(it))
+            }
+            _ => true,
+        };
+        for (seat, patience) in self.thresholds.validators().zip(&round.patience) {
+            if sources.distance_and_wait(now, seat).1 > *patience {
+                sources.cancel_queued(now, seat.into(), is_wanted);
+            }
         }
     }
 
-    /// A draft for each validator, the cheapest first.
-    fn drafts(&self, now: Duration, sources: &Sources) -> Vec<Draft> {
-        let draft = |forecast: Forecast| {
-            let seat = forecast.peer.seat()?;
-            // A queue that it had is slowly forgotten, or it would never be asked again.
-            let Delay { took, at } = self.delays[seat.index()];
-            let (distance, waited) = sources.distance_and_wait(now, seat);
-            let kept = (-(now - at).div_duration_f64(MEMORY)).exp();
-            let delay = (distance + took.saturating_sub(distance).mul_f64(kept)).max(waited);
-            let cost = distance + (delay - distance) * QUEUE_WEIGHT + forecast.handicap;
-            Some(Draft { seat, forecast, delay, cost, names: Vec::new(), bytes: 0 })
-        };
-        let mut drafts = Vec::from_iter(sources.forecasts(now).into_iter().filter_map(draft));
-        drafts.sort_by_key(|it| (it.forecast.is_suspect, it.cost));
-        drafts
+    /// Ends the fetch of an ordered batch and returns its slot, if too few holders are left or k chunks were not enough.
+    fn give_up_if_hopeless(
+        &mut self,
+        now: Duration,
+        name: &BatchName,
+        round: &Round,
+    ) -> Option<Slot> {
+        let (fetch, k) = (&self.fetches[name], self.thresholds.k);
+        let ((slot, _), expected) = (fetch.ordered?, fetch.expected(now, round));
+        let unasked = self.known[name].holders.len() - fetch.asked.len();
+        let is_hopeless = expected + unasked < k || fetch.got >= k.max(expected);
+        is_hopeless.then(|| self.fetches.remove(name)).map(|_| slot)
     }
 
-    fn ask(&mut self, now: Duration, sources: &mut Sources) {
-        let (mut drafts, wanted) = (self.drafts(now, sources), self.wanted());
-        let Draft { delay: usual_delay, cost: usual_cost, .. } = drafts[drafts.len() / 2];
-        let mut fetches = Vec::from_iter(&mut self.fetches);
-        fetches.sort_by_key(|(_, it)| it.since);
-        for (name, fetch) in fetches {
-            let (holders, weight) = (&self.known[name].holders, name.weight(self.thresholds));
-            let on_time = fetch.awaited.values().filter(|until| now < **until).count();
-            // When all are slow, more requests would only make them slower.
-            let allowed =
-                (wanted + wanted.div_ceil(2)).saturating_sub(fetch.got + fetch.awaited.len());
-            let mut needed = wanted.saturating_sub(fetch.got + on_time).min(allowed);
-            for draft in drafts.iter_mut().filter(|it| holders.contains(it.seat)) {
-                let Forecast { is_suspect, is_due_for_trial, .. } = draft.forecast;
-                // The notice of a quicker holder may be about to come.
-                let is_worth_it = draft.cost <= usual_cost + SLACK + (now - fetch.since);
-                let is_due = if is_suspect { is_due_for_trial } else { needed > 0 && is_worth_it };
-                if !is_due
-                    || fetch.asked.contains(draft.seat)
-                    || !draft.add(now, *name, weight, sources)
-                {
-                    continue;
-                }
+    /// Asks for the chunks that a batch still needs, and returns their bytes. `None` if memory has no room.
+    fn ask(
+        &mut self,
+        now: Duration,
+        name: BatchName,
+        round: &mut Round,
+        sources: &mut Sources,
+    ) -> Option<usize> {
+        let (wanted, weight) = (self.wanted(), name.weight(self.thresholds));
+        let (known, fetch) = (self.known.get_mut(&name)?, self.fetches.get_mut(&name)?);
+        if known.reserved == 0 && fetch.ordered.is_none() {
+            self.reserved =
+                Some(self.reserved + wanted * weight).filter(|it| *it <= PREFETCH_BYTES)?;
+            known.reserved = wanted * weight;
+        }
+        let (expected, asked) = (fetch.expected(now, round), fetch.asked.len());
+        if expected >= wanted {
+            return Some(0);
+        }
+        // When all are slow, more requests would only make them slower.
+        let allowed = (wanted + wanted.div_ceil(2)).saturating_sub(fetch.got + fetch.awaited.len());
+        let mut needed = (wanted - expected).min(allowed);
+        let trusted = round.drafts.iter().filter(|it| !it.forecast.is_suspect);
+        let unasked =
+            trusted.filter(|it| known.holders.contains(it.seat) && !fetch.asked.contains(it.seat));
+        // After an outage of the own link, everybody is a suspect.
+        let needs_suspects =
+            fetch.ordered.is_some() && expected + unasked.count() < self.thresholds.k;
+        // The notice of a quicker holder may be about to come, unless the batch is ordered already.
+        let fair_cost = round.usual_cost + SLACK + (now - fetch.since);
+        for draft in round.drafts.iter_mut().filter(|it| known.holders.contains(it.seat)) {
+            let Forecast { is_suspect, is_due_for_trial, .. } = draft.forecast;
+            let is_worth_it = draft.cost <= fair_cost || fetch.ordered.is_some();
+            let is_counted_on = needed > 0 && is_worth_it && (!is_suspect || needs_suspects);
+            if (is_counted_on || is_due_for_trial)
+                && !fetch.asked.contains(draft.seat)
+                && draft.add(now, name, weight, sources)
+            {
                 fetch.asked.insert(draft.seat);
                 draft.forecast.is_due_for_trial = false;
-                if !is_suspect {
-                    let patience = draft.delay.max(usual_delay).mul_f64(PATIENCE) + SLACK;
-                    fetch.awaited.insert(draft.seat, now + patience);
+                if is_counted_on {
+                    fetch.awaited.insert(draft.seat, now);
                     needed -= 1;
                 }
             }
         }
-        drafts.iter_mut().for_each(|draft| draft.send(now, sources));
+        Some((fetch.asked.len() - asked) * weight)
     }
 }
 
@@ -272,11 +311,12 @@ mod tests {
     use super::super::{Action, RetrievalPolicy};
     use super::*;
 
+    const NAME: BatchName = BatchName { header: Digest::ZERO, length: 60_000 };
+
     /// How many requests leave at this time, once the `holders` have named one batch. There are 16 validators, so k is 6.
     fn requests(policy: &mut RetrievalPolicy, millis: u64, holders: Range<u16>) -> usize {
-        let (now, name) =
-            (Duration::from_millis(millis), BatchName { header: Digest::ZERO, length: 60_000 });
-        holders.for_each(|it| policy.handle_notice(now, ValidatorId(it), &[name, name]));
+        let now = Duration::from_millis(millis);
+        holders.for_each(|it| policy.handle_notice(now, ValidatorId(it), &[NAME, NAME]));
         policy.fetch_batches(Slot(0), &mut Timer { now, next: None });
         policy.take_actions().iter().filter(|it| matches!(it, Action::Request(..))).count()
     }
@@ -290,6 +330,14 @@ mod tests {
         assert_eq!(requests(policy, 140, 0..0), 0);
         assert_eq!(requests(policy, 300, 0..0), 3);
         assert_eq!(requests(policy, 900, 0..0), 0);
+    }
+
+    #[test]
+    fn notices_that_come_after_the_block_begin_no_second_download() {
+        let policy =
+            &mut RetrievalPolicy::new(Peer::Mirror(NodeId(16)), &tidelog_core::Sizes::of(16));
+        policy.handle_ordered(Duration::ZERO, &NAME, Slot(0));
+        assert_eq!(requests(policy, 20, 0..16), 0);
     }
 
     #[test]

@@ -17,6 +17,7 @@ use tidelog_core::{NodeId, Peer, Slot, Thresholds, ValidatorId};
 
 use super::interface::{Action, Reply};
 use super::overdue::Overdue;
+use super::sparing::Sparing;
 use crate::policy::parameters::retrieval::sources::*;
 use crate::wire::retrieval::{OPEN_REQUESTS, PART_BYTES, Question, Request, RequestId};
 
@@ -71,8 +72,6 @@ struct Source {
     is_suspect: bool,
     rest: Duration,
     rest_until: Duration,
-    /// Until when it is spared, because its link was far thinner than most.
-    thin_until: Duration,
     /// What it says that it has whole.
     whole: Range<Slot>,
 }
@@ -134,6 +133,7 @@ pub(super) struct Sources {
     /// The slots from here on were ordered only just now.
     pub fresh_from: Slot,
     overdue: Overdue,
+    pub sparing: Sparing,
     next_id: RequestId,
     /// In bytes a second: what the downlink has for downloads.
     pub budget: f64,
@@ -153,6 +153,7 @@ impl Sources {
             sources: thresholds.validators().map(|id| (id.into(), Source::default())).collect(),
             fresh_from: Slot(0),
             overdue: Overdue::default(),
+            sparing: Sparing::new(thresholds),
             next_id: RequestId(0),
             budget: f64::INFINITY,
             rate: 0.0,
@@ -163,8 +164,13 @@ impl Sources {
     }
 
     /// The rate to plan with: the budget, unless the sources have not come near it.
-    fn pace(&self) -> f64 {
+    pub fn pace(&self) -> f64 {
         self.budget.min(FIRST_PACE + 2.0 * self.rate)
+    }
+
+    /// The part of the budget that has lately come.
+    pub fn utilization(&self) -> f64 {
+        self.rate / self.budget
     }
 
     /// How many bytes may have been asked for and not have come.
@@ -189,11 +195,12 @@ impl Sources {
             // A mirror is expected to fill the link alone, so that the validators' uplinks are spared.
             let share = self.pace() / if peer.is_mirror() { 1.0 } else { self.thresholds.n as f64 };
             let rate = (source.sent + MEMORY.1 * share) / (source.took + MEMORY.1);
+            let spared = peer.seat().filter(|_| self.me.is_mirror());
             Forecast {
                 peer,
                 busy_for: source.distance.unwrap_or(0.0) + source.owed() as f64 / rate,
                 rate,
-                handicap: if now < source.thin_until { THIN_HANDICAP } else { Duration::ZERO },
+                handicap: spared.map_or(Duration::ZERO, |it| self.sparing.handicap(now, it)),
                 is_suspect: source.is_suspect,
                 is_due_for_trial: source.is_suspect
                     && now >= source.rest_until
@@ -260,20 +267,6 @@ impl Sources {
         self.sources[&peer].whole.contains(&slot)
     }
 
-    /// A thin link answers small requests promptly, and so looks as good as any. But its firm needs it for payments.
-    pub fn handle_links(&mut self, now: Duration, rates: &[Option<f64>]) {
-        let mut known = Vec::from_iter(rates.iter().flatten().copied());
-        known.sort_unstable_by(f64::total_cmp);
-        let Some(median) = known.get(known.len() / 2).filter(|_| self.me.is_mirror()) else {
-            return;
-        };
-        for (source, rate) in self.sources.values_mut().zip(rates) {
-            if rate.is_some_and(|it| it < THIN_SHARE * median) {
-                source.thin_until = now + THIN_MEMORY;
-            }
-        }
-    }
-
     pub fn handle_progress(&mut self, peer: Peer, whole: Range<Slot>) {
         self.sources.entry(peer).or_default().whole = whole;
     }
@@ -304,6 +297,13 @@ impl Sources {
             self.close(now, peer, id);
             self.actions.push(Action::Cancel(peer, id));
         }
+    }
+
+    /// Cancels the requests to `peer` that are no longer `wanted`, but for its oldest. That one still shows
+    /// how slow it is, and makes it a suspect if it is silent.
+    pub fn cancel_queued(&mut self, now: Duration, peer: Peer, wanted: impl Fn(&Question) -> bool) {
+        let oldest = self.sources[&peer].open.front().map(|it| it.question.clone());
+        self.cancel(now, peer, |it| wanted(it) || Some(it) == oldest.as_ref());
     }
 
     /// Cancels the overdue requests that are `meant`.
