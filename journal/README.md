@@ -62,6 +62,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [leaders-that-lie](leaders-that-lie.md) | One timeout on waiting certificates, complaints before view changes, and a rotation behind a leader that stays. |
 | [a-cascade-of-leaders](a-cascade-of-leaders.md) | On links that lose packets a slow leader beats the asynchronous views, so the last fit one is kept and thin ones are skipped. |
 | [a-tighter-clock](a-tighter-clock.md) | A certificate gets one timeout however few lanes are busy. A leader is sent only those that its proposals leave out. |
+| [attacking-the-speed-changes](attacking-the-speed-changes.md) | A review found two ways to frame a leader, a vote that could leave too soon, and a fall back to Reno. A lane in debt gets half its rates, and is no longer stopped. |
 | [roll-calls](roll-calls.md) | A quiet leader brings the next ping forward, which judges the leaders of all views at once. No heartbeats, and no standby. |
 | [relays](relays.md) | One validator in each region makes the leader's certificates too. W stays 4, and early tips pause only briefly. |
 | [restarting-bbr](restarting-bbr.md) | A good day hop by hop. BBR delayed every chunk, since it takes light traffic for a thin path, so the mesh restarts it. |
