@@ -31,7 +31,7 @@ def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_ver
         gateway.pay(key, b"pay bob 11")
     assert refusal.value.status == 422
     [entry] = gateway.read(topic="a&b é", current=True)
-    assert entry[:4] == (paid.slot, paid.index, payment.data, payment)
+    assert entry == (paid.slot, paid.index, payment.data, payment)
     assert (entry.payer, entry.key) == ("payer-0", key)
     assert [*gateway.read(topic="carol", current=True)] == []
 
@@ -130,8 +130,9 @@ def test_entries_have_a_time_by_which_they_can_be_read(local):
     gateway.pay("k", b"10", topics=["bob"])
     [paid] = gateway.read(current=True)
     assert paid.time and timedelta() <= datetime.now(UTC) - paid.time < day
-    assert next(client.entries(topic="bob", since=paid.time)) == paid
-    assert next(gateway.follow(since=paid.time)) == paid
+    for entries in client.entries(topic="bob", since=paid.time), gateway.follow(since=paid.time):
+        entry = next(entries)
+        assert (entry, entry.time) == (paid, paid.time)
     assert [*gateway.read(since=paid.time - day, until=paid.time + day, current=True)] == [paid]
     assert not [*gateway.read(until=paid.time), *gateway.read(since=paid.time + day)]
     with pytest.raises(Refused, match="give a later"):

@@ -1,6 +1,7 @@
 """The published statements, true and forged (rules X16 and X20)."""
 
 import json
+import pickle
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -61,3 +62,8 @@ def test_blocks_and_receipts_cover_their_time(tmp_path: Path) -> None:
         assert verify_payment(cluster, text).key == b"at-1"
         with pytest.raises(Unproven):
             verify_payment(cluster, text.replace('"minute": 2', '"minute": 3'))
+
+
+def test_an_entry_unpacks_into_four_values_and_keeps_its_time_when_pickled() -> None:
+    entry = pickle.loads(pickle.dumps(Counted(1, 2, b"data", None, NINE)))
+    assert ([*entry], entry.time) == ([1, 2, b"data", None], NINE)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from datetime import datetime
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from .cluster import Cluster
 from .envelopes import Envelope, SignedPayment
@@ -13,15 +13,33 @@ from .proofs import Held, signed_payment
 from .unsigned import Deduplicator, UnsignedPayment, ValidCopy
 
 
-class Counted(NamedTuple):
-    """A `payment` where it counts, whose `data` this is, or in an unsigned read a plain transaction."""
-
+class _Fields(NamedTuple):
     slot: int
     index: int  # type: ignore[assignment]
     data: bytes
     payment: SignedPayment | UnsignedPayment | None
-    # The agreed time of its block, which is a whole minute, unless the log had none yet.
+
+
+class Counted(_Fields):
+    """A `payment` where it counts, whose `data` this is, or in an unsigned read a plain transaction.
+
+    Its `time` is the agreed minute of its block, unless the log had none yet. Like the later fields
+    of `os.stat_result`, that is no part of the tuple, so an entry unpacks into four values.
+    """
+
     time: datetime | None = None
+
+    def __new__(
+        cls,
+        slot: int,
+        index: int,
+        data: bytes,
+        payment: SignedPayment | UnsignedPayment | None,
+        time: datetime | None = None,
+    ) -> Self:
+        entry = tuple.__new__(cls, (slot, index, data, payment))
+        entry.time = time
+        return entry
 
     @property
     def payer(self) -> str | None:
