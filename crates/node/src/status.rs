@@ -31,6 +31,8 @@ const STEADY_SAMPLES: u32 = 4;
 const NO_ROOM: &str = "its download waits until more of its whole log is archived";
 const AWAITS_WITNESS: &str = "it waits for its witness: mend that, or if this disk is certainly its \
                               newest, start it once with `witness.wait = false`";
+const AWAITS_TIME: &str = "its clients wait for this new cluster to agree on the time: start the \
+                           validators that do not run yet";
 const LACKS_GENESIS: &str = "if this cluster has never run, its data folder lacks the genesis record: \
                              stop it, and replace that folder's content with the founding's `data`";
 const IS_COPY: &str = "its data folder is a copy: if that is the newest and no backup, stop it, run \
@@ -475,6 +477,8 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
         details.push(IS_COPY.into());
     } else if summary.state == (VotingState::Recovering { horizon: None }) && status.block == 0 {
         details.push(LACKS_GENESIS.into());
+    } else if summary.awaits_first_time {
+        details.push(AWAITS_TIME.into());
     }
 }
 

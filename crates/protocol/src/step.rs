@@ -395,6 +395,8 @@ pub struct Summary {
     pub is_cut_over: bool,
     /// The time of its newest block (rule X16).
     pub time: Option<Minute>,
+    /// Whether some client's batch waits for a new cluster to agree on that.
+    pub awaits_first_time: bool,
     /// The last block that may order a batch on a vote whose chunk is lost (rule K6), once that is known
     /// and the log has reached it. It is block 0 if no chunk was ever lost.
     pub restore_block: Option<BlockNumber>,

@@ -215,13 +215,16 @@ impl Lanes {
     }
 
     /// The batches of `lane` that follow those with certificates and have its own vote, lowest first.
+    /// Ticks are left out. Nobody waits for one, and an idle lane's link may have become slow since its last.
     pub fn uncertified(&self, lane: ValidatorId) -> impl Iterator<Item = Tip> {
         let voter = &self.lanes[lane.index()].voter;
         let child = move |parent: &Tip| {
             let id = BatchId { height: parent.height.next(), ..parent.id() };
-            voter.voted(id).filter(|it| it.1.parent_tip() == *parent).map(|it| *it.0)
+            voter.voted(id).filter(|it| it.1.parent_tip() == *parent)
         };
-        std::iter::successors(child(self.claim(lane).unwrap_or(&voter.ordered)), child)
+        let first = child(self.claim(lane).unwrap_or(&voter.ordered));
+        let batches = std::iter::successors(first, move |(parent, _)| child(parent));
+        batches.filter(|(_, header)| header.minute().is_none()).map(|(tip, _)| *tip)
     }
 
     /// Verifies the claims that have come, if they are enough to share the work. A proposer would

@@ -257,6 +257,7 @@ impl Ordering for Follower {
             block: head.number,
             first_needed_block: BlockNumber(u64::MAX),
             time: head.time(),
+            awaits_first_time: false,
             is_cut_over: head.accounts_root.is_some(),
             restore_block: Some(BlockNumber(0)),
             ordered: head.end_slot(),

@@ -479,6 +479,9 @@ impl Ordering for Orderer {
             first_needed_block: self.head().minus(env.window()).max(env.first_block).next(),
             ordered: head.block.end_slot(),
             time: head.block.time(),
+            awaits_first_time: self.policy.ticker.awaits_first_time(env, head)
+                && (self.owner.has_own_to_seal(false)
+                    || self.owner.carried.streams().next().is_some()),
             is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
             restore_block: self.recovery.restore_block(self.head()),
             restore_to: self.recovery.restore_to(&self.ledger),

@@ -71,7 +71,7 @@ impl OwnLane<'_> {
             self.send_offers();
         }
         // No other validator would take them sooner.
-        if !self.policy.ticker.awaits_first_time(&self.cx.env, &self.ledger.head().block) {
+        if !self.policy.ticker.awaits_first_time(&self.cx.env, self.ledger.head()) {
             self.shed();
         }
     }
@@ -101,7 +101,7 @@ impl OwnLane<'_> {
             }
             return true;
         }
-        if !blocks_wanted && policy.ticker.awaits_first_time(&cx.env, &ledger.head().block) {
+        if !blocks_wanted && policy.ticker.awaits_first_time(&cx.env, ledger.head()) {
             return false;
         }
         let own = owner.has_own_to_seal(blocks_wanted).then(|| owner.pending.bytes());

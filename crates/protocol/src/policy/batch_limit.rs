@@ -82,7 +82,8 @@ impl BatchLimit {
         if env.now <= batch.sent_at + links.quorum_round_trip() + LATE {
             // It rises only a little beyond a size that has been seen to work.
             self.voters_take = limit.max(a_little_more.min(limit + limit / 12));
-        } else if batch.launched_at >= self.lowered_at {
+        } else if batch.launched_at >= self.lowered_at && batch.bytes > 0 {
+            // An empty batch, such as a tick, cannot be late for its size.
             self.voters_take = limit.min(a_little_more) * 2 / 3;
             self.lowered_at = env.now;
         }
@@ -115,4 +116,26 @@ fn uplink_takes(env: &Env, uplink: &RateLimiter) -> usize {
 /// In a large committee, each batch has a fixed cost that a thin uplink cannot pay so often.
 fn batch_time(env: &Env) -> Duration {
     BATCH_TIME.max(BATCH_TIME_EACH * env.thresholds.n as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::{Rules, ValidatorId};
+
+    use super::super::Tuning;
+    use super::*;
+
+    #[test]
+    fn a_late_batch_lowers_the_limit_unless_it_is_empty() {
+        let mut env =
+            Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
+        let (links, start) = (Links::new(&env, Tuning::default()), env.now);
+        env.now += Duration::from_secs(60);
+        let is_lowered = [0, 100_000].map(|bytes| {
+            let mut limit = BatchLimit::default();
+            limit.learn(&env, &links, &Dispersed { bytes, launched_at: start, sent_at: start });
+            limit.voters_take < BatchLimit::default().voters_take
+        });
+        assert_eq!(is_lowered, [false, true]);
+    }
 }

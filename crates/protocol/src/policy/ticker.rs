@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Block, BlockNumber, Minute};
+use tidelog_core::{BlockNumber, FullBlock, Minute};
 
-use super::parameters::ordering::ticker::{SHORTEST_INTERVAL, TURN};
+use super::parameters::ordering::ticker::{FIRST_TIME_WAIT, SHORTEST_INTERVAL, TURN};
 use crate::env::Env;
 
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub(crate) struct Ticker {
     /// The Unix time that the clock has last shown, and when. Without it, no tick is ever due.
     clock: Option<(Duration, Duration)>,
     next_at: Duration,
+    /// When it was first seen that the log has a tick of this lane.
+    first_ordered_at: Option<Duration>,
 }
 
 impl Ticker {
@@ -23,8 +25,11 @@ impl Ticker {
     }
 
     /// The minute to name now, if the log has the minute `ordered` for this lane.
-    pub fn due(&self, env: &mut Env, ordered: Minute) -> Option<Minute> {
+    pub fn due(&mut self, env: &mut Env, ordered: Minute) -> Option<Minute> {
         let (shown, at) = self.clock.filter(|_| env.rules.protocol.has_time())?;
+        if ordered != Minute::UNKNOWN {
+            env.reached(*self.first_ordered_at.get_or_insert(env.now) + FIRST_TIME_WAIT);
+        }
         let time =
             shown.saturating_add(env.now.saturating_sub(at)).saturating_sub(TURN * env.me.0.into());
         let minute = Minute::at(time);
@@ -35,10 +40,11 @@ impl Ticker {
         (minute != ordered && env.reached(self.next_at)).then_some(minute)
     }
 
-    /// Whether clients' batches wait, because a new cluster is about to agree on its first time. Those of an honest
-    /// validator thus always have one. It takes no more validators than ordering does.
-    pub fn awaits_first_time(&self, env: &Env, head: &Block) -> bool {
-        head.time().is_none()
+    /// Whether clients' batches wait, so that they get the time on which a new cluster is about to agree. Liars can vote
+    /// and never tick, while honest founders have yet to start. So the wait ends soon after ordering is seen to work.
+    pub fn awaits_first_time(&self, env: &Env, head: &FullBlock) -> bool {
+        head.block.time().is_none()
+            && self.first_ordered_at.is_none_or(|at| env.now < at + FIRST_TIME_WAIT)
             && self.clock.is_some()
             && env.rules.protocol.has_time()
             && env.first_block == BlockNumber(0)

@@ -64,6 +64,12 @@ impl Cluster {
         self
     }
 
+    /// Adds `lag` to every message that a validator sends or receives.
+    pub fn set_lag(&mut self, id: u16, lag: Duration) -> &mut Self {
+        self.world.network.lag[usize::from(id)] = lag;
+        self
+    }
+
     /// Has the scheduler drop messages of the winner of every view, until [`Self::release`].
     pub fn target_winners(&mut self, foresight: Foresight) -> &mut Self {
         self.world.scheduler = Some(Scheduler::new(foresight));

@@ -4,9 +4,12 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use tidelog_core::{Minute, Protocol, Terms};
-use tidelog_sim::{Cluster, Shape};
+use tidelog_protocol::wire::DispersalMessage;
+use tidelog_sim::{Cluster, Conditions, Packet, Request, Shape};
 
-use crate::SECOND;
+use crate::delays::REGIONS;
+use crate::listening::Listen;
+use crate::{MOMENT, SECOND};
 
 const MINUTE: Duration = Minute::LENGTH;
 const YEAR: i64 = 365 * 86_400;
@@ -158,26 +161,111 @@ fn the_ticks_of_idle_lanes_do_not_slow_a_busy_one() {
     assert!(100 * with >= 95 * without, "{with} batches with ticks, and {without} without");
 }
 
+fn is_offer(packet: &Packet) -> bool {
+    matches!(packet.lane(), Some(DispersalMessage::Offer(_)))
+}
+
+/// What has become of the last f validators' links since their first ticks.
+#[derive(Clone, Copy, Debug)]
+enum IdleLinks {
+    Sound,
+    Slow,
+    /// Their offers reach only half of the validators.
+    Failing,
+    Dead,
+}
+
+/// The median and the 99th percentile of the payments' latency in the 4 s around the start of a minute, on four
+/// continents. The first lanes have a gateway each, and the others are idle.
+fn latency_around_a_minute(
+    n: u16,
+    gateways: u16,
+    links: IdleLinks,
+    protocol: Protocol,
+) -> [Duration; 2] {
+    let mut shape = Shape::of(n.into()).with_payers(gateways);
+    (shape.rules.protocol, shape.vote_only) = (protocol, shape.thresholds().validators().collect());
+    let mut cluster = Cluster::starting(shape);
+    cluster.set_conditions(Conditions { latency: MOMENT / 33, ..Conditions::CALM });
+    cluster.set_regions(REGIONS).run_for(10 * SECOND);
+    for id in n - (n - 1) / 3..n {
+        match links {
+            IdleLinks::Sound => continue,
+            IdleLinks::Slow => cluster.set_lag(id, SECOND / 2),
+            IdleLinks::Failing => {
+                cluster.hold(move |it| it.from.0 == id && it.to.0 >= n / 2 && is_offer(it))
+            }
+            IdleLinks::Dead => cluster.kill(id),
+        };
+    }
+    cluster.run_for(10 * SECOND);
+    let gateways = Vec::from_iter((0..gateways).map(|it| cluster.start_gateway(it, it)));
+    let (measured, mut open, mut times) =
+        (59 * SECOND / 2..67 * SECOND / 2, Vec::new(), Vec::new());
+    for key in 0.. {
+        let now = cluster.run_for(SECOND / 50).now();
+        assert!(now < 2 * measured.end, "{} payments are never saved", open.len());
+        open.extend(gateways.iter().filter(|_| now < measured.end).map(|it| (*it, key, now)));
+        let paid = open.extract_if(.., |(gateway, key, _)| cluster.pay(*gateway, *key));
+        times.extend(paid.filter(|it| measured.contains(&it.2)).map(|(.., since)| now - since));
+        if open.is_empty() {
+            break;
+        }
+    }
+    times.sort();
+    [50, 99].map(|percent| times[times.len() * percent / 100])
+}
+
 #[test]
-fn the_first_transaction_of_a_new_cluster_has_a_time() {
-    let mut shape = Shape::of(4);
-    shape.rules.protocol = Protocol::TIMED;
-    for seed in 0..10 {
-        let mut cluster = Cluster::starting(Shape { seed, ..shape.clone() });
-        let request = cluster.submit_any(0, 100);
-        cluster.run_until("a receipt", |it| it.is_saved(request));
-        let slot = cluster.outcome(request).saved.unwrap().slot;
+fn ticks_on_poor_links_do_not_delay_the_payments_of_other_lanes() {
+    for links in [IdleLinks::Sound, IdleLinks::Slow, IdleLinks::Failing, IdleLinks::Dead] {
+        let [[_, without], [_, with]] =
+            [Protocol::SIGNED, Protocol::TIMED].map(|it| latency_around_a_minute(16, 4, links, it));
         assert!(
-            cluster
-                .stores(0)
-                .store()
-                .blocks()
-                .containing(slot)
-                .unwrap()
-                .unwrap()
-                .block
-                .time()
-                .is_some()
+            with <= without * 11 / 10,
+            "{links:?}: {with:?} with ticks, and {without:?} without"
         );
     }
+}
+
+fn time_when_saved(cluster: &mut Cluster, request: Request) -> Option<Minute> {
+    cluster.run_until("a receipt", |it| it.is_saved(request));
+    let slot = cluster.outcome(request).saved.unwrap().slot;
+    cluster.stores(0).store().blocks().containing(slot).unwrap().unwrap().block.time()
+}
+
+fn founding(n: usize, seed: u64) -> Cluster {
+    let mut shape = Shape { seed, ..Shape::of(n) };
+    shape.rules.protocol = Protocol::TIMED;
+    Cluster::starting(shape)
+}
+
+#[test]
+fn the_first_transaction_of_a_new_cluster_has_a_time() {
+    for seed in 0..10 {
+        let mut cluster = founding(4, seed);
+        let request = cluster.submit_any(0, 100);
+        assert!(time_when_saved(&mut cluster, request).is_some());
+    }
+}
+
+#[test]
+fn a_new_cluster_saves_once_a_quorum_runs_whatever_its_clocks_show() {
+    let mut cluster = founding(7, 0);
+    cluster.kill(4).kill(5).kill(6).set_clock(0, i64::MIN).set_clock(1, 1 << 40).set_clock(2, YEAR);
+    let request = cluster.submit_any(0, 100);
+    assert!(cluster.run_for(5 * MINUTE).summary(0).awaits_first_time);
+    assert!(time_when_saved(cluster.start(4), request).is_some());
+    assert!(!cluster.summary(0).awaits_first_time);
+}
+
+#[test]
+fn a_new_cluster_saves_without_a_time_if_its_quorum_has_voters_that_never_tick() {
+    let mut cluster = founding(4, 0);
+    cluster.kill(3).hold(|it| it.from.0 == 2 && is_offer(it));
+    let request = cluster.submit_any(0, 100);
+    assert!(cluster.run_for(5 * SECOND).summary(0).awaits_first_time);
+    assert_eq!(time_when_saved(&mut cluster, request), None);
+    assert!(cluster.now() < 15 * SECOND);
+    cluster.start(3).run_until_on_time();
 }

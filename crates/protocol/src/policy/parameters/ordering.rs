@@ -77,6 +77,8 @@ pub mod ticker {
     pub const TURN: Duration = ms(8);
     /// However its clock jumps, a lane seals ticks no more often than this.
     pub const SHORTEST_INTERVAL: Duration = ms(2000);
+    /// How long the clients of a new cluster wait for the other lanes' first ticks, once this lane's is ordered.
+    pub const FIRST_TIME_WAIT: Duration = ms(10_000);
 }
 
 pub mod batch_limit {
