@@ -24,6 +24,11 @@ Capping each at the agreed time mends that, and a minute at or below that time c
 
 **A wrong guess:** that a new cluster's ticks would always come before its first payment. They race, so a first entry could lack its time. Validators now seal nothing of their clients in epoch 0 until there is a time.
 
+That wait had no limit at first, since the n − f honest validators are a majority. But at n = 4, two honest founders and one that votes and never ticks are a quorum, which would order nothing until the last founder starts.
+So a validator now waits for at most 10 s after its own tick is ordered. Counting from its start would not do, since founders start hours apart, and the wait would be over before the race begins.
+
+**Another number of seats** needs no rule of its own, since every lane of the new epoch starts at the agreed minute. Only the batch in a statement had to be judged by the code of its slot, and not by that of its acks.
+
 ## How a reader learns the time of a slot
 
 Whole reads and attested pages have their blocks. A page that rests on a checkpoint has only leaves.

@@ -122,14 +122,13 @@ fn batch_time(env: &Env) -> Duration {
 mod tests {
     use tidelog_core::{Rules, ValidatorId};
 
-    use super::super::Tuning;
     use super::*;
 
     #[test]
     fn a_late_batch_lowers_the_limit_unless_it_is_empty() {
         let mut env =
             Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
-        let (links, start) = (Links::new(&env, Tuning::default()), env.now);
+        let (links, start) = (Links::new(&env), env.now);
         env.now += Duration::from_secs(60);
         let is_lowered = [0, 100_000].map(|bytes| {
             let mut limit = BatchLimit::default();
