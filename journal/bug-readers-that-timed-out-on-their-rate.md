@@ -45,7 +45,9 @@ Some waits are still silent, and can time out. They do not lengthen the wait for
 The last of these was mended later. Receipts have a queue of their own, and are still charged to the pages' account, so the two together keep to the rate.
 A receipt can still time out behind an earlier receipt of a large batch: `a_receipt_that_waits_for_an_earlier_one_does_not_time_out` is expected to fail.
 
-What a page has read and its `limit` leaves out is not charged, so one client at 100,000 bytes a second had 800 MB read a second. To count that as waste would slow honest readers with small limits, and was not built.
-`a_rate_bounds_the_disk_reads_of_a_limit_that_leaves_out_a_large_batch` is expected to fail.
+## Reads of the disk that nobody was charged for
+What a page had read and its `limit` left out was not charged, so one client at 100,000 bytes a second had 800 MB read a second. To count that as waste would have slowed honest readers with small limits.
+Now it is not read: the limit and the end of the read go down to the reader of the disk. `a_rate_bounds_the_disk_reads_of_a_limit_that_leaves_out_a_large_batch` counts the batches that such a request reads.
 
-Nor is a batch charged in time that is read, dropped for want of memory, and read again. With batches of 3.7 MB, 250 readers that hung up still had up to 1 GB read, where it was 1.5, and their client then waited 78 to 94 s. No test has that case.
+Nor was a batch charged in time that was read, dropped for want of memory, and read again. With batches of 3.7 MB, 250 readers that hung up had up to 1 GB read, and their client then waited 78 to 94 s.
+Such a batch is now waste as soon as it is dropped (`batches_that_are_read_and_dropped_count_before_their_reader_hangs_up`). That run was not repeated.

@@ -3,7 +3,7 @@
 The README of 190bdfcc listed 33 open bugs. Many had been worked on one by one, and each fix had added an exception. We guessed that a few root choices caused most of them, and replaced those instead.
 This page checks that guess. The numbers follow that README's order.
 
-Of the 33, 14 are gone, 4 are narrower, 1 is now stated as a limit, and 14 are as they were. Signed batches ended seven, and one failover for all clients ended four. No redesign touched the pacing of links or the budgets of the client port, and most of what is left is there.
+Of the 33, 15 are gone, 4 are narrower, 1 is now stated as a limit, and 13 are as they were. Signed batches ended seven, and one failover for all clients ended four. No redesign touched the pacing of links or the budgets of the client port, and most of what is left is there.
 
 ## Gone
 
@@ -20,6 +20,7 @@ Of the 33, 14 are gone, 4 are narrower, 1 is now stated as a limit, and 14 are a
 | 13 | A Python call timed out behind several hung validators. | [Python on the Rust library](python-on-the-rust-library.md) | `test_a_call_gets_past_f_validators_that_hang` |
 | 14, 15 | A Python read on a thin link failed beside a hung spare, or stalled beside one that was behind. | Python on the Rust library | `test_an_answer_that_takes_many_timeouts_arrives_beside_a_spare_that_hangs_or_is_behind` |
 | 16 | Garbage in the state of `submit --key --lines` refused a line for good. | Signed batches: the command pays through a gateway, and has no state. A run that 190bdfcc began must still be [finished under a new key](../docs/upgrading.md#submit---key). | `lines_count_once_though_their_gateway_and_its_validator_die_with_them_under_way` |
+| 20 | `read_bytes_per_s` did not bound all reads of the disk. | [Nothing is read beyond a page.](bug-readers-that-timed-out-on-their-rate.md) | `a_rate_bounds_the_disk_reads_of_a_limit_that_leaves_out_a_large_batch` |
 | 26 | A validator that only voted downloaded the log after a lost disk, though its bucket had its chunks. | [Restoring by chunks](ending-releases.md) | `a_validator_that_only_votes_fetches_none_of_the_shares_that_its_archive_has_kept` |
 | 28 | The archive's size began at 0 after each start. | [A listing after the start](bug-archive-size-after-a-restart.md) | `the_size_of_the_archive_outlasts_a_restart` |
 
@@ -46,7 +47,6 @@ Each is in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 | 10 | A gRPC `Read` without `parts` fails on a batch of over 4 MiB. [Splitting it unasked gave wrong answers](bug-pages-too-large-for-grpc.md). | `whole_batches_need_no_higher_limit` |
 | 17 | Late readers of a topic may never catch up. | `a_late_reader_of_slots_without_outlines_costs_little_more_than_its_payments` |
 | 18 | Reads of archived slots wait behind reads of lost ones. | `many_clients_recalling_lost_slots_do_not_block_other_reads` |
-| 20 | `read_bytes_per_s` does not bound all reads of the disk. | `a_rate_bounds_the_disk_reads_of_a_limit_that_leaves_out_a_large_batch` |
 | 21 | A payee whose topic nearly fills its link is late after a burst. | `a_payee_whose_topic_nearly_fills_its_link_works_off_a_backlog_in_time` |
 | 22 | Delays that grow without end can stop a download. | None, as before. It is [known by reasoning alone](bug-growing-delays.md). |
 | 23 | A damaged own batch holds up submissions. | `a_damaged_own_batch_holds_up_no_submission_while_the_archives_of_the_peers_are_down` |

@@ -125,6 +125,15 @@ impl Bill {
         (self.unpaid, self.begun) = (self.unpaid + bytes, 0);
     }
 
+    /// Gives up the part that was begun, which makes it waste.
+    pub fn discard(&mut self) {
+        let waste = self.time_for(self.begun) / WASTE_FACTOR;
+        if !waste.is_zero() {
+            self.accounts.wasted.overdraw(waste);
+        }
+        self.begun = 0;
+    }
+
     /// Whether the answer has as much as the rate allows at once.
     pub fn is_full(&self) -> bool {
         self.time_for(self.unpaid) >= BURST
@@ -190,10 +199,8 @@ impl Bill {
 
 impl Drop for Bill {
     fn drop(&mut self) {
-        let waste = self.time_for(self.unpaid + self.begun) / WASTE_FACTOR;
-        if !waste.is_zero() {
-            self.accounts.wasted.overdraw(waste);
-        }
+        self.begun += self.unpaid;
+        self.discard();
     }
 }
 
@@ -208,4 +215,23 @@ async fn wait_until_within(limiter: &RateLimiter, burst: Duration) {
 
 pub fn time_for(amount: usize, per_s: u64) -> Duration {
     Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn batches_that_are_read_and_dropped_count_before_their_reader_hangs_up() {
+        let mut bill = Bill::new(Arc::default(), Some(1000));
+        let admitted = (0..100).take_while(|_| {
+            let is_admitted = bill.admit().now_or_never().is_some();
+            bill.begin(5 << 20);
+            bill.discard();
+            is_admitted
+        });
+        assert_eq!(admitted.count(), WASTE_BURST_BYTES.div_ceil(5 << 20));
+    }
 }

@@ -31,10 +31,11 @@ use super::shared::{Services, Shared};
 use super::storage::{retrieved, wait_until_retrieved};
 use super::topic_read::Found;
 use super::{Right, head};
+use crate::reading::Portion;
 
 /// A page ends with the batch that takes it past this size, or with this many slots.
 pub const PAGE_BYTES: usize = 512 << 10;
-const PAGE_SLOTS: usize = 256;
+const PAGE_SLOTS: u64 = 256;
 /// The most that the batches of a page can weigh, which is not known before they are read.
 const FETCH_BYTES: usize = PAGE_BYTES + MAX_BATCH_BYTES;
 /// What a transaction takes beyond its bytes, a slot with its proof, and a slot of a chain with its
@@ -271,14 +272,15 @@ impl ReadStream {
     async fn fetch(&mut self, wait: bool) -> Result<Option<(Vec<Entry>, Charge)>, Rejection> {
         let until = self.servable().await?;
         let listed = self.unsent.as_ref().map_or(0, |span| span.end().minus(self.next.0).0);
+        // What is read beyond the page would be charged to nobody.
+        let slots = until.minus(self.next.0).0.min(PAGE_SLOTS);
+        let portion = Portion { bytes: PAGE_BYTES, transactions: self.remaining, slots };
         let mut allowed = FETCH_BYTES;
         loop {
             let Some(mut charge) = self.charge(allowed, wait).await else { return Ok(None) };
             self.bill.begin(PAGE_BYTES);
-            let read =
-                self.services.log.read(self.next, PAGE_BYTES, self.permit.payer(Right::Read));
+            let read = self.services.log.read(self.next, portion, self.permit.payer(Right::Read));
             let mut entries = self.unless_deserted(read).await??;
-            entries.truncate(PAGE_SLOTS);
             entries.retain(|entry| entry.slot() < until);
             self.bill.begin(entries.iter().map(|it| it.header.length as usize).sum());
             let needed = entries.iter().map(weight).sum::<usize>() + LISTED_BYTES * listed as usize;
@@ -287,6 +289,7 @@ impl ReadStream {
             }
             // To wait for more while holding this much could deadlock with another read.
             allowed = needed;
+            self.bill.discard();
         }
     }
 

@@ -28,7 +28,7 @@ use super::metrics::Metrics;
 use super::permit::Permit;
 use super::rejection::Rejection;
 use super::storage::off_runtime;
-use crate::reading::Reader;
+use crate::reading::{Portion, Reader};
 
 /// What is kept, with the batches. That is over a second of the log at 150,000 transactions a second.
 const KEPT_BYTES: usize = 64 << 20;
@@ -142,7 +142,7 @@ impl TopicIndexes {
                 return Ok(found);
             }
             // It is thinned or damaged here. Nobody else should wait while peers send it.
-            self.log.read(from, 1, permit.payer(Right::Read)).await?;
+            self.log.read(from, Portion::ONE, permit.payer(Right::Read)).await?;
             // `thinned_below` can be too low, as after the loss of the log's manifest.
             is_archived = self.log.needs_archive(from).await?;
         }
@@ -165,7 +165,7 @@ impl TopicIndexes {
     ) -> Result<Vec<Arc<Indexed>>, Rejection> {
         let (log, metrics) = (self.log.clone(), self.metrics.clone());
         let work = move || {
-            let entries = log.at_hand(from, TURN_BYTES);
+            let entries = log.at_hand(from, Portion::of_bytes(TURN_BYTES));
             metrics.topic_indexed_bytes.inc_by(entries.iter().map(|it| it.bytes() as u64).sum());
             (Vec::from_iter(entries.into_iter().map(Indexed::of)), turn)
         };
@@ -225,7 +225,7 @@ fn read_old(log: &Reader, way: Way, slot: Slot, topic: &[u8]) -> Option<(TopicSl
         return by_outline;
     }
     let read = if way == Way::Archive { Reader::at_hand_or_archived } else { Reader::at_hand };
-    let entry = read(log, slot, 1).pop()?;
+    let entry = read(log, slot, Portion::ONE).pop()?;
     let bytes = entry.bytes();
     Some((Indexed::of(entry).slot(topic), bytes))
 }

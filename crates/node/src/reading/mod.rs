@@ -36,7 +36,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use self::driver::Driver;
 pub use self::log_stores::LogStores;
 use self::reader::Shared;
-pub use self::reader::{Reader, ReadingStatus, Stopped};
+pub use self::reader::{Portion, Reader, ReadingStatus, Stopped};
 pub use self::recalls::{Payer, Share};
 use self::workers::Workers;
 

@@ -37,6 +37,27 @@ const ARCHIVE_THREADS: usize = 4;
 /// How often a request is repeated.
 const REPEAT: Duration = Duration::from_millis(250);
 
+/// How much to read at once. It ends with the entry that reaches any of these.
+#[derive(Clone, Copy)]
+pub struct Portion {
+    /// The entries' size in memory.
+    pub bytes: usize,
+    /// The indices of their batches.
+    pub transactions: u64,
+    /// Their number.
+    pub slots: u64,
+}
+
+impl Portion {
+    /// A single entry.
+    pub const ONE: Self = Self::of_bytes(1);
+
+    /// One that only its size limits.
+    pub const fn of_bytes(bytes: usize) -> Self {
+        Self { bytes, transactions: u64::MAX, slots: u64::MAX }
+    }
+}
+
 /// The figures for `status` and the metrics. Counts are since the start of the process.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReadingStatus {
@@ -207,12 +228,12 @@ impl Reader {
         self.0.stores.first_slot()
     }
 
-    /// The entries from slot `from` on: about `max_bytes` of them, at least one, and none only at
+    /// The entries from slot `from` on: a `portion` of them, at least one, and none only at
     /// the end of the retrieved prefix. What is thinned or damaged here is rebuilt from peers.
     pub async fn read(
         &self,
         from: Slot,
-        max_bytes: usize,
+        portion: Portion,
         payer: Payer<'_>,
     ) -> Result<Vec<Entry>, Stopped> {
         let mut news = self.0.news.subscribe();
@@ -222,11 +243,10 @@ impl Reader {
                 return Ok(Vec::new());
             }
             let own = payer.share.ask(from);
-            let mut entries =
-                run(from..end, max_bytes, |slot| self.in_memory(slot, own.as_deref()));
+            let mut entries = run(from..end, portion, |slot| self.in_memory(slot, own.as_deref()));
             if entries.is_empty() {
                 let reader = self.clone();
-                entries = self.on_disk(move |_| reader.at_hand(from, max_bytes)).await?;
+                entries = self.on_disk(move |_| reader.at_hand(from, portion)).await?;
             }
             if entries.is_empty() && self.needs_archive(from).await? {
                 let turn = {
@@ -237,7 +257,7 @@ impl Reader {
                 let look = move |_: &_| {
                     // The thread holds the turn, since it goes on waiting if its reader hangs up.
                     let _turn = turn;
-                    reader.at_hand_or_archived(from, max_bytes)
+                    reader.at_hand_or_archived(from, portion)
                 };
                 entries = self.on_disk(look).await?;
             }
@@ -279,7 +299,7 @@ impl Reader {
     pub async fn fetch(&self, slot: Slot, payer: Payer<'_>) -> Result<Entry, Stopped> {
         let mut news = self.0.news.subscribe();
         loop {
-            let read = self.read(slot, 1, payer).await?.into_iter().next();
+            let read = self.read(slot, Portion::ONE, payer).await?.into_iter().next();
             if let Some(entry) =
                 read.or_else(|| self.in_memory(slot, payer.share.ask(slot).as_deref()))
             {
@@ -353,13 +373,13 @@ impl Reader {
     }
 
     /// As many of those as are in memory or on the local disk, which may be none. It blocks.
-    pub fn at_hand(&self, from: Slot, max_bytes: usize) -> Vec<Entry> {
-        self.stored(from, max_bytes, |slot| !self.0.stores.store().log().needs_archive(slot))
+    pub fn at_hand(&self, from: Slot, portion: Portion) -> Vec<Entry> {
+        self.stored(from, portion, |slot| !self.0.stores.store().log().needs_archive(slot))
     }
 
     /// The same with what the archive has whole. It blocks for as long as that hangs.
-    pub fn at_hand_or_archived(&self, from: Slot, max_bytes: usize) -> Vec<Entry> {
-        self.stored(from, max_bytes, |_| true)
+    pub fn at_hand_or_archived(&self, from: Slot, portion: Portion) -> Vec<Entry> {
+        self.stored(from, portion, |_| true)
     }
 
     /// Whether `slot` has left the local disk.
@@ -367,9 +387,9 @@ impl Reader {
         self.on_disk(move |stores| stores.store().log().needs_archive(slot)).await
     }
 
-    fn stored(&self, from: Slot, max_bytes: usize, may_read: impl Fn(Slot) -> bool) -> Vec<Entry> {
+    fn stored(&self, from: Slot, portion: Portion, may_read: impl Fn(Slot) -> bool) -> Vec<Entry> {
         let end = *self.0.retrieved.borrow();
-        run(from..end, max_bytes, |slot| {
+        run(from..end, portion, |slot| {
             let in_memory = self.0.state.lock().entry(slot);
             in_memory.or_else(|| may_read(slot).then(|| self.0.stores.read(slot))?)
         })
@@ -505,13 +525,17 @@ fn plan(stores: &LogStores, slots: Range<Slot>, allowance: Weight) -> (Range<Slo
     (slots.start..end, weight)
 }
 
-/// The entries at the start of `slots`, until one is missing or they weigh `max_bytes`.
-fn run(slots: Range<Slot>, max_bytes: usize, entry: impl Fn(Slot) -> Option<Entry>) -> Vec<Entry> {
-    let (mut entries, mut bytes) = (Vec::new(), 0);
+/// The entries at the start of `slots`, until one is missing or they fill the `portion`.
+fn run(slots: Range<Slot>, portion: Portion, entry: impl Fn(Slot) -> Option<Entry>) -> Vec<Entry> {
+    let (mut entries, mut bytes, mut transactions) = (Vec::new(), 0, 0);
     for entry in (slots.start.0..slots.end.0).map_while(|slot| entry(Slot(slot))) {
         bytes += entry.bytes() + size_of::<Entry>();
+        transactions += entry.batch.as_ref().map_or(0, |batch| u64::from(batch.count()));
         entries.push(entry);
-        if bytes >= max_bytes {
+        if bytes >= portion.bytes
+            || transactions >= portion.transactions
+            || entries.len() as u64 >= portion.slots
+        {
             break;
         }
     }

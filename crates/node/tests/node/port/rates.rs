@@ -1,15 +1,18 @@
 //! A client's rates count the proofs that it is sent, which can far outweigh what they prove.
 //! A reader that waits for its rate is not left in silence, and one that hangs up delays no other.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use tidelog_client::{Client, Credentials, Options, Read};
-use tidelog_core::{Position, Slot, codec};
+use tidelog_core::{Position, Slot, ValidatorId, codec};
 use tidelog_node::port::ClientEntry;
 use tokio::time::timeout;
 
 use super::raw::{Caller, client, listing, soon};
 use crate::cluster::{Cluster, eventually, own_address, pinned, read};
+use crate::slow_disk::{Access, before_each};
 
 const BYTES_PER_S: u64 = 200;
 
@@ -165,25 +168,32 @@ async fn nor_does_asking_many_times_at_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_rate_bounds_the_disk_reads_of_a_limit_that_leaves_out_a_large_batch() {
     let auditor = ClientEntry { read_bytes_per_s: Some(100_000), ..client("auditor") };
-    let cluster = Cluster::start_at(own_address(), listing([auditor, client("free")]), None);
+    let mut cluster = Cluster::start_at(own_address(), listing([auditor, client("free")]), None);
     let free = cluster.client(known_as("free"));
     let tiny = free.submit("x".into()).await.unwrap().position;
     let large = free.submit(vec![7; BATCH_BYTES].into()).await.unwrap().position;
-    eventually(async || free.receipt(large).await.ok()).await;
-    let read_by_process = || {
-        let counts = std::fs::read_to_string("/proc/self/io").unwrap();
-        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    let has_both =
+        async || free.status(ValidatorId(0)).await.ok().filter(|it| it.retrieved > large.slot.0);
+    eventually(&has_both).await;
+
+    let batches_read = Arc::new(AtomicUsize::new(0));
+    let counter = batches_read.clone();
+    let count = move |access, path: &str| {
+        // The scrub reads them too, on a thread of its own.
+        let is_for_client = std::thread::current().name() == Some("port");
+        if is_for_client && access == Access::Read && path.starts_with("log/0") {
+            counter.fetch_add(1, SeqCst);
+        }
     };
-    // The newest batches come from memory at first.
-    let (before, start) = (read_by_process(), Instant::now());
-    while start.elapsed() < Duration::from_secs(120) {
-        entries(ask(&cluster, "auditor", tiny.slot).await).await;
-        let read = read_by_process() - before;
-        assert!(read < 200 * BATCH_BYTES as u64, "known issue: {read} bytes were read");
-    }
+    // That empties its memory.
+    cluster.stop(0);
+    cluster.run_with(0, before_each(count));
+    eventually(async || free.receipt(tiny).await.ok()).await;
+    batches_read.store(0, SeqCst);
+    entries(ask(&cluster, "auditor", tiny.slot).await).await;
+    assert_eq!(batches_read.load(SeqCst), 1);
 }
 
 #[tokio::test]
