@@ -15,16 +15,20 @@ use tidelog_net::Mesh;
 use super::consortium::Consortium;
 use crate::cluster::{eventually, payments, read};
 
-/// Sends `transactions` once, and hangs up as soon as they are accepted.
+/// Sends `transactions` once, and hangs up as soon as all are accepted, which may be in several batches.
 async fn have_accepted(address: &str, transactions: Vec<Bytes>) -> Option<()> {
     let mut port = TidelogClient::connect(format!("http://{address}")).await.ok()?;
+    let mut left = transactions.len() as u32;
     let request = SubmitRequest { transactions, ..SubmitRequest::default() };
     let mut answers = port.submit(futures::stream::iter([request])).await.ok()?.into_inner();
-    loop {
-        if let Some(Outcome::Accepted(_)) = answers.message().await.ok()??.outcome {
-            return Some(());
+    while left > 0 {
+        match answers.message().await.ok()??.outcome {
+            Some(Outcome::Accepted(accepted)) => left -= accepted.count,
+            Some(Outcome::Refused(_)) => return None,
+            _ => {}
         }
     }
+    Some(())
 }
 
 /// The numbers of two questions of a call, and of their answers.
