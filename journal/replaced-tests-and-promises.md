@@ -14,7 +14,7 @@ The second group was not read test by test, and a change in a helper does not sh
 
 ## What has no successor
 
-- **Old keys with outer spaces.** The import treats them like keys with quotes, but only those are in the test's folders.
+- **Old keys with outer spaces.** The import treats them like keys with quotes, but only those are in the test's folders. A unit test now shows that both get the same alias.
 - **Outboxes of the unreleased builds between 77a5a8b and 190bdfcc.** The tests of their formats went, and only those of the two releases are tested.
 - **The padding of an old mended batch.** That test was expected to fail, and the issue [is now stated as a limit](the-known-issues-of-190bdfcc.md#not-mended-and-now-stated-as-a-limit).
 

@@ -483,3 +483,16 @@ fn signed(payment: &Payment) -> Envelope {
     Envelope::payment(payment.key(), topics, &payment.data())
         .expect("it is smaller than the payment")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::alias;
+
+    #[test]
+    fn an_old_key_with_outer_spaces_or_quotes_also_stands_for_what_they_enclose() {
+        for old in [" a b", "a b\t ", "\"a b\"", " \"a b\" "] {
+            assert_eq!(alias(old.as_bytes()), Some(b"a b".to_vec()), "{old:?}");
+        }
+        assert_eq!(alias(b"a b"), None);
+    }
+}
