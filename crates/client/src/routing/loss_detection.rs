@@ -3,7 +3,7 @@
 //! Age alone is no reason: if the whole cluster is slow, sending everything again only doubles the
 //! load. So, like TCP's RACK, this waits for evidence. A validator is *overtaken* while it owes a
 //! transaction that was sent well before one that has been saved. It is *lost* as well if it
-//! is silent, accepts nothing, has a broken stream, or its grace runs out. That runs from when it was overtaken,
+//! is silent, accepts nothing, has a broken stream, or its grace runs out. That runs from when it became late,
 //! and starts again whenever it delivers the oldest that it owes. What a lost validator owes is
 //! *abandoned*, and so sent elsewhere.
 //!

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidelog_api::Window;
 
-use super::parameters::{FIRST_FLIGHT_BYTES, LATE, LONGEST_BAN, LONGEST_WAIT, RECONNECT};
+use super::parameters::{FIRST_FLIGHT_BYTES, LATE, LONGEST_BAN, LONGEST_WAIT, RECONNECT, SLOW};
 use super::run::{Run, Runs};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,7 +45,7 @@ pub(super) struct Route {
     pub owed: Runs<Attempt>,
     /// When the oldest of `owed` was sent. `review` refreshes it, because that takes a scan.
     pub oldest: Option<Instant>,
-    /// While it is overtaken: since when it has been, without answering for the oldest of `owed`.
+    /// While it is overtaken: when its grace began. Each answer for the oldest of `owed` begins it again.
     pub overtaken: Option<Instant>,
     /// While it is far slower than another: since when it has been.
     pub outrun: Option<Instant>,
@@ -72,7 +72,7 @@ impl Route {
             refusing: false,
             heard: None,
             used: None,
-            delay: LATE / 2,
+            delay: SLOW,
             owed: Runs::default(),
             oldest: None,
             overtaken: None,
@@ -210,7 +210,10 @@ impl Route {
             return;
         }
         self.prolong_ban(now, self.overtaken.is_none());
-        let since = self.overtaken.filter(|_| !advanced).unwrap_or(now);
+        // Liars can swallow probes, so the time that those took counts towards the grace. One `delay` of it
+        // is always left, for the receipts that come at the end of a stall.
+        let probing = oldest.map_or(LATE, |sent| now - sent).saturating_sub(LATE).min(LATE);
+        let since = if advanced { now } else { self.overtaken.unwrap_or(now - probing) };
         self.overtaken = Some(since);
         self.lost |= !self.is_working(now) || self.ignores(now) || now - since >= self.grace();
         if !self.lost && oldest.is_some_and(|sent| now - sent >= LONGEST_WAIT) {

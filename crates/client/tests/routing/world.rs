@@ -42,7 +42,12 @@ impl World {
     }
 
     pub fn with_gateways(n: u16, gateways: u16) -> Self {
-        let (rng, now) = (&mut ChaCha8Rng::seed_from_u64(1), Instant::now());
+        Self::seeded(n, gateways, 1)
+    }
+
+    /// The `seed` decides in which order each gateway tries the spares.
+    pub fn seeded(n: u16, gateways: u16, seed: u64) -> Self {
+        let (rng, now) = (&mut ChaCha8Rng::seed_from_u64(seed), Instant::now());
         let router = |home| Router::roaming(now, ValidatorId(home), n, rng);
         Self::new(now, n, (0..gateways).map(router).collect())
     }
@@ -176,6 +181,11 @@ impl World {
 
     pub fn share_within(&self, numbers: &Range<u64>, ms: u64) -> f64 {
         self.share(numbers, |fate| fate.saved.is_some_and(|(at, _)| at - fate.due_ms <= ms))
+    }
+
+    pub fn longest_wait_ms(&self) -> u64 {
+        let wait = |fate: &Fate| fate.saved.map_or(self.ms, |(at, _)| at) - fate.due_ms;
+        self.fates.iter().map(wait).max().unwrap_or(0)
     }
 
     pub fn saved(&self) -> u64 {
