@@ -360,6 +360,7 @@ impl Policy {
             links: &self.links,
             election: &self.leader_election,
             hidden: &self.hidden_decisions,
+            timeout: self.view_timer.timeout(env, &self.links),
         };
         unfit.skip(&mut self.complaints, views);
         let is_fit = |view: &usize| views.first().is_none_or(|it| !unfit.leads(it, *view));

@@ -1,5 +1,7 @@
 //! Which leaders are not worth waiting for (rule V2).
 
+use std::time::Duration;
+
 use tidelog_core::{BlockNumber, View};
 
 use super::complaints::Complaints;
@@ -25,13 +27,17 @@ pub(super) struct Unfit<'a> {
     pub links: &'a Links,
     pub election: &'a LeaderElection,
     pub hidden: &'a HiddenDecisions,
+    pub timeout: Duration,
 }
 
 impl Unfit<'_> {
     pub fn leads(&self, open: &OpenView, view: usize) -> bool {
         let leader = open.leaders[view];
         // The rotation may come round to a leader that has failed before it is known to be silent.
-        (view > 0 && self.election.is_banned(self.env, leader))
+        let has_failed = self.election.is_banned(self.env, leader);
+        // Or to one that answers every ping, but so late that its proposal and its two certificates cannot come in time.
+        let is_too_far = self.links.round_trip(leader) > self.timeout * 2 / 3;
+        (view > 0 && (has_failed || is_too_far))
             || self.links.has_gone_silent(self.env, leader)
             || self.links.is_too_thin_to_lead(leader)
     }

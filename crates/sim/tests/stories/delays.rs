@@ -202,6 +202,19 @@ fn dead_leaders_in_a_row_cost_no_timeout_each() {
     assert!(delays[delays.len() - 1] < TIMEOUT, "{delays:?}");
 }
 
+/// The liars of `scenarios/liars/floods-16.toml` lag like this, since their messages wait behind their floods.
+#[test]
+fn a_later_leader_that_answers_every_ping_two_seconds_late_costs_no_timeout() {
+    // Validator 2 has the rotation's turn for instances 56 to 63.
+    let (mut cluster, owners) = (on_four_continents(&[]), all_but(&[0, 2]));
+    cluster.set_lag(2, SECOND);
+    while cluster.summary(0).block.0 < 56 {
+        delays(&mut cluster, &owners, 2 * MOMENT);
+    }
+    let delays = delays(cluster.kill(0), &owners, 5 * SECOND);
+    assert!(delays[delays.len() - 1] < 2 * SECOND, "{:?}", delays.last());
+}
+
 /// The view timer alone would let a certificate wait for 1½ timeouts before anybody complains.
 #[test]
 fn the_loss_of_the_leaders_region_delays_no_certificate_by_two_seconds() {
