@@ -45,13 +45,13 @@ impl SharedFindings {
         }))
     }
 
-    /// Takes over the findings of the epoch `before`: all about payers, and those about each source that `stays`.
-    pub fn inherit(&self, before: &Self, stays: impl Fn(NodeId) -> bool) {
+    /// Takes over the findings of the epoch `before`: all about payers, and those about each source that has a `present` number.
+    pub fn inherit(&self, before: &Self, present: impl Fn(NodeId) -> Option<NodeId>) {
         let before = before.borrow();
         self.0.send_modify(|findings| {
-            findings.payee.inherit(&before.payee, &stays);
+            findings.payee.inherit(&before.payee, &present);
             findings.unattested_reads = before.unattested_reads;
-            let staying = before.names.iter().filter(|(source, _)| stays(**source));
+            let staying = before.names.iter().filter(|(source, _)| present(**source).is_some());
             findings
                 .dissenting
                 .extend(staying.filter_map(|(_, name)| before.dissenting.get(name)).cloned());

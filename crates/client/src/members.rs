@@ -147,8 +147,10 @@ impl Members {
     fn pass_on_findings(&self, later: &SharedFindings, later_nodes: &Nodes) {
         let Ok(Some(findings)) = &self.findings else { return };
         let nodes = nodes(&self.cluster);
-        let key = |nodes: &Nodes, source| nodes.get(&source).map(|(_, key)| *key);
-        later.inherit(findings, |source| key(&nodes, source) == key(later_nodes, source));
+        // A mirror gets another number when a seat is added that has its own.
+        let numbers =
+            BTreeMap::from_iter(later_nodes.iter().map(|(source, (_, key))| (key, *source)));
+        later.inherit(findings, |source| numbers.get(&nodes.get(&source)?.1).copied());
     }
 }
 

@@ -66,10 +66,13 @@ impl Payee {
         Self { signers, culprits: Vec::new(), false_roots: BTreeSet::new() }
     }
 
-    /// Takes over what was proven in the epoch `before`, but against a node only if that `stays` with its key.
-    pub fn inherit(&mut self, before: &Self, stays: impl Fn(NodeId) -> bool) {
-        self.culprits.clone_from(&before.culprits);
-        self.culprits.retain(|(it, _)| !matches!(it, Culprit::Node(node) if !stays(*node)));
+    /// Takes over what was proven in the epoch `before`, but against a node only if its key has a `present` number.
+    pub fn inherit(&mut self, before: &Self, present: impl Fn(NodeId) -> Option<NodeId>) {
+        let renumber = |&(culprit, slot): &(Culprit, Slot)| match culprit {
+            Culprit::Node(node) => Some((Culprit::Node(present(node)?), slot)),
+            other => Some((other, slot)),
+        };
+        self.culprits = before.culprits.iter().filter_map(renumber).collect();
         self.false_roots.clone_from(&before.false_roots);
     }
 

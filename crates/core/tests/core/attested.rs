@@ -187,6 +187,17 @@ fn a_faulty_mirror_counts_no_more_and_its_lie_is_fetched_once() {
 }
 
 #[test]
+fn a_faulty_mirror_stays_proven_under_the_number_that_a_charter_gives_it() {
+    let (log, mut before, mut after) = (SignedLog::of_every_kind(), payee(), payee());
+    let lie = Report::honest(&log).lying(PAID, None);
+    for source in [4, 6] {
+        settle(&mut before, &log, NodeId(source), &lie.claim(PAID, &[]));
+    }
+    after.inherit(&before, |it| (it == NodeId(4)).then_some(NodeId(9)));
+    assert_eq!(culprits(&after), [Culprit::Node(NodeId(9))]);
+}
+
+#[test]
 fn a_lying_payer_costs_one_download_and_weakens_no_other_key() {
     let (mut log, mut payee) = (SignedLog::of_every_kind(), payee());
     for downloads in [1, 0] {
