@@ -17,7 +17,7 @@ use crate::file::{parse_toml, require_text};
 use crate::lineage::{AddressTable, HandoverTable, Lineage};
 use crate::{
     Committee, CommitteeError, Digest, FileError, LaneRates, Member, Membership, Mirror, Mirrors,
-    Node, NodeId, Payer, Payers, Protocol, Quota, Rules, ValidatorId,
+    Node, NodeId, Payer, Payers, Protocol, Quota, Rules, Thresholds, ValidatorId,
 };
 
 const VERSION: u32 = 2;
@@ -130,6 +130,8 @@ struct ClusterFile {
     rules: SharedRules,
     validator: Vec<Entry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    added_seat: Vec<AddedSeat>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     payer: Vec<Payer>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     mirror: Vec<MirrorTable>,
@@ -166,6 +168,14 @@ struct Entry {
     #[serde(with = "fixed")]
     possession: [u8; 48],
     #[serde(default, skip_serializing_if = "LaneRates::is_empty")]
+    quota: LaneRates,
+}
+
+/// The rates of a seat that no founder has held (rule H12).
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AddedSeat {
+    seat: ValidatorId,
     quota: LaneRates,
 }
 
@@ -218,6 +228,7 @@ impl Cluster {
             former_mirrors,
             rules,
             validator,
+            added_seat,
             payer,
             mirror,
             address,
@@ -260,6 +271,19 @@ impl Cluster {
             members.push(Member { signing_key, voting_key, possession });
             operators.push(operator);
             addresses.push(reach);
+        }
+        for AddedSeat { seat, quota } in added_seat {
+            let is_added = (members.len()..*Thresholds::SIZES.end()).contains(&seat.index());
+            if !is_added || rules.lane_rates.insert(seat, quota).is_some() {
+                let problem = format!(
+                    "seat {seat} of an `[[added_seat]]` is repeated, or is none that a charter can add"
+                );
+                return Err(FileError::new(
+                    path,
+                    problem,
+                    "list each seat once, and give a founder's `quota` in its `[[validator]]`",
+                ));
+            }
         }
         let committee = Committee::new(Membership { epoch, rules, members, coin_key });
         let committee = committee.map_err(|error| {
@@ -362,6 +386,8 @@ impl Cluster {
             let quota = lane_rates.get(&ValidatorId(id as u16)).copied().unwrap_or_default();
             Entry { id, name, contact, peer, client, signing_key, voting_key, possession, quota }
         };
+        let added = lane_rates.range(ValidatorId(members.len() as u16)..);
+        let added_seat = added.map(|(&seat, &quota)| AddedSeat { seat, quota }).collect();
         let validator = members.into_iter().enumerate().map(entry).collect();
         let fingerprint = self.committee.id();
         let (version, payer) = (VERSION, payers.into());
@@ -376,6 +402,7 @@ impl Cluster {
             former_mirrors: self.former_mirrors.clone(),
             rules,
             validator,
+            added_seat,
             payer,
             mirror,
             address: self.lineage.address_tables(),

@@ -139,7 +139,9 @@ impl Rules {
     /// The hash of every lane's quota, by which validators notice that their files differ (rule M2).
     pub fn quotas_digest(&self, thresholds: Thresholds) -> Digest {
         let add = |hasher, lane| self.quota(lane).hash_into(hasher);
-        thresholds.validators().fold(Hasher::new(b"tidelog/quotas/"), add).finish()
+        let founders = thresholds.validators().fold(Hasher::new(b"tidelog/quotas/"), add);
+        let added = self.lane_rates.keys().filter(|lane| !thresholds.contains(**lane));
+        added.fold(founders, |hasher, lane| add(hasher.number(lane.0), *lane)).finish()
     }
 
     /// The sum of `rate` over the f lanes that have most of it: what liars could add to the log.

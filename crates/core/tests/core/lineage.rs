@@ -51,3 +51,19 @@ fn a_handover_that_is_missing_or_false_is_named() {
     assert!(refusal(second.clone()).contains("that of epoch 1 must come here"));
     assert!(refusal(second.replace("epoch = 2", "epoch = 1")).contains("of epoch 1 is refused"));
 }
+
+#[test]
+fn an_added_seat_can_have_rates_of_its_own_which_peers_compare() {
+    let table =
+        |seat| format!("\n[[added_seat]]\nseat = {seat}\nquota = {{ bytes_per_s = 5000 }}\n");
+    let (text, usual) = files();
+    let with = |tables: String| parse(&(text.clone() + &tables));
+    let [fifth, sixth] = [4, 5].map(|it| parse(&with(table(it)).unwrap().to_toml()).unwrap());
+    assert_eq!(fifth.committee.rules().quota(ValidatorId(4)).bytes_per_s, 5000);
+    let [usual, fifth, sixth] =
+        [usual, fifth, sixth].map(|it| it.committee.rules().quotas_digest(Thresholds::of(4)));
+    assert!(usual != fifth && fifth != sixth);
+    for tables in [table(3), table(1000), table(4).repeat(2)] {
+        assert!(with(tables).err().unwrap().problem.contains("`[[added_seat]]`"));
+    }
+}
