@@ -13,6 +13,15 @@ const LAGGING_MS: u64 = 8000;
 const FULL_PERCENT: u32 = 65;
 
 impl Status {
+    /// Whether it votes in `epoch` or a later one, and owes no share.
+    pub fn is_restored_in(&self, epoch: u64) -> bool {
+        // A node that knows that it has lost its seat counts nothing as owed, even before it stops voting.
+        self.membership() == crate::Membership::Member
+            && self.epoch >= epoch
+            && self.state() == State::Voting
+            && self.unrestored_slots == 0
+    }
+
     /// Whether the log should have moved at this validator, and has not.
     pub fn is_stalled(&self) -> bool {
         self.stalled_ms >= STALL_MS

@@ -34,7 +34,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     let disk = open_stopped(&config, &args.config, args.rebuild)?;
-    let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
+    let (archive, opening) = (config.archive(disk.clone())?, config.store_opening());
     let style =
         ProgressStyle::with_template("{bar:40} {human_pos} of {human_len} slots, {eta} left")?;
     let bar = ProgressBar::no_length().with_style(style);
@@ -43,8 +43,8 @@ pub fn run(args: Args) -> Result<()> {
         bar.set_position(done.0);
     };
     let inspection = match args.rebuild {
-        true => rebuild(disk, archive, settings),
-        false => fsck(disk, archive, settings, show),
+        true => rebuild(disk, archive, opening),
+        false => fsck(disk, archive, opening, show),
     };
     bar.finish_and_clear();
     let inspection = inspection?;

@@ -56,6 +56,13 @@ impl Sizes {
         self.changes.iter().rev().map(|(_, n)| *n).chain([self.founders]).map(Thresholds::of)
     }
 
+    /// Whether the batches from before the last change outlast any f of today's seats, if only these `seats` keep them.
+    pub fn are_kept_by(&self, seats: impl Iterator<Item = ValidatorId>) -> bool {
+        self.changes.split_last().is_none_or(|(_, earlier)| {
+            Self { changes: earlier.into(), ..*self }.endangered(seats, self.newest().f).is_none()
+        })
+    }
+
     /// A code whose batches are lost if only `seats` keep their chunks, and the worst `faults` of those fail.
     pub fn endangered(
         &self,

@@ -41,12 +41,15 @@ pub struct Access<R> {
 
 /// The [`Access`] that is in force, and the connections under it.
 pub struct AccessList<R> {
+    /// The most that it ever holds.
     pub(crate) connections: usize,
     state: Mutex<State<R>>,
 }
 
 struct State<R> {
     tls: Option<Tls>,
+    /// The most connections that it holds now.
+    limit: usize,
     shares: Shares,
     clients: HashMap<Credential, Arc<Client<R>>>,
     newcomers: Unrecognised,
@@ -71,6 +74,7 @@ impl<R: Role> AccessList<R> {
         let (clients, newcomers, strangers, recognised) = Default::default();
         let state = State {
             tls: None,
+            limit: connections,
             shares: Shares::default(),
             clients,
             newcomers,
@@ -99,9 +103,18 @@ impl<R: Role> AccessList<R> {
         self.apply(Access { tls: self.tls(), clients })
     }
 
+    /// Holds no more than so many `connections` from now on, nor more than it was made with. If that fails, nothing changes.
+    pub fn set_limit(&self, connections: usize) -> Result<(), Error> {
+        let (mut state, limit) = (self.state.lock(), connections.min(self.connections));
+        let shares = Shares::new(limit, state.clients.len())?;
+        state.limit = limit;
+        state.share_out(shares);
+        Ok(())
+    }
+
     fn apply(&self, Access { tls, clients }: Access<R>) -> Result<(), Error> {
-        let shares = Shares::new(self.connections, clients.len())?;
         let mut state = self.state.lock();
+        let shares = Shares::new(state.limit, clients.len())?;
         let mut leaving = std::mem::take(&mut state.clients);
         for entry in clients {
             let credential = entry.credential;
@@ -111,10 +124,8 @@ impl<R: Role> AccessList<R> {
         }
         let revoked = |_: &_, it: &mut Recognised| it.users.iter().any(|u| leaving.contains_key(u));
         state.recognised.extract_if(revoked).for_each(|(_, it)| it.connection.close());
-        (state.tls, state.shares) = (tls, shares);
-        for credential in Vec::from_iter(state.clients.keys().copied()) {
-            state.surplus(credential, 0).iter().for_each(|connection| state.close(connection));
-        }
+        state.tls = tls;
+        state.share_out(shares);
         Ok(())
     }
 
@@ -146,7 +157,7 @@ impl<R: Role> AccessList<R> {
         state.newcomers.add(connection);
         // One place is kept free, so that the next can be accepted before another is evicted.
         let all = state.newcomers.count() + state.strangers.count() + state.recognised.len();
-        if all >= self.connections {
+        for _ in state.limit..=all {
             state.newcomers.first_to_go().inspect(|connection| state.close(connection));
         }
     }
@@ -218,6 +229,19 @@ impl<R: Role> AccessList<R> {
 }
 
 impl<R> State<R> {
+    /// Closes what does not fit the new `shares`.
+    fn share_out(&mut self, shares: Shares) {
+        self.shares = shares;
+        for credential in Vec::from_iter(self.clients.keys().copied()) {
+            self.surplus(credential, 0).iter().for_each(|connection| self.close(connection));
+        }
+        while self.strangers.count() > self.shares.strangers
+            && let Some(connection) = self.strangers.first_to_go()
+        {
+            self.close(&connection);
+        }
+    }
+
     /// The connections that a client must give up to have room for `more`: idle ones first, and last the busy ones with priority.
     fn surplus(&self, credential: Credential, more: usize) -> Vec<Arc<Connection>> {
         let share = self.shares.client(self.clients[&credential].requests.limit());
@@ -258,4 +282,37 @@ impl<R> State<R> {
 fn bearer(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    struct Plain;
+
+    impl Role for Plain {
+        fn update(&self, _: &Self) -> bool {
+            true
+        }
+    }
+
+    #[tokio::test]
+    async fn a_new_limit_holds_from_the_next_connection_on_but_is_never_above_the_first() {
+        let list =
+            AccessList::<Plain>::new(Access { tls: None, clients: Vec::new() }, 200).unwrap();
+        let mut numbers = 0..;
+        let mut held_after = |limit, count| {
+            list.set_limit(limit).unwrap();
+            for number in numbers.by_ref().take(count) {
+                list.add_newcomer(Connection::new(number, Ipv4Addr::LOCALHOST.into()));
+            }
+            list.state.lock().newcomers.count()
+        };
+        assert_eq!(
+            [held_after(200, 300), held_after(100, 1), held_after(500, 300)],
+            [199, 99, 199]
+        );
+    }
 }

@@ -20,7 +20,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tidelog_core::{Epoch, FileError, Slot, Thresholds, Verifier};
 use tidelog_net::Mesh;
 use tidelog_protocol::{Ordering, Setup, Unreadable};
-use tidelog_store::{Disk, FolderDisk, Found, Store};
+use tidelog_store::{Disk, FolderDisk, Found, Opening, Store};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -215,12 +215,13 @@ async fn serve(
         spawn_blocking(move || remove_mark(&data)).await.map_err(|_| Error::Crashed)??;
     }
 
-    let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
+    let archive = config.archive(disk.clone())?;
+    let opening =
+        Opening { sizes: epochs.known().cluster.sizes().clone(), ..config.store_opening() };
     let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());
     let its_archive = archive.clone();
-    let open = move || Store::open(disk.clone(), its_archive.clone(), settings);
+    let open = move || Store::open(disk.clone(), its_archive.clone(), opening.clone());
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
-    store.learn_sizes(epochs.known().cluster.sizes());
     let store = Arc::new(store);
     let witnessing = running.witnessing.insert(Witnessing::start(
         config,
@@ -355,6 +356,9 @@ async fn follow_members(
         let known = changes.borrow_and_update().clone();
         if let Err(error) = port.set_members(members(&config, &known)) {
             tracing::error!("the list of clients does not follow epoch {}: {error}", known.epoch());
+        }
+        if let Err(error) = port.leave_room_for(known.present().count()) {
+            tracing::error!("epoch {} may take too many open files: {error}", known.epoch());
         }
     }
 }

@@ -26,16 +26,22 @@ pub(crate) fn own_frames(
     blocks: Arc<Blocks>,
     losses: Arc<Losses>,
 ) -> OwnFrames {
-    Box::new(move |section, mut frames| {
+    Box::new(move |section, frames| {
         // Empty batches can be the same in two clusters.
         let headers = frames.iter().rev().filter_map(|frame| header(section, frame));
         let mut sample = headers.filter(|(_, header)| header.length > 0).take(SAMPLED_HEADERS);
         if sample.any(|(slot, header)| is_of_another_log(&blocks, slot, &header)) {
-            return Vec::new();
+            return (Vec::new(), true);
         }
         let sizes = losses.sizes(&settings);
-        frames.retain(|frame| !holds_foreign_bytes(settings.me, &sizes, section, frame));
-        frames
+        let (foreign, own): (Vec<_>, _) = frames
+            .into_iter()
+            .partition(|it| holds_foreign_bytes(settings.me, &sizes, section, it));
+        // A slot after the newest block may have a code that a new disk has yet to learn (rule H12).
+        let end = || blocks.newest().ok().flatten().map_or(Slot(0), |it| it.block.end_slot());
+        let is_sure =
+            foreign.iter().filter_map(Frame::value::<Slot>).min().is_some_and(|it| it < end());
+        (own, is_sure)
     })
 }
 

@@ -18,7 +18,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::{BlockNumber, FullBlock, Slot};
 
 use crate::{
-    Archive, Disk, Error, Found, Held, Result, Settings, Store, blocks,
+    Archive, Disk, Error, Found, Held, Opening, Result, Settings, Store, blocks,
     chunks::{self, Stored},
     disk::{Files, ScratchDisk},
     format::{Location, Manifest, Segment, segment_path},
@@ -94,21 +94,21 @@ impl Inspection {
 pub fn fsck(
     disk: Arc<dyn Disk>,
     archive: Arc<dyn Archive>,
-    settings: Settings,
+    opening: impl Into<Opening>,
     progress: impl FnMut(Slot, Slot),
 ) -> Result<Inspection> {
-    inspect(disk, archive, settings, progress).map(|(inspection, _)| inspection)
+    inspect(disk, archive, opening.into(), progress).map(|(inspection, _)| inspection)
 }
 
 /// [`fsck`], and the list of losses as it would be if the validator had read all that itself.
 pub(crate) fn inspect(
     disk: Arc<dyn Disk>,
     archive: Arc<dyn Archive>,
-    settings: Settings,
+    opening @ Opening { settings, .. }: Opening,
     mut progress: impl FnMut(Slot, Slot),
 ) -> Result<(Inspection, Lost)> {
     let scratch = Arc::new(ScratchDisk::over(disk.clone()));
-    let (store, found) = Store::open(scratch, archive, settings)?;
+    let (store, found) = Store::open(scratch, archive, opening)?;
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
         records_intact: settings.me.is_mirror() || matches!(found, Found::Intact(_)),

@@ -78,7 +78,7 @@ pub use payers_pin::PayersPin;
 pub use rebuild::rebuild;
 pub use record_log::RecordLog;
 pub use safety::{Found, OwnBatch};
-pub use settings::{Retention, Settings};
+pub use settings::{Opening, Retention, Settings};
 pub use store::{Maintenance, Store};
 pub use turns::Turns;
 pub use witness::Witness;

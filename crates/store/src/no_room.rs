@@ -57,7 +57,7 @@ fn thin_in_a_view(
     // A start that waits for room comes here twice a second, and has already said why it waits.
     with_default(NoSubscriber::new(), || {
         let view = Arc::new(ScratchDisk::over(disk.clone()));
-        let (store, _) = Store::open_once(view, archive.clone(), settings)?;
+        let (store, _) = Store::open_once(view, archive.clone(), settings.into())?;
         // A loss must be durable before anything is deleted, and the view's list of them is not.
         let is_done = store.log().thin(&store.reserve)? && store.losses.search_wanted().is_none();
         Ok(is_done.then(|| store.log().thinned_below()))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Archive, Blocks, Disk, Inspection, Result, Settings, WholeLog,
+    Archive, Blocks, Disk, Inspection, Opening, Result, WholeLog,
     archive::{ownership::Ownership, packs::Packs},
     chunks::Chunks,
     disk::Files,
@@ -22,12 +22,14 @@ use crate::{
 pub fn rebuild(
     disk: Arc<dyn Disk>,
     archive: Arc<dyn Archive>,
-    settings: Settings,
+    opening: impl Into<Opening>,
 ) -> Result<Inspection> {
+    let opening @ Opening { settings, .. } = opening.into();
     let files = Files::new(disk.clone());
     settings.owner().claim(&files)?;
     mend_marks(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
+    losses.learn_sizes(&opening.sizes);
     let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
     let own_frames = own_frames(settings, blocks.clone(), losses.clone());
     let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
@@ -38,7 +40,7 @@ pub fn rebuild(
     WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
     losses.save()?;
     packs.claim()?;
-    let (inspection, lost) = inspect(disk, archive, settings, |_, _| ())?;
+    let (inspection, lost) = inspect(disk, archive, opening, |_, _| ())?;
     losses.add_all(lost);
     losses.save()?;
     Ok(inspection)

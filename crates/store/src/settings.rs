@@ -1,7 +1,7 @@
 //! Whose store it is, and how much room it may take.
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Digest, NodeId, Peer, Slot, Thresholds};
+use tidelog_core::{Digest, NodeId, Peer, Sizes, Slot, Thresholds};
 
 use crate::{ArchiveKey, Owner};
 
@@ -28,6 +28,22 @@ pub struct Settings {
     pub segment_bytes: u32,
     /// A mirror's log that is still empty begins with the block of this slot (rule U3).
     pub first_slot: Slot,
+}
+
+/// What a store is opened with.
+#[derive(Clone, Debug)]
+pub struct Opening {
+    /// Its settings.
+    pub settings: Settings,
+    /// The sizes that are proven elsewhere. If the store has lost its own list of them, all that has a later code would
+    /// look damaged without these (rule H12).
+    pub sizes: Sizes,
+}
+
+impl From<Settings> for Opening {
+    fn from(settings: Settings) -> Self {
+        Self { settings, sizes: Sizes::of(settings.thresholds.n) }
+    }
 }
 
 /// How old batches are kept in the archive.

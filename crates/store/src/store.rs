@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Sizes, Slot, ValidatorId};
 
 use crate::{
-    Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, OwnBatch, Result, Settings,
-    WholeLog,
+    Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, Opening, OwnBatch, Result,
+    Settings, WholeLog,
     archive::{ownership::Ownership, packs::Packs},
     blocks,
     chunks::Chunks,
@@ -113,12 +113,13 @@ impl Store {
     pub fn open(
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
-        settings: Settings,
+        opening: impl Into<Opening>,
     ) -> Result<(Self, Found)> {
+        let opening @ Opening { settings, .. } = opening.into();
         // Whatever stops the thinning, the want of room is what the operator must hear of.
         let has_made_room = || thin_without_room(&disk, &archive, settings).unwrap_or(false);
         loop {
-            match Self::open_once(disk.clone(), archive.clone(), settings) {
+            match Self::open_once(disk.clone(), archive.clone(), opening.clone()) {
                 Err(error) if error.is_for_want_of_room() && has_made_room() => {}
                 opened => return opened,
             }
@@ -128,7 +129,7 @@ impl Store {
     pub(crate) fn open_once(
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
-        settings: Settings,
+        Opening { settings, sizes }: Opening,
     ) -> Result<(Self, Found)> {
         let files = Files::new(disk);
         settings.owner().claim(&files)?;
@@ -136,6 +137,7 @@ impl Store {
         settings.owner().renew(&files)?;
         mend_marks(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
+        losses.learn_sizes(&sizes);
         let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
         let own_frames = own_frames(settings, blocks.clone(), losses.clone());
         let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
@@ -228,7 +230,8 @@ impl Store {
     pub fn commit(&self, commit: &Commit) -> Result<()> {
         let chunks_and_blocks = || {
             if let Some(sizes) = &commit.sizes {
-                self.learn_sizes(sizes);
+                self.losses.learn_sizes(sizes);
+                self.packs.forget_contents();
                 self.losses.save()?;
             }
             let newest = self.blocks.newest_number().unwrap_or_default();
@@ -298,13 +301,6 @@ impl Store {
     /// The codes of all slots whose blocks it has (rule H12).
     pub fn sizes(&self) -> Sizes {
         self.losses.sizes(&self.settings)
-    }
-
-    /// Takes `sizes` that are known ahead of their commit, so that an archive which has outlived its disk does
-    /// not look damaged. It waits for no disk.
-    pub fn learn_sizes(&self, sizes: &Sizes) {
-        self.losses.learn_sizes(sizes);
-        self.packs.forget_contents();
     }
 
     /// The decided blocks.

@@ -74,6 +74,9 @@ fn check_can_stay(
             "if your `tidelog charter rotate` did not make them, warn all members not to approve",
         )
     })?;
+    if proposal.next_thresholds() != proposal.thresholds() {
+        node.check_room_for(proposal.next_thresholds())?;
+    }
     // A drafter could make up a key that some of the present shares fit, and no others.
     if proposal.has_new_coin() && [SecretKeys::NO_COIN, present.coin].contains(&next.coin) {
         return Err(node.refuse(

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use tidelog_core::{
-    Charter, Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, read_text, read_toml,
+    Charter, Cluster, FileError, Keyring, SecretKeys, Signer, Thresholds, ValidatorId, read_text,
+    read_toml,
 };
-use tidelog_node::config::{KeyFile, MirrorKey, NodeFile, proofs, read_secret};
+use tidelog_node::config::{KeyFile, MirrorKey, NodeFile, check_chunk_budget, proofs, read_secret};
 use tidelog_node::found::{cannot_write, replace_file};
 
 /// What a validator's `node.toml` names. Unlike a [`Config`](tidelog_node::Config), it opens before any charter lists that validator.
@@ -14,6 +15,7 @@ pub struct NodeFiles {
     pub settings: NodeFile,
     /// That file, with every handover that the validator has stored.
     pub cluster: Cluster,
+    config: PathBuf,
     pub(crate) key_file: PathBuf,
     keys: KeyFile,
 }
@@ -30,7 +32,13 @@ impl NodeFiles {
             let problem = "it is a mirror's, and only validators take this step";
             return Err(FileError::new(config, problem, "name a validator's node.toml"));
         }
-        Ok(Self { keys: KeyFile::read(&key_file)?, settings, cluster, key_file })
+        Ok(Self {
+            keys: KeyFile::read(&key_file)?,
+            settings,
+            cluster,
+            config: config.into(),
+            key_file,
+        })
     }
 
     /// Its seat under `charter`.
@@ -51,6 +59,14 @@ impl NodeFiles {
                 format!("none of its keys has a seat in epoch {epoch}"),
                 format!("only the validators of epoch {epoch} take this step"),
             )
+        })
+    }
+
+    /// Refuses a number of seats with which this validator would not start.
+    pub(crate) fn check_room_for(&self, size: Thresholds) -> Result<(), FileError> {
+        check_chunk_budget(&self.settings, &self.cluster, size).map_err(|(problem, remedy)| {
+            let problem = format!("with {} seats, {problem}", size.n);
+            FileError::new(&self.config, problem, format!("{remedy}, and restart the validator"))
         })
     }
 

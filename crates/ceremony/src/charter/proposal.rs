@@ -93,6 +93,16 @@ impl Proposal {
         self.thresholds().validators().zip(pairs).map(|(seat, (old, new))| (seat, old, new))
     }
 
+    /// Whether the holder of `seat` may approve it only while it owes no share (rule H12). One that is replaced counts
+    /// among the f anyway, and its approval carries its share of the coin.
+    pub fn waits_for_shares_of(&self, seat: ValidatorId) -> bool {
+        let replaced = self.seats().filter(|(_, old, new)| old.node.id != new.node.id);
+        let replaced = Vec::from_iter(replaced.map(|(seat, ..)| seat));
+        self.present.signers().sizes().changes() > 0
+            && (self.thresholds() != self.next_thresholds() || !replaced.is_empty())
+            && !replaced.contains(&seat)
+    }
+
     /// Whether it brings a new key for the coin.
     pub fn has_new_coin(&self) -> bool {
         self.next.terms().coin_key != self.present.terms().coin_key

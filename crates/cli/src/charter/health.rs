@@ -1,11 +1,12 @@
-//! Whether the cluster can bear a change just now (rule H2). This rests on what validators say of
-//! themselves, so it only warns.
+//! Whether the cluster can bear a change just now (rule H2). What other validators say of
+//! themselves only makes a warning.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tidelog_ceremony::charter::Proposal;
-use tidelog_client::{Client, State, Status};
+use tidelog_client::{Overview, State, Status};
+use tidelog_core::ValidatorId;
 use tidelog_node::config::NodeFile;
 
 /// The URL of a node's client port on its own machine, unless that port has TLS.
@@ -19,13 +20,41 @@ pub fn plain_port(settings: &NodeFile) -> Option<String> {
     settings.port.certificate.is_none().then(|| format!("http://{address}"))
 }
 
-/// What speaks against `proposal`, by what the home of `client` has heard from each seat.
-pub async fn warning(proposal: &Proposal, client: Result<Client>) -> Option<String> {
-    let asked = async {
-        let client = client?;
-        anyhow::Ok(client.overview(client.home()).await?)
+/// Refuses `proposal` if it must wait for shares that the holder of `seat` may owe (rule H12). Only that validator's own
+/// `overview` counts, so no liar can bring an approval about or hold one back.
+pub fn require_shares(
+    proposal: &Proposal,
+    seat: ValidatorId,
+    overview: &Result<Overview>,
+) -> Result<()> {
+    if !proposal.waits_for_shares_of(seat) {
+        return Ok(());
+    }
+    let present = proposal.present.terms();
+    let id: u32 = present.seats[seat.index()].node.id.0.into();
+    let why = match overview.as_ref().map(|it| it.own_status().filter(|_| it.validator == id)) {
+        Err(error) => format!("could not be asked: {error:#}"),
+        Ok(None) => "is not the one that has answered".into(),
+        // The pass that follows each start looks only for damage that nothing points to.
+        Ok(Some(it))
+            if it.first_pass
+                && Status { unrestored_slots: 0, ..it.clone() }.is_restored_in(present.epoch) =>
+        {
+            return Ok(());
+        }
+        Ok(Some(it)) if it.is_restored_in(present.epoch) => return Ok(()),
+        Ok(Some(_)) => "has yet to restore them".into(),
     };
-    let overview = match asked.await {
+    bail!(
+        "nothing is approved. Since the number of seats has changed, a validator approves another change of seats \
+         only while it has its chunks of all old batches, and this one {why}\n\
+         remedy: repeat this beside your running validator, once `tidelog status` shows it voting with no chunks to restore"
+    )
+}
+
+/// What speaks against `proposal`, by what a validator has heard from each seat.
+pub fn warning(proposal: &Proposal, overview: Result<Overview>) -> Option<String> {
+    let overview = match overview {
         Ok(overview) => overview,
         Err(error) => return Some(format!("the validators' health is unknown: {error:#}")),
     };

@@ -202,17 +202,24 @@ fn introduce(Enrolment { file, signing_key, .. }: &Enrolment) {
 
 async fn approve(charter: &Path, node: &NodeFiles, out: &Path, access: Access) -> Result<()> {
     let mut proposal = Proposal::open(charter, node.cluster.clone())?;
-    let file = charter::approve(&proposal, node, out)?;
-    eprint!("{}", summary(&proposal));
+    let mut warning = None;
     if proposal.is_in_force() == Ok(false) {
         let seat = node.seat(&proposal.present)?;
         if let Some(url) = health::plain_port(&node.settings) {
             let id = proposal.present.terms().seats[seat.index()].node.id;
             proposal.cluster.redirect(id, |it| it.client = url);
         }
-        let client = connect(&access.or_via(seat), &proposal.cluster, &[]).await;
-        health::warning(&proposal, client).await.iter().for_each(|it| eprintln!("warning: {it}"));
+        let overview = async {
+            let client = connect(&access.or_via(seat), &proposal.cluster, &[]).await?;
+            anyhow::Ok(client.overview(client.home()).await?)
+        };
+        let overview = overview.await;
+        health::require_shares(&proposal, seat, &overview)?;
+        warning = health::warning(&proposal, overview);
     }
+    let file = charter::approve(&proposal, node, out)?;
+    eprint!("{}", summary(&proposal));
+    warning.iter().for_each(|it| eprintln!("warning: {it}"));
     println!("{}", file.display());
     eprintln!(
         "Give that file to whoever submits. Once you have, only another charter can cancel it."

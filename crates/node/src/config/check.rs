@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{self, Component, Path, PathBuf};
 
-use tidelog_core::{Cluster, Node, NodeId};
+use tidelog_core::{Cluster, Node, NodeId, Thresholds, ValidatorId, Verifier};
 use tidelog_protocol::Tuning;
+use tidelog_store::Settings;
 
 use super::{Archive, Limits, Listen, NodeFile, Witness};
 
@@ -171,4 +172,23 @@ pub(super) fn addresses(cluster: &Cluster, me: NodeId) -> Checked {
         }
     }
     Ok(())
+}
+
+/// Refuses a chunk store that is too small for the quotas of `cluster` at this `size`. Liars could fill it, and so halt the log.
+pub fn chunk_budget(file: &NodeFile, cluster: &Cluster, size: Thresholds) -> Checked {
+    let (given, committee) = (file.limits.chunk_store_mb, &cluster.committee);
+    let usual = Settings::new(committee.id(), ValidatorId(0), size);
+    let settings = Settings { chunk_budget: given.saturating_mul(1_000_000), ..usual };
+    let quota = committee.rules().largest_quota();
+    if settings.has_room_for(quota) {
+        return Ok(());
+    }
+    let problem = format!(
+        "`limits.chunk_store_mb` is only {given}, which cannot hold the unordered chunks of all lanes"
+    );
+    let remedy = format!(
+        "make it at least {}, or agree on a lower `unordered_bytes` in the cluster file",
+        settings.least_chunk_budget(quota).div_ceil(1_000_000)
+    );
+    Err((problem, remedy))
 }

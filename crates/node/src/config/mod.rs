@@ -15,6 +15,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub use check::chunk_budget as check_chunk_budget;
 pub use file::{Archive, Limits, Listen, NodeFile, Witness};
 pub use identity::Identity;
 pub(crate) use identity::Secrets;
@@ -104,7 +105,11 @@ impl Config {
             if config.me.is_mirror() { check::mirror_settings } else { check::validator_settings };
         check(&config.file).map_err(|(problem, remedy)| config.refuse(problem, &remedy))?;
         if !config.me.is_mirror() {
-            config.check_chunk_budget()?;
+            let size =
+                config.coming.as_ref().filter(|it| it.terms().epoch > config.cluster.epoch());
+            let size = size.map_or(config.cluster.thresholds(), |it| it.signers().thresholds());
+            check::chunk_budget(&config.file, &config.cluster, size)
+                .map_err(|(problem, remedy)| config.refuse(problem, &remedy))?;
         }
         Ok(config)
     }
@@ -129,24 +134,6 @@ impl Config {
     fn refuse_role(&self, command: &str) -> FileError {
         let remedy = format!("run it with `tidelog {command} --config {}`", self.path.display());
         self.refuse(format!("its `key` is that of {}", self.me), &remedy)
-    }
-
-    /// Liars could fill a chunk store that is too small for the quota, and so halt the log.
-    fn check_chunk_budget(&self) -> Result<(), FileError> {
-        let settings = Settings { thresholds: self.cluster.thresholds(), ..self.store_settings() };
-        let quota = self.cluster.committee.rules().largest_quota();
-        if settings.has_room_for(quota) {
-            return Ok(());
-        }
-        let (given, least) = (self.file.limits.chunk_store_mb, settings.least_chunk_budget(quota));
-        let problem = format!(
-            "`limits.chunk_store_mb` is only {given}, which cannot hold the unordered chunks of all lanes"
-        );
-        let remedy = format!(
-            "make it at least {}, or agree on a lower `unordered_bytes` in the cluster file",
-            least.div_ceil(1_000_000)
-        );
-        Err(FileError::new(&self.path, problem, remedy))
     }
 
     /// Reads the same files again. They must still describe this node of the `known` cluster.
@@ -237,6 +224,14 @@ impl Config {
             retention: archive.keep,
             first_slot: self.from.unwrap_or_default(),
             ..Settings::new(committee.id(), self.me.peer(), committee.thresholds())
+        }
+    }
+
+    /// The same, with every number of seats that its files prove.
+    pub fn store_opening(&self) -> tidelog_store::Opening {
+        tidelog_store::Opening {
+            settings: self.store_settings(),
+            sizes: self.cluster.sizes().clone(),
         }
     }
 

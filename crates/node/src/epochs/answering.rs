@@ -1,14 +1,13 @@
 //! Who is told what in a call (rules H14, H15 and M9).
 //!
-//! A former key gets the proofs up to the one that retired it, whether its seat is restored, and the slots of the
+//! A former key gets the proofs up to the one that retired it, whether its shares are still needed, and the slots of the
 //! pieces that it has handed on. It learns nothing else.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_api::State;
-use tidelog_core::{Chunk, Digest, Slot, codec};
+use tidelog_core::{Chunk, Digest, Slot, ValidatorId, codec};
 use tidelog_net::Call;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -71,20 +70,18 @@ fn decide(
             // A former key must not find the present epoch by asking about one after another.
             let has_entered =
                 epoch <= epochs.durable().borrow().number().min(caller.last_epoch + 1);
-            let is_restored = |seat, epoch| {
-                let holder = known.validators().find(|it| it.seat == seat);
-                let holder = holder.filter(|_| has_entered).map(|it| board.member(&it.node));
-                holder.as_ref().and_then(|it| it.fresh_status()).is_some_and(|it| {
-                    it.epoch >= epoch && it.state() == State::Voting && it.unrestored_slots == 0
-                })
+            let is_restored = |holder: &Listing, epoch| {
+                board.member(&holder.node).fresh_status().is_some_and(|it| it.is_restored_in(epoch))
             };
-            Some(Answer::NoProof {
-                has_entered,
-                is_seat_restored: is_restored(caller.seat, epoch),
-                has_all_shares: known
-                    .removal_of(caller)
-                    .is_some_and(|it| is_restored(epochs.config.me.seat(), it)),
-            })
+            let restored = known.validators().filter(|it| is_restored(it, known.epoch()));
+            let are_old_codes_kept =
+                has_entered && known.cluster.sizes().are_kept_by(restored.filter_map(|it| it.seat));
+            let successor = known.validators().find(|it| it.seat == caller.seat);
+            let is_seat_restored = match known.removal_of(caller) {
+                Some(_) => are_old_codes_kept,
+                None => has_entered && successor.is_some_and(|it| is_restored(it, epoch)),
+            };
+            Some(Answer::NoProof { has_entered, is_seat_restored, are_old_codes_kept })
         }
         Request::Confirm(slot, contents) if contents.nonce == piece::nonce(caller.node.id) => {
             let store = board.log_stores()?.store();
@@ -110,10 +107,10 @@ fn read_shares(
     stores: &LogStores,
     slots: Vec<(Slot, Digest)>,
     mut room: usize,
-) -> Vec<Option<Chunk>> {
+) -> Vec<Option<(ValidatorId, Chunk)>> {
     let (began, mut shares) = (std::time::Instant::now(), Vec::new());
     for (slot, header) in slots {
-        let share = stores.own_share(slot, &header);
+        let share = stores.own_share(slot, &header, rand::random());
         room = room.saturating_sub(codec::encode(&share).len());
         shares.push(share);
         if room == 0 || began.elapsed() > READING_TIME {

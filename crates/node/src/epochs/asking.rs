@@ -12,7 +12,7 @@ use ed25519_dalek::SigningKey;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
-use tidelog_core::{NodeId, Sizes, ValidatorId, ValidatorSet};
+use tidelog_core::{NodeId, ValidatorId, ValidatorSet};
 use tidelog_net::Channel;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
@@ -31,9 +31,8 @@ const QUIET: Duration = Duration::from_secs(1);
 /// Runs until the node may be switched off.
 pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
     let (mut calls, mut turns) = (FuturesUnordered::new(), Turns::default());
-    let (mut release, mut ticks) = (Release::default(), interval(CALL_EVERY));
+    let (mut releases, mut ticks) = (BTreeMap::<_, Release>::new(), interval(CALL_EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let own_seat = epochs.config.me.seat();
     while epochs.known().role != Role::Leaver || !epochs.is_released.load(Relaxed) {
         tokio::select! {
             _ = ticks.tick() => {
@@ -43,9 +42,10 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
             }
             Some((callee, word)) = calls.next() => {
                 turns.end(callee);
-                if let Some((word, seat)) = word.zip(own_seat)
-                    && release.hear(word, seat, epochs.known().cluster.sizes())
-                    && board.has_nothing_left_over(epochs.known().epoch())
+                let known = epochs.known();
+                if let Some(word) = word
+                    && releases.entry(known.epoch()).or_default().hear(word, known.cluster.thresholds().f)
+                    && board.has_nothing_left_over(known.epoch())
                 {
                     epochs.is_released.store(true, Relaxed);
                     tracing::info!("its shares are restored, so this validator may be switched off");
@@ -82,10 +82,17 @@ async fn ask(epochs: &Arc<Epochs>, known: Arc<Known>, callee: Listing) -> (NodeI
                 tracing::debug!(peer = %callee.node.id, "was given a false handover proof: {why}");
             }
         }
-        Ok((key, Answer::NoProof { has_entered: true, is_seat_restored, has_all_shares })) => {
+        Ok((key, Answer::NoProof { has_entered: true, is_seat_restored, are_old_codes_kept })) => {
             let from = known.validators().find(|it| *it.key.as_bytes() == key);
             let from = from.and_then(|it| it.seat).filter(|_| known.role == Role::Leaver);
-            word = from.map(|from| Word { from, is_seat_restored, has_all_shares });
+            word = from.map(|from| {
+                let own = known.listing_of(known.own_key.verifying_key().as_bytes());
+                let is_successor =
+                    own.is_some_and(|it| it.seat == Some(from) && known.removal_of(it).is_none());
+                Word { from, is_successor, is_seat_restored, are_old_codes_kept }
+            });
+            // The seats of two epochs may have more than f liars together.
+            word = word.filter(|_| known.epoch() == epochs.known().epoch());
         }
         Ok(_) => {}
         Err(error) => tracing::debug!(peer = %callee.node.id, "a call has failed: {error}"),
@@ -128,33 +135,29 @@ impl Turns {
 /// What a member that has entered the epoch that a leaver left at says to it.
 struct Word {
     from: ValidatorId,
+    is_successor: bool,
     is_seat_restored: bool,
-    has_all_shares: bool,
+    are_old_codes_kept: bool,
 }
 
-/// What a leaver has heard so far.
+/// What a leaver has heard so far from the members of one epoch.
 #[derive(Default)]
 struct Release {
-    entered: ValidatorSet,
+    say_old_codes_are_kept: ValidatorSet,
     say_restored: ValidatorSet,
-    have_all_shares: ValidatorSet,
+    successor_says_restored: bool,
 }
 
 impl Release {
-    /// Returns whether the leaver of `seat` may go. An honest member must have the proof, and the successor must have
-    /// said that it is restored. If that is a lie, the seat is one of the f faulty ones (rule H15). A removed seat has
-    /// no successor. So many seats must then have all shares that every batch outlasts any f of them (rule H12).
-    fn hear(&mut self, word: Word, seat: ValidatorId, sizes: &Sizes) -> bool {
-        let f = sizes.newest().f;
-        self.have_all_shares.extend(word.has_all_shares.then_some(word.from));
-        self.entered.insert(word.from);
-        if word.is_seat_restored {
-            self.say_restored.insert(word.from);
-        }
-        self.entered.len() > f
-            && (self.say_restored.contains(seat)
-                || self.say_restored.len() > f
-                || sizes.endangered(self.have_all_shares.iter(), f).is_none())
+    /// Returns whether the leaver may go. An honest member must have the proof, and have seen that the batches of
+    /// other sizes need no leaver (rule H12). A successor must have said that it is restored. If that is a lie, its seat
+    /// is one of the `f` faulty ones (rule H15).
+    fn hear(&mut self, word: Word, f: usize) -> bool {
+        self.say_old_codes_are_kept.extend(word.are_old_codes_kept.then_some(word.from));
+        self.say_restored.extend(word.is_seat_restored.then_some(word.from));
+        self.successor_says_restored |= word.is_successor && word.is_seat_restored;
+        self.say_old_codes_are_kept.len() > f
+            && (self.successor_says_restored || self.say_restored.len() > f)
     }
 }
 
@@ -162,12 +165,27 @@ impl Release {
 mod tests {
     use super::*;
 
+    fn word(from: u16, is_seat_restored: bool, are_old_codes_kept: bool) -> Word {
+        Word {
+            from: ValidatorId(from),
+            is_successor: from == 0,
+            is_seat_restored,
+            are_old_codes_kept,
+        }
+    }
+
+    #[test]
+    fn a_successor_and_f_liars_cannot_send_a_leaver_away_while_batches_of_another_size_need_it() {
+        let mut release = Release::default();
+        assert!((0..7).all(|from| !release.hear(word(from, true, from < 2), 2)));
+        assert!(release.hear(word(2, false, true), 2));
+    }
+
     /// Whether the leaver of seat 0 of seven may go after each of `words`.
     fn verdicts(words: &[(u16, bool)]) -> Vec<bool> {
         let mut release = Release::default();
         let hear = |&(from, is_seat_restored): &(u16, bool)| {
-            let word = Word { from: ValidatorId(from), is_seat_restored, has_all_shares: false };
-            release.hear(word, ValidatorId(0), &Sizes::of(7))
+            release.hear(word(from, is_seat_restored, true), 2)
         };
         words.iter().map(hear).collect()
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Charter, Chunk, Digest, Handover, Slot, codec};
+use tidelog_core::{Charter, Chunk, Digest, Handover, Slot, ValidatorId, codec};
 use tidelog_net::CALL_TIME;
 
 use super::known::Listing;
@@ -45,13 +45,17 @@ pub(super) enum Answer {
     NoProof {
         /// Whether I have durably entered your epoch.
         has_entered: bool,
-        /// Whether the holder of your seat says that it votes in that epoch or a later one, and owes no share.
+        /// Whether the holder of your seat says that it votes in that epoch or a later one, and owes no share. If the seat has
+        /// been removed, this is the same as the next.
         is_seat_restored: bool,
-        /// Whether your seat has been removed, and I have a share of every batch since.
-        has_all_shares: bool,
+        /// Whether enough of today's seats say so to keep the batches from before their number last changed (rule H12).
+        are_old_codes_kept: bool,
     },
-    /// One for each slot that I have looked at, if I have it.
-    Shares(#[serde(deserialize_with = "codec::at_most::<MOST_SLOTS, _, _>")] Vec<Option<Chunk>>),
+    /// One for each slot that I have looked at, if I have it: a chunk with its number.
+    Shares(
+        #[serde(deserialize_with = "codec::at_most::<MOST_SLOTS, _, _>")]
+        Vec<Option<(ValidatorId, Chunk)>>,
+    ),
     /// Your piece has this slot, where it is coded into so many chunks.
     Saved { slot: Slot, chunks: usize },
     /// It is in the slot that you name.

@@ -102,7 +102,7 @@ async fn ask(
     leaver: &Listing,
     wanted: &[(Slot, Header)],
     bytes: f64,
-) -> Option<Vec<Option<Chunk>>> {
+) -> Option<Vec<Option<(ValidatorId, Chunk)>>> {
     let bytes = bytes.clamp(LEAST_BYTES, MOST_SHARE_BYTES.into()) as u32;
     let (known, mut sum) = (epochs.known(), 0);
     let fitting = wanted.iter().take(MOST_SLOTS).take_while(|(slot, header)| {
@@ -118,12 +118,17 @@ async fn ask(
     }
 }
 
-fn keep(store: &Store, seat: ValidatorId, wanted: Vec<(Slot, Header)>, shares: Vec<Option<Chunk>>) {
+fn keep(
+    store: &Store,
+    seat: ValidatorId,
+    wanted: Vec<(Slot, Header)>,
+    shares: Vec<Option<(ValidatorId, Chunk)>>,
+) {
     for ((slot, header), share) in wanted.into_iter().zip(shares) {
         let code = store.sizes().at(slot);
         let own = code.chunk_of(seat);
         let is_true = |chunk: &Chunk| chunk.clone().has_both_paths(code, &header, own);
-        if let Some(chunk) = share.filter(is_true) {
+        if let Some(chunk) = share.map(|(_, chunk)| chunk).filter(is_true) {
             store.keep_share(slot, vec![(own, chunk)]);
         }
     }

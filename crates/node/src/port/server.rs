@@ -115,6 +115,11 @@ impl Port {
         self.access.set_members(members)
     }
 
+    /// Takes from the clients the open files that a mesh of so many `nodes` needs.
+    pub(crate) fn leave_room_for(&self, nodes: usize) -> Result<(), PortError> {
+        Ok(self.access.list.set_limit(super::access::connection_limit(nodes)?)?)
+    }
+
     /// Calls `report` with the reason when clients begin to reject the port's certificate, and with
     /// `None` when they accept it again.
     pub async fn watch_certificate(&self, report: impl Fn(Option<PortError>)) -> Infallible {

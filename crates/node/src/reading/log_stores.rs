@@ -184,17 +184,29 @@ impl LogStores {
         Some(Entry { header, leaf, batch, outline, recoding, evidence, downloaded: 0 })
     }
 
-    /// A validator's own chunk of `slot`, for its successor: as it was stored, or else coded again (rule H15).
-    /// Without the slot's block, it goes by the `digest` of the header.
-    pub fn own_share(&self, slot: Slot, digest: &Digest) -> Option<Chunk> {
-        let Some((seat, header)) = self.me.seat().zip(self.ordered_header(slot)) else {
-            return or_later(self.store.recent_chunk(digest));
+    /// A leaver's chunk of `slot` with its number: as it was stored, or coded again, or else what thinning has left of it
+    /// (rules H12 and H15). Of a full share it gives the one whose `turn` it is. Without the slot's block, it goes by the
+    /// `digest` of the header.
+    pub fn own_share(
+        &self,
+        slot: Slot,
+        digest: &Digest,
+        turn: u16,
+    ) -> Option<(ValidatorId, Chunk)> {
+        let (seat, code) = (self.me.seat()?, self.code(slot));
+        let own = code.chunk_of(seat);
+        let Some(header) = self.ordered_header(slot) else {
+            return Some((own, or_later(self.store.recent_chunk(digest))?));
         };
         let stored = or_later(self.store.chunk(&header, slot));
-        let code = self.code(slot);
-        let is_share =
-            |chunk: &Chunk| chunk.clone().has_both_paths(code, &header, code.chunk_of(seat));
-        stored.filter(is_share).or_else(|| self.code_share(seat, slot, &header))
+        let share = stored.clone().filter(|it| it.clone().has_both_paths(code, &header, own));
+        match share.or_else(|| self.code_share(seat, slot, &header)).or(stored) {
+            Some(chunk) => Some((own, chunk)),
+            None => {
+                let full = self.store.full_share(slot).ok()?;
+                full.get(usize::from(turn).checked_rem(full.len())?).cloned()
+            }
+        }
     }
 
     /// The proof of `slot`, if `certified` covers it and lies within the whole log.

@@ -142,7 +142,7 @@ impl Inlet {
     }
 
     /// The last holder of a removed `seat` has given these shares. If retrieval is too busy, it is asked again.
-    pub fn shares_of_leaver(&self, seat: ValidatorId, shares: Vec<(Slot, Chunk)>) {
+    pub fn shares_of_leaver(&self, seat: ValidatorId, shares: Vec<(Slot, (ValidatorId, Chunk))>) {
         drop(self.request.try_send(Input::FromLeaver(seat, shares)));
     }
 

@@ -45,15 +45,17 @@ impl Holdings {
         self.take_chunk(buffer, slot, (from, Form::Chunk), chunk)
     }
 
-    /// Takes the share that the last holder of a removed `seat` has kept, unless it is false (rule H12).
+    /// Takes a chunk that the last holder of a removed `seat` has kept, unless it is false (rule H12).
     pub fn take_leavers(
         &mut self,
         buffer: &mut DownloadBuffer,
         slot: Slot,
         seat: ValidatorId,
-        chunk: Chunk,
+        (owner, chunk): (ValidatorId, Chunk),
     ) {
-        self.take_chunk(buffer, slot, (seat, Form::Unclean), chunk);
+        if buffer.chunks(slot).is_some_and(|(_, code, _)| code.contains(owner)) {
+            self.take_chunk_of(buffer, slot, (seat, Form::Unclean), owner, chunk);
+        }
     }
 
     /// Takes `peer`'s answer to a request for `slots` in `form`, up to the first false holding.

@@ -48,8 +48,8 @@ pub enum Input {
     /// Somebody wants the chunks that prove the verdict on the unclean batch at this retrieved slot.
     /// An [`Event::Recalled`] brings them, unless too few validators still have theirs.
     RecallEvidence(Slot),
-    /// The last holder of this removed seat says that these are its shares (rule H12).
-    FromLeaver(ValidatorId, Vec<(Slot, Chunk)>),
+    /// The last holder of this removed seat says that it has kept these chunks, each with its number (rule H12).
+    FromLeaver(ValidatorId, Vec<(Slot, (ValidatorId, Chunk))>),
     /// The task with this ticket is finished. [`Job::run`] makes this input.
     Done(Ticket, Outcome),
 }

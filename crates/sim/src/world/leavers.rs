@@ -70,11 +70,12 @@ impl World {
 
     /// The holder of a removed seat answers a `member` that asks for the shares that it is restoring (rule H12).
     fn give_shares(&mut self, host: HostId, member: HostId) -> Option<()> {
+        let turn = (self.now.as_secs() as usize / self.verifier().thresholds().n) as u16;
         let (own, wanted) =
             (self.hosts[host].stores()?, self.hosts[member].stores()?.store().shares_to_inherit());
-        let shares = wanted
-            .into_iter()
-            .filter_map(|(slot, header)| Some((slot, own.own_share(slot, &header.digest())?)));
+        let shares = wanted.into_iter().filter_map(|(slot, header)| {
+            Some((slot, own.own_share(slot, &header.digest(), turn)?))
+        });
         let input = retrieval::Input::FromLeaver(self.hosts[host].id, shares.collect());
         self.tell_retriever(member, input);
         Some(())

@@ -31,8 +31,8 @@ const REMEDY: &str = "give each validator an archive of its own";
 /// How many packs of each section are read to tell whose they are. The first may hold only empty batches.
 const SAMPLED_PACKS: usize = 3;
 
-/// Gives those of a pack's frames that are not another validator's or cluster's.
-pub(crate) type OwnFrames = Box<dyn Fn(Section, Vec<Frame>) -> Vec<Frame> + Send + Sync>;
+/// Gives those of a pack's frames that are not another validator's or cluster's, and says whether any surely is.
+pub(crate) type OwnFrames = Box<dyn Fn(Section, Vec<Frame>) -> (Vec<Frame>, bool) + Send + Sync>;
 
 /// The state of the object `owner`, unless it names somebody else.
 #[derive(PartialEq)]
@@ -133,7 +133,7 @@ impl Ownership {
         for section in [Section::Log, Section::Spilled] {
             for name in first_packs(archive, section.name(), 2)?.iter().take(SAMPLED_PACKS) {
                 let frames = scan(archive, name)?.frames;
-                if frames.len() > (self.own_frames)(section, frames).len() {
+                if frames.len() > (self.own_frames)(section, frames).0.len() {
                     return Ok(true);
                 }
             }

@@ -618,12 +618,12 @@ impl Packs {
         }
         let (bytes, changes) = self.read("read", name, || self.archive.get(name))?;
         let scan = Scan::new(name, bytes.as_ref().unwrap_or(&Default::default()))?;
-        let (is_damaged, count) = (bytes.is_some() && scan.is_damaged(), scan.frames.len());
-        let frames = (self.ownership.own_frames)(Section::of(name), scan.frames);
-        if is_damaged || frames.len() < count {
+        let is_damaged = bytes.is_some() && scan.is_damaged();
+        let (frames, has_foreign) = (self.ownership.own_frames)(Section::of(name), scan.frames);
+        if is_damaged || has_foreign {
             self.files.report_damage(&format!("archive/{name}"));
         }
-        let memory = bytes.map_or(0, |bytes| bytes.len()) + (1 + count) * 200;
+        let memory = bytes.map_or(0, |bytes| bytes.len()) + (1 + frames.len()) * 200;
         let frames = frames.into_iter().filter_map(|frame| Some((frame.value()?, frame)));
         let pack = Arc::new(Pack {
             frames: frames.collect(),

@@ -146,6 +146,13 @@ impl Firms {
         self.submit();
     }
 
+    fn new_coin(&self) {
+        self.run("rm -rf exchange");
+        for step in commands(MEMBERS, "## A new coin").lines() {
+            (0..self.folders.len()).for_each(|seat| drop(self.run_at(seat, step)));
+        }
+    }
+
     fn statuses(&self) -> Vec<Value> {
         let output = self.shell("tidelog status --json").stdout(Stdio::piped()).output().unwrap();
         serde_json::from_slice(&output.stdout).unwrap_or_default()
@@ -283,12 +290,6 @@ async fn a_seat_is_added_and_removed_while_a_gateway_pays_and_a_mirror_follows()
     let _mirror = Process(firms.shell(mirror).spawn().unwrap());
     firms.pass();
     until("the mirror is ready", || get(client, "/readyz").0 == 200);
-    let new_coin = |firms: &Firms| {
-        firms.run("rm -rf exchange");
-        for step in commands(MEMBERS, "## A new coin").lines() {
-            (0..firms.folders.len()).for_each(|seat| drop(firms.run_at(seat, step)));
-        }
-    };
     let first = app.pay("first", "", "10").await;
     firms.run("tidelog submit --timeout 120 of-four --receipt 4.json");
 
@@ -296,7 +297,7 @@ async fn a_seat_is_added_and_removed_while_a_gateway_pays_and_a_mirror_follows()
     let early = ["charter", "approve", "next.charter", "--config", ".tidelog/node-0/node.toml"];
     assert!(firms.cluster.refusal(&early).contains("has no share of it"));
     firms.folders.push("bank-7".into());
-    new_coin(&firms);
+    firms.new_coin();
     assert!(firms.approve(&[0, 1, 2]).contains("Seat 4 is added for bank-7"));
     let start = commands(MEMBERS, "**The holder of a new seat**").trim();
     let newcomer = Process(firms.shell(&format!("exec {start} 2>>node-3.log")).spawn().unwrap());
@@ -307,7 +308,7 @@ async fn a_seat_is_added_and_removed_while_a_gateway_pays_and_a_mirror_follows()
 
     firms.run(commands(MEMBERS, "## Fewer seats"));
     firms.folders.pop();
-    new_coin(&firms);
+    firms.new_coin();
     assert!(firms.approve(&[0, 1, 2, 3]).contains("Seat 4 is removed, and bank-7 leaves."));
     firms.submit();
     let ask = format!("tidelog status --via http://127.0.0.1:{}", firms.new_port());
@@ -327,6 +328,54 @@ async fn a_seat_is_added_and_removed_while_a_gateway_pays_and_a_mirror_follows()
     }
     firms.cluster.kill(1);
     firms.run("tidelog fsck --config .tidelog/node-1/node.toml");
+}
+
+#[test]
+fn after_a_seat_is_added_only_validators_that_have_their_chunks_approve_another_change_of_seats() {
+    let mut firms = Firms::dealt().start();
+    firms.run("tidelog submit --timeout 120 of-four");
+    firms.run(commands(MEMBERS, "## More seats"));
+    firms.folders.push("bank-7".into());
+    firms.new_coin();
+    let refusal = |firms: &Firms, config: &str| {
+        firms.run("rm -rf approvals");
+        let refusal =
+            firms.cluster.refusal(&["charter", "approve", "next.charter", "--config", config]);
+        assert!(!firms.cluster.path("approvals").exists());
+        refusal
+    };
+    firms.run(
+        "cd .tidelog/node-0
+         sed -e '/chunk_store_mb/d' -e '/^.limits./a chunk_store_mb = 16' node.toml >small.toml",
+    );
+    assert!(refusal(&firms, ".tidelog/node-0/small.toml").contains("with 5 seats, `limits.chunk"));
+    firms.approve(&[0, 1, 2]);
+
+    // The newcomer downloads nothing, and a file is in the way of the archive to which it would restore.
+    firms.run(
+        "sed -i -e '1i vote_only = true' -e '/^.limits./a whole_log_mb = 16' bank-7/node.toml
+         touch bank-7/data/archive",
+    );
+    let start = commands(MEMBERS, "**The holder of a new seat**").trim();
+    let _newcomer = Process(firms.shell(&format!("exec {start} 2>>newcomer")).spawn().unwrap());
+    firms.run(commands(MEMBERS, "**Anybody** who has"));
+    until("it votes", || firms.statuses().get(4).is_some_and(|it| it["state"] == "voting"));
+    firms.run(
+        "tidelog charter enrol late --peer 127.0.0.1:1 --client http://127.0.0.1:2
+         tidelog charter draft --seat 1=late.member > next.charter",
+    );
+    assert!(refusal(&firms, "bank-7/node.toml").contains("has yet to restore them"));
+    (0..2).for_each(|seat| firms.cluster.kill(seat));
+    assert!(refusal(&firms, ".tidelog/node-0/node.toml").contains("could not be asked"));
+    // A leaver need not run, and a charter that takes no seat away waits for nobody.
+    firms.approve(&[1]);
+    firms.run("mv next.charter late.charter; tidelog charter draft --node 2 > next.charter");
+    firms.approve(&[4]);
+
+    (0..2).for_each(|seat| firms.restart(seat));
+    firms.run("rm bank-7/data/archive; mv late.charter next.charter");
+    firms.until_well(1);
+    firms.approve(&[0, 4]);
 }
 
 /// Only one release speaks this wire version so far, so it stands for both.

@@ -6,8 +6,8 @@ use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Membership, State, Status, StatusRequest};
 use tidelog_client::{Client, Read};
 use tidelog_core::{
-    Ack, ApprovedCharter, Charter, Digest, Node, NodeId, Operator, Position, Signer, Statement,
-    Terms,
+    Ack, ApprovedCharter, Charter, Digest, Member, Node, NodeId, Operator, Position, Seat, Signer,
+    Statement, Terms,
 };
 use tidelog_net::{Hello, Mesh, MeshConfig, Pin, Roster, WIRE_VERSIONS};
 use tidelog_node::config::{KeyFile, NodeFile};
@@ -81,15 +81,46 @@ impl Consortium {
     /// Makes the folder of a newcomer, with the leaver's share of the coin. Returns it with a draft that gives it `seat`.
     pub fn enrol(&mut self, seat: usize) -> (usize, Terms) {
         let mut terms = self.draft();
+        let (holder, keys) = self.make_newcomer(&mut terms);
+        let node = holder.id.0.into();
+        let leavers = self.keys(self.members()[seat]).secrets_in(self.file.charter().signers());
+        self.add_coin_share(node, leavers.unwrap().coin);
+        (terms.seats[seat].node, terms.seats[seat].keys) = (holder, keys);
+        (node, terms)
+    }
+
+    /// Passes a charter with `n` seats and a new coin. Returns the holders of the added seats, which only vote.
+    pub async fn resize(&mut self, n: usize) -> Vec<usize> {
+        let (mut terms, before) = (self.draft(), self.members().len());
+        terms.seats.truncate(n);
+        for seat in before..n {
+            let (node, keys) = self.make_newcomer(&mut terms);
+            self.nodes.set_vote_only(node.id.0.into(), true);
+            terms.seats.push(Seat { node, keys, coin_share: seat as u16 });
+        }
+        let holders = Vec::from_iter(terms.seats.iter().map(|it| usize::from(it.node.id.0)));
+        let shares;
+        (terms.coin_key, shares) = tidelog_core::deal_coin(n, &mut rand::rng()).unwrap();
+        for (node, share) in holders.iter().zip(shares) {
+            self.add_coin_share(*node, share);
+        }
+        let added = Vec::from_iter(holders.into_iter().skip(before));
+        added.iter().for_each(|node| self.run_newcomer(*node, &terms));
+        self.pass(terms).await;
+        added
+    }
+
+    fn make_newcomer(&mut self, terms: &mut Terms) -> (Node, Member) {
         let (node, folder, listen, addresses) = self.nodes.add_node();
         let (_, keys) = create_newcomer(&folder, &NodeFile::new(listen)).unwrap();
-        let share = self.keys(self.members()[seat]).coin_share().unwrap();
-        KeyFile::add_coin_share(&folder.join("node.key"), share).unwrap();
         let operator = Operator { name: format!("node-{node}"), contact: String::new() };
         terms.last_node = NodeId(node as u16);
-        terms.seats[seat].node = Node { id: terms.last_node, operator, addresses };
-        terms.seats[seat].keys = keys;
-        (node, terms)
+        (Node { id: terms.last_node, operator, addresses }, keys)
+    }
+
+    fn add_coin_share(&self, node: usize, share: [u8; 32]) {
+        KeyFile::add_coin_share(&self.nodes.config_file(node).with_file_name("node.key"), share)
+            .unwrap();
     }
 
     pub fn run_newcomer(&mut self, node: usize, terms: &Terms) {

@@ -5,4 +5,5 @@ mod consortium;
 mod handing_on;
 mod keys;
 mod port;
+mod resizes;
 mod seats;

@@ -35,7 +35,7 @@ async fn a_leaver_stays_until_its_successor_is_restored_which_then_restarts_with
     cluster.assert_whole_log_at(newcomer).await;
 }
 
-async fn where_nobody_downloads() -> Consortium {
+pub async fn where_nobody_downloads() -> Consortium {
     let mut nodes = Cluster::start();
     (0..4).for_each(|node| nodes.restart_as(node, true));
     Consortium::of(nodes).await

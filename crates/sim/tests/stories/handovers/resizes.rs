@@ -1,6 +1,6 @@
 //! Adding and removing seats (rule H12).
 
-use tidelog_core::ValidatorId;
+use tidelog_core::{Slot, ValidatorId};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape, Signatures};
 use tidelog_store::Judged;
@@ -72,6 +72,34 @@ fn a_batch_that_too_few_of_the_remaining_seats_hold_is_restored_from_the_removed
 
     cluster.start(6).run_until_quiet().kill(6).set_vote_only(0, false).start(0);
     assert_eq!(cluster.run_until_quiet().positions_of(request).len(), 1);
+}
+
+/// Shrinks seven seats to five. Seat 2 has lost its disk and seats 3 and 4 serve nothing, which leaves two chunks of three.
+fn restore_seat_2_with_the_help_of_seat_5(cluster: &mut Cluster) {
+    let mut terms = cluster.run_until_quiet().draft();
+    cluster.wipe(2).resize(5, &mut terms).hand_over(0, &terms).run_for(3 * SECOND).kill(6);
+    cluster.lose(|it| it.envelope().is_some() && [3, 4].contains(&it.from.0));
+    cluster.start(2).run_until("it to be restored", |it| it.show_handover(2).is_restored(2));
+}
+
+#[test]
+fn a_removed_seat_gives_the_chunks_that_thinning_has_left_it() {
+    let vote_only = (0..5).map(ValidatorId).collect();
+    let shape = Shape { vote_only, log_budget: Some(32_000), ..Shape::of(7) };
+    let mut cluster = founded(shape);
+    fill(cluster.kill(5), 60, 3000);
+    cluster.start(5).run_until("thinning", |it| it.stores(5).store().health().thinned_below.0 > 20);
+    restore_seat_2_with_the_help_of_seat_5(&mut cluster);
+}
+
+#[test]
+fn a_removed_seat_gives_the_chunks_of_its_full_shares() {
+    let mut cluster = only_voting(Shape::of(7).with_liar(6));
+    cluster.lie(6, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }]);
+    cluster.run_for(2 * SECOND).lie(6, []).run_until_quiet().replace_disk(5);
+    let is_full = |slot| !cluster.stores(5).store().full_share(Slot(slot)).unwrap().is_empty();
+    assert!((0..cluster.ordered().0).any(is_full));
+    restore_seat_2_with_the_help_of_seat_5(&mut cluster);
 }
 
 #[test]
