@@ -221,10 +221,14 @@ impl StatusBoard {
     /// Keeps the figures about the mesh up to date, for ever.
     pub async fn sample(self: Arc<Self>) {
         let mut before = (self.traffic(), Instant::now());
-        let mut heard: Vec<_> = self.peers().map(|peer| (before.1, 0, peer)).collect();
+        let mut heard = Vec::<(Instant, u64, ValidatorId)>::new();
         loop {
             tokio::time::sleep(SAMPLE_EVERY).await;
             let (traffic, now) = (self.traffic(), Instant::now());
+            // A charter may have added or removed seats. One that is new counts as silent from now on.
+            heard.sort_unstable_by_key(|it| it.2);
+            let known = |(at, peer)| heard.get(at).copied().unwrap_or((before.1, 0, peer));
+            heard = self.peers().enumerate().map(known).collect();
             for (when, bytes, peer) in &mut heard {
                 let received = self.mesh.traffic_with(*peer, Channel::Control).bytes_received;
                 if has_spoken(std::mem::replace(bytes, received), received) {
@@ -243,7 +247,7 @@ impl StatusBoard {
                 tracing::warn!("its disk works again");
             }
             notes.key_used_twice = reports > self.thresholds().f;
-            let quorum_heard = heard[heard.len() - self.peers_needed()].0;
+            let quorum_heard = heard[heard.len().saturating_sub(self.peers_needed())].0;
             // Its lag counts only from when it learns of a slot, so that does not show what it has missed.
             if self.seat.is_none() && quorum_heard >= notes.quorum_heard + SILENCE {
                 notes.is_catching_up = true;
