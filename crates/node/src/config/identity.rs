@@ -63,7 +63,11 @@ impl Identity {
                         || FileError::new(key, KeyError::Stranger, format!("{remedy}; {if_new}")),
                     )?;
                 let keyring = file.keyring(&cluster.charter()).map(Arc::new);
-                if keyring.is_none() && file.holder_in(&cluster.charter()).is_some() {
+                // A file that names its holder has been through a handover, which may have brought another coin.
+                if keyring.is_none()
+                    && file.holder.is_none()
+                    && file.holder_in(&cluster.charter()).is_some()
+                {
                     return Err(FileError::new(key, KeyError::CoinShare, remedy));
                 }
                 let archive_key = ArchiveKey::of(file.present(), id);

@@ -17,7 +17,7 @@ use super::secret::{read_secret, replace_secret};
 pub struct KeyFile {
     #[serde(flatten)]
     present: SecretKeys,
-    /// Whose the keys are, once they are no founding keys. An empty disk and an old cluster file cannot tell.
+    /// Whose the keys are, once they or the coin are not the founders'. An empty disk and an old cluster file cannot tell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) holder: Option<Holder>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -99,7 +99,10 @@ impl KeyFile {
             }
             file.next.iter_mut().filter(|it| it.coin == former.coin).for_each(|it| it.coin = coin);
             file.next.retain(|it| (it.signing, it.coin) != (present.signing, coin));
-            if !cluster.committee.membership().members.contains(&present.member()) {
+            let founders = cluster.committee.membership();
+            if !founders.members.contains(&present.member())
+                || founders.coin_key != charter.terms().coin_key
+            {
                 file.holder = file.holder_in(&charter);
             }
             (former.signing, former.coin) != (present.signing, coin)

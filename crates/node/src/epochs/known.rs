@@ -57,6 +57,14 @@ impl Known {
         let is_present = |it: &Listing| it.last_epoch == cluster.epoch();
         let role = match listings.iter().find(|it| it.key == own_key.verifying_key()) {
             None => Role::Waiting,
+            // A founder whose share is of a later coin has lost the proofs with its disk.
+            Some(own)
+                if cluster.epoch() == 0
+                    && own.seat.is_some()
+                    && keys.secrets_in(&charter).is_none() =>
+            {
+                Role::Waiting
+            }
             Some(own) if is_present(own) => {
                 match Protocol::KNOWN.contains(&charter.terms().protocol) {
                     true => Role::Member,

@@ -1,4 +1,4 @@
-//! Leavers of a cluster whose number of seats has changed (rule H12).
+//! Leavers and founders of a cluster whose number of seats has changed (rule H12).
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use tidelog_api::Membership;
 
 use super::consortium::Consortium;
 use super::seats::where_nobody_downloads;
+use crate::cluster::eventually;
 
 /// Seven seats have saved a batch, and five are left. It takes three of those to rebuild it.
 async fn shrunk_from_seven_to_five() -> Consortium {
@@ -66,4 +67,31 @@ async fn after_a_shrinking_a_successors_word_does_not_send_its_leaver_away() {
 
     cluster.nodes.run(3);
     destroy_when_free(&mut cluster, 1).await;
+}
+
+#[tokio::test]
+async fn a_founder_goes_on_measuring_its_peers_when_a_quorum_is_more_than_it_started_with() {
+    let mut cluster = Consortium::start().await;
+    for n in [5, 7] {
+        cluster.resize(n).await;
+    }
+    for _ in 0..2 {
+        let before = cluster.wait_for(0, |_| true).await.down_bits_per_s;
+        cluster.save_at(6).await;
+        cluster.wait_for(0, |it| it.down_bits_per_s != before).await;
+    }
+    cluster.wait_until_sound(0).await;
+}
+
+#[tokio::test]
+async fn a_founder_with_a_new_coin_starts_on_an_empty_disk_and_the_founding_file() {
+    let mut cluster = Consortium::start().await;
+    cluster.pass(cluster.draft()).await;
+    cluster.resize(5).await;
+    eventually(async || (cluster.keys(2).all().count() == 1).then_some(())).await;
+    cluster.wipe(2);
+    cluster.nodes.run(2);
+    assert!(!cluster.wait_until_sound(2).await.lacks_coin_share);
+    cluster.save_without(2, 0).await;
+    cluster.assert_whole_log_at(2).await;
 }
