@@ -24,6 +24,7 @@ fn at(second: u64) -> Duration {
 fn every_public_scenario_is_accepted() {
     let folders = [
         "ablation",
+        "costs",
         "faults",
         "gateways",
         "liars",
