@@ -2,6 +2,7 @@
 //! account, as a payment or as a cancellation. Outside a batch that counts, an envelope means nothing.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 
@@ -66,6 +67,12 @@ impl Envelope {
 
     /// The envelope that `transaction` is, or `None` if it is anything else.
     pub fn parse(transaction: Bytes) -> Option<Self> {
+        let topics = Self::find_topics(&transaction)?;
+        Some(Self { bytes: transaction, key_end: topics.start, data_start: topics.end })
+    }
+
+    /// Where `transaction` has its list of topics, if it is an envelope.
+    fn find_topics(transaction: &[u8]) -> Option<Range<usize>> {
         let mut rest = transaction.strip_prefix(MAGIC)?;
         let kind = rest.try_get_u8().ok()?;
         let key_bytes = usize::from(rest.try_get_u16().ok()?);
@@ -74,8 +81,13 @@ impl Envelope {
             return None;
         }
         TopicList::skip(&mut rest)?;
-        let (key_end, data_start) = (KEY_START + key_bytes, transaction.len() - rest.len());
-        Some(Self { bytes: transaction, key_end, data_start })
+        Some(KEY_START + key_bytes..transaction.len() - rest.len())
+    }
+
+    /// The topics of `transaction`, if it is an envelope that pays. Unlike [`Self::parse`], it counts no reference.
+    pub(crate) fn paid_topics(transaction: &[u8]) -> Option<TopicList<'_>> {
+        let topics = TopicList(&transaction[Self::find_topics(transaction)?]);
+        (transaction[MAGIC.len()] == PAYMENT).then_some(topics)
     }
 
     /// Succeeds if an envelope can have `key`.

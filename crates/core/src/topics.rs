@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::merkle::{self, Branch, Tree};
+use crate::topic_list::TopicList;
 use crate::{Batch, Digest, Envelope, Hasher, Payment, ProofError, SlotKind};
 
 /// A transaction that is listed under a topic.
@@ -49,8 +50,12 @@ fn leaf_hash(list: &Digest, topic: &[u8]) -> Digest {
 
 /// `list` gives each payment's index, and its leaf hash in the tree of the batch's transactions.
 fn list_hash(list: impl Iterator<Item = (u32, Digest)>) -> Digest {
-    let add = |hasher: Hasher, (index, leaf)| hasher.number(index).digest(&leaf);
-    list.fold(Hasher::new(b"tidelog/list/"), add).finish()
+    let mut bytes = Vec::with_capacity(list.size_hint().0 * size_of::<(u64, Digest)>());
+    for (index, leaf) in list {
+        bytes.extend_from_slice(&u64::from(index).to_be_bytes());
+        bytes.extend_from_slice(&leaf.0);
+    }
+    Hasher::new(b"tidelog/list/").bytes(&bytes).finish()
 }
 
 /// Where some bytes are in a batch.
@@ -102,16 +107,22 @@ impl TopicIndex {
     pub(crate) fn with_leaves(batch: &Batch, kind: SlotKind, leaves: &[Digest]) -> Self {
         let (bytes, mut listings) = (batch.bytes(), Vec::new());
         for (index, transaction) in (0..).zip(batch.transactions()) {
-            let shared = bytes.slice_ref(transaction);
-            let transaction = Span::of(bytes, transaction);
-            let list = |topic: &[u8]| Listing { topic: Span::of(bytes, topic), index, transaction };
+            let list = |topic: &[u8]| Listing {
+                topic: Span::of(bytes, topic),
+                index,
+                transaction: Span::of(bytes, transaction),
+            };
             match kind {
                 SlotKind::Counted(_) => listings.extend(
-                    Envelope::parse(shared).iter().flat_map(Envelope::listed_under).map(list),
+                    Envelope::paid_topics(transaction)
+                        .into_iter()
+                        .flat_map(TopicList::or_empty)
+                        .map(list),
                 ),
-                SlotKind::Legacy => listings.extend(
-                    Payment::parse(shared).iter().flat_map(Payment::listed_under).map(list),
-                ),
+                SlotKind::Legacy => {
+                    let payment = Payment::parse(bytes.slice_ref(transaction));
+                    listings.extend(payment.iter().flat_map(Payment::listed_under).map(list));
+                }
                 SlotKind::Plain | SlotKind::Stale => break,
             }
         }

@@ -140,3 +140,17 @@ fn the_index_of_a_liars_batch_with_as_many_topics_as_fit_takes_a_bounded_multipl
     let times = TopicIndex::of(&batch, SlotKind::Legacy).bytes() / batch.bytes().len();
     assert!(times < 18, "{times}");
 }
+
+/// A proof finds its topic by a binary search over plain bytes, so it would miss one that was sorted otherwise.
+#[test]
+fn topics_that_differ_only_in_length_or_in_a_late_byte_are_kept_apart() {
+    let ending_in = |last| (0..20).map(move |zeros| [vec![0; zeros], vec![last]].concat());
+    let topics = Vec::from_iter([255, 0, 1].into_iter().flat_map(ending_in));
+    let pay = |topic| Envelope::payment(b"key", [topic], &[]).unwrap().bytes().clone();
+    let batch = Batch::of(topics.iter().chain(topics.iter().rev()).map(pay)).unwrap();
+    let index = TopicIndex::of(&batch, SlotKind::Counted(Account(0)));
+    for (first, topic) in (0..).zip(&topics) {
+        let listed = Vec::from_iter(index.prove(topic).payments.iter().map(|it| it.index));
+        assert_eq!(listed, [first, batch.count() - 1 - first], "{topic:?}");
+    }
+}
