@@ -37,11 +37,9 @@ impl Encoding {
             return Self { layout, chunks: Bytes::new(), page_trees: Vec::new(), tree, rows };
         }
         let mut chunks = Vec::with_capacity(thresholds.n * size);
-        chunks.extend_from_slice(bytes);
-        chunks.resize(thresholds.n * size, 0);
-        let (data, rest) = chunks.split_at_mut(thresholds.k * size);
-        parity(thresholds, size, data.chunks(size), |coded| {
-            rest.chunks_mut(size).zip(coded).for_each(|(room, chunk)| room.copy_from_slice(chunk));
+        let data = DataChunks::new(&layout, bytes);
+        parity(thresholds, size, data.iter(), |coded| {
+            data.iter().chain(coded).for_each(|chunk| chunks.extend_from_slice(chunk));
         });
         let mut page_trees = page_trees(&layout, &chunks.chunks(size).collect::<Vec<_>>());
         let tree = tree_above(&layout, &page_trees);
@@ -89,28 +87,56 @@ impl Encoding {
 
     fn rows(&self) -> &(Vec<Row>, Tree) {
         self.rows.get_or_init(|| {
-            let rows = codeword_rows(&self.layout, &self.root(), &self.chunks);
+            let data = &self.chunks[..self.layout.thresholds.k * self.layout.chunk_bytes];
+            let rows = codeword_rows(&self.layout, &self.root(), data);
             let tree = row_tree(&rows);
             (rows, tree)
         })
     }
 }
 
-/// Whether `root` is the [`Encoding::root`] of `bytes`, with less work. It codes one stripe of all chunks at a time,
-/// which stays in the cache, and compares the `known` chunks instead of hashing them. Those must have been verified
-/// under `root`, for a batch of the same length.
-pub(crate) fn codes_to(
+impl Commitment {
+    /// The [`Encoding::commitment`] of `bytes`, with less work, for whoever needs no chunk.
+    pub fn of(thresholds: Thresholds, bytes: &[u8]) -> Self {
+        let layout = Layout::new(thresholds, bytes.len() as u32);
+        let root = root_of(thresholds, bytes, &[]).expect("no known chunk can differ");
+        let rows = (!bytes.is_empty()).then(|| codeword_rows(&layout, &root, bytes));
+        Self { root, prints: rows.map_or(Digest::ZERO, |rows| row_tree(&rows).root()) }
+    }
+}
+
+/// The k data chunks of a batch that is not empty. Only those with padding are copied.
+struct DataChunks<'a> {
+    size: usize,
+    full: &'a [u8],
+    padded: Vec<u8>,
+}
+
+impl<'a> DataChunks<'a> {
+    fn new(layout: &Layout, bytes: &'a [u8]) -> Self {
+        let size = layout.chunk_bytes;
+        let (full, rest) = bytes.split_at(bytes.len() / size * size);
+        let mut padded = rest.to_vec();
+        padded.resize(layout.thresholds.k * size - full.len(), 0);
+        Self { size, full, padded }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &[u8]> + Clone {
+        self.full.chunks(self.size).chain(self.padded.chunks(self.size))
+    }
+}
+
+/// The [`Encoding::root`] of `bytes`, with less work. It codes one stripe of all chunks at a time, which stays in the
+/// cache, and compares the `known` chunks instead of hashing them. It is `None` if one of those differs. They must have
+/// been verified for a batch of the same length.
+pub(crate) fn root_of(
     thresholds: Thresholds,
     bytes: &[u8],
-    root: Digest,
     known: &[&VerifiedChunk],
-) -> bool {
-    let (layout, Thresholds { n, k, .. }) =
-        (Layout::new(thresholds, bytes.len() as u32), thresholds);
-    let size @ 1.. = layout.chunk_bytes else { return root == Digest::ZERO };
-    let (full, rest) = bytes.split_at(bytes.len() / size * size);
-    let mut padded = rest.to_vec();
-    padded.resize(k * size - full.len(), 0);
+) -> Option<Digest> {
+    let (layout, n) = (Layout::new(thresholds, bytes.len() as u32), thresholds.n);
+    let size @ 1.. = layout.chunk_bytes else { return Some(Digest::ZERO) };
+    let data = DataChunks::new(&layout, bytes);
 
     let mut leaves = vec![None; n];
     known.iter().for_each(|it| leaves[it.holder().index()] = Some(it.leaf));
@@ -119,7 +145,7 @@ pub(crate) fn codes_to(
     let (width, mut hashes) = (pages.div_ceil(n) * layout.page_bytes, Vec::new());
     for start in (0..size).step_by(width) {
         let end = size.min(start + width);
-        let data = full.chunks(size).chain(padded.chunks(size)).map(|it| &it[start..end]);
+        let data = data.iter().map(|it| &it[start..end]);
         let fits = parity(thresholds, end - start, data.clone(), |coded| {
             let stripe = [Vec::from_iter(data), coded].concat();
             hashes
@@ -127,20 +153,20 @@ pub(crate) fn codes_to(
             known.iter().all(|it| it.chunk().data[start..end] == *stripe[it.holder().index()])
         });
         if !fits {
-            return false;
+            return None;
         }
     }
     for (at, pages) in others.iter().zip(trees_over(&hashes, others.len())) {
         leaves[*at] = Some(layout.chunk_leaf(&pages.root()));
     }
-    Tree::new(leaves.into_iter().flatten().collect()).root() == root
+    Some(Tree::new(leaves.into_iter().flatten().collect()).root())
 }
 
-/// The n rows of the codeword whose k data chunks, padding included, are at the start of `data`.
+/// The n rows of the codeword whose k data chunks are `data`, padded with zeros as far as it is shorter.
 pub(crate) fn codeword_rows(layout: &Layout, root: &Digest, data: &[u8]) -> Vec<Row> {
     let fingerprinter = Fingerprinter::new(layout, root);
-    let data = data.chunks(layout.chunk_bytes).take(layout.thresholds.k);
-    code_rows(layout.thresholds, data.map(|chunk| fingerprinter.row(chunk)).collect())
+    let data = DataChunks::new(layout, data);
+    code_rows(layout.thresholds, data.iter().map(|chunk| fingerprinter.row(chunk)).collect())
 }
 
 /// The tree whose root is a header's `root`, over any n chunks of the layout's size.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::fixed;
 use crate::{
-    Account, Batch, Counting, Digest, Encoding, KeyNumber, PayerHeader, PayerPart, PayerPublicKey,
-    Signature, SignedBatch, SlotKind, Term, TopicIndex,
+    Account, Batch, Commitment, Counting, Digest, KeyNumber, PayerHeader, PayerPart,
+    PayerPublicKey, Signature, SignedBatch, SlotKind, Term, TopicIndex,
 };
 
 /// A payer's secret as it is written down. The cluster file says whose it is. `Debug` does not show it.
@@ -68,7 +68,7 @@ impl PayerSigner {
         elapsed: u64,
         batch: &Batch,
     ) -> SignedBatch {
-        let commitment = Encoding::of(counting.thresholds, batch.bytes()).commitment();
+        let commitment = Commitment::of(counting.thresholds, batch.bytes());
         let part = PayerPart {
             account: self.account,
             term: Term { key: self.number, counter },

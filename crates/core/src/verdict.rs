@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::coding::{codes_to, codeword_rows};
+use crate::coding::{codeword_rows, root_of};
 use crate::{
     Batch, FingerprintedChunk, Header, Layout, Thresholds, VerifiedChunk, erasure, row_tree,
 };
@@ -43,7 +43,7 @@ fn check_knowing(
     known: &[&VerifiedChunk],
 ) -> Verdict {
     let batch = Batch::framed(header, bytes)?;
-    let is_clean = codes_to(thresholds, batch.bytes(), header.root, known);
+    let is_clean = root_of(thresholds, batch.bytes(), known) == Some(header.root);
     is_clean.then_some(batch).ok_or(Invalid::Root)
 }
 

@@ -44,6 +44,15 @@ fn sizes() -> impl Strategy<Value = usize> {
 
 proptest! {
     #[test]
+    fn a_commitment_made_without_chunks_is_that_of_the_encoding(
+        n in sizes(), count in prop_oneof![0..80usize, Just(2000)], seed: u64
+    ) {
+        let batch = random_batch(&mut ChaCha8Rng::seed_from_u64(seed), count);
+        let (thresholds, bytes) = (Thresholds::of(n), batch.bytes());
+        prop_assert_eq!(Commitment::of(thresholds, bytes), Encoding::of(thresholds, bytes).commitment());
+    }
+
+    #[test]
     fn any_k_chunks_rebuild_the_batch_and_fewer_do_not(n in sizes(), count in 1..80usize, seed: u64) {
         let (thresholds, mut rng) = (Thresholds::of(n), ChaCha8Rng::seed_from_u64(seed));
         let batch = random_batch(&mut rng, count);
