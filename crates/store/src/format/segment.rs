@@ -128,6 +128,26 @@ impl Segment {
         self.unwritten.push(value);
     }
 
+    /// Like [`Self::push`], for a frame of `size` bytes. Those before it are written first if they leave too little of the kept
+    /// buffer, which so stays in the processor's cache. That changes nothing for a crash, since they are not synced yet.
+    pub fn push_large(&mut self, value: &impl Serialize, size: u64) -> Result<()> {
+        let waiting = self.unwritten.bytes.len();
+        if waiting > 0 && waiting + size as usize > KEPT_BUFFER {
+            self.write()?;
+        }
+        self.unwritten.bytes.reserve(size as usize);
+        self.push(value);
+        Ok(())
+    }
+
+    fn write(&mut self) -> Result<()> {
+        let Draft { path, start, bytes } = &mut self.unwritten;
+        self.files.write(path, *start, bytes)?;
+        *start += bytes.len() as u64;
+        bytes.clear();
+        Ok(())
+    }
+
     /// Makes all that was pushed durable, and the mark too, since no later sync will. Without its
     /// mark, damage to the last frames would pass for a torn tail for ever.
     pub fn close(&mut self) -> Result<()> {
@@ -140,17 +160,14 @@ impl Segment {
         if self.unwritten.bytes.is_empty() {
             return Ok(());
         }
-        let end = self.end();
-        let Draft { path, start, bytes } = &mut self.unwritten;
-        self.files.write(path, *start, bytes)?;
+        self.write()?;
+        let Draft { path, start: end, bytes } = &mut self.unwritten;
         self.files.sync(path)?;
         // The mark needs no sync of its own: it outlives the process at once, and a power cut after
         // the next sync. Without it the frames are still found; only their loss would go unnoticed.
-        let (offset, mark) = mark(path, self.older_mark, end);
+        let (offset, mark) = mark(path, self.older_mark, *end);
         self.files.write(path, offset, &mark)?;
         self.older_mark ^= 1;
-        *start = end;
-        bytes.clear();
         bytes.shrink_to(KEPT_BUFFER);
         Ok(())
     }

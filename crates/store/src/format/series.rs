@@ -289,6 +289,16 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     pub fn push(&mut self, value: &impl Serialize) -> Location {
         let offset = self.last.end();
         self.last.push(value);
+        self.last_frame(offset)
+    }
+
+    /// The same for a frame of `size` bytes, of which very many may come before the next sync.
+    pub fn push_large(&mut self, value: &impl Serialize, size: u64) -> Result<Location> {
+        let offset = self.last.end();
+        self.last.push_large(value, size).map(|()| self.last_frame(offset))
+    }
+
+    fn last_frame(&self, offset: u64) -> Location {
         let size = self.last.end() - offset;
         Location { segment: self.manifest.last, offset: offset as u32, size: size as u32 }
     }

@@ -197,10 +197,11 @@ impl Appender {
             return Err(Error::Misplaced(entry.leaf.slot));
         }
         let frame = Outlined(entry);
-        if self.series.is_full_for(Draft::size_of(&frame)) {
+        let size = Draft::size_of(&frame);
+        if self.series.is_full_for(size) {
             self.roll(log)?;
         }
-        let location = self.series.push(&frame);
+        let location = self.series.push_large(&frame, size)?;
         self.note(log, location, entry.leaf, entry.recoding.is_some());
         Ok(())
     }

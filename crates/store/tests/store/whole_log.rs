@@ -51,6 +51,31 @@ fn every_root_and_path_is_that_of_the_tree_in_memory() {
 }
 
 #[test]
+fn a_power_cut_between_the_writes_of_a_large_append_leaves_a_true_prefix() {
+    let history = History::of(3, 400_000);
+    for changes in 0.. {
+        let machine = Machine::seeded(Settings { segment_bytes: 8_000_000, ..settings() }, changes);
+        let store = machine.open();
+        store.log().append(&history.entries(0..1)).unwrap();
+        machine.disk.cut_power_after(changes);
+        let is_confirmed = store.log().append(&history.entries(1..6)).is_ok();
+        drop(store);
+        machine.disk.power_cut();
+
+        let store = machine.open();
+        assert!(store.log().len() >= Slot(if is_confirmed { 6 } else { 1 }));
+        store.log().append(&history.entries(1..6)).unwrap();
+        for slot in 0..6 {
+            let read = store.log().read(Slot(slot)).unwrap();
+            assert!(read == Some(Held::Whole(history.entry(slot))), "slot {slot}");
+        }
+        if is_confirmed {
+            break;
+        }
+    }
+}
+
+#[test]
 fn nothing_is_served_beyond_the_end() {
     let (_, store, _) = retrieved(4);
     for beyond in [Slot(4), Slot(u64::MAX)] {
