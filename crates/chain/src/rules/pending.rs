@@ -153,16 +153,17 @@ impl Pending {
         };
         let Some(first) = records.iter().filter_map(conflict).min() else { return };
         let behind = self.within(first..Number::MAX).filter(|(_, it)| it.is_conditional());
-        for key in Vec::from_iter(behind.map(|(_, it)| it.key())) {
-            self.settle(key);
-        }
+        self.settle(Vec::from_iter(behind.map(|(_, it)| it.key())));
     }
 
-    /// Takes `key` out, if it is pending.
-    pub(super) fn settle(&mut self, key: KeyHash) {
-        let Some(number) = self.numbers.remove(&key) else { return };
-        let entry = self.entries[(number - self.first) as usize].take();
-        self.bytes -= entry.map_or(0, |it| it.request.envelope().bytes().len() + OVERHEAD_BYTES);
+    /// Takes out those of `keys` that are pending.
+    pub(super) fn settle(&mut self, keys: impl IntoIterator<Item = KeyHash>) {
+        // In a loop of their own, the table's cache misses overlap.
+        for number in Vec::from_iter(keys.into_iter().filter_map(|key| self.numbers.remove(&key))) {
+            let entry = self.entries[(number - self.first) as usize].take();
+            self.bytes -=
+                entry.map_or(0, |it| it.request.envelope().bytes().len() + OVERHEAD_BYTES);
+        }
         while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.first += 1;
         }

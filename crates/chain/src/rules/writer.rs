@@ -272,7 +272,7 @@ impl Writer {
                 (batch, keys)
             }
         };
-        keys.iter().for_each(|record| self.pending.settle(record.key));
+        self.pending.settle(keys.iter().map(|record| record.key));
         self.takeover.take_if(|(_, own)| own.header.part.term <= term);
         let (hash, next_slot) = (counted.after(&*self.cluster), counted.slot.next());
         let tip = *self.tip.insert(Tip { hash, next_slot, term: Some(term), is_own });

@@ -162,7 +162,8 @@ impl Run {
                 &from_disk
             }
         };
-        if bits.into_iter().any(|(byte, mask)| page[byte] & mask == 0) {
+        // One branch, which nearly always goes one way, lets the processor fetch the next run's block meanwhile.
+        if bits.into_iter().fold(0, |missing, (byte, mask)| missing | !page[byte] & mask) != 0 {
             return Ok(None);
         }
         let [first, end] = [0, 1].map(|it| u64::from_le_bytes(page.as_chunks().0[it]));
