@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use tidelog_core::{Epoch, FullBlock, Peer, codec};
 use tidelog_net::pacing::Upload;
-use tidelog_net::{Channel, Event, Inbox, Mesh, Urgency, Who};
+use tidelog_net::{Channel, Event, Filter, Inbox, Mesh, Urgency, Who};
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::Event::Retrieved;
 use tidelog_protocol::retrieval::{Input, Transfer};
+use tidelog_protocol::wire::retrieval::PART_BYTES;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -22,6 +23,8 @@ use super::workers::Workers;
 const BURST: usize = 64;
 /// How often it is told of the peers' links, at most.
 const LINKS_EVERY: Duration = Duration::from_millis(100);
+/// How long a part may wait for others. Waking this thread costs more than handling one.
+const PARTS_WAIT: Duration = Duration::from_millis(1);
 
 pub(super) struct Driver {
     pub retriever: Box<dyn Retrieving>,
@@ -49,24 +52,34 @@ impl Driver {
 
     async fn run(&mut self, mut stopped: oneshot::Receiver<()>) {
         let start = Instant::now();
-        let mut links_due = Duration::ZERO;
+        let (mut links_due, mut is_streaming) = (Duration::ZERO, false);
         self.blocks.mark_changed();
         loop {
+            // While an answer streams in, its full parts are taken many at a time. A shorter one ends it, and cannot wait.
+            let can_wait = is_streaming.then(|| Box::new(is_full_part) as Filter);
+            let mut wake = start + self.retriever.deadline();
+            if std::mem::take(&mut is_streaming) {
+                wake = wake.min(Instant::now() + PARTS_WAIT);
+            }
+            let mut input = |event| {
+                is_streaming |= is_full_part(&event);
+                input(&self.mesh, event)
+            };
             let first = tokio::select! {
-                            biased;
-                            _ = &mut stopped => return,
-                            Ok(()) = self.epochs.changed() => {
-                                let epoch = self.epochs.borrow_and_update().clone();
-            epoch.inspect(|it| self.seats = it.verifier.thresholds().n).map(Input::Epoch)
-                            }
-                            Ok(()) = self.blocks.changed() => {
-                                self.blocks.borrow_and_update().clone().map(Input::Block)
-                            }
-                            Some(outcome) = self.outcomes.recv() => Some(outcome),
-                            event = self.inbox.recv() => input(&self.mesh, event),
-                            Some(request) = self.requests.recv() => Some(request),
-                            () = sleep_until(start + self.retriever.deadline()) => None,
-                        };
+                biased;
+                _ = &mut stopped => return,
+                Ok(()) = self.epochs.changed() => {
+                    let epoch = self.epochs.borrow_and_update().clone();
+                    epoch.inspect(|it| self.seats = it.verifier.thresholds().n).map(Input::Epoch)
+                }
+                Ok(()) = self.blocks.changed() => {
+                    self.blocks.borrow_and_update().clone().map(Input::Block)
+                }
+                Some(outcome) = self.outcomes.recv() => Some(outcome),
+                event = self.inbox.recv_urgent(can_wait) => input(event),
+                Some(request) = self.requests.recv() => Some(request),
+                () = sleep_until(wake) => None,
+            };
             let messages = std::iter::from_fn(|| self.inbox.try_recv()).take(BURST);
             let outcomes = std::iter::from_fn(|| self.outcomes.try_recv().ok()).take(BURST);
             let requests = std::iter::from_fn(|| self.requests.try_recv().ok()).take(BURST);
@@ -76,7 +89,7 @@ impl Driver {
                 links_due = now + LINKS_EVERY;
                 self.retriever.handle(now, Input::Links(self.mesh.bandwidth().downlinks));
             }
-            for input in first.into_iter().chain(messages.filter_map(|it| input(&self.mesh, it))) {
+            for input in first.into_iter().chain(messages.filter_map(input)) {
                 // The mesh is first to know of more seats, among which more may lie than retrieval allows for.
                 if self.mesh.seats() <= self.seats || !matches!(input, Input::Message { .. }) {
                     self.retriever.handle(now, input);
@@ -126,6 +139,10 @@ fn who(peer: Peer) -> Who {
         Peer::Validator(seat) => Who::Seat(seat),
         Peer::Mirror(id) => Who::Node(id),
     }
+}
+
+fn is_full_part(event: &Event) -> bool {
+    matches!(event, Event::Message { bytes, .. } if bytes.len() > PART_BYTES)
 }
 
 fn input(mesh: &Mesh, event: Event) -> Option<Input> {
