@@ -33,6 +33,8 @@ pub struct Advice {
     pub count: u32,
     /// The bytes a second that the stream could have: its share of the lane, or all that others leave. Full batches at each turn may be more.
     pub bytes_per_s: u64,
+    /// Whether the lane nearly fills its link, so that its batches wait longer than they would at one with room.
+    pub is_crowded: bool,
     /// A batch with more bytes than this is dropped.
     pub largest_bytes: u32,
     /// The validator's newest block, which tells slow ordering from a slow lane.

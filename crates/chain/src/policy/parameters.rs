@@ -30,6 +30,10 @@ pub const AMPLE: f64 = 8.0;
 /// How often a chain whose carrier cannot take its load asks others for advice, and how much more they must offer.
 pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
 pub const WORTH_MOVING: f64 = 2.0;
+/// How many times the load a lane must offer to have room for it. It then fills half of that link.
+pub const ROOMY: f64 = 3.0;
+/// How often a chain whose carrier is crowded looks for such a lane.
+pub const CROWDED_PROBE_EVERY: Duration = Duration::from_secs(3);
 /// The longest that signing and races wait for those answers. Each batch for a lane whose link has collapsed takes several times
 /// its size on that link, which is mostly the gateway's too.
 pub const LONGEST_HOLD: Duration = Duration::from_millis(1500);

@@ -1,5 +1,6 @@
 //! When to leave a carrier that works (rule X7). A *probe* asks another validator for its advice: home after a
-//! while, or several near ones while keys pile up. Those are asked at once, since neighbours' links often fail together.
+//! while, or several near ones while keys pile up or the carrier is crowded. Those are asked at once, since neighbours'
+//! links often fail together.
 
 use std::time::Duration;
 
@@ -32,10 +33,22 @@ struct Wanted {
     bytes_per_s: f64,
     /// The size of a payment, if that is known.
     mean_bytes: Option<usize>,
-    /// Whether the way to the carrier is what is slow. Whichever of the two is not chosen is then struck off.
-    is_other_way: bool,
-    /// Whether the carrier has just admitted that it cannot take the load.
-    is_urgent: bool,
+    reason: Reason,
+}
+
+/// Why probes are open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Reason {
+    #[default]
+    AwayFromHome,
+    /// The carrier keeps up, but says that it has little room.
+    Crowded,
+    /// Keys pile up.
+    Overloaded,
+    /// The way to the carrier is what is slow. Whichever of the two is not chosen is then struck off.
+    SlowWay,
+    /// The carrier has just admitted that it cannot take the load.
+    Collapsed,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +59,8 @@ pub struct Probes {
     probed_at: Duration,
     /// How many validators have been probed in the present overload.
     tries: usize,
+    /// When it last looked for more room, and how many it has asked for that in all.
+    sought_room: (Duration, usize),
     /// When the last move, takeover or stall ended. The keys that waited for that are no sign of overload.
     settled_at: Duration,
     moved_at: Option<Duration>,
@@ -61,6 +76,7 @@ impl Probes {
             wanted: Wanted::default(),
             probed_at: now,
             tries: 0,
+            sought_room: (now, 0),
             settled_at: now,
             moved_at: None,
             tried_home_at: now,
@@ -96,15 +112,23 @@ impl Probes {
         carrier: &Stream,
         unsigned: Option<Unsigned>,
     ) -> Option<Stream> {
+        if self.wanted.reason == Reason::Crowded && is_too_thin(now, carrier, unsigned) {
+            self.close(network);
+        }
         if self.open.is_empty() {
-            let chosen = self.choose(now, network, survey, carrier, unsigned).unwrap_or_default();
+            let chosen = self.choose(now, network, survey, carrier, unsigned);
+            let chosen = chosen
+                .or_else(|| self.seek_room(now, survey, carrier, unsigned))
+                .unwrap_or_default();
             self.open.extend(chosen.into_iter().map(|it| Stream::open(now, network, it)));
             return None;
         }
         // What is wanted can be far below the load, as when few keys have come since the last batch.
         let load = carrier.sent_rate(now).max(self.wanted.bytes_per_s / WORTH_MOVING);
         let is_ample = |it: &Stream| it.advised_rate(self.wanted.mean_bytes) >= Some(AMPLE * load);
-        let ample = self.open.iter().position(is_ample);
+        // Whoever is only crowded has time to wait for the best offer.
+        let ample =
+            self.open.iter().position(is_ample).filter(|_| self.wanted.reason != Reason::Crowded);
         let is_awaited = self.open.iter().any(|it| it.advice.is_none());
         if ample.is_none() && is_awaited && Some(now) < self.decides_at() {
             return None;
@@ -112,7 +136,7 @@ impl Probes {
         let offers = self.open.iter().map(|it| self.surplus(it)).enumerate().rev();
         let best = offers.filter(|it| it.1 >= 1.0).max_by(|a, b| a.1.total_cmp(&b.1));
         let better = ample.or(best.map(|it| it.0)).map(|place| self.open.remove(place));
-        if self.wanted.is_other_way {
+        if self.wanted.reason == Reason::SlowWay {
             survey.strike_off(self.open.first().unwrap_or(carrier).validator);
         }
         self.close(network);
@@ -121,7 +145,10 @@ impl Probes {
 
     /// How many times what is wanted `probe` offers.
     fn surplus(&self, probe: &Stream) -> f64 {
-        let offer = probe.advised_rate(self.wanted.mean_bytes);
+        let can_stay = matches!(self.wanted.reason, Reason::AwayFromHome | Reason::Crowded);
+        let offer = probe
+            .advised_rate(self.wanted.mean_bytes)
+            .filter(|_| !(can_stay && probe.is_crowded()));
         offer.map_or(0.0, |it| it / self.wanted.bytes_per_s.max(1.0))
     }
 
@@ -132,7 +159,31 @@ impl Probes {
 
     /// Until when nothing more should be signed for the carrier.
     pub fn holds_until(&self) -> Option<Duration> {
-        Some(self.open.first().filter(|_| self.wanted.is_urgent)?.opened_at + LONGEST_HOLD)
+        let first = self.open.first().filter(|_| self.wanted.reason == Reason::Collapsed)?;
+        Some(first.opened_at + LONGEST_HOLD)
+    }
+
+    /// The neighbours to probe now if the carrier is crowded, by turns. Distance would cost more than room gains.
+    fn seek_room(
+        &mut self,
+        now: Duration,
+        survey: &Survey,
+        carrier: &Stream,
+        unsigned: Option<Unsigned>,
+    ) -> Option<Vec<ValidatorId>> {
+        let (sought_at, asked) = self.sought_room;
+        let is_due = sought_at.max(self.settled_at) + CROWDED_PROBE_EVERY <= now;
+        let mean_bytes = Some(unsigned.filter(|_| carrier.is_crowded() && is_due)?.mean_bytes);
+        let better = WORTH_MOVING * carrier.advised_rate(mean_bytes)?;
+        let bytes_per_s = (ROOMY * carrier.sent_rate(now)).min(better);
+        self.wanted = Wanted { bytes_per_s, mean_bytes, reason: Reason::Crowded };
+        self.sought_room = (now, asked + CANDIDATES);
+        let mut others = survey.neighbours();
+        others.retain(|it| *it != carrier.validator);
+        let first = asked.checked_rem(others.len())?;
+        others.rotate_left(first);
+        others.truncate(CANDIDATES);
+        Some(others)
     }
 
     /// Whom to probe now, if anybody. It notes what is wanted of them.
@@ -148,8 +199,7 @@ impl Probes {
         if carrier.waits_since().is_some_and(|since| since + LATE_ORDER <= now) {
             self.settled_at = now;
         }
-        let is_too_thin =
-            unsigned.is_some_and(|it| WORTH_MOVING * carrier.capacity() < it.load(now));
+        let is_too_thin = is_too_thin(now, carrier, unsigned);
         let overload = unsigned.filter(|it| is_too_thin || self.is_overloaded(now, carrier, it));
         let (mean_bytes, is_link_full) =
             (unsigned.map(|it| it.mean_bytes), carrier.is_link_full(now) && !is_too_thin);
@@ -159,9 +209,9 @@ impl Probes {
         let (advised, sent) = (carrier.advised_rate(mean_bytes)?, carrier.sent_rate(now));
         let good_enough = (WORTH_MOVING * sent).min(advised / WORTH_MOVING);
         if carrier.validator != network.home() && self.tried_home_at + self.home_after <= now {
-            let least = (WORTH_MOVING * sent).min(advised);
+            let least = (ROOMY * sent).min(advised);
             let bytes_per_s = (AMPLE * sent).min(advised / WORTH_MOVING).max(least);
-            self.wanted = Wanted { bytes_per_s, mean_bytes, ..Wanted::default() };
+            self.wanted = Wanted { bytes_per_s, mean_bytes, reason: Reason::AwayFromHome };
             self.tried_home_at = now;
             return Some(vec![network.home()]);
         }
@@ -184,7 +234,12 @@ impl Probes {
             self.distrust_after = (self.distrust_after * 2).min(LONGEST_AWAY);
         }
         let is_urgent = is_too_thin && self.tries == 0 && survey.nearest().next().is_some();
-        self.wanted = Wanted { bytes_per_s, mean_bytes, is_other_way: is_link_full, is_urgent };
+        let reason = match () {
+            _ if is_urgent => Reason::Collapsed,
+            _ if is_link_full => Reason::SlowWay,
+            _ => Reason::Overloaded,
+        };
+        self.wanted = Wanted { bytes_per_s, mean_bytes, reason };
         let mut known = survey.nearest().filter(|it| *it != carrier.validator).skip(self.tries);
         let (count, mut busy) =
             (if is_link_full { 1 } else { CANDIDATES }, vec![carrier.validator]);
@@ -204,4 +259,9 @@ impl Probes {
     pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
         self.decides_at().into_iter().chain([self.tried_home_at + self.home_after])
     }
+}
+
+/// Whether `carrier` admits to less than half of the load.
+fn is_too_thin(now: Duration, carrier: &Stream, unsigned: Option<Unsigned>) -> bool {
+    unsigned.is_some_and(|it| WORTH_MOVING * carrier.capacity() < it.load(now))
 }

@@ -243,6 +243,10 @@ impl Stream {
         Some((size / self.interval().max(SHORTEST_INTERVAL).as_secs_f64()).min(bytes_per_s as f64))
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.advice.is_some_and(|it| it.is_crowded)
+    }
+
     /// What the carrier's link and quota allow. A stall does not lower it.
     pub fn capacity(&self) -> f64 {
         self.advice.map_or(u64::MAX, |it| it.bytes_per_s) as f64

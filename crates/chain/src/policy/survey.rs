@@ -80,6 +80,12 @@ impl Survey {
         known.into_iter().map(|(_, id)| id)
     }
 
+    /// Those that are not much further away than the nearest.
+    pub fn neighbours(&self) -> Vec<ValidatorId> {
+        let limit = self.latencies.values().min().map(|it| *it + MUCH_NEARER);
+        self.nearest().take_while(|it| Some(self.latencies[it]) <= limit).collect()
+    }
+
     /// Another validator than `carrier`. Further `tries` go ever further away, and then in turn.
     pub fn another(
         &self,

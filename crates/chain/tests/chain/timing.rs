@@ -365,3 +365,18 @@ fn an_offer_does_not_look_ample_because_a_batch_has_just_been_signed() {
     stream(&mut world, &mut copy, seconds(1));
     assert_eq!((copy.payer.moves(), copy.payer.carrier()), (1, Some(ValidatorId(3))));
 }
+
+#[test]
+fn a_chain_leaves_a_crowded_lane_only_for_a_near_one_with_room() {
+    for (roomy, carrier) in [(2, 2), (3, 0)] {
+        let mut world = World::new();
+        world.latency[3] = 6 * TICK;
+        let mut copy = writer(&mut world, config(0));
+        for (id, advice) in world.advice.iter_mut().enumerate() {
+            (advice.is_crowded, advice.count) = (id != roomy, 100);
+        }
+        stream(&mut world, &mut copy, seconds(60));
+        assert_eq!(copy.payer.carrier(), Some(ValidatorId(carrier)));
+        assert_eq!((copy.payer.moves(), world.log.takeovers()), (u64::from(carrier != 0), 1));
+    }
+}

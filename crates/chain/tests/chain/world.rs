@@ -47,6 +47,7 @@ impl World {
             bytes: 100_000,
             count: 3,
             bytes_per_s: u64::MAX,
+            is_crowded: false,
             largest_bytes: 8_000_000,
             block: Default::default(),
         };

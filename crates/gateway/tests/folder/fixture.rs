@@ -185,6 +185,7 @@ impl Gateway {
                 let (interval, bytes) = (Duration::ZERO, 1_000_000);
                 let advice = Advice {
                     bytes_per_s: u64::MAX,
+                    is_crowded: false,
                     interval,
                     bytes,
                     count: 250,

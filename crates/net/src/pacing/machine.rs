@@ -377,6 +377,7 @@ impl Pacing {
         for budget in [&mut self.up, &mut self.down] {
             budget.capacity.are_peers_full = 2 * full_peers >= self.seats.len();
         }
+        self.up.capacity.untested = UNTESTED.max(HEADROOM * self.up.unasked.per_second);
         self.up.tick(seconds, up);
         self.down.tick(seconds, down);
         self.votes.tick(seconds);

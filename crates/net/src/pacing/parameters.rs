@@ -44,6 +44,9 @@ pub const CAUTION: f64 = 2.0;
 pub const USED_UP: f64 = 0.8;
 /// The estimate at the start, and of a link that nothing has tested for long.
 pub const UNTESTED: f64 = 200.0 * MBPS;
+/// That of an uplink is at least this many times its votes and chunks. Offers leave at the estimate, so a busy lane
+/// would otherwise always look full.
+pub const HEADROOM: f64 = 2.0;
 /// That of the downlink of a node without a seat. From `UNTESTED`, a mirror began 4 s behind a log of 360 Mbps.
 pub const SEATLESS_DOWNLINK: f64 = 1000.0 * MBPS;
 /// Such a node takes no shorter delay for a queue. Its own busy processors delay every path alike, and a link that

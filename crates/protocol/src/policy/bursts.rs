@@ -15,8 +15,8 @@ use super::parameters::ordering::offers::BURST;
 use crate::rate_limiter::RateLimiter;
 
 pub(super) struct Bursts {
-    /// In bytes a second. It is infinite until a queue has shown.
-    pub rate: f64,
+    /// In bytes a second, as of `grown_at`.
+    rate: f64,
     grown_at: Duration,
     /// The recent mean time from one batch to the next.
     interval: Duration,
@@ -50,10 +50,15 @@ impl Default for Bursts {
 }
 
 impl Bursts {
+    /// What the votes have shown of the uplink, in bytes a second. It is infinite until a queue has shown.
+    pub fn rate(&self, now: Duration) -> f64 {
+        self.rate * (GROWTH * (now - self.grown_at).as_secs_f64()).exp()
+    }
+
     /// The offers of a batch begin, with about so many `bytes` in all.
     pub fn on_launched(&mut self, now: Duration, id: BatchId, bytes: usize) {
+        self.rate = self.rate(now);
         let passed = now - std::mem::replace(&mut self.grown_at, now);
-        self.rate *= (GROWTH * passed.as_secs_f64()).exp();
         let is_over = |offers: &[Offer]| offers.last().is_none_or(|it| now >= it.at + VOTES_WITHIN);
         while let Some((_, offers)) = self.recent.pop_front_if(|it| is_over(&it.1)) {
             match rate_behind_queue(&offers) {

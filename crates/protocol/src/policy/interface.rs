@@ -71,7 +71,7 @@ impl Policy {
             batch_limit: BatchLimit::default(),
             turns: Turns::default(),
             ticker: Ticker::default(),
-            offers: Offers::new(env),
+            offers: Offers::new(env, tuning.spare_uplink.unwrap_or(true)),
             idle_link: IdleLink::default(),
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env, tuning.tight_clock.unwrap_or(true)),
@@ -121,11 +121,12 @@ impl Policy {
         [uplink, downlink]: [f64; 2],
         downlinks: &[Option<f64>],
     ) {
-        self.idle_link.on_estimate(env.now, uplink.min(downlink));
+        let tested = uplink.min(self.offers.bursts.rate(env.now));
+        self.idle_link.on_estimate(env.now, tested.min(downlink));
         // Whoever does not lead yet has not tested its uplink either.
         self.links.on_uplink_rate(env, self.idle_link.rate);
         self.offers.uplink.set_rate(uplink);
-        self.batch_timer.uplink = uplink.min(self.offers.bursts.rate);
+        self.batch_timer.uplink = tested;
         self.offers.peers.on_downlinks(downlinks);
     }
 
@@ -218,11 +219,20 @@ impl Policy {
 
     /// The bytes a second that `stream` could have of what the lane can carry. A stall does not lower them.
     pub fn advised_rate(&self, env: &Env, stream: StreamId) -> u64 {
-        let uplink = self.offers.uplink.amount_in(Duration::from_secs(1)) as f64;
-        let link = if self.turns.busy() == 0 { uplink.min(self.idle_link.rate) } else { uplink };
+        // A rate that is too low would drive a busy stream away, and only keeps a new one from coming.
+        let link = self.offers.uplink_rate().min(match self.turns.busy() {
+            0 => self.idle_link.rate,
+            _ if self.turns.is_busy(Some(stream)) => f64::INFINITY,
+            _ => self.offers.bursts.rate(env.now),
+        });
         let one_in = self.turns.one_in(Some(stream));
         let rate = lane_rate(env, link, self.advised_interval(env, stream) / one_in);
         self.turns.rate_for(env.now, Some(stream), rate) as u64
+    }
+
+    /// Whether the lane's senders would do better at one with more room.
+    pub fn is_crowded(&self, env: &Env) -> bool {
+        self.tuning.report_crowding != Some(false) && self.offers.crowding.lasts(env.now)
     }
 
     /// The time from one turn of `stream` to its next.

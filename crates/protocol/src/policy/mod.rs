@@ -14,7 +14,7 @@
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `ticker` | when to seal a tick |
 //! | `turns` | whose batch that is |
-//! | `offers`, `peer_selection`, `bursts` | whom to offer it to, and when |
+//! | `offers`, `peer_selection`, `bursts`, `crowding` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
 //! | `roll_call`, `unfit` | which leaders not to wait for at all |
 //! | `leader_election`, `ban` | whom to name as leader |
@@ -32,6 +32,7 @@ mod batch_timer;
 mod bursts;
 mod catch_up;
 mod complaints;
+mod crowding;
 mod early_tips;
 mod hidden_decisions;
 mod idle_link;

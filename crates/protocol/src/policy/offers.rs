@@ -12,6 +12,7 @@ use tidelog_core::{BatchId, Header, ValidatorId, ValidatorSet};
 
 use super::batch_limit::Dispersed;
 use super::bursts::Bursts;
+use super::crowding::Crowding;
 use super::links::Links;
 use super::parameters::ordering::batch_limit::{BATCH_TIME, OFFER_FRAME_BYTES};
 use super::parameters::ordering::offers::*;
@@ -39,6 +40,9 @@ pub(super) struct Offers {
     /// Offers leave at the rate of the uplink, or the own votes would queue behind them (rule D1).
     pub uplink: RateLimiter,
     pub bursts: Bursts,
+    pub crowding: Crowding,
+    /// Whether a crowded lane offers to fewer peers.
+    spares_uplink: bool,
     /// Who is to lead the newest instance, if its chunk should go last.
     pub leader: Option<ValidatorId>,
     /// How often each peer's new connections may bring it its offers again.
@@ -71,15 +75,22 @@ fn uncertified<'a>(
 }
 
 impl Offers {
-    pub fn new(env: &Env) -> Self {
+    pub fn new(env: &Env, spares_uplink: bool) -> Self {
         Self {
             batches: VecDeque::new(),
             peers: PeerSelection::new(env),
             uplink: RateLimiter::new(FIRST_RATE, BURST),
             bursts: Bursts::default(),
+            crowding: Crowding::default(),
+            spares_uplink,
             leader: None,
             reconnects: vec![RateLimiter::new(RECONNECTS_PER_S, RECONNECT_BURST); env.thresholds.n],
         }
+    }
+
+    /// The mesh's estimate, in bytes a second.
+    pub fn uplink_rate(&self) -> f64 {
+        self.uplink.amount_in(Duration::from_secs(1)) as f64
     }
 
     /// Whether another batch could leave at once.
@@ -96,15 +107,17 @@ impl Offers {
         header: &Header,
     ) {
         self.batches.retain(|batch| votes.is_unordered(batch.id));
-        let mut plan = self.peers.plan(env, links);
-        // An uplink that is slow for this batch has no time for offers that nobody needs.
         let all_chunks = header.length as usize / env.thresholds.k * env.thresholds.n;
-        self.bursts.on_launched(
-            env.now,
-            header.id(),
-            all_chunks + env.thresholds.n * OFFER_FRAME_BYTES as usize,
-        );
-        if all_chunks > self.uplink.amount_in(BATCH_TIME) {
+        let all_offers = all_chunks + env.thresholds.n * OFFER_FRAME_BYTES as usize;
+        self.bursts.on_launched(env.now, header.id(), all_offers);
+        let (estimate, shown) = (self.uplink_rate(), self.bursts.rate(env.now));
+        let is_crowded = self.crowding.on_launched(env.now, all_offers, estimate, shown);
+        // An uplink that is slow for this batch, or for the lane's load, has no time for offers that nobody needs.
+        let is_short =
+            all_chunks > self.uplink.amount_in(BATCH_TIME) || (is_crowded && self.spares_uplink);
+        // Without a chunk, the leader waits for the certificate. Its block would otherwise wait for it.
+        let mut plan = self.peers.plan(env, links, self.leader.filter(|_| is_short));
+        if is_short {
             plan.optional.append(&mut plan.reserve);
             plan.reserve = std::mem::take(&mut plan.optional);
         } else if let Some(leader) = self.leader {
@@ -303,7 +316,7 @@ mod tests {
         let (mut rules, peer) = (Rules::for_size(4), ValidatorId(1));
         rules.default_quota.bytes_per_s = 25_000;
         let env = &mut Env::new(ValidatorId(0), Thresholds::of(4), rules, Duration::ZERO, 0);
-        let (links, mut offers) = (Links::new(env), Offers::new(env));
+        let (links, mut offers) = (Links::new(env), Offers::new(env, true));
         for (height, length) in [(2, 1_000_000), (3, 1_000_000), (4, 0)] {
             let opening = Header::opening(env.me, Generation(1));
             let header = Header { height: Height(height), length, ..opening };

@@ -79,10 +79,13 @@ impl PeerSelection {
         self.chunk_rate += chunks.sum::<usize>() as f64 / MEMORY.as_secs_f64();
     }
 
-    pub fn plan(&mut self, env: &mut Env, links: &Links) -> Plan {
+    /// The `shunned` peer comes after all others that are as fit.
+    pub fn plan(&mut self, env: &mut Env, links: &Links, shunned: Option<ValidatorId>) -> Plan {
         let (least, spare) = (env.thresholds.q - 1, 1 + env.thresholds.n / 32);
         let mut plan = Plan::default();
-        for (place, (fitness, id)) in self.rank(env, links).into_iter().enumerate() {
+        let mut ranked = self.rank(env, links);
+        ranked.sort_by_key(|(fitness, id)| (*fitness, Some(*id) == shunned));
+        for (place, (fitness, id)) in ranked.into_iter().enumerate() {
             let queue = match fitness {
                 _ if place < least => &mut plan.needed,
                 Fitness::OnTrial => &mut plan.needed,
@@ -198,7 +201,7 @@ mod tests {
         let (mut env, links, mut peers) = owner();
         (1..7).for_each(|peer| peers.on_offered(env.now, ValidatorId(peer), BATCH));
         env.now += 2 * OVERDUE;
-        assert!(peers.plan(&mut env, &links).needed.iter().all(|peer| peer.0 < 7));
+        assert!(peers.plan(&mut env, &links, None).needed.iter().all(|peer| peer.0 < 7));
     }
 
     #[test]
@@ -216,9 +219,9 @@ mod tests {
         let ((mut env, links, mut peers), mute) = (owner(), ValidatorId(1));
         peers.on_offered(env.now, mute, BATCH);
         env.now += 2 * OVERDUE;
-        assert!(!peers.plan(&mut env, &links).needed.contains(&mute));
+        assert!(!peers.plan(&mut env, &links, None).needed.contains(&mute));
         env.now += LOST + 4 * MEMORY;
-        let needed = peers.plan(&mut env, &links).needed;
+        let needed = peers.plan(&mut env, &links, None).needed;
         assert!(needed.contains(&mute) && needed.len() == env.thresholds.q, "{needed:?}");
     }
 }

@@ -21,6 +21,12 @@ pub struct Tuning {
     /// Whether it slows its offers down when their votes show a queue. It does unless this is `false`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pace_bursts: Option<bool>,
+    /// Whether a crowded lane offers to few more than a quorum. It does unless this is `false`, which is for comparisons.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spare_uplink: Option<bool>,
+    /// Whether it tells its gateways that it is crowded. It does unless this is `false`, which is for comparisons.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub report_crowding: Option<bool>,
     /// The longest that a vote on a batch waits, to share a sync with others.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vote_delay_ms: Option<u32>,

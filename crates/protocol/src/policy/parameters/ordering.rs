@@ -142,6 +142,19 @@ pub mod bursts {
     pub const BUSY_SHARE: f64 = 0.7;
 }
 
+pub mod crowding {
+    use super::{Duration, ms};
+
+    /// A lane's load is averaged over about this long.
+    pub const MEMORY: Duration = ms(700);
+    /// A lane is crowded if offers to everybody would take more than this share of the mesh's estimate of the uplink.
+    pub const ESTIMATE_SHARE: f64 = 0.85;
+    /// The same for the rate that votes have shown, which runs ahead of the link by up to a third.
+    pub const SHOWN_SHARE: f64 = 0.7;
+    /// Gateways are told once that has lasted this long.
+    pub const LASTING: Duration = ms(1500);
+}
+
 pub mod peer_selection {
     use super::{Duration, ms};
 
