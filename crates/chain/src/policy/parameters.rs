@@ -32,6 +32,8 @@ pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
 pub const WORTH_MOVING: f64 = 2.0;
 /// How many times the load a lane must offer to have room for it. It then fills half of that link.
 pub const ROOMY: f64 = 3.0;
+/// How many are asked at once for such a lane.
+pub const ROOM_CANDIDATES: usize = 8;
 /// How often a chain whose carrier is crowded looks for such a lane.
 pub const CROWDED_PROBE_EVERY: Duration = Duration::from_secs(3);
 /// The longest that signing and races wait for those answers. Each batch for a lane whose link has collapsed takes several times
@@ -47,7 +49,7 @@ pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
 pub const DISTRUST_AFTER: Duration = Duration::from_secs(20);
 
 /// How many validators are asked in order to find near ones, and how often.
-pub const SURVEYED: usize = 24;
+pub const SURVEYED: usize = 48;
 pub const SURVEY_EVERY: Duration = Duration::from_secs(600);
 /// When one that did not answer is asked again.
 pub const ASK_ABSENT_AFTER: Duration = Duration::from_secs(15);

@@ -125,7 +125,9 @@ impl Probes {
         }
         // What is wanted can be far below the load, as when few keys have come since the last batch.
         let load = carrier.sent_rate(now).max(self.wanted.bytes_per_s / WORTH_MOVING);
-        let is_ample = |it: &Stream| it.advised_rate(self.wanted.mean_bytes) >= Some(AMPLE * load);
+        let is_ample = |it: &Stream| {
+            !it.is_crowded() && it.advised_rate(self.wanted.mean_bytes) >= Some(AMPLE * load)
+        };
         // Whoever is only crowded has time to wait for the best offer.
         let ample =
             self.open.iter().position(is_ample).filter(|_| self.wanted.reason != Reason::Crowded);
@@ -177,12 +179,12 @@ impl Probes {
         let better = WORTH_MOVING * carrier.advised_rate(mean_bytes)?;
         let bytes_per_s = (ROOMY * carrier.sent_rate(now)).min(better);
         self.wanted = Wanted { bytes_per_s, mean_bytes, reason: Reason::Crowded };
-        self.sought_room = (now, asked + CANDIDATES);
+        self.sought_room = (now, asked + ROOM_CANDIDATES);
         let mut others = survey.neighbours();
         others.retain(|it| *it != carrier.validator);
         let first = asked.checked_rem(others.len())?;
         others.rotate_left(first);
-        others.truncate(CANDIDATES);
+        others.truncate(ROOM_CANDIDATES);
         Some(others)
     }
 

@@ -206,6 +206,10 @@ impl Orderer {
         match message {
             LinkMessage::Ping(nonce, report) => {
                 self.policy.on_report(from, report);
+                self.on_link_message(from, LinkMessage::Echo(nonce));
+            }
+            LinkMessage::Padding(_) => {}
+            LinkMessage::Echo(nonce) => {
                 if self.cx.admits(from, 1) {
                     self.cx.send_now([from], LinkMessage::Pong { nonce });
                 }
@@ -333,6 +337,14 @@ impl Orderer {
             for message in complaint.into_iter().chain([LinkMessage::Ping(nonce, report)]) {
                 cx.send_now(cx.thresholds().validators(), message);
             }
+        }
+        if let Some(padding) = policy.padding(&mut cx.env) {
+            let peers = padding.to.iter().map(|(peer, _)| *peer);
+            cx.send_now(peers, LinkMessage::Padding(vec![0; padding.bytes].into()));
+            padding
+                .to
+                .into_iter()
+                .for_each(|(peer, nonce)| cx.send_now([peer], LinkMessage::Echo(nonce)));
         }
         if !busy {
             self.unstalled_at = cx.now();

@@ -11,7 +11,7 @@ use tidelog_core::{BatchId, ValidatorId};
 
 use super::parameters::ordering::batch_limit::BATCH_TIME;
 use super::parameters::ordering::bursts::*;
-use super::parameters::ordering::offers::BURST;
+use super::parameters::ordering::offers::{BURST, LATENESS};
 use crate::rate_limiter::RateLimiter;
 
 pub(super) struct Bursts {
@@ -86,7 +86,8 @@ impl Bursts {
         if let Some((_, offers)) = self.recent.back_mut().filter(|it| it.0 == id)
             && offers.first().is_none_or(|it| now < it.at + BATCH_TIME)
         {
-            self.pace.spend(now, bytes);
+            let began_at = offers.first().map_or(now, |it| it.at);
+            self.pace.spend(began_at.max(now.saturating_sub(LATENESS)), bytes);
             offers.push(Offer { to, at: now, bytes, delay: VOTES_WITHIN });
         }
     }

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use super::parameters::ordering::batch_limit::IDLE_LINK_GROWTH;
+use super::parameters::ordering::link_test::LEAST_RATE;
 
-/// The slower direction of the link at its recent worst, in bytes a second.
+/// The slower direction of the link at its worst since it was last tested, in bytes a second.
 #[derive(Clone, Copy)]
 pub(super) struct IdleLink {
     pub rate: f64,
@@ -24,6 +25,11 @@ impl IdleLink {
     pub fn on_estimate(&mut self, now: Duration, estimate: f64) {
         let growth = (IDLE_LINK_GROWTH * (now - self.at).as_secs_f64()).exp();
         *self = Self { rate: estimate.min(self.rate * growth), at: now };
+    }
+
+    /// A [test](super::link_test) has `shown` this rate.
+    pub fn on_test(&mut self, shown: f64) {
+        self.rate = shown.max(self.rate.min(LEAST_RATE));
     }
 }
 

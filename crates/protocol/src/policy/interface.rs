@@ -16,8 +16,10 @@ use super::early_tips::EarlyTips;
 use super::hidden_decisions::HiddenDecisions;
 use super::idle_link::IdleLink;
 use super::leader_election::LeaderElection;
+use super::link_test::{LinkTest, Padding};
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
+use super::parameters::ordering::link_test::LEAST_LOG_RATE;
 use super::parameters::ordering::views::VOTE_DELAY;
 use super::proof_sources::ProofSources;
 use super::ticker::Ticker;
@@ -40,6 +42,7 @@ pub(crate) struct Policy {
     pub ticker: Ticker,
     offers: Offers,
     idle_link: IdleLink,
+    link_test: LinkTest,
     view_timer: ViewTimer,
     unordered: Unordered,
     complaints: Complaints,
@@ -73,6 +76,7 @@ impl Policy {
             ticker: Ticker::default(),
             offers: Offers::new(env, tuning.spare_uplink.unwrap_or(true)),
             idle_link: IdleLink::default(),
+            link_test: LinkTest::default(),
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env, tuning.tight_clock.unwrap_or(true)),
             complaints: Complaints::new(env),
@@ -121,6 +125,10 @@ impl Policy {
         [uplink, downlink]: [f64; 2],
         downlinks: &[Option<f64>],
     ) {
+        if let Some(shown) = self.link_test.take_result(env.now) {
+            tracing::debug!(mbps = (shown / 125e3) as u64, "tested the uplink");
+            self.idle_link.on_test(shown);
+        }
         let tested = uplink.min(self.offers.bursts.rate(env.now));
         self.idle_link.on_estimate(env.now, tested.min(downlink));
         // Whoever does not lead yet has not tested its uplink either.
@@ -151,6 +159,19 @@ impl Policy {
 
     pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) {
         self.links.on_pong(env, from, nonce);
+        self.link_test.on_pong(env.now, from, nonce);
+    }
+
+    /// The padding to send now, if the uplink is due for a test. Batches and proposals do not wait behind one.
+    pub fn padding(&mut self, env: &mut Env) -> Option<Padding> {
+        let log_rate = self.offers.peers.chunk_rate(env.now) * env.thresholds.k as f64;
+        let is_idle =
+            self.turns.busy() == 0 && self.leaders.as_ref().is_some_and(|it| !it.contains(env.me));
+        (is_idle && log_rate >= LEAST_LOG_RATE && self.tuning.test_link != Some(false))
+            .then_some(())?;
+        // What late votes once showed says nothing of the next sender's batches.
+        self.batch_limit = BatchLimit::default();
+        self.link_test.begin(env, &self.links, self.idle_link.rate)
     }
 }
 

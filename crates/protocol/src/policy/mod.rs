@@ -11,6 +11,7 @@
 //! | part | decides |
 //! | --- | --- |
 //! | `links` | nothing: it measures round trips for the others |
+//! | `idle_link`, `link_test` | what an unused link may be trusted with |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `ticker` | when to seal a tick |
 //! | `turns` | whose batch that is |
@@ -38,6 +39,7 @@ mod hidden_decisions;
 mod idle_link;
 mod interface;
 mod leader_election;
+mod link_test;
 mod links;
 mod offers;
 pub(crate) mod parameters;

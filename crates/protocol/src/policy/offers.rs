@@ -201,7 +201,8 @@ impl Offers {
         if batch.offered.insert(to) && batch.offered.len() == env.thresholds.q {
             batch.times.sent_at = env.now;
         }
-        self.uplink.spend(env.now, bytes + OVERHEAD_BYTES);
+        let due_at = batch.times.launched_at.max(env.now.saturating_sub(LATENESS));
+        self.uplink.spend(due_at, bytes + OVERHEAD_BYTES);
         self.bursts.on_offered(env.now, id, to, bytes + OVERHEAD_BYTES);
         self.peers.on_offered(env.now, to, id);
         if needed {

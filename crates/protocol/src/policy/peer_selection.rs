@@ -74,9 +74,13 @@ impl PeerSelection {
 
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
         let chunks = block.headers.iter().map(|it| chunk_size(env.thresholds, it.length));
-        let passed = env.now - std::mem::replace(&mut self.counted_at, env.now);
-        self.chunk_rate *= (-passed.div_duration_f64(MEMORY)).exp();
-        self.chunk_rate += chunks.sum::<usize>() as f64 / MEMORY.as_secs_f64();
+        let added = chunks.sum::<usize>() as f64 / MEMORY.as_secs_f64();
+        (self.chunk_rate, self.counted_at) = (self.chunk_rate(env.now) + added, env.now);
+    }
+
+    /// The bytes a second that one chunk of every batch has lately come to.
+    pub fn chunk_rate(&self, now: Duration) -> f64 {
+        self.chunk_rate * (-(now - self.counted_at).div_duration_f64(MEMORY)).exp()
     }
 
     /// The `shunned` peer comes after all others that are as fit.

@@ -6,18 +6,22 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{BlockNumber, Rules, ValidatorId};
 
-/// Measuring round trips, and giving up on leaders.
+/// Measuring links, and giving up on leaders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LinkMessage {
     /// Send this nonce back. These are the round trips that I have measured.
     Ping(u64, RoundTrips),
     /// Here it is.
     Pong {
-        /// The ping's nonce.
+        /// The nonce of a ping or an echo.
         nonce: u64,
     },
     /// I want these views left.
     Complaint(ComplaintReport),
+    /// These bytes test my uplink, and mean nothing.
+    Padding(Bytes),
+    /// Send this nonce back. It comes behind the padding.
+    Echo(u64),
 }
 
 /// Where a validator stands on leaving leader views (rule V2).

@@ -123,6 +123,8 @@ pub mod offers {
     pub const FIRST_RATE: f64 = 25e6;
     /// Offers that take the uplink this long may leave at once.
     pub const BURST: Duration = ms(4);
+    /// A busy processor wakes the orderer late. So much of that time is made up for.
+    pub const LATENESS: Duration = ms(16);
     /// An offer besides its chunk and path: header, signature, and the packet around them.
     pub const OVERHEAD_BYTES: usize = 300;
 }
@@ -153,6 +155,24 @@ pub mod crowding {
     pub const SHOWN_SHARE: f64 = 0.7;
     /// Gateways are told once that has lasted this long.
     pub const LASTING: Duration = ms(1500);
+}
+
+pub mod link_test {
+    use super::{Duration, ms};
+
+    /// An idle uplink is tested this often on average, with about as much padding as it carries in the second time.
+    pub const EVERY: Duration = ms(3000);
+    pub const TIME: Duration = ms(35);
+    /// In bytes a second. A slower log is no burden to any member's link, and calls for no tests.
+    pub const LEAST_LOG_RATE: f64 = 2.5e6;
+    /// The first test is sized for no more than this.
+    pub const FIRST_RATE: f64 = 5e6;
+    /// A busy processor can spoil a test, so none lowers the trust in a link below this. The mesh notices a thinner one.
+    pub const LEAST_RATE: f64 = 2.5e6;
+    /// The fewest and the most neighbours that share the padding, and the most that each gets.
+    pub const PEERS: (usize, usize) = (6, 12);
+    pub const MOST_BYTES_EACH: usize = 128_000;
+    pub const ECHOES_WITHIN: Duration = ms(200);
 }
 
 pub mod peer_selection {
