@@ -52,7 +52,9 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [the-drop-at-128](the-drop-at-128.md) | Traces from 131 machines: thin leaders and gateways that left too late caused the waits, and not the voters' queues. |
 | [leaving-a-collapsed-lane](leaving-a-collapsed-lane.md) | A gateway stops signing, asks four validators at once and sizes its batches by its turns, which ended the stragglers of the drop. |
 | [mirrors-that-lagged](mirrors-that-lagged.md) | A mirror took its own busy processors for a full link, and took thin validators for good sources. |
-| [peaks-at-128](peaks-at-128.md) | A million a second are saved, but slowly, since idle validators do not know their links. |
+| [peaks-at-128](peaks-at-128.md) | Why high loads were slow before idle validators knew their links. |
+| [crowded-lanes](crowded-lanes.md) | The slowest payments of a good day were in lanes that nearly filled their uplinks. Those now offer to fewer voters, and their gateways leave early. |
+| [testing-idle-links](testing-idle-links.md) | A burst of padding to a dozen neighbours shows an idle link to within about a quarter, for 1% of it. |
 | [results-before-gateways](results-before-gateways.md) | Superseded: all runs up to 190bdfcc, with the client library in place of gateways. |
 | [costs-of-the-bug-fixes](costs-of-the-bug-fixes.md) | Superseded: what about 200 fixes cost between 77a5a8b and 190bdfcc. |
 | [baseline](baseline.md) | The plain design, measured before any tuning: safe, and too slow in every scenario. |

@@ -165,7 +165,7 @@ impl Probes {
         Some(first.opened_at + LONGEST_HOLD)
     }
 
-    /// The neighbours to probe now if the carrier is crowded, by turns. Distance would cost more than room gains.
+    /// Whom to probe now if the carrier is crowded, by turns. Until keys pile up, distance would cost more than room gains.
     fn seek_room(
         &mut self,
         now: Duration,
@@ -174,13 +174,17 @@ impl Probes {
         unsigned: Option<Unsigned>,
     ) -> Option<Vec<ValidatorId>> {
         let (sought_at, asked) = self.sought_room;
-        let is_due = sought_at.max(self.settled_at) + CROWDED_PROBE_EVERY <= now;
-        let mean_bytes = Some(unsigned.filter(|_| carrier.is_crowded() && is_due)?.mean_bytes);
+        let is_due = sought_at.max(self.moved_at.unwrap_or_default()) + CROWDED_PROBE_EVERY <= now;
+        let unsigned = unsigned.filter(|_| carrier.is_crowded() && is_due)?;
+        let mean_bytes = Some(unsigned.mean_bytes);
         let better = WORTH_MOVING * carrier.advised_rate(mean_bytes)?;
         let bytes_per_s = (ROOMY * carrier.sent_rate(now)).min(better);
         self.wanted = Wanted { bytes_per_s, mean_bytes, reason: Reason::Crowded };
         self.sought_room = (now, asked + ROOM_CANDIDATES);
-        let mut others = survey.neighbours();
+        let mut others = match unsigned.since + SAVE_PATIENCE <= now {
+            true => survey.nearest().take(SURVEYED / 2).collect(),
+            false => survey.neighbours(),
+        };
         others.retain(|it| *it != carrier.validator);
         let first = asked.checked_rem(others.len())?;
         others.rotate_left(first);

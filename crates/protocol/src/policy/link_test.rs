@@ -59,12 +59,11 @@ impl LinkTest {
         let quota = env.own_quota();
         let batch = quota.largest_batch().min(quota.bytes_per_s as usize);
         let most = chunk_size(env.thresholds, batch as u32).min(MOST_BYTES_EACH);
-        let round_trip = peers.iter().map(|id| links.round_trip(*id)).min()?;
         let padding = Padding {
             bytes: (all as usize / peers.len()).min(most),
             to: peers.into_iter().map(|id| (id, env.rng.random())).collect(),
         };
-        let (unanswered, since) = (padding.clone(), env.now + round_trip);
+        let (unanswered, since) = (padding.clone(), env.now + links.least_round_trip);
         self.running = Some(Running { unanswered, since, echoed_bytes: 0, best: 0.0 });
         Some(padding)
     }
@@ -96,7 +95,8 @@ mod tests {
     fn shown(n: usize, link: f64, is_honest: fn(usize) -> bool) -> Option<f64> {
         let (me, rules) = (ValidatorId(0), Rules::for_size(n));
         let env = &mut Env::new(me, Thresholds::of(n), rules, Duration::ZERO, 0);
-        let (mut links, mut test, mut rate) = (Links::new(env), LinkTest::default(), 25e6);
+        let (mut links, mut test, mut rate) =
+            (Links::new(env).with_roll_calls(false), LinkTest::default(), 25e6);
         let (nonce, _) = links.ping(env, true, true).unwrap();
         env.now += ROUND_TRIP;
         env.thresholds.validators().for_each(|id| links.on_pong(env, id, nonce));

@@ -22,6 +22,8 @@ pub(super) struct Links {
     pings: VecDeque<(u64, Duration)>,
     quorum_round_trip: Duration,
     usual_quorum_round_trip: Duration,
+    /// The shortest that any ping has ever taken.
+    pub least_round_trip: Duration,
     /// How long its uplink takes for what a leader sends about one block.
     leader_send_time: Duration,
     next_ping: Duration,
@@ -64,6 +66,7 @@ impl Links {
             pings: VecDeque::new(),
             quorum_round_trip: Duration::ZERO,
             usual_quorum_round_trip: Duration::ZERO,
+            least_round_trip: LONGEST_DELAY,
             leader_send_time: Duration::ZERO,
             next_ping: env.now,
             worked_until: Duration::ZERO,
@@ -172,6 +175,7 @@ impl Links {
     pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) {
         let Some(&(_, sent)) = self.pings.iter().find(|ping| ping.0 == nonce) else { return };
         let sample = env.now.saturating_sub(sent).min(LONGEST_DELAY);
+        self.least_round_trip = self.least_round_trip.min(sample);
         let link = &mut self.links[from.index()];
         // A shorter sample weighs more, because a queue that has drained leaves no trace.
         link.round_trip = Some(match link.round_trip {
