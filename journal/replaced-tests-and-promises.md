@@ -124,7 +124,7 @@ Nothing is released any more ([ending-releases](ending-releases.md)), which chan
 | Every allowance admits the largest batch. | | `a_quota_too_low_for_a_batch_that_is_not_yet_ordered_is_refused_with_one_that_will_do` | `a_batch_that_was_accepted_before_the_allowance_was_lowered_does_not_block_its_lane` |
 | [A hello offers a range of versions.](a-mesh-that-can-change.md) | | `a_hello_of_another_version_or_for_no_channel_is_refused` | `a_hello_without_a_common_version_says_which_end_to_upgrade`, `a_malformed_hello_is_refused` |
 | A leader gets a whole timeout after a forwarded certificate. | | `one_late_certificate_is_forwarded_and_the_leader_gets_as_long_again` | `one_late_certificate_is_forwarded_and_the_leader_then_gets_a_whole_timeout` |
-| [A validator can lose its seat.](what-a-leaver-owes.md) | G5, G6, G8 | | |
+| [A validator can lose its seat.](what-a-leaver-owes.md) | G8, G9 | | |
 | [Mirrors attest to topics.](attested-pages.md) | G14 | | |
 | [Busy lanes share spare batches.](spare-batches.md) | N15 | | |
 | The export survives a restored database. | N32 | | |
