@@ -44,7 +44,13 @@ impl Cluster {
     }
 
     pub fn start_at(ip: Ipv4Addr, port: PortConfig, tamper: Option<Arc<dyn Tamper>>) -> Self {
-        Self::start_with(rules(), ip, port, tamper)
+        Self::start_with(Rules::for_size(4), ip, port, tamper)
+    }
+
+    /// A cluster whose lanes hold only what a test puts there.
+    pub fn without_ticks() -> Self {
+        let rules = Rules { protocol: Protocol::SIGNED, ..Rules::for_size(4) };
+        Self::start_with(rules, own_address(), PortConfig::default(), None)
     }
 
     /// A cluster that takes unsigned payments, as one does that an earlier release has founded.
@@ -277,9 +283,4 @@ pub fn positions(saved: &[Saved]) -> Vec<Position> {
         (index..).take(saved.transactions().len()).map(move |index| Position { slot, index })
     };
     saved.iter().flat_map(each).collect()
-}
-
-/// Those of a cluster without ticks, whose lanes hold only what a test puts there.
-pub fn rules() -> Rules {
-    Rules { protocol: Protocol::SIGNED, ..Rules::for_size(4) }
 }

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_client::{Client, EntryReader, Options, Select};
-use tidelog_core::Position;
+use tidelog_core::{Position, Protocol};
 use tidelog_node::port::Tamper;
 use tokio::sync::Mutex;
 
-use super::paying::{pay_all, payment, with_payer};
+use super::paying::{pay_all, payment, with_payer_under};
 use crate::cluster::{Cluster, LONG, eventually};
 
 #[derive(Default)]
@@ -28,6 +28,7 @@ impl Tamper for Reads {
 }
 
 /// Two clusters with the same keys, of which one has only validator 0 and the other all the rest.
+/// They have no ticks, which would make their logs differ.
 struct Parted {
     home: Cluster,
     rest: Cluster,
@@ -37,8 +38,8 @@ struct Parted {
 impl Parted {
     async fn start() -> Self {
         let reads_at_home = Arc::new(Reads::default());
-        let mut home = with_payer(Some(reads_at_home.clone()));
-        let mut rest = with_payer(None);
+        let mut home = with_payer_under(Protocol::SIGNED, Some(reads_at_home.clone()));
+        let mut rest = with_payer_under(Protocol::SIGNED, None);
         home.wait_until_ready().await;
         rest.wait_until_ready().await;
         (1..4).for_each(|id| home.stop(id));

@@ -9,7 +9,7 @@ use tidelog_api::submit_response::Outcome;
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_client::Receipts;
 use tidelog_core::{
-    Ack, Counting, Digest, FullBlock, Header, Keyring, Proof, Signer, Slot, Thresholds,
+    Ack, Counting, Digest, FullBlock, Header, Keyring, Proof, Rules, Signer, Slot, Thresholds,
     ValidatorId, deal,
 };
 use tidelog_node::port::{PortConfig, Tamper};
@@ -115,7 +115,7 @@ impl Tamper for Proposer {
 
 async fn is_believed(change: fn(&mut Header)) -> bool {
     let (committee, secrets) =
-        deal(4, crate::cluster::rules(), &mut ChaCha20Rng::from_seed(SEED)).unwrap();
+        deal(4, Rules::for_size(4), &mut ChaCha20Rng::from_seed(SEED)).unwrap();
     let committee = Arc::new(committee);
     let signers = secrets.iter().map(|keys| Keyring::new(committee.clone(), keys).unwrap());
     let proposer = Arc::new(Proposer { change, signers: signers.collect() });

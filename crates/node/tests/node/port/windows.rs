@@ -95,7 +95,7 @@ async fn a_client_that_names_no_rates_still_has_them() {
         |rules| rules.default_quota.bytes_per_s = 1000,
     ];
     for limit in limits {
-        let mut rules = crate::cluster::rules();
+        let mut rules = Rules::for_size(4);
         limit(&mut rules);
         let cluster = Cluster::start_with(rules, own_address(), listing([client("teller")]), None);
         let mut stream = Stream::open(&cluster).await;
