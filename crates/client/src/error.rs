@@ -136,7 +136,7 @@ pub enum Error {
     #[error("the log has no time yet, since most validators have yet to name a minute")]
     TimeNotAgreed,
     /// What the sources have sent would not pass as a statement.
-    #[error("the statement would not verify: {0}")]
+    #[error("the statement would not verify")]
     Statement(#[from] StatementError),
     /// The pipeline has failed, or its [`Saves`](crate::Saves) were dropped.
     #[error("the pipeline has stopped")]

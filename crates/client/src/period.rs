@@ -30,7 +30,30 @@ pub enum Reached {
     },
 }
 
+impl Reached {
+    pub(crate) fn slot(self) -> Result<Slot, Error> {
+        match self {
+            Self::At(slot) => Ok(slot),
+            Self::NotYet { time, .. } => Err(PeriodError::Open(time).into()),
+        }
+    }
+}
+
 pub(crate) async fn find(validators: &Validators, time: Minute) -> Result<Reached, Error> {
+    Ok(search(validators, time).await?.0)
+}
+
+/// The first slot that shows `time` or a later one. Unlike [`find`], this passes over those that have no time.
+pub(crate) async fn first_slot_showing(
+    validators: &Validators,
+    time: Minute,
+) -> Result<Slot, Error> {
+    let (reached, earlier) = search(validators, time).await?;
+    reached.slot().map(|_| earlier.end_slot())
+}
+
+/// Where `time` is reached, and the last block before that.
+async fn search(validators: &Validators, time: Minute) -> Result<(Reached, Block), Error> {
     let ask = |source, stub: Stub| async move {
         let (source, challenge) = (numbered(source), rand::random::<[u8; 32]>());
         let request =
@@ -52,12 +75,12 @@ pub(crate) async fn find(validators: &Validators, time: Minute) -> Result<Reache
             other => _ = other?,
         }
         return match validators.epochs.newest() > cluster.epoch() {
-            true => Box::pin(find(validators, time)).await,
+            true => Box::pin(search(validators, time)).await,
             false => Err(PeriodError::NoTime.into()),
         };
     }
     let (earlier, reached) = found?;
-    match (earlier.time(), reached) {
+    let reached = match (earlier.time(), reached) {
         (Some(_), Some(block)) => Ok(Reached::At(block.first_slot)),
         (Some(time), None) => Ok(Reached::NotYet { end: earlier.end_slot(), time }),
         (None, Some(_)) if cluster.has_time_from_start() => Ok(Reached::At(Slot(0))),
@@ -65,7 +88,8 @@ pub(crate) async fn find(validators: &Validators, time: Minute) -> Result<Reache
             Err(PeriodError::BeforeTime(block.minute.unwrap_or_default()).into())
         }
         (None, None) => Err(Error::TimeNotAgreed),
-    }
+    };
+    Ok((reached?, earlier))
 }
 
 /// A block before `time`, and the next one if that has reached it.

@@ -19,7 +19,7 @@ use crate::members::numbered;
 use crate::race::first_answer;
 use crate::read::Scope;
 use crate::validators::Validators;
-use crate::{Error, PeriodError, Reached, Read, Reader, period};
+use crate::{Error, PeriodError, Read, Reader, period};
 
 /// A statement in the making.
 pub struct StatementWriter {
@@ -44,9 +44,12 @@ impl StatementWriter {
         if until <= since {
             return Err(PeriodError::Empty.into());
         }
-        let (start, end) = (slot_of(&validators, since).await, slot_of(&validators, until).await);
+        let (start, end) = tokio::try_join!(
+            period::find(&validators, since),
+            period::first_slot_showing(&validators, until)
+        )?;
         // One slot on either side shows that the period is covered.
-        let (from, end) = (Position { slot: start?.minus(1), index: 0 }, end?.next());
+        let (from, end) = (Position { slot: start.slot()?.minus(1), index: 0 }, end.next());
         let cluster = (*validators.epochs.members().cluster).clone();
         let heading =
             Heading { cluster: cluster.committee.id(), topic: topic.clone(), since, until };
@@ -115,13 +118,6 @@ impl StatementWriter {
         self.payments += self.checker.take(line.clone())?.len() as u64;
         self.unsent.push_back(line);
         Ok(())
-    }
-}
-
-async fn slot_of(validators: &Validators, time: Minute) -> Result<Slot, Error> {
-    match period::find(validators, time).await? {
-        Reached::At(slot) => Ok(slot),
-        Reached::NotYet { time, .. } => Err(PeriodError::Open(time).into()),
     }
 }
 

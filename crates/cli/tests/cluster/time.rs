@@ -127,6 +127,9 @@ fn a_statement_across_a_handover_verifies_offline_and_not_without_any_of_its_lin
     let open = ["statement", "--topic", "bob", "--since", "2027-01-08", "--until", "2027-01-09"];
     assert!(cluster.refusal(&open).contains(&format!("the log's time is only {}", at("17:00"))));
 
+    statement(&cluster, "06:00", "07:00");
+    assert!(cluster.ok(&["verify", "statement"]).contains("has 0 payments"), "before the founding");
+
     let text = statement(&cluster, "08:00", "17:00");
     go_offline(&cluster);
     assert_eq!(printed(&cluster, &VERIFY), ["0900 09:00", "0901 09:01", "1200 12:00"]);
