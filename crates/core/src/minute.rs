@@ -81,11 +81,17 @@ impl FromStr for Minute {
 
     fn from_str(text: &str) -> Result<Self, MinuteError> {
         let text = text.trim();
-        let whole = match text.split_at_checked("2027-01-08T09:00".len()) {
+        let mut whole = match text.split_at_checked("2027-01-08T09:00".len()) {
             None => format!("{text}T00:00:00Z"),
             Some((start, zone)) if !zone.starts_with(':') => format!("{start}:00{zone}"),
             Some(_) => text.to_owned(),
         };
+        // PostgreSQL prints a zone as +01, and `strftime` as +0100.
+        match whole.rsplit_once(['+', '-']).map(|(_, zone)| zone.as_bytes()) {
+            Some([_, _]) => whole += ":00",
+            Some([_, _, b'0'..=b'9', _]) => whole.insert(whole.len() - 2, ':'),
+            _ => {}
+        }
         let time = OffsetDateTime::parse(&whole, &Rfc3339).map_err(|_| MinuteError::Malformed)?;
         let nanoseconds = u128::try_from(time.unix_timestamp_nanos()).unwrap_or(0);
         let number = nanoseconds.div_ceil(Self::LENGTH.as_nanos());

@@ -85,6 +85,8 @@ fn the_bounds_of_a_period_are_read_in_any_zone_and_rounded_up() {
         "2027-01-09",
         "2027-01-09T01:00+01:00",
         "2027-01-08 19:00:00-05:00",
+        "2027-01-08 19:00:00-05",
+        "2027-01-09T05:30:00+0530",
         "2027-01-08t23:59:00.001z",
         "2027-01-08T23:59:59Z\r\n",
     ] {
@@ -98,9 +100,11 @@ fn the_bounds_of_a_period_are_read_in_any_zone_and_rounded_up() {
         "2027-01-09T00:00",
         "2027-02-30",
         "2027-01-09T00:0é",
+        "2027-01-09T00:00+0é0",
     ] {
         assert_eq!(read(malformed), Err(MinuteError::Malformed), "{malformed}");
     }
+    assert_eq!(read("2016-12-31T23:59:60Z").unwrap(), "2017-01-01T00:00:00Z");
     assert_eq!(read("0001-01-01").unwrap(), "1970-01-01T00:00:00Z");
     assert_eq!(read("9999-12-31T23:59:00Z"), Ok(Minute::LAST.to_string()));
     assert_eq!(read("9999-12-31T23:59:59-23:00"), Ok(Minute::LAST.to_string()));
