@@ -73,3 +73,42 @@ So an idle validator sends half as many packets again. Ticking in turn is the de
 The first row was a wrong guess about who would suffer. A lane's share goes by its load, and the count of busy lanes only sets the least share. The test now has the second case.
 
 A statement of 1,000,000 payments of about 200 bytes, from three mirrors on a busy machine, had 340 MB. Making it took at most 61 MB of memory. Checking it took 5 s and 47 MB, or 44 s and 84 MB in Python.
+
+## Ticks and the payments of other lanes
+
+Two policies took a tick for a batch like any other.
+
+**Early tips (V5).** An idle lane seemed prompt by its tick of a minute ago, so a leader proposed its next one without a certificate, whatever had become of that link. Ticks are now no early tips.
+These are the median and the p99 of payments in the 4 s around a new minute, in ms. The simulator had 128 validators on four continents and eight gateways, with one seed for each figure.
+
+| the links of 42 idle lanes | without time | ticks as early tips | not so (chosen) |
+| --- | --- | --- | --- |
+| sound | 440, 580 | 440, 580 | 440, 580 |
+| 0.5 s slower | 620, 840 | 620, 840 | 620, 820 |
+| dead | 620, 840 | 640, 840 | 620, 840 |
+| their offers reach only half of the validators | 440, 580 | 640, 1,460 | 440, 580 |
+
+The guess had been that slow links would do the harm, by pausing all early tips. The simulator has no cost for processor time, and no run had all lanes busy.
+
+**The batch limit** falls below the size of a batch that was certified late. For a tick that is nothing, so one late tick set a busy lane's limit to the least, from which it grows by a twelfth with each batch.
+Empty batches no longer lower it. This was found by reading, and its gain was not measured.
+
+## What a read by time takes
+
+This is one topic, on four validators and a debug build on a busy machine. The figures are the range of up to three runs, in ms.
+
+| | 1 payment | in a period | 300,000 payments | in a period |
+| --- | --- | --- | --- | --- |
+| `read` | 18 to 34 | 20 to 22 | 529 to 552 | 530 to 575 |
+| a gateway's gRPC | 9 to 15 | 10 | 610 to 672 | 605 to 629 |
+| its HTTP, parsed in Python | 6 to 9 | 5 to 6 | 2,117 to 2,332 | 2,328 to 2,669 |
+| Python's `Client` | | 5 to 6 | | 776 to 1,071 |
+| Python's `Gateway` | | 6 to 7 | | 4,409 |
+| `statement` | | 24 to 26 | | 455 to 541 |
+| `verify` | | 15 to 17 | | 689 to 772 |
+| Python's `verify_statement` | | 2 to 3 | | 2,592 to 3,320 |
+
+Python's `Gateway` spends most of its time making objects. A period that is still open takes a barrier, which made the small read 42 to 48 ms.
+The reader's own clock could spare it that for an end that is far off. But a clock that is set back would then make a read of a finished day incomplete, so the barrier stays.
+
+These trials also found that no statement could be made of a period before a cluster's first minute. Its writer stopped at slot 0, which has no time and so proves no end.
