@@ -168,9 +168,14 @@ impl Chains {
         let is_own = self.signed.contains(&header);
         let is_thiefs =
             self.stolen.contains(&(part.account, part.term.key)) && header.is_signed(&counting);
+        // A payer signs the number of seats too, and a liar can keep a takeover until that has changed (rule H12).
+        let mut others = verifier.sizes().all().filter(|it| *it != counting.thresholds);
+        let is_outdated =
+            others.any(|thresholds| header.is_signed(&Counting { thresholds, ..counting }));
         let tip = self.tip(part.account);
         let (counts, what) = match tip {
             _ if !is_own && !is_thiefs => (false, "forged-batch"),
+            _ if is_outdated => (false, "outdated-batch"),
             Some(tip) if tip.term == part.term && tip.chain == part.previous => {
                 (true, if is_own { "counted-batch" } else { "thief's-batch" })
             }

@@ -142,4 +142,22 @@ mod tests {
         let chain = cluster.world.audit.chains.chain(account);
         assert!(chain.len() == 3 && chain.iter().all(|it| it.header != header));
     }
+
+    #[test]
+    fn a_true_takeover_that_a_liar_keeps_until_a_seat_is_added_does_not_count() {
+        let shape =
+            Shape { hands_over: true, spares: 1, ..Shape::of(4).with_liar(0).with_payers(1) };
+        let (mut cluster, account, empty) = (Cluster::of(shape), Account(0), Batch::default());
+        let signer = payers::signer(cluster.verifier(), account, FIRST_KEY);
+        let takeover = signer.sign(&Counting::of(cluster.verifier()), 1, Digest::ZERO, 0, &empty);
+        cluster.world.audit.chains.on_signed(takeover.header);
+        let mut terms = cluster.draft();
+        cluster.resize(5, &mut terms).hand_over(1, &terms);
+
+        cluster.world.liars.overhear(&takeover);
+        cluster.lie(0, [Lie::ForgeBatches]).run_until("it to be ordered", |it| {
+            it.world.audit.chains.seen.contains_key("outdated-batch")
+        });
+        assert!(cluster.stores(1).store().blocks().newest().unwrap().unwrap().accounts.is_empty());
+    }
 }
