@@ -9,20 +9,25 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Block, BlockNumber, Protocol};
 
 use super::draw::{self, one_of};
-use super::mirrors;
 use super::nemesis::Nemesis;
+use super::{mirrors, resizes};
 use crate::{Cluster, Shape};
 
 /// In seconds. The outermost are before 1970 and after 9999.
 const ERRORS: [i64; 10] = [i64::MIN, -86_400, -90, -20, 0, 0, 20, 90, 86_400, 1 << 40];
 
-/// A cluster that has time from its founding, or gets it by a charter. Some have mirrors.
+/// A cluster that has time from its founding, or gets it by a charter. Some have mirrors. In every other run of
+/// 40 seeds, the number of seats changes too.
 pub(super) fn shape(seed: u64, accounts: u16, rng: &mut ChaCha8Rng) -> Shape {
     let mut shape = match rng.random_ratio(1, 3) {
         true => mirrors::shape(seed, accounts, rng).with_payers(accounts),
         false => draw::shape_with_payers(seed, accounts, rng),
     };
-    (shape.has_wrong_clocks, shape.hands_over) = (true, rng.random());
+    shape.hands_over = rng.random();
+    if seed / 40 % 2 == 1 {
+        shape = resizes::shape(seed, rng).with_payers(accounts);
+    }
+    shape.has_wrong_clocks = true;
     if !shape.hands_over || rng.random() {
         shape.rules.protocol = Protocol::TIMED;
     }

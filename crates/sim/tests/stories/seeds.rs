@@ -177,7 +177,7 @@ fn histories_of_mirrors_that_follow_handovers_keep_every_promise() {
 
 #[test]
 fn histories_with_time_and_wrong_clocks_keep_every_promise() {
-    let tally = tidelog_sim::play_all_time(0..40);
+    let tally = tidelog_sim::play_all_time(0..48);
     assert_passed(&tally);
     for what in ["handover", "fast-clock", "minute-found"] {
         assert!(tally.troubles.get(what) > Some(&20), "{what} is rare");
