@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Attester, Cluster, Committee, Node, NodeId, Protocol, Signers, Terms, ValidatorId,
+    Attester, Charter, Cluster, Committee, Node, NodeId, Protocol, Signers, Terms, ValidatorId,
 };
 use tokio::time::Instant;
 
@@ -38,11 +38,18 @@ pub(crate) struct Members {
 impl Members {
     /// Those of the newest epoch of `cluster`. Options that cannot work are refused.
     pub fn first(cluster: Cluster, options: &Options) -> Result<Self, Error> {
-        let nodes = nodes(&cluster);
-        let Some((home, _)) = nodes.get(&NodeId(options.home.0)) else {
+        // A client that may move starts after its home seat was removed, just as it would have run on.
+        let last_holder = || {
+            let holder =
+                |it: &Arc<Charter>| Some(it.terms().seats.get(options.home.index())?.node.clone());
+            let may_move = options.failover && options.via.is_none();
+            cluster.charters().iter().rev().find_map(holder).filter(|_| may_move)
+        };
+        let home = nodes(&cluster).remove(&NodeId(options.home.0)).map(|(node, _)| node);
+        let Some(home) = home.or_else(last_holder) else {
             return Err(no_validator(options.home, cluster.thresholds().n));
         };
-        let (members, faults) = Self::new(cluster, options, home.clone(), None);
+        let (members, faults) = Self::new(cluster, options, home, None);
         // Each firm chooses its own address and certificate, so a fault there only makes its node unreachable.
         // But the client's own settings must fit the founders, and its home.
         let is_fatal = |source: &NodeId| {

@@ -1,12 +1,13 @@
-//! Leavers and founders of a cluster whose number of seats has changed (rule H12).
+//! Leavers, founders and clients of a cluster whose number of seats has changed (rule H12).
 
 use std::time::Duration;
 
 use tidelog_api::Membership;
+use tidelog_client::{Client, Options};
 
 use super::consortium::Consortium;
 use super::seats::where_nobody_downloads;
-use crate::cluster::eventually;
+use crate::cluster::{eventually, payments, pinned, save};
 
 /// Seven seats have saved a batch, and five are left. It takes three of those to rebuild it.
 async fn shrunk_from_seven_to_five() -> Consortium {
@@ -94,4 +95,15 @@ async fn a_founder_with_a_new_coin_starts_on_an_empty_disk_and_the_founding_file
     assert!(!cluster.wait_until_sound(2).await.lacks_coin_share);
     cluster.save_without(2, 0).await;
     cluster.assert_whole_log_at(2).await;
+}
+
+#[tokio::test]
+async fn a_client_whose_home_seat_is_removed_starts_again_if_it_may_fail_over() {
+    let mut cluster = Consortium::start().await;
+    for n in [5, 4] {
+        cluster.resize(n).await;
+    }
+    let client = |failover| Client::of(cluster.file.clone(), Options { failover, ..pinned(4) });
+    assert!(client(false).is_err());
+    assert_eq!(save(&client(true).unwrap(), &payments(100..101)).await.len(), 1);
 }
