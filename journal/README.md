@@ -42,6 +42,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [what-a-leaver-owes](what-a-leaver-owes.md) | A leaver submits what it has accepted as a client, since any right of its key would also be a thief's. Each epoch has its own openings. |
 | [handovers-under-load](handovers-under-load.md) | Newcomers could wait for each other for good, and a new key's lane for a timer. A handover stops receipts for under a second. |
 | [changing-the-number-of-seats](changing-the-number-of-seats.md) | Every seat keeps one chunk of an old batch, whatever the size. That leaves the stores as they are, and limits shrinking to about half. |
+| [attacking-changes-of-seats](attacking-changes-of-seats.md) | Leavers, and not charters, must wait for enough restored seats. Two growths in a row made every validator panic. |
 | [charters-by-mail](charters-by-mail.md) | A charter's file carries its own history, and shares of the coin are encrypted to signing keys. So approving needs no network, and a new coin no enrolment. |
 | [the-bytes-of-a-charter](the-bytes-of-a-charter.md) | A charter's fields never change, so a voter can check the one that raises the protocol beyond its own. |
 

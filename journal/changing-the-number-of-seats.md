@@ -49,7 +49,7 @@ But they also failed in such a run that kept 16 seats, and in the simulator a gr
 
 ## What it costs
 
-- Until the chunks are restored, old batches bear only the former f among the former seats. The protocol does not make the next charter wait for that, since a liar could then block its own removal by saying that it still owes.
+- Until the chunks are restored, old batches bear only the former f among the former seats. At first nothing made the next charter wait for that, lest a liar block its own removal. [The review](attacking-changes-of-seats.md) found a rule that it cannot block.
 - A signed batch that is in flight dies, and costs its gateway one takeover.
 - Every validator makes a pass over its archive.
 
