@@ -8,9 +8,6 @@
 //! Many peers may happen to have a queue at once, and that looks like one here. But it soon passes,
 //! while a link that has fallen far below its estimate stays full for seconds. So after a brief queue
 //! the estimate returns to what the link had shown, unless another came just before.
-//!
-//! Liars can flood all their peers at once, for seconds. So on a link that was little used, a queue counts as brief
-//! however long it lasts, as far as half of the validators say meanwhile that their own links are full.
 
 use std::time::Duration;
 
@@ -21,8 +18,6 @@ pub(super) struct Capacity {
     /// Up to this the estimate grows without being tested.
     pub untested: f64,
     pub queue: Duration,
-    /// Whether half of all validators say that their own links are full.
-    pub are_peers_full: bool,
     /// How long ago there last was a queue. It is very long if there never was one.
     pub since_full: Duration,
     /// For how many seconds there has been no queue.
@@ -32,9 +27,7 @@ pub(super) struct Capacity {
 
 /// A time in which there is a queue.
 struct Full {
-    /// How long it has lasted, without the time for which the peers' own queues explain it.
     seconds: f64,
-    was_little_used: bool,
     /// The estimate before it, and the least that is left of that if the queue is brief.
     before: f64,
     kept: f64,
@@ -77,7 +70,6 @@ impl Capacity {
             rate: UNTESTED,
             untested: UNTESTED,
             queue: Duration::ZERO,
-            are_peers_full: false,
             since_full: Duration::MAX,
             clear_for: 0.0,
             full: None,
@@ -97,15 +89,11 @@ impl Capacity {
             let shown = if is_used_up { self.rate.min(BACK_OFF * average) } else { self.rate };
             let kept = if self.clear_for > BRIEF { shown } else { 0.0 };
             let delivery = Delivery::default();
-            let was_little_used = self.rate > OVERRATED * average;
-            self.full =
-                Some(Full { seconds: 0.0, was_little_used, before: self.rate, kept, delivery });
+            self.full = Some(Full { seconds: 0.0, before: self.rate, kept, delivery });
         }
         // The tick in which the queue has gone still belongs to it, and often has the rush.
         if let Some(full) = &mut self.full {
-            if !(full.was_little_used && self.are_peers_full) {
-                full.seconds += seconds;
-            }
+            full.seconds += seconds;
             let aim = full.delivery.add(seconds, queue, latest, self.rate).min(full.before);
             let slowest = 1.0 - 2.0 * queue.saturating_sub(FULL).div_duration_f64(DRAIN);
             self.rate = aim.max(slowest * self.rate);

@@ -373,10 +373,6 @@ impl Pacing {
             queue::combined(up, overflow(Path::overflows), self.up.is_overrated()).max(3 * held_up);
         let down =
             queue::combined(down, overflow(|it| it.heavy_loss_back), self.down.is_overrated());
-        let full_peers = self.seated_paths().filter(|it| it.is_peer_full).count();
-        for budget in [&mut self.up, &mut self.down] {
-            budget.capacity.are_peers_full = 2 * full_peers >= self.seats.len();
-        }
         self.up.capacity.untested = UNTESTED.max(HEADROOM * self.up.unasked.per_second);
         self.up.tick(seconds, up);
         self.down.tick(seconds, down);
@@ -390,7 +386,7 @@ impl Pacing {
                 .set_under_way(id, self.down.rate_of(id) * (round_trip + TICK / 2).as_secs_f64());
         }
 
-        tracing::trace!(up = %self.up, down = %self.down, full_peers);
+        tracing::trace!(up = %self.up, down = %self.down);
 
         let is_busy = |it: &Budget| it.delivered.per_second > CAPACITIES.0 / 2.0;
         if is_busy(&self.up) || is_busy(&self.down) {

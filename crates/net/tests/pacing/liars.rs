@@ -210,22 +210,6 @@ fn nor_an_uplink_without_downloads() {
     }
 }
 
-/// This is how `scenarios/liars/floods-16.toml` begins.
-#[test]
-fn an_idle_uplink_has_its_estimate_back_a_second_after_all_its_peers_were_flooded() {
-    let mut cluster = Cluster::new(7);
-    cluster.link(Up).mbps = 200.0;
-    cluster.load = Some(Load { direction: Up, share: 0.1, is_seen: true });
-    for (flood_ms, seconds) in [(0, 2), (80, 2), (0, 1)] {
-        for peer in 1..7 {
-            (cluster[peer].down.mbps, cluster[peer].down.flood) = (200.0, ms(flood_ms));
-        }
-        cluster.watch(Up, seconds);
-    }
-    let mbps = cluster[0].pacing.bandwidth().uplink / MBPS;
-    assert!(mbps > 150.0, "200 Mbps are taken for {mbps:.1}");
-}
-
 /// A victim's word that its uplink is full waits behind the flood.
 #[test]
 #[should_panic(expected = "known issue")]
