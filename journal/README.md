@@ -64,6 +64,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [led-views](led-views.md) | Two views with a known leader go before the coin, and leaders are named by measured round trips. |
 | [leaders-that-lie](leaders-that-lie.md) | One timeout on waiting certificates, complaints before view changes, and a rotation behind a leader that stays. |
 | [a-cascade-of-leaders](a-cascade-of-leaders.md) | On links that lose packets a slow leader beats the asynchronous views, so the last fit one is kept and thin ones are skipped. |
+| [floods-and-lures](floods-and-lures.md) | What a lying home has swallowed goes sooner to a spare that has proved itself. A flood's first seconds collapse every estimate of an uplink, and two remedies failed. |
 | [a-tighter-clock](a-tighter-clock.md) | A certificate gets one timeout however few lanes are busy. A leader is sent only those that its proposals leave out. |
 | [attacking-the-speed-changes](attacking-the-speed-changes.md) | A review found two ways to frame a leader, a vote that could leave too soon, and a fall back to Reno. A lane in debt gets half its rates, and is no longer stopped. |
 | [roll-calls](roll-calls.md) | A quiet leader brings the next ping forward, which judges the leaders of all views at once. No heartbeats, and no standby. |

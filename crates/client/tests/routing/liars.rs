@@ -22,19 +22,27 @@ fn validators_that_drop_or_swallow_submissions_cost_time_only_once() {
     }
 }
 
-/// This is `scenarios/liars/lure-16.toml`, with thirty orders of spares.
+/// The longest wait in `scenarios/liars/lure-16.toml`, with one order of spares.
+fn longest_wait_ms(seed: u64) -> u64 {
+    let mut world = World::seeded(16, 1, seed);
+    world.offer(4000, 3);
+    for liar in &mut world.validators[..5] {
+        (liar.manner, liar.claim) = (Manner::Swallows, Some(BOAST));
+    }
+    world.offer(4000, 12);
+    world.settle();
+    world.longest_wait_ms()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn validators_that_swallow_several_probes_in_a_row_cost_under_seven_seconds() {
+    let wait_ms = longest_wait_ms(28);
+    assert!(wait_ms < 7000, "known issue: a transaction waits for {wait_ms} ms");
+}
+
 #[test]
 fn five_validators_that_boast_and_swallow_hold_no_transaction_twice() {
-    let longest_wait_ms = |seed| {
-        let mut world = World::seeded(16, 1, seed);
-        world.offer(4000, 3);
-        for liar in &mut world.validators[..5] {
-            (liar.manner, liar.claim) = (Manner::Swallows, Some(BOAST));
-        }
-        world.offer(4000, 12);
-        world.settle();
-        world.longest_wait_ms()
-    };
     let mut waits = Vec::from_iter((0..30).map(longest_wait_ms));
     waits.sort_unstable();
     assert!(waits[15] < 6000 && waits[26] < 7000 && waits[29] < 9000, "{waits:?}");

@@ -210,7 +210,26 @@ fn nor_an_uplink_without_downloads() {
     }
 }
 
-/// A victim's word that its uplink is full waits behind the flood.
+/// This is how `scenarios/liars/floods-16.toml` begins. TCP backs off now and then, so the queues flicker.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_idle_uplink_has_its_estimate_back_a_second_after_all_its_peers_were_flooded() {
+    let mut cluster = Cluster::new(7);
+    cluster.link(Up).mbps = 200.0;
+    cluster.load = Some(Load { direction: Up, share: 0.1, is_seen: true });
+    cluster.watch(Up, 2);
+    for (flood_ms, steps) in [(90, 400), (0, 200)].repeat(5) {
+        for peer in 1..7 {
+            (cluster[peer].down.mbps, cluster[peer].down.flood) = (200.0, ms(flood_ms));
+        }
+        (0..steps).for_each(|_| cluster.step());
+    }
+    cluster.watch(Up, 1);
+    let mbps = cluster[0].pacing.bandwidth().uplink / MBPS;
+    assert!(mbps > 150.0, "known issue: 200 Mbps are taken for {mbps:.1}");
+}
+
+/// A victim still reports the losses of a flood when it no longer says that its uplink is full.
 #[test]
 #[should_panic(expected = "known issue")]
 fn floods_that_come_and_go_do_not_make_an_idle_downlink_look_slow() {
