@@ -53,6 +53,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [the-drop-at-128](the-drop-at-128.md) | Traces from 131 machines: thin leaders and gateways that left too late caused the waits, and not the voters' queues. |
 | [leaving-a-collapsed-lane](leaving-a-collapsed-lane.md) | A gateway stops signing, asks four validators at once and sizes its batches by its turns, which ended the stragglers of the drop. |
 | [mirrors-that-lagged](mirrors-that-lagged.md) | A mirror took its own busy processors for a full link, and took thin validators for good sources. |
+| [mirrors-at-the-peak](mirrors-at-the-peak.md) | A mirror that was behind asked twice and blindly, and so stayed behind. Every byte that it receives is accounted for. |
 | [peaks-at-128](peaks-at-128.md) | Why high loads were slow before idle validators knew their links. |
 | [crowded-lanes](crowded-lanes.md) | The slowest payments of a good day were in lanes that nearly filled their uplinks. Those now offer to fewer voters, and their gateways leave early. |
 | [testing-idle-links](testing-idle-links.md) | A burst of padding to a dozen neighbours shows an idle link to within about a quarter, for 1% of it. |

@@ -36,4 +36,4 @@ A mirror asked for unordered batches before ordered ones, out of the same budget
 ## What is left
 
 The machines that we borrowed receive through a tunnel. One took at most 1.25 Gbps of plain TCP with nothing else to do, and as mirrors they took 550 to 950 Mbps. The weakest lagged even at 150,000 payments a second, which two of three signers hide.
-At 300,000 a mirror receives about 860 Mbps, two of three fell behind, and so did the payee. Whether better machines keep up is not shown.
+At 300,000 a mirror receives about 860 Mbps, two of three fell behind, and so did the payee. That was [only partly the machines' fault](mirrors-at-the-peak.md).
