@@ -39,8 +39,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [calls-beside-the-mesh](calls-beside-the-mesh.md) | A node that the mesh does not admit gets handover proofs from peer ports, by its node key. A leaver gives its shares to its successor in the same way. |
 | [attacking-the-handover](attacking-the-handover.md) | A review found no fork. A failed commit could leave a validator in the old epoch, and a leaver lost what it had only accepted. |
 | [attacking-changes-of-members](attacking-changes-of-members.md) | On real processes a review lost no data. But `rotate` could hand out a leaked key, and a restarted client could trust retired ones. |
-| [what-a-leaver-owes](what-a-leaver-owes.md) | A leaver submits what it has accepted as a client, since any right of its key would also be a thief's. Each epoch has its own openings. |
-| [handovers-under-load](handovers-under-load.md) | Newcomers could wait for each other for good, and a new key's lane for a timer. A handover stops receipts for under a second. |
+| [what-a-leaver-owes](what-a-leaver-owes.md) | A leaver hands on what it has accepted at the peer port, within a lasting limit, since any right of its key is also a thief's. Each epoch has its own openings. |
+| [handovers-under-load](handovers-under-load.md) | Newcomers could wait for each other for good, and a new key's lane for a timer. A handover stops receipts for under a second. A carrier that changes gives its gateways notice. |
 | [changing-the-number-of-seats](changing-the-number-of-seats.md) | Every seat keeps one chunk of an old batch, whatever the size. That leaves the stores as they are, and limits shrinking to about half. |
 | [attacking-changes-of-seats](attacking-changes-of-seats.md) | Leavers, and not charters, must wait for enough restored seats. Two growths in a row made every validator panic. |
 | [charters-by-mail](charters-by-mail.md) | A charter's file carries its own history, and shares of the coin are encrypted to signing keys. So approving needs no network, and a new coin no enrolment. |

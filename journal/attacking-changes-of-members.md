@@ -52,4 +52,4 @@ To give the same keys again made the command safe to repeat. But an abandoned dr
 
 - A newcomer whose charter has lost to a rival is not told, since no node answers a key that was never listed. It says that it waits. Whoever submitted is told.
 - A leaver gives shares only to keys that it knows. If its successor gets new keys or is replaced before it is restored, the seat rebuilds from the others instead.
-- Each former key may have 20 handshakes a second, and their number is not bounded by f. That was not measured.
+- Each former key may have 20 handshakes a second, and their number is not bounded by f. That was not measured. They have since been given one budget, at which they take turns (M9).

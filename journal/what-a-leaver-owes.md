@@ -1,6 +1,6 @@
 # What a leaver owes
 
-**A validator stops accepting once it has stored the charter that unseats it, and submits whatever is left as an ordinary client. Each epoch has openings of its own, so no header is ordered twice.**
+**A validator stops accepting once it has stored the charter that unseats it, and hands whatever is left to a member, which takes only a limited amount from that key. Each epoch has openings of its own, so no header is ordered twice.**
 
 ## The problem
 
@@ -15,13 +15,30 @@ And a header with a generation of 2³² or more, which earlier releases would or
 | A leaver empties its lane before it approves. | A charter needs only q approvals, so it can pass without the leaver's. |
 | "Accepted" is said only once a batch is ordered. | That keeps G6 by making it say nothing. |
 | A validator that hears no quorum accepts nothing. | It can be cut off just after it has heard one. |
-| The former key may hand in batches over the peer port. | It needs no configuration. But an expelled member or a thief could then write to the log, and no deadline can end that right, since an honest leaver may be cut off for any time. |
-| **The leaver submits them at a member's client port.** | Chosen. Members decide whom they admit, as for any client, and the library already retries, fails over and verifies receipts. |
+| **The former key may hand in batches over the peer port.** | Chosen [in the end](#handing-on-at-the-peer-port), with a limit in bytes. It needs no configuration. But an expelled member or a thief could then write to the log, and no deadline can end that right, since an honest leaver may be cut off for any time. |
+| The leaver submits them at a member's client port. | Chosen at first. Members decide whom they admit, as for any client, and the library already retries, fails over and verifies receipts. |
 
-The fifth row is also why nothing better exists. Take a leaver that is cut off from just before the charter is ordered, and accepts a transaction. Take another that is expelled, and makes the same transaction up a week later.
-The members hear exactly the same from both. So either a former key can write, or G5 and G6 need somebody's consent. [The guarantees](../docs/guarantees.md#what-no-protocol-can-do) state the second.
+No option escapes the fifth row's flaw. Take a leaver that is cut off from just before the charter is ordered, and accepts a transaction. Take another that is expelled, and makes the same transaction up a week later.
+The members hear exactly the same from both. So either a former key can write, or G5 and G6 need somebody's consent.
 
-Without credentials nothing is lost: the leaver keeps the batches, names the remedy in its status, and does not say that it may be switched off. It learns of a missed handover without any, by [a call](calls-beside-the-mesh.md).
+### Handing on at the peer port
+
+The first choice was consent: credentials under `[hand_on]`. That was wrong. Real ports are locked, so by default the fifth promise failed, and that one may never change. Time cannot bound a former key's right, but volume can,
+since an honest leaver holds no more than its lane's allowance. [The guarantees](../docs/guarantees.md#what-no-protocol-can-do) state what a thief so gains: at most 48 MB of plain bytes at each member, once.
+Among 128 that is 6 GB, which its lane's quota allowed in six minutes while it had the seat.
+
+| question | choice | what lost, and why |
+| --- | --- | --- |
+| Who takes the batches? | Any member. | The successor alone may be a liar, and a removed seat has none. A fixed f + 1 seats would cut the thief's total to a third, but the leaver cannot know their number after later charters. |
+| How does the leaver know? | One member seals a piece unchanged, and f + 1 confirm the slot's header. | If f + 1 saved it, the log would have 43 copies. A page receipt shows others' transactions, and takes the keys of epochs that a former key must not learn. |
+| Can it read by asking for confirmations? | No: a piece's nonce names its leaver, and nothing else is confirmed. | Without that, it could test guesses at any short batch. |
+| Whole batches? | Pieces of 250 KB, at a tenth of the member's rates. | By calculation, 48 MB of one-byte transactions would stop every lane of 128 for three minutes. |
+| Where is the count? | In a file for each leaver, with the slot of each piece. | In memory, each restart would renew it. Without the slots, an honest leaver's repeats would use it up. |
+
+One wrong guess was that the allowance already bounded a leaver. Batches that may be in skipped blocks do not count against it, so repeated fast-forwards could pile them up. An owner now accepts nothing while they exceed half of it.
+
+G8 cannot be kept by a leaver. To answer a retry with the same position it needs a receipt of the new epoch, which is both reading and a live answer. A leaver that knows no running member needs `charter update`, as any sleeper does.
+If it reaches members but fewer than f + 1 have keys that it knows, its pieces are saved, once by each, and it is not let go until that update.
 
 The price is that plain transactions can be in the log twice. A leaver that skipped the last blocks cannot tell whether its batches are in them. Adding the lanes' tips to the handover proof would settle most such cases,
 but a crash between the receipt and the commit, or the client's own retry, would still leave copies. Payments are not concerned, since their gateways send them again and only one copy counts.

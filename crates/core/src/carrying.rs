@@ -32,6 +32,7 @@ pub struct Advice {
     /// The same for its number of transactions.
     pub count: u32,
     /// The bytes a second that the stream could have: its share of the lane, or all that others leave. Full batches at each turn may be more.
+    /// It is 0 only as a notice that a handover will end or pause the lane.
     pub bytes_per_s: u64,
     /// Whether the lane nearly fills its link, so that its batches wait longer than they would at one with room.
     pub is_crowded: bool,

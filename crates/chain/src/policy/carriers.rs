@@ -5,7 +5,7 @@
 //! A late batch does not show whether its carrier is slow or the whole log. If every gateway moved in a slow log,
 //! the moves would keep it slow. So the batch goes to a *rival* too, and the chain moves only if that proves it first.
 //!
-//! It also moves when a [probe](Probes) finds a better carrier. A takeover goes to several validators at once.
+//! It also moves when a [probe](Probes) finds a better carrier, and after a [notice](Notice). A takeover goes to several validators at once.
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use tidelog_core::{CarryEvent, Digest, DropReason, SignedBatch, ValidatorId};
 
 use super::failover::{Failover, Verdict};
 use super::network::Network;
+use super::notice::Notice;
 use super::parameters::*;
 use super::patience::Patience;
 use super::probes::{Probes, Unsigned};
@@ -48,6 +49,7 @@ pub struct Carriers {
     /// How long to wait for a proof.
     patience: Patience,
     failover: Failover,
+    notice: Notice,
     signed_at: Option<Duration>,
     moves: u64,
 }
@@ -77,6 +79,7 @@ impl Carriers {
             failure_at: None,
             patience: Patience::new(SAVE_PATIENCE),
             failover: Failover::new(now),
+            notice: Notice::default(),
             signed_at: None,
             moves: 0,
         }
@@ -119,7 +122,7 @@ impl Carriers {
         let spread = self.takeover.iter_mut().flat_map(|it| &mut it.streams);
         let others =
             self.rival.iter_mut().chain(&mut self.probes.open).chain(&mut self.failover.candidates);
-        self.carrier.iter_mut().chain(others).chain(spread)
+        self.carrier.iter_mut().chain(others).chain(&mut self.notice.candidates).chain(spread)
     }
 
     /// Takes news of a stream, and says whether that is open.
@@ -131,6 +134,8 @@ impl Carriers {
         event: &CarryEvent,
     ) -> bool {
         self.survey.end(now, network, call, true);
+        let is_leaving =
+            self.carrier.as_ref().is_some_and(|it| it.id == call && self.notice.is_leaving(it));
         let Some(stream) = self.streams().find(|it| it.id == call) else { return false };
         stream.hear(now, event);
         let validator = stream.validator;
@@ -144,6 +149,7 @@ impl Carriers {
                 }
                 self.judge_race(now, network, call, digest, proof.header.lane);
             }
+            CarryEvent::Dropped(_, DropReason::Unavailable) if is_leaving => {}
             CarryEvent::Dropped(_, DropReason::Invalid | DropReason::Unavailable) => {
                 self.fail(now, network, call);
             }
@@ -177,6 +183,7 @@ impl Carriers {
         }
         let other = self.rival.take_if(is_it).or(self.probes.open.extract_if(.., is_it).next());
         let candidate = self.failover.candidates.extract_if(.., is_it).next();
+        let candidate = candidate.or(self.notice.candidates.extract_if(.., is_it).next());
         let Some(stream) = carrier.or(spread).or(other).or(candidate) else { return };
         network.close(call);
         network.has_failed(now, stream.validator);
@@ -222,7 +229,7 @@ impl Carriers {
             self.carrier = validator.map(|it| Stream::open(now, network, it));
         }
         let Some(carrier) = &mut self.carrier else { return };
-        if read_at >= self.failure_at {
+        if read_at >= self.failure_at && !self.notice.is_leaving(carrier) {
             carrier.retry();
         }
         for (digest, batch) in batches {
@@ -280,7 +287,11 @@ impl Carriers {
 
     fn race_at(&self) -> Option<Duration> {
         Some(self.carrier.as_ref()?.waits_since()?.max(self.raced_at) + self.patience.get())
-            .max(self.probes.holds_until())
+            .max(self.holds_until())
+    }
+
+    fn holds_until(&self) -> Option<Duration> {
+        self.probes.holds_until().max(self.notice.holds_until())
     }
 
     /// Makes `stream` the carrier.
@@ -291,13 +302,19 @@ impl Carriers {
         self.note_move(now, network, left.map(|it| it.validator));
     }
 
-    /// Leaves a carrier that is silent, or worse than another.
+    /// Leaves a carrier that is silent, has given notice, or is worse than another.
     fn reconsider(&mut self, now: Duration, network: &mut Network, unsigned: Option<Unsigned>) {
-        let Self { carrier: Some(carrier), survey, failover, probes, .. } = self else {
+        let Self { carrier: Some(carrier), survey, failover, probes, notice, .. } = self else {
+            self.carrier = self.notice.take(0.0).inspect(|it| self.preferred = Some(it.validator));
             return self.close_others(network);
         };
         let better = match failover.advance(now, network, survey, carrier) {
-            Verdict::Stay => probes.advance(now, network, survey, carrier, unsigned),
+            Verdict::Stay => match notice.advance(now, network, survey, carrier) {
+                None if !notice.explains_backlog(now) => {
+                    probes.advance(now, network, survey, carrier, unsigned)
+                }
+                next => next,
+            },
             Verdict::MoveTo(candidate) => {
                 network.has_failed(now, carrier.validator);
                 Some(*candidate)
@@ -315,6 +332,7 @@ impl Carriers {
         self.rival.take().inspect(|it| network.close(it.id));
         self.probes.close(network);
         self.failover.close(network);
+        self.notice.close(network);
     }
 
     /// Sends a takeover to three validators, and to one more whenever that has taken too long.
@@ -389,13 +407,19 @@ impl Carriers {
         // Keys that did not fit the last batch do not wait for the advised interval. The carrier's queue paces them.
         let is_behind = unsigned.is_some_and(|it| Some(it.since) < self.signed_at);
         let interval = if is_behind { Duration::ZERO } else { self.carrier.as_ref()?.interval() };
-        Some(self.signed_at? + interval.max(spacing)).max(self.probes.holds_until())
+        Some(self.signed_at? + interval.max(spacing)).max(self.holds_until())
     }
 
     /// The times at which something may become due. Past ones are among them.
     pub fn timeouts(&self, unsigned: Option<Unsigned>) -> impl Iterator<Item = Duration> {
         let widen_at = self.takeover.as_ref().map(|it| it.widened_at + self.patience.get());
-        let own = [self.next_batch_at(unsigned), self.race_at(), widen_at, self.survey.timeout()];
+        let own = [
+            self.next_batch_at(unsigned),
+            self.race_at(),
+            widen_at,
+            self.survey.timeout(),
+            self.holds_until(),
+        ];
         let silence = self.carrier.as_ref().and_then(|it| self.failover.timeouts(it));
         own.into_iter().flatten().chain(silence.into_iter().flatten()).chain(self.probes.timeouts())
     }

@@ -5,6 +5,7 @@ mod back_off;
 mod carriers;
 mod failover;
 mod network;
+mod notice;
 mod parameters;
 mod patience;
 mod polls;

@@ -39,6 +39,8 @@ pub const CROWDED_PROBE_EVERY: Duration = Duration::from_secs(3);
 /// The longest that signing and races wait for those answers. Each batch for a lane whose link has collapsed takes several times
 /// its size on that link, which is mostly the gateway's too.
 pub const LONGEST_HOLD: Duration = Duration::from_millis(1500);
+/// How long after a carrier's notice the handover may still hold batches up.
+pub const HANDOVER_TIME: Duration = Duration::from_secs(4);
 /// How long keys wait beyond their interval before that, if the carrier's own advice is below their rate.
 pub const OVERLOAD_AFTER: Duration = Duration::from_millis(300);
 /// A lane whose batch has waited about this long advises less for that reason alone (rule D4).

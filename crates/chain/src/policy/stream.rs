@@ -182,6 +182,17 @@ impl Stream {
         self.sendings.iter().any(|it| it.digest == *digest && it.state != State::Counted)
     }
 
+    /// Whether the validator expects a handover to end or pause its lane.
+    pub fn has_given_notice(&self) -> bool {
+        self.advice.is_some_and(|it| it.bytes_per_s == 0)
+    }
+
+    /// Whether it has a batch that may still come to count there.
+    pub fn awaits_order(&self) -> bool {
+        let first = self.sendings.iter().find(|it| it.state != State::Counted);
+        first.is_some_and(|it| matches!(it.state, State::Sent | State::Dispersed))
+    }
+
     /// Whether a batch has yet to be dispersed.
     pub fn is_uploading(&self) -> bool {
         self.sendings.iter().any(|it| it.state == State::Sent)

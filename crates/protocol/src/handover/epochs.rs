@@ -17,6 +17,8 @@ use crate::wire::{HandoverMessage, Key, Record};
 const TELL_AGAIN: Duration = Duration::from_millis(500);
 /// How long a validator expects a charter to be ordered after it has stored it. This affects only speed.
 const EXPECT_FOR: Duration = Duration::from_secs(10);
+/// About how long a new key takes to make all its connections.
+const CONNECTING: Duration = Duration::from_secs(2);
 
 pub(crate) struct Epochs {
     keys: Arc<dyn Keychain>,
@@ -29,6 +31,8 @@ pub(crate) struct Epochs {
     refused: BTreeSet<Digest>,
     /// When it last stored a charter that gives its seat to another node.
     given_notice: Option<Duration>,
+    /// Until when its seat is expected to get another key, or has just got one.
+    unsteady_until: Duration,
     /// The peers that have sent nothing of this epoch on their present connections.
     unheard: ValidatorSet,
     tell_again: Backoff,
@@ -56,10 +60,20 @@ impl Epochs {
 
     fn begin(cx: &mut Context, keys: Arc<dyn Keychain>, present: Epoch) -> Self {
         cx.enter(&present);
-        let (next, charters, refused, given_notice) = Default::default();
+        let (next, charters, refused, given_notice, unsteady_until) = Default::default();
         let unheard = cx.thresholds().validators().filter(|peer| *peer != cx.me()).collect();
         let tell_again = Backoff::at_once(cx.now(), TELL_AGAIN);
-        Self { keys, present, next, charters, refused, given_notice, unheard, tell_again }
+        Self {
+            keys,
+            present,
+            next,
+            charters,
+            refused,
+            given_notice,
+            unsteady_until,
+            unheard,
+            tell_again,
+        }
     }
 
     pub fn present(&self) -> &Epoch {
@@ -74,6 +88,11 @@ impl Epochs {
     /// Whether it will probably lose its seat before a new batch could be ordered (rule H14).
     pub fn expects_to_leave(&self, now: Duration) -> bool {
         self.given_notice.is_some_and(|at| now < at + EXPECT_FOR)
+    }
+
+    /// Whether a handover is about to end its lane, or makes that wait for new connections (rule H14).
+    pub fn is_unsteady(&self, now: Duration) -> bool {
+        now < self.unsteady_until
     }
 
     /// The charter with this `hash`, if that is stored and may be ordered.
@@ -100,6 +119,10 @@ impl Epochs {
         let holder = |it: &Charter| Some(it.terms().seats.get(cx.me().index())?.node.id);
         if holder(&charter) != holder(&self.present.charter) {
             self.given_notice = Some(cx.now());
+        }
+        let key = |it: &Charter| Some(it.terms().seats.get(cx.me().index())?.keys.signing_key);
+        if key(&charter) != key(&self.present.charter) {
+            self.unsteady_until = cx.now() + EXPECT_FOR;
         }
         cx.store(&Record::Charter(approved.clone()));
         self.charters.insert(hash, (approved, Arc::new(charter)));
@@ -141,6 +164,9 @@ impl Epochs {
         cx.promise(&Record::Handover(self.present.number(), next.handovers.last()?.clone()));
         self.charters.keys().for_each(|hash| cx.delete(Key::Charter(*hash)));
         *self = Self::begin(cx, self.keys.clone(), next);
+        if changed.contains(cx.me()) {
+            self.unsteady_until = cx.now() + CONNECTING;
+        }
         Some(changed)
     }
 

@@ -107,7 +107,7 @@ impl Orderer {
         let has_seat = epoch.signer.is_some();
         tracing::info!(epoch = epoch.number(), block = %first.block.number, has_seat, "entering an epoch");
         changed.iter().for_each(|seat| cx.env.pardon(seat));
-        policy.on_epoch(&cx.env);
+        policy.on_epoch(&cx.env, &changed);
         // A former key may have voted without storing anything, and the voters of an old batch need not be a
         // quorum of another number of seats (rule H12).
         let owes_all = changed.contains(cx.me()) || cx.thresholds() != size;

@@ -269,6 +269,9 @@ impl Orderer {
 
     fn carry(&mut self, stream: StreamId, checked: CheckedBatch) {
         let digest = checked.digest;
+        if self.epochs.as_ref().is_some_and(|it| it.is_unsteady(self.cx.now())) {
+            self.own_lane().advise(stream);
+        }
         let queued = match self.is_taking() {
             true => self.owner.carried.add(&self.cx, stream, checked),
             false => Err(DropReason::Unavailable),

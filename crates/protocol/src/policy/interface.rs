@@ -92,12 +92,13 @@ impl Policy {
     }
 
     /// An epoch begins. What has been measured of the links and the load still holds, and nothing else does.
-    pub fn on_epoch(&mut self, env: &Env) {
+    pub fn on_epoch(&mut self, env: &Env, changed: &ValidatorSet) {
         let old = std::mem::replace(self, Self::new(env, self.tuning));
         (self.links, self.turns, self.ticker) = (old.links, old.turns, old.ticker);
         (self.batch_timer, self.batch_limit) = (old.batch_timer, old.batch_limit);
         (self.offers.uplink, self.idle_link) = (old.offers.uplink, old.idle_link);
         self.links.on_epoch(env);
+        self.offers.peers.doubt(changed);
         self.batch_timer.on_epoch(env);
     }
 

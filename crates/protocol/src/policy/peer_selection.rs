@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::{BatchId, FullBlock, ValidatorId, chunk_size};
+use tidelog_core::{BatchId, FullBlock, ValidatorId, ValidatorSet, chunk_size};
 
 use super::links::Links;
 use super::parameters::ordering::peer_selection::*;
@@ -165,6 +165,13 @@ impl PeerSelection {
     /// Whether the peer's vote on some offer is long overdue.
     pub fn is_behind(&self, now: Duration, peer: ValidatorId) -> bool {
         self.peers[peer.index()].unanswered.front().is_some_and(|(_, at)| now >= *at + OVERDUE)
+    }
+
+    /// These seats have new keys, and so no connections yet. Until they vote, no quorum counts on them.
+    pub fn doubt(&mut self, seats: &ValidatorSet) {
+        for (seat, peer) in (0..).map(ValidatorId).zip(&mut self.peers) {
+            peer.is_suspect |= seats.contains(seat);
+        }
     }
 
     pub fn on_connected(&mut self, peer: ValidatorId) {

@@ -34,7 +34,7 @@ fn load(
     owners: &[u16],
     gateways: &[u64],
     time: Duration,
-    mut midway: impl FnMut(&mut Cluster),
+    mut at_each_tick: impl FnMut(&mut Cluster, Duration),
 ) -> Longest {
     let (start, mut open, mut longest, mut last_receipt) =
         (cluster.now(), Vec::new(), Longest::default(), None);
@@ -42,9 +42,7 @@ fn load(
         let now = cluster.run_for(TICK).now();
         let tick = (now.as_millis() / TICK.as_millis()) as u32;
         assert!(now < start + 10 * time, "{} requests are never saved", open.len());
-        if now == start + time / 4 {
-            midway(cluster);
-        }
+        at_each_tick(cluster, now - start);
         if now < start + time {
             let due = owners.iter().filter(|at| u32::from(**at) % 5 == tick % 5);
             open.extend(due.map(|at| (Asked::Transaction(*at, cluster.submit_any(*at, 100)), now)));
@@ -87,11 +85,14 @@ fn measure(n: u16, seed: u64, has_liars: bool) -> Longest {
     let owners = Vec::from_iter(0..if has_liars { changed.start } else { n });
     let gateways = Vec::from_iter((0..GATEWAYS).map(|it| cluster.start_gateway(it, it)));
 
-    load(&mut cluster, &owners, &gateways, 4 * SECOND, |_| {});
-    let usual = load(&mut cluster, &owners, &gateways, 2 * SECOND, |_| {});
+    load(&mut cluster, &owners, &gateways, 4 * SECOND, |_, _| {});
+    let usual = load(&mut cluster, &owners, &gateways, 2 * SECOND, |_, _| {});
     let approved = cluster.approve(&terms);
-    let longest =
-        load(&mut cluster, &owners, &gateways, 8 * SECOND, |it| _ = it.propose(1, &approved));
+    let longest = load(&mut cluster, &owners, &gateways, 8 * SECOND, |it, at| {
+        if at == 2 * SECOND {
+            it.propose(1, &approved);
+        }
+    });
     println!("n = {n}, liars: {has_liars}\n  without: {usual:?}\n  with a handover: {longest:?}");
     assert_eq!(cluster.epoch().number(), 1);
     longest
@@ -106,8 +107,58 @@ fn no_receipt_takes_over_two_and_a_half_seconds_at_a_handover() {
 }
 
 #[test]
-#[ignore = "about three minutes"]
-fn no_receipt_takes_over_two_and_a_half_seconds_at_a_handover_of_128() {
-    let Longest { transaction, payment, refusals, .. } = measure(128, 0, false);
+fn no_receipt_takes_over_two_and_a_half_seconds_at_a_handover_of_31() {
+    let Longest { transaction, payment, refusals, .. } = measure(31, 0, false);
     assert!(transaction.max(payment) <= AIM && refusals == 0);
+}
+
+/// The longest wait at two gateways, of which one has a carrier in South America with this `fate`. Lanes have the quota
+/// of batches that they would have among 128.
+fn wait_at_the_gateway_of(fate: Fate, seed: u64) -> Duration {
+    const HOME: u16 = 7;
+    // The simulator keeps connections through a change of key, and a real validator takes about this long to make them again.
+    const CONNECTING: Duration = Duration::from_millis(1200);
+    let mut shape = Shape::of(8).with_payers(2);
+    shape.rules.default_quota.batches_per_s = 5;
+    let vote_only = shape.thresholds().validators().collect();
+    let mut cluster = Cluster::starting(Shape { seed, vote_only, hands_over: true, ..shape });
+    cluster.set_conditions(Conditions { latency: MOMENT / 33, ..Conditions::CALM });
+    let mut terms = cluster.set_regions(REGIONS).run_until_quiet().draft();
+    match fate {
+        Fate::Stays => {}
+        Fate::Leaves => _ = cluster.enrol(HOME, &mut terms),
+        Fate::GetsNewKeys => _ = cluster.rotate(HOME, &mut terms),
+    }
+    let gateways = [cluster.start_gateway(0, 0), cluster.start_gateway(1, HOME)];
+    load(&mut cluster, &[], &gateways, 4 * SECOND, |_, _| {});
+    let (approved, mut entered_at) = (cluster.approve(&terms), None);
+    let change = |it: &mut Cluster, at| {
+        if at == 3 * SECOND + 3 * seed as u32 * TICK {
+            it.propose(1, &approved);
+        }
+        if fate == Fate::GetsNewKeys && entered_at.is_none() && it.summary(HOME).epoch == 1 {
+            entered_at = Some(at);
+            it.cut_off(HOME);
+        }
+        if entered_at.is_some_and(|since| at == since + CONNECTING) {
+            it.release();
+        }
+    };
+    let longest = load(&mut cluster, &[], &gateways, 9 * SECOND, change);
+    assert_eq!(cluster.epoch().number(), 1);
+    longest.payment
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Stays,
+    Leaves,
+    GetsNewKeys,
+}
+
+#[test]
+fn no_payment_takes_over_two_and_a_half_seconds_though_its_carrier_leaves_or_gets_new_keys() {
+    let waits = [Fate::Stays, Fate::Leaves, Fate::GetsNewKeys]
+        .map(|fate| (fate, [0, 3].map(|seed| wait_at_the_gateway_of(fate, seed))));
+    assert!(waits.iter().flat_map(|it| it.1).all(|it| it <= AIM), "{waits:?}");
 }
