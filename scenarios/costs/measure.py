@@ -13,6 +13,9 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import mean
+from typing import Any
+
+Record = dict[str, Any]
 
 
 @dataclass
@@ -24,7 +27,7 @@ class Rates:
     bytes_read: float
 
 
-def run(lab: str, name: str, nodes: range, seconds: range, *ordering: str) -> Rates:
+def run(lab: str, name: str, *ordering: str) -> Record:
     scenario = Path(__file__).with_name(f"{name}.toml")
     with tempfile.TemporaryDirectory() as out:
         command = [lab, "run", scenario, "--data", "/dev/shm", "--out", out]
@@ -34,8 +37,10 @@ def run(lab: str, name: str, nodes: range, seconds: range, *ordering: str) -> Ra
             print(ended.stdout or ended.stderr, file=sys.stderr)
         if ended.returncode not in (0, 1):
             sys.exit(ended.returncode)
-        record = json.loads(gzip.decompress(Path(out, "machine-0.record.json.gz").read_bytes()))
+        return json.loads(gzip.decompress(Path(out, "machine-0.record.json.gz").read_bytes()))
 
+
+def rates(record: Record, nodes: range, seconds: range) -> Rates:
     def growth(field: str) -> float:
         statuses = [record["seen"]["statuses"][str(node)] for node in nodes]
         return mean(it[seconds.stop][field] - it[seconds.start][field] for it in statuses) / len(
@@ -49,31 +54,27 @@ def run(lab: str, name: str, nodes: range, seconds: range, *ordering: str) -> Ra
 
 def batch(lab: str) -> str:
     """Both runs have the same bytes and the same pace of blocks, so their difference is the batches'."""
-    few, many = (
-        run(
-            lab,
-            "batches-32",
-            range(16, 32),
-            range(2, 8),
-            "block_interval_ms=250",
-            f"batch_interval_ms={ms}",
-        )
+    records = (
+        run(lab, "batches-32", "block_interval_ms=250", f"batch_interval_ms={ms}")
         for ms in (240, 60)
     )
+    few, many = (rates(it, range(16, 32), range(2, 8)) for it in records)
     each = (many.cpu_ms - few.cpu_ms) / (many.batches - few.batches)
     runs = " and ".join(f"{it.cpu_ms:.0f} ms for {it.batches:.0f}" for it in (few, many))
     return f"{each:.3f} ms for each batch, from {runs}"
 
 
 def download(lab: str) -> str:
-    mirror = run(lab, "download-16", range(16, 17), range(5, 13))
+    mirror = rates(run(lab, "download-16"), range(16, 17), range(5, 13))
     each = 1e6 * mirror.cpu_ms / mirror.bytes_read
     return f"{each:.2f} ns for each byte downloaded, at {mirror.bytes_read / 1e6:.0f} MB/s"
 
 
 def idle(lab: str) -> str:
-    voter = run(lab, "idle-128", range(1, 128), range(9, 69))
-    return f"{voter.cpu_ms:.1f} ms a second when idle, with {voter.batches:.1f} ticks"
+    record = run(lab, "idle-128")
+    still, trickle = (rates(record, range(1, 128), it) for it in (range(5, 65), range(67, 77)))
+    nearly = f"{trickle.cpu_ms:.1f} with {trickle.batches:.1f} batches"
+    return f"{still.cpu_ms:.1f} ms a second when idle, and {nearly}"
 
 
 if __name__ == "__main__":
