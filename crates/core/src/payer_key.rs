@@ -1,6 +1,6 @@
 //! A payer's secret key, and signing batches with it (rule X2).
 
-use std::fmt;
+use std::{fmt, thread};
 
 use ed25519_dalek::{Signer as _, SigningKey};
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,9 @@ use crate::{
     Account, Batch, Commitment, Counting, Digest, KeyNumber, PayerHeader, PayerPart,
     PayerPublicKey, Signature, SignedBatch, SlotKind, Term, TopicIndex,
 };
+
+/// A batch of this size is indexed on a second thread while it is coded. That saves several times what it takes to start one.
+const TWO_THREADS_FROM_BYTES: usize = 500_000;
 
 /// A payer's secret as it is written down. The cluster file says whose it is. `Debug` does not show it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,13 +71,19 @@ impl PayerSigner {
         elapsed: u64,
         batch: &Batch,
     ) -> SignedBatch {
-        let commitment = Commitment::of(counting.thresholds, batch.bytes());
+        let topics = || TopicIndex::of(batch, SlotKind::Counted(self.account)).root();
+        let (commitment, topics) = thread::scope(|scope| {
+            let is_large = batch.bytes().len() >= TWO_THREADS_FROM_BYTES;
+            let other = is_large.then(|| thread::Builder::new().spawn_scoped(scope, topics));
+            let commitment = Commitment::of(counting.thresholds, batch.bytes());
+            (commitment, other.and_then(|it| it.ok()?.join().ok()).unwrap_or_else(topics))
+        });
         let part = PayerPart {
             account: self.account,
             term: Term { key: self.number, counter },
             previous,
             elapsed,
-            topics: TopicIndex::of(batch, SlotKind::Counted(self.account)).root(),
+            topics,
             signature: Signature([0; 64]),
         };
         let header = PayerHeader {
