@@ -13,7 +13,7 @@ use crate::Error;
 use crate::folder::Writes;
 
 /// With more, a slow disk would have a long queue of small rounds, where few large ones need fewer syncs.
-const MOST_ROUNDS: usize = 4;
+const MOST_ROUNDS: usize = 8;
 
 /// Hands a result to its caller.
 pub type Release = Box<dyn FnOnce() + Send>;
