@@ -10,11 +10,12 @@ use std::str::FromStr;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, anyhow, bail, ensure};
+use bytes::{BufMut, BytesMut};
+use futures::SinkExt;
 use tidelog_client::Entry;
 use tidelog_core::{Digest, Slot};
-use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::types::Type;
+use tokio_postgres::types::{IsNull, ToSql, Type};
 use tokio_postgres::{Client, GenericClient, Transaction};
 
 use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
@@ -37,6 +38,11 @@ const COLUMNS: [Type; 8] = [
     Type::TEXT,
     Type::TIMESTAMPTZ,
 ];
+/// What the rows of a binary `COPY` stand between.
+const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+const COPY_TRAILER: i16 = -1;
+/// So much is sent at once. The library's own writer sends 4 KB, which costs both ends more than the rows do.
+const PIECE_BYTES: usize = 64 << 10;
 
 /// The names of the two tables, quoted for SQL.
 #[derive(Clone)]
@@ -186,12 +192,12 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// Adds those of `rows` that the table lacks, unless that would leave a gap. It calls `on_row` as the connection takes each.
+    /// Adds those of `rows` that the table lacks, unless that would leave a gap. It calls `on_progress` as the connection takes them.
     pub async fn append(
         &self,
         client: &mut Client,
         rows: &Rows,
-        on_row: impl Fn(),
+        on_progress: impl Fn(),
     ) -> Result<Written> {
         let mut copiers = Copiers::default();
         // Only this is ever tried again on one connection. A `COPY` that fails at its start leaves the
@@ -210,7 +216,8 @@ impl Table<'_> {
         }
         transaction.batch_execute(LIFT_LIMIT).await?;
         let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
-        let copied = if new.is_empty() { 0 } else { self.copy(&transaction, new, on_row).await? };
+        let copied =
+            if new.is_empty() { 0 } else { self.copy(&transaction, new, on_progress).await? };
         let update = format!("UPDATE {} SET next_slot = $1, moved_at = now()", self.names.position);
         transaction.execute_typed(&update, &[(&i64::try_from(rows.next.0)?, Type::INT8)]).await?;
         transaction.commit().await?;
@@ -221,13 +228,14 @@ impl Table<'_> {
         &self,
         transaction: &Transaction<'_>,
         entries: &[Entry],
-        on_row: impl Fn(),
+        on_progress: impl Fn(),
     ) -> Result<u64> {
         let rows = &self.names.rows;
         let copy = format!(
             "COPY {rows} (slot, index, key, topics, expiry, data, payer, time) FROM STDIN BINARY"
         );
-        let mut writer = pin!(BinaryCopyInWriter::new(transaction.copy_in(&copy).await?, &COLUMNS));
+        let (mut sink, mut piece) =
+            (pin!(transaction.copy_in(&copy).await?), BytesMut::from(COPY_HEADER));
         for entry in entries {
             let (slot, index) =
                 (i64::try_from(entry.position.slot.0)?, i32::try_from(entry.position.index)?);
@@ -239,13 +247,19 @@ impl Table<'_> {
                 .map(|it| i64::try_from(it.validity().expiry.0))
                 .transpose()?;
             let time = entry.time.map(|it| UNIX_EPOCH + it.start());
-            writer
-                .as_mut()
-                .write(&[&slot, &index, &key, &topics, &expiry, &&entry.data()[..], &payer, &time])
-                .await?;
-            on_row();
+            put_row(
+                &mut piece,
+                [&slot, &index, &key, &topics, &expiry, &&entry.data()[..], &payer, &time],
+            )?;
+            if piece.len() >= PIECE_BYTES {
+                sink.send(piece.split()).await?;
+                on_progress();
+            }
         }
-        Ok(writer.finish().await?)
+        piece.put_i16(COPY_TRAILER);
+        sink.send(piece).await?;
+        on_progress();
+        Ok(sink.finish().await?)
     }
 
     /// The position, read with the clause `lock`. The source is checked each time, since the table may have been replaced meanwhile.
@@ -283,4 +297,21 @@ impl Table<'_> {
         let version = if has_version { row.try_get("version")? } else { 1 };
         Ok(Position { first, next: slot("next_slot")?, version })
     }
+}
+
+/// Adds a row in the format of a binary `COPY`.
+fn put_row(piece: &mut BytesMut, values: [&dyn ToSql; COLUMNS.len()]) -> Result<()> {
+    const NULL: i32 = -1;
+    piece.put_i16(COLUMNS.len() as i16);
+    for (value, column) in values.into_iter().zip(&COLUMNS) {
+        piece.put_i32(NULL);
+        let start = piece.len();
+        if let IsNull::No =
+            value.to_sql_checked(column, piece).map_err(anyhow::Error::from_boxed)?
+        {
+            let length = i32::try_from(piece.len() - start)?.to_be_bytes();
+            piece[start - length.len()..start].copy_from_slice(&length);
+        }
+    }
+    Ok(())
 }
