@@ -53,3 +53,8 @@ These were settled by reading.
 
 **Not covered.** The simulator does not hold votes for a shared sync. To it that is a slower disk, so the holding itself is tried only on real processes.
 A leader's count of unproven proposals also outlasts its turn, so one whose last turn failed may be suspected once too soon. That costs one change of leader, and we left it.
+
+## New seeds
+
+After the mends, over 6,000 new plain seeds and about 800 of each other family were played, spread over several commits. One failed, with `--resizes`, and the fault was the simulator's.
+A liar had kept a gateway's takeover until the number of seats had changed. The validators rightly gave it no mark, since a payer signs that number, but the model expected one.
