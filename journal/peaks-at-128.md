@@ -2,7 +2,7 @@
 
 **128 validators save 300,000 and even a million payments a second. The slowest waits miss their targets, because an idle validator does not know its link, and so gateways move by trial and error.**
 
-Every figure is one run on 131 machines. `peak-128` was cut to 50 s with the step at 15 s, so the cold start of its eight new gateways weighs four times as much as in the whole scenario.
+[Crowded lanes](crowded-lanes.md) has what came of this. Every figure is one run on 131 machines. `peak-128` was cut to 50 s with the step at 15 s, so the cold start of its eight new gateways weighs four times as much as in the whole scenario.
 
 ## A step to 300,000
 

@@ -32,8 +32,10 @@ Padding travels with the chunks and within their limits, so it lets a liar send 
 
 The mesh lets a burst leave at 240 Mbps at most, so faster links look alike.
 
-**A fault of the first version:** it took the neighbours' present round trip off the time. At 700,000 payments a second, chunks fill a thin downlink and lengthen that round trip, and one test in twenty then showed a link of 30 Mbps as 287 or more.
-It now takes off the shortest round trip ever seen.
+**Another wrong guess.** At 700,000 payments a second, one test in twenty seemed to show a link of 30 Mbps as 287 or more. We blamed the round trip that is taken off the time, since chunks can lengthen it, and now take the shortest ever seen.
+The next run had the same outliers. They were tests after the load had ended, when the lab has lifted the links' limits. Without those, the 95th percentile for such links was 44 before the change and 36 after.
+
+[Crowded lanes](crowded-lanes.md#what-each-part-gains) has what the tests gain.
 
 ## Limits
 
