@@ -120,6 +120,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
 | [gateway-chain](gateway-chain.md) | A gateway signs a chain of batches, and its folder is only a cache of the log, with 104 bytes a key. |
 | [gateway-pacing](gateway-pacing.md) | Gateways that moved whenever a save was late kept the log slow. A late batch now races through a second validator, and uploads go by the link. |
+| [costs-against-their-floors](costs-against-their-floors.md) | A gateway passes 250,000 a second, and retrieval wakes less often. What still lies between four costs and their floors. |
 | [costs-of-each-interface](costs-of-each-interface.md) | A gateway's writes get their own thread, batches are checked in stripes, and `submit` and the export stop waiting. Each interface is timed at four sizes, and under overload. |
 | [gateway-speed](gateway-speed.md) | A payment takes 5.6 µs over gRPC and 92 µs over HTTP, and the chain's one thread is the limit. Half of the delay at 128 validators was one firm's backlog. |
 | [applications-of-a-gateway](applications-of-a-gateway.md) | Each application has a credential and rights on the listener's access list, and all share the account's keys. |

@@ -32,7 +32,7 @@ HTTP takes 101 to 118 µs, spread thinly, and its loop of 2,000 is the limit. On
 | **Queue the writes in their order, and hold each round's answers and sends behind its writes** | Chosen. The disk sees the same changes in the same order, so no argument about crashes changes. |
 | Fork and join within a round: journal, history and coding side by side | Not built. On paper, rounds with only proofs alternate with rounds that only sign, so little would overlap, and each batch would take one more sync. |
 | Code on another thread | Not built. It splits signing into two steps of the state machine, and shortens no batch's way. Coding and indexing 1 MB take 4 ms, where saving takes 600. |
-| Index a large batch on a second thread while it is coded, and let eight rounds wait for the disk and not four | Not measured, and so not kept. By the profile, the first would take 0.4 µs off the payer's thread, which is 80% busy. |
+| Index a large batch on a second thread while it is coded, and let eight rounds wait for the disk and not four | [Measured and kept later](costs-against-their-floors.md). By the profile, the first would take 0.4 µs off the payer's thread, which is 80% busy. |
 | Encode a record with one copy and not three, and sign without cloning each envelope | Kept, with the comparison below. The payer's thread took 3.3, 3.2 and 4.0 µs against 3.9, 3.5 and 4.3, quiet. |
 
 ## `submit --lines`
