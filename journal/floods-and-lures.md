@@ -58,3 +58,17 @@ We tried four changes in the model, each with twelve seeds, and kept none.
 | Sockets that are then slowed deliver so little that the estimate grows by only a tenth a second. | Count such a link as used up. | 16 failures, and the slowed sockets together exceed the uplink. |
 | We guessed that a flooded peer's word was in a missing stamp. | Count such a path as explained. | It did not mend its test. |
 | In fact the peer reports a flood's losses for seconds after it has stopped saying that it is full. | Say so for as long as the losses last. | Its test still failed with nine seeds. |
+
+## The other scenarios
+
+47028191 ran each once on kernel links, beside other work. No promise broke. The three that missed a bound were short of processors, so **whether they pass on a quiet machine is still open.**
+
+| scenario | seconds in which the machine was over 90% busy | p99 of saving, s | bound |
+| --- | --- | --- | --- |
+| `junk-16` | under a twentieth | 1.08 | 1.8 |
+| `false-reports-16` | 13 of 80 | 1.99 | 3 |
+| `lossy-16` | 34 of 70 | **3.62**, and **5.79** until readable | 1.8 and 3.5 |
+| `lost-home-16` | 74 of 90 | **4.08**; at the hubs **2.82**, and **8.58** at worst | 3.5; 2.5 and 7 |
+| `crowd-16` | 58 of 70 | **2.64**, and **2.70** for the crowd | 2.5 |
+
+Why `gateways/faults-16` sometimes misses its last bound was not found. Its one run, at a load average of over 100, saved a fifth of its load, and a fifth was still unsaved when the time to settle ended.
