@@ -67,6 +67,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-cascade-of-leaders](a-cascade-of-leaders.md) | On links that lose packets a slow leader beats the asynchronous views, so the last fit one is kept and thin ones are skipped. |
 | [floods-and-lures](floods-and-lures.md) | What a lying home has swallowed goes sooner to a spare that has proved itself. A flood's first seconds collapse every estimate of an uplink, and two remedies failed. |
 | [a-tighter-clock](a-tighter-clock.md) | A certificate gets one timeout however few lanes are busy. A leader is sent only those that its proposals leave out. |
+| [reviewing-moves-and-leavers](reviewing-moves-and-leavers.md) | A review found no lost or doubled data. But near liars could pass a gateway among themselves for ever, and save nothing. |
 | [attacking-the-speed-changes](attacking-the-speed-changes.md) | A review found two ways to frame a leader, a vote that could leave too soon, and a fall back to Reno. A lane in debt gets half its rates, and is no longer stopped. |
 | [roll-calls](roll-calls.md) | A quiet leader brings the next ping forward, which judges the leaders of all views at once. No heartbeats, and no standby. |
 | [relays](relays.md) | One validator in each region makes the leader's certificates too. W stays 4, and early tips pause only briefly. |

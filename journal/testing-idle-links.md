@@ -41,4 +41,5 @@ The next run had the same outliers. They were tests after the load had ended, wh
 
 - A validator with fewer than six peers within 50 ms makes no test, and advises as before.
 - Our regions have round trips of a few milliseconds. With 20 or 30, TCP's slow start would cap the result near 100 Mbps, by arithmetic.
+- All f liars may be neighbours. A test can at most double the trust, so liars that get over half of the padding can lower it step by step to 20 Mbps.
 - On a saturated machine the results are low. None can lower the trust in a link below 20 Mbps, at which a leader would be deposed.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tidelog_core::{CarryEvent, Digest, DropReason, SignedBatch, ValidatorId};
 
+use super::brief_stays::BriefStays;
 use super::failover::{Failover, Verdict};
 use super::network::Network;
 use super::notice::Notice;
@@ -50,6 +51,7 @@ pub struct Carriers {
     patience: Patience,
     failover: Failover,
     notice: Notice,
+    brief_stays: BriefStays,
     signed_at: Option<Duration>,
     moves: u64,
 }
@@ -80,6 +82,7 @@ impl Carriers {
             patience: Patience::new(SAVE_PATIENCE),
             failover: Failover::new(now),
             notice: Notice::default(),
+            brief_stays: BriefStays::default(),
             signed_at: None,
             moves: 0,
         }
@@ -163,8 +166,13 @@ impl Carriers {
                 }
             }
             CarryEvent::Advice(_) => {
+                let mut offers = self.probes.open.iter().chain(&self.notice.candidates);
                 if self.carrier.as_ref().is_some_and(|it| it.id == call) {
                     self.failover.note_advice(now);
+                } else if offers.any(|it| it.id == call)
+                    && self.brief_stays.discredit(now, validator)
+                {
+                    self.fail(now, network, call);
                 }
             }
             CarryEvent::Received(_) | CarryEvent::Dispersed(_) => {}
@@ -314,7 +322,8 @@ impl Carriers {
                     probes.advance(now, network, survey, carrier, unsigned)
                 }
                 next => next,
-            },
+            }
+            .inspect(|_| self.brief_stays.note_end(now, carrier)),
             Verdict::MoveTo(candidate) => {
                 network.has_failed(now, carrier.validator);
                 Some(*candidate)

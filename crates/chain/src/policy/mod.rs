@@ -2,6 +2,7 @@
 //! time. Nothing here can sign, or settle a key.
 
 mod back_off;
+mod brief_stays;
 mod carriers;
 mod failover;
 mod network;

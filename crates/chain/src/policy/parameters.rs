@@ -49,6 +49,9 @@ pub const LATE_ORDER: Duration = Duration::from_secs(2);
 pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
 /// When keys have piled up for this long, another carrier is tried whatever this one says. That doubles each time.
 pub const DISTRUST_AFTER: Duration = Duration::from_secs(20);
+/// After so many stays in a row that were shorter than this, a validator's offers are ignored for as long. That doubles with each further one.
+pub const MOST_BRIEF_STAYS: u32 = 3;
+pub const BRIEF_STAY: Duration = Duration::from_secs(20);
 
 /// How many validators are asked in order to find near ones, and how often.
 pub const SURVEYED: usize = 48;

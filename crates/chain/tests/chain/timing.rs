@@ -380,3 +380,48 @@ fn a_chain_leaves_a_crowded_lane_only_for_a_near_one_with_room() {
         assert_eq!((copy.payer.moves(), world.log.takeovers()), (u64::from(carrier != 0), 1));
     }
 }
+
+/// Home and the two nearest others, as may be among ten or more.
+const LIARS: [ValidatorId; 3] = [ValidatorId(0), ValidatorId(1), ValidatorId(2)];
+
+/// Each liar offers room until it carries the chain, and then gives the `lie` as advice. Returns how many of 2,400 keys
+/// were pending at most, which come over two minutes.
+fn most_pending_among_liars(mut world: World, lie: fn(Advice) -> Advice) -> usize {
+    world.latency = [Duration::ZERO, TICK, TICK, 3 * TICK];
+    let (mut copy, offer) = (writer(&mut world, config(0)), world.advice[0]);
+    let pending = (0..2400).map(|_| {
+        for liar in LIARS {
+            let carries = copy.payer.carrier() == Some(liar);
+            world.advice[liar.index()] = if carries { lie(offer) } else { offer };
+        }
+        stream(&mut world, &mut copy, TICK);
+        copy.payer.pending().len()
+    });
+    pending.max().unwrap()
+}
+
+#[test]
+fn liars_that_take_their_offers_back_cannot_pass_a_chain_around_for_ever() {
+    let lies: [fn(Advice) -> Advice; 3] = [
+        |it| Advice { bytes_per_s: 0, ..it },
+        |it| Advice { bytes_per_s: 1, ..it },
+        |it| Advice { count: 1, interval: seconds(1), ..it },
+    ];
+    for (lie, withholds) in lies.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::new();
+        world.withholding.extend(LIARS.into_iter().filter(|_| withholds));
+        let most = most_pending_among_liars(world, lie);
+        assert!(most < 400, "{most} keys are pending");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_chain_gets_past_several_near_carriers_that_advise_more_than_they_take() {
+    let mut world = World::new();
+    world.boasting.extend(LIARS);
+    world.advice[..LIARS.len()].iter_mut().for_each(|it| it.interval = seconds(1));
+    let most = most_pending_among_liars(world, |it| it);
+    // Each liar may have it for 20 s.
+    assert!(most < 1400, "known issue: {most} keys are pending");
+}
