@@ -21,6 +21,7 @@ ROWS = {
     "storage/nobody-keeps-up-16": "N15",
     "membership/hand-over-16": "N55",
     "membership/replace-all-7": "N51",
+    "membership/shrink-and-grow-7": "N57",
 }
 QUEUES = [list(ROWS)]
 ONLY_HERE = {"N55"}

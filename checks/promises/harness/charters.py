@@ -1,5 +1,6 @@
 """Passes charters by the commands of docs/members.md."""
 
+import shutil
 from pathlib import Path
 
 from promises.harness import mirroring
@@ -54,6 +55,17 @@ class Charter:
         words = ["charter", "submit", self.path, approvals or self.approvals]
         return [*words, "--cluster", self.world.cluster, "--timeout", f"{seconds}s"]
 
+    def make_coin(self, *nodes: int) -> "Charter":
+        world = self.world
+        for step in "deal", "check", "close", "finish":
+            for node in nodes:
+                words = "--dir", world.config(node).parent, "--exchange", self.path.parent / "coin"
+                # Each has a copy of the draft, to which the last step adds the coin's key.
+                own = shutil.copy(self.path, world.root / "own.charter")
+                operate(world, "found", step, *words, "--charter", own, promises="N54")
+        shutil.copy(own, self.path)
+        return self
+
     def approve(self, *among: int) -> "Charter":
         """Just n − f do: those given, and any other honest ones that run."""
         world = self.world
@@ -72,6 +84,11 @@ class Charter:
         world.leavers.append(leaver)
         self._start(newcomer)
         world.watch(newcomer)
+
+    def add_seat(self, newcomer: int):
+        self.world.nodes.append(newcomer)
+        self._start(newcomer)
+        self.world.watch(newcomer)
 
     def add_mirror(self, mirror: int):
         self.world.mirrors.append(mirror)

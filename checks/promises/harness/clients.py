@@ -10,6 +10,7 @@ import threading
 import time
 from base64 import b64decode
 from contextlib import closing, suppress
+from datetime import datetime
 from functools import partial
 from itertools import count
 from zlib import crc32
@@ -127,6 +128,21 @@ def checksums(entries) -> list:
     return summary((it["slot"], it["index"], checksum(it)) for it in entries)
 
 
+def present_minute() -> int:
+    return int(time.time() // 60)
+
+
+def note_times(world, source: int | str, entries: list[dict]):
+    """Of entries in JSON, in minutes since 1970."""
+
+    def minute(text):
+        return datetime.fromisoformat(text).timestamp() / 60 if text else 0
+
+    if pairs := {(it["slot"], it.get("time")) for it in entries}:
+        times = [(slot, minute(text)) for slot, text in pairs]
+        world.note("times", source=source, times=times, clock=present_minute())
+
+
 def note_read(world, view, source, start, slots, topic, current_at=None, end=None, retrieved=None):
     """`current_at` is when a current read was sent. With no `end`, the read ends with `slots`."""
     facts = {"start": start, "next": end, "retrieved": retrieved, "slots": slots, "topic": topic}
@@ -148,6 +164,7 @@ def read(
     if page := get(port, path, headers={} if is_gateway else world.auth, timeout=timeout):
         slots, ends = checksums(page["entries"]), (page["next"], page["retrieved"])
         note_read(world, view, source, start, slots, topic, current_at, *ends)
+        note_times(world, source, page["entries"])
     return page
 
 
@@ -156,12 +173,14 @@ def read_batches(world, node, start, limit, log: Log | None = None) -> dict | No
     path = f"/v1/log?from={start}&limit={limit}&proofs=true"
     if not (page := get(PORT + node, path, headers=world.auth, timeout=15)):
         return None
-    rows, headers, marks, unclean = [], {}, {}, set()
+    rows, headers, marks, blocks, unclean = [], {}, {}, {}, set()
     for slot, it in enumerate(page.get("proofs", []), start):
         headers[slot] = it["header"]
         for link in it.get("chain", {}).get("links", []):
             first = link["block"]["first_slot"]
             marks |= {first + int(at): mark for at, mark in link.get("marks", {}).items()}
+            if size := link["block"]["slot_count"]:
+                blocks[first] = size, link["block"].get("minute", 0)
         if "batch" not in it["body"]:
             unclean.add(slot)
             continue
@@ -181,6 +200,7 @@ def read_batches(world, node, start, limit, log: Log | None = None) -> dict | No
         log.rows.extend(rows)
         log.headers.update(headers)
         log.marks.update(marks)
+        log.blocks.update(blocks)
     return page
 
 
@@ -205,8 +225,9 @@ def read_by_command(world, start: int, topic: str | None, timeout=15) -> bool:
         *words, "--from", start, *["--topic", topic] * bool(topic), timeout=timeout
     )
     if done.returncode == 0:
-        slots = checksums(map(json.loads, done.stdout.splitlines()))
-        note_read(world, "library", "read", start, slots, topic, current_at=sent)
+        entries = [*map(json.loads, done.stdout.splitlines())]
+        note_read(world, "library", "read", start, checksums(entries), topic, current_at=sent)
+        note_times(world, "`read`", entries)
     return done.returncode == 0
 
 
@@ -254,7 +275,7 @@ def read_all(world, node, end, log: Log | None = None, patience=30) -> int:
 
 def read_rows(world, node, end) -> list:
     """The premise is that `node` serves all up to `end`."""
-    log = Log([], {}, {})
+    log = Log([], {}, {}, {})
     assert read_all(world, node, end, log) >= end
     return log.rows
 
@@ -269,9 +290,9 @@ def finish(world) -> Log:
     end = 1 + max(it.get("slot", 0) for it in last)
     servers = [node for node in world.honest if not world.status(node).get("vote_only")]
     servers += [it for it in world.mirrors if not world.status(it).get("first_slot")]
-    longest, reached = Log([], {}, {}), 0
+    longest, reached = Log([], {}, {}, {}), 0
     for node in servers:
-        log = Log([], {}, {}) if reached < end else None
+        log = Log([], {}, {}, {}) if reached < end else None
         got = read_all(world, node, end, log)
         world.note("served", node=node, got=got, end=end)
         if log is not None and got > reached:
@@ -299,6 +320,7 @@ def try_receipt(world, node, slot, index) -> dict | None:
     where = {"slot": slot, "index": index}
     world.note("verified", passes=bool(said), payer=said and said.get("payer"), **where)
     if said:
+        note_times(world, "`verify`", [said | where])
         account = int(said["payer"].removeprefix("payer-")) if "payer" in said else None
         world.note("receipt", receipt=receipt, account=account, **where)
         moved = verify(world, receipt | {"index": index + 1})

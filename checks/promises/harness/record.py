@@ -17,7 +17,8 @@ from promises import envelopes
 # `whole` and `data` are checksums. A plain transaction has no `key`, and is its own data.
 Row = namedtuple("Row", "slot index size whole data name key topics cancels")
 # By slot: each batch's header, and the marks of those that the validators say count (rule X5).
-Log = namedtuple("Log", "rows headers marks")
+# By its first slot: each block's number of slots, and its time (rule X16).
+Log = namedtuple("Log", "rows headers marks blocks")
 
 
 def body(name, size):
@@ -66,4 +67,4 @@ class Recorder:
 def load(folder):
     events = [json.loads(line) for line in open(folder / "events") if line.endswith("\n")]
     has_log = (folder / "log").exists()
-    return events, pickle.loads((folder / "log").read_bytes()) if has_log else Log([], {}, {})
+    return events, pickle.loads((folder / "log").read_bytes()) if has_log else Log([], {}, {}, {})

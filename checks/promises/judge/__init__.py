@@ -7,7 +7,7 @@ and either what is wrong or something false.
 from collections import Counter
 
 from promises.harness.record import Log
-from promises.judge import by_events, by_keys, by_log
+from promises.judge import by_events, by_keys, by_log, by_time
 from promises.judge.history import History
 from promises.verdict import Verdict
 
@@ -15,7 +15,7 @@ from promises.verdict import Verdict
 def judge(events: list[dict], log: Log) -> Verdict:
     history, verdict, cases = History(events, log), Verdict(), Counter()
     # A scenario that was cut short has no final log.
-    final_rules = by_log.RULES + by_keys.RULES if history.end is not None else []
+    final_rules = by_log.RULES + by_keys.RULES + by_time.RULES if history.end is not None else []
     for rule in by_events.RULES + [by_keys.answers_are_final] + final_rules:
         for promises, wrong in rule(history):
             cases[promises] += 1

@@ -8,7 +8,7 @@ from operator import attrgetter
 from zlib import crc32
 
 from promises.harness.record import body, row, summary
-from promises.judge.proofs import COUNTED, KINDS, kind_proven
+from promises.judge.proofs import COUNTED, KINDS, digest_of, kind_proven
 
 SLOT = attrgetter("slot")
 # Verifying is slow in Python, so receipts are sampled.
@@ -79,7 +79,10 @@ def plain_answers_are_true(history):
         left_at = history.epochs.seat_ends[node]
         if "accepted" in outcomes and is_sound and history.is_whole:
             story = f"validator {node} accepted {name}, which is not in the log"
-            yield "G6 N51" if left_at < inf else "G6", not copies and story
+            yield "G6 N51 N59" if left_at < inf else "G6", not copies and story
+        for slot in [slot for slot, _ in copies if slot >= left_at]:
+            is_marked = history.headers[slot]["nonce"] == digest_of(b"tidelog/leaver/", node)
+            yield "N59", not is_marked and f"slot {slot} is not marked as handed on by {node}"
         if outcomes == {"refused"}:
             yield "G7", copies and f"{name} was only refused, and is at {copies}"
         was_retried = len(every) > 1 and "accepted" not in outcomes
@@ -107,7 +110,7 @@ def reads_are_the_log(history):
             what, promises = f"{what} of topic {topic}", f"{promises} {by_topic}"
 
         got = [run for run in it["slots"] if run[0] < history.end]
-        wanted = _page(history, shows, topic, start, end)
+        wanted = page_of(history, shows, topic, start, end)
         if got == wanted:
             yield promises, None
         else:
@@ -122,7 +125,7 @@ def reads_are_the_log(history):
                 yield promises, retrieved < needed and f"a current {what} lacks slot {needed - 1}"
 
 
-def _page(history, shows, topic, start, end):
+def page_of(history, shows, topic, start, end):
     rows, is_raw = getattr(history, shows), shows == "log"
     rows = rows[bisect_left(rows, start, key=SLOT) : bisect_left(rows, end, key=SLOT)]
     rows = [it for it in rows if not topic or topic.encode() in it.topics]

@@ -8,6 +8,7 @@ import multiprocessing
 
 from promises.judge import judge
 from promises.judge.history import names_in
+from promises.judge.proofs import digest_of, epoch_that_signed
 
 # Later than any event, and further than any index.
 LATE = 10**6
@@ -192,6 +193,53 @@ def about_handovers(forge: Forger):
 
     yield "N48", "an epoch begins with f + 1 signatures", forge.change(handover, proof=too_few)
     yield "N18", "a new receipt names the founders", forge.bend_receipt(_drop_the_epoch, receipt)
+
+
+def about_time(forge: Forger):
+    told, receipt = forge.last("times", source="g"), forge.last("receipt")
+    slot, minute = told["times"][0]
+    first = sorted(forge.log.blocks)[len(forge.log.blocks) // 2]
+    count, due = forge.log.blocks[first]
+    fallen = forge.log.blocks | {first: (count, due - 1)}
+    held_back = forge.last("waited", what="the log to reach a new minute")
+
+    def backdate(proof):
+        (proof.get("block") or proof["leaf"])["minute"] -= 1
+
+    yield "G16", "a gateway gives another time", forge.change(told, times=[[slot, minute - 1]])
+    yield "G16", "a receipt has another time", forge.bend_receipt(backdate, receipt)
+    yield "G16", "the time falls", forge.with_log(blocks=fallen)
+    yield "G16", "the time is ahead", forge.change(told, clock=minute - 1)
+    yield "G16", "the time is held back", forge.change(held_back, seconds=None)
+    for row, view in ("G16", "gateway"), ("G16", "library"), ("G17", "library"), ("G17", "python"):
+        it = forge.last("period", promises=row, view=view)
+        yield row, f"{it['source']} lacks its last slot", forge.change(it, slots=it["slots"][:-1])
+        yield row, f"{it['source']} goes beyond its period", forge.change(it, until=it["since"])
+
+
+def about_leavers(forge: Forger):
+    nonces, headers = {digest_of(b"tidelog/leaver/", it) for it in range(4)}, forge.log.headers
+    handed_on = {slot: it for slot, it in headers.items() if it["nonce"] in nonces}
+    rest = [it for it in forge.log.rows if it.slot not in handed_on]
+    unmarked = {slot: it | {"nonce": "00" * 32} for slot, it in handed_on.items()}
+
+    yield "N59", "a leaver hands nothing on", forge.with_log(rows=rest)
+    yield "N59", "a leaver's batches have no mark", forge.with_log(headers=headers | unmarked)
+
+
+def about_seats(forge: Forger):
+    """Epoch 2 has seven seats."""
+    receipts = (it for it in forge.events if it["kind"] == "receipt")
+    receipt = next(it for it in receipts if epoch_that_signed(it["receipt"]) == 2)
+    handover = [it for it in forge.events if it["kind"] == "handover"][2]
+    too_few = handover["proof"] | {"signatures": handover["proof"]["signatures"][:4]}
+
+    def keep_two_acks(proof):
+        del proof["acks"][2:]
+
+    yield "C1", "two of seven make a receipt", forge.bend_receipt(keep_two_acks, receipt)
+    yield "N48", "four of seven end an epoch", forge.change(handover, proof=too_few)
+    yield "N58", "old chunks are gone", forge.change(forge.last("probe", promises="N58"), got=0)
 
 
 def about_lookups_and_lists(forge: Forger):

@@ -33,7 +33,12 @@ class History:
         # The final log has the slots before `end`. It is whole if those are all that were ordered.
         final = self.of["final"][0] if self.of["final"] else {"next": None, "is_whole": False}
         self.end, self.is_whole = final["next"], final["is_whole"]
-        self.log, self.headers, self.marks = log
+        self.log, self.headers, self.marks, self.blocks = log
+        self.minutes = {
+            first + at: minute
+            for first, (count, minute) in self.blocks.items()
+            for at in range(count)
+        }
         self.at = {(it.slot, it.index): it for it in self.log}
         # By slot, the marks that the judge itself gives to the batches that count (rule X4).
         self.counted = follow_chains(self.epochs.of_slot, self.headers)

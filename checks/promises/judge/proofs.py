@@ -54,6 +54,11 @@ def epoch_that_signed(receipt: dict) -> int:
     return (proof.get("order") or proof["log"])["acks"][0].get("epoch", 0)
 
 
+def minute_in(receipt: dict) -> int:
+    [proof] = receipt["proof"].values()
+    return (proof["order"]["block"] if "order" in proof else proof["log"]["leaf"]).get("minute", 0)
+
+
 def most_faulty(cluster: dict) -> int:
     return (len(cluster["validator"]) - 1) // 3
 

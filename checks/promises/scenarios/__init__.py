@@ -32,7 +32,9 @@ from promises.scenarios import (
     ordeals,
     pace,
     retired_keys,
+    seats,
     strangers,
+    times,
     turns,
 )
 from promises.verdict import Verdict
@@ -53,6 +55,7 @@ _HEAVY = _named(failover.hung_home, failover.dead_home, failover.restart, folder
 # The longest come first.
 _OTHERS = _named(
     *(mixed.mixed, files.harm_in_turn, files.harm_running, turns.wipe_in_turn, operators.alerts),
+    *(seats.resizes, times.wrong_clocks, times.time_at_mirrors, seats.locked_leavers),
     *(members.new_members, members.new_keys, members.mirrors_and_members, members.sleepers),
     *(members.former_keys, members.expulsion, members.new_payers, members.chartered_mirrors),
     *(members.seats_of_seven, members.bad_charters, pace.thin_link, pace.bad_batches),
@@ -79,6 +82,9 @@ QUEUES = [list(_HEAVY), *([name] for name in _ORDEALS | _OTHERS)]
 FORGED = {"mixed": [forgeries.about_validators, forgeries.about_payments]}
 FORGED["short"] = [*FORGED["mixed"], forgeries.about_handovers]
 FORGED["mirrors"] = [forgeries.about_mirrors, forgeries.about_lookups_and_lists]
+FORGED["wrong-clocks"] = [forgeries.about_time]
+FORGED["locked-leavers"] = [forgeries.about_leavers]
+FORGED["resizes"] = [forgeries.about_seats]
 MUST_BREAK = {"too-much": "G1"}
 # What still runs after so many seconds is ended, and judged as far as it got.
 ENDS_WITHIN, ORDEAL_ENDS_WITHIN = 660, 1200

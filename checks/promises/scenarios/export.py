@@ -26,7 +26,7 @@ TABLES = {"only_a": "a", "everything": None}
 # One statement, and so one snapshot.
 SNAPSHOT = r"""
 SELECT json_build_array(first_slot, next_slot, (SELECT json_agg(it) FROM (
-    SELECT slot, index, translate(encode(data, 'base64'), E'\n', '') AS data, payer,
+    SELECT slot, index, translate(encode(data, 'base64'), E'\n', '') AS data, payer, time,
         encode(key, 'escape') AS key,
         ARRAY(SELECT encode(topic, 'escape') FROM unnest(topics) topic) AS topics
     FROM {table} WHERE slot >= {since} ORDER BY 1, 2
@@ -75,6 +75,7 @@ class Database:
         first, end, entries = json.loads(text)
         slots, start = clients.checksums(entries or []), min(max(first, since), end)
         clients.note_read(self.world, "export", table, start, slots, topic, current_at, end, end)
+        clients.note_times(self.world, table, entries or [])
         return end
 
     def make_certificate(self, name: str, address: str) -> Path:

@@ -47,7 +47,7 @@ def destroy(world, node: int):
     world.config(node).with_name("node.key").unlink()
 
 
-def _amid(world, charter: Charter, fault):
+def amid(world, charter: Charter, fault):
     """`fault()` comes at any moment of the handover. The command is killed too, and run again."""
     world.command(*charter.submitting(), timeout=world.random.uniform(0.05, TAKES))
     fault()
@@ -83,13 +83,13 @@ def new_keys_while_another_is_away(world, node):
 
 def new_keys_and_kill_all(world, node):
     charter = Charter(world, *charters.rotate(world, node)).approve()
-    _amid(world, charter, lambda: faults.kill_all(world, node))
+    amid(world, charter, lambda: faults.kill_all(world, node))
     conclude(world, "N48 N2")
 
 
 def new_keys_and_wipe(world, node):
     charter = Charter(world, *charters.rotate(world, node)).approve()
-    _amid(world, charter, lambda: faults.wipe(world, node))
+    amid(world, charter, lambda: faults.wipe(world, node))
     conclude(world, "N53")
 
 
@@ -97,7 +97,7 @@ def new_keys_and_wipe(world, node):
 
 
 def wipe_in_a_handover(world, node):
-    _amid(world, Charter(world).approve(), lambda: faults.wipe(world, node))
+    amid(world, Charter(world).approve(), lambda: faults.wipe(world, node))
     conclude(world, "N53")
 
 
@@ -148,7 +148,7 @@ def new_holder_while_one_is_away(world, node):
 
 def new_holder_and_kill_all(world, node):
     charter, _ = _succeed(world, node)
-    _amid(world, charter, lambda: world.restart(node, *world.nodes))
+    amid(world, charter, lambda: world.restart(node, *world.nodes))
     switch_off(world, node)
     conclude(world, "N48 N51 N2")
 

@@ -24,17 +24,17 @@ from promises.wire import call
 THIEFS_PORTS = 500
 
 
-def _start_clients(world, node: int):
+def start_clients(world, node: int):
     world.go(clients.submitter, node, "h")
     world.go(clients.streamer, node, f"s{node}")
     world.go(clients.reader, world.mirrors or [node])
 
 
-def _start_load(world):
+def start_load(world, rate=1000):
     world.gateway("g")
-    start_applications(world, ["g"], rate=1000, each=20)
+    start_applications(world, ["g"], rate, each=20)
     for node in world.honest:
-        _start_clients(world, node)
+        start_clients(world, node)
 
 
 def _of_a_founder(change):
@@ -45,7 +45,7 @@ def _of_a_founder(change):
         leaver = world.random.choice([it for it in world.nodes if it in NODES])
         seat = world.nodes.index(leaver)
         change(world, leaver)
-        _start_clients(world, world.nodes[seat])
+        start_clients(world, world.nodes[seat])
 
     return fault
 
@@ -104,7 +104,7 @@ def seats_of_seven(world):
     """Of seven validators, f are replaced at once until no founder is left (N48, N51, N53)."""
     world.nodes, world.spares = list(range(7)), list(range(7, 14))
     world.found(SMALL)
-    _start_load(world)
+    start_load(world)
     clients.pour(world, 0, "old", 30)
     last, *founders = world.random.sample(world.nodes, len(world.nodes))
     # Newcomers get their ids in the order of their seats.
@@ -129,7 +129,7 @@ def sleepers(world):
     """One sleeps while all others get new keys or new holders, and is told nothing (N53)."""
     world.spares = list(range(4, 12))
     world.found(SMALL)
-    _start_load(world)
+    start_load(world)
     for kind in [] if world.calm else world.random.sample(["kill", "pause", "cut", "wipe"], 4):
         sleeper, stayer, *leavers = world.random.sample(world.nodes, len(world.nodes))
         world.fault(f"{kind} {sleeper} for three handovers")
@@ -164,7 +164,7 @@ def chartered_mirrors(world):
     """Charters add mirrors under load, set `agree`, and replace a mirror (N54, N50)."""
     world.spares = [4, 5, 6, 7]
     world.found(SMALL, before_start=lambda: [world.configure(it, None) for it in NODES])
-    _start_load(world)
+    start_load(world)
     time.sleep(5)
     _add_mirrors(world, 3)
     Charter(world, "--agree", AGREE).approve().submit()
@@ -207,7 +207,7 @@ def new_payers(world):
     start_payees(world, ["payee"])
     world.go(clients.commands_reader)
     for node in NODES:
-        _start_clients(world, node)
+        start_clients(world, node)
 
     file = _make_payer(world, PAYERS, world.payer_key(PAYERS).parent)
     Charter(world, "--add-payer", file).approve().submit()
@@ -250,7 +250,7 @@ def former_keys(world):
     """A thief has every founder's key and folder, and each key has been replaced (G15, N50)."""
     stolen = world.root / "stolen"
     world.found(SMALL, before_start=lambda: copy(world.cluster.parent, stolen))
-    _start_load(world)
+    start_load(world)
     for node in world.random.sample(NODES, len(NODES)):
         handovers.new_keys(world, node)
     _pose_as_a_validator(world, stolen)
@@ -318,7 +318,7 @@ def expulsion(world):
     liar, world.spares = 3, [4]
     world.found(SMALL + world.use_tls(f"node-{liar}"))
     world.make_liar(liar)
-    _start_load(world)
+    start_load(world)
 
     def answers() -> set[int]:
         token = bearer(f"node-{liar}")
@@ -330,14 +330,7 @@ def expulsion(world):
     time.sleep(8)
     newcomer, file = charters.enrol(world)
     charter = Charter(world, "--seat", f"{liar}={file}")
-    for step in "deal", "check", "close", "finish":
-        for node in *world.honest, newcomer:
-            words = "--dir", world.config(node).parent, "--exchange", world.root / "coin"
-            # Each has a copy of the draft, to which the last step adds the coin's key.
-            own = shutil.copy(charter.path, world.root / "own.charter")
-            operate(world, "found", step, *words, "--charter", own, promises="N54")
-    shutil.copy(own, charter.path)
-    charter.approve().seat(newcomer, liar)
+    charter.make_coin(*world.honest, newcomer).approve().seat(newcomer, liar)
     charter.submit()
     handovers.conclude(world)
     lacking = [it for it in world.nodes if world.status(it).get("lacks_coin_share")]

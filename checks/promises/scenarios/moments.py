@@ -1,21 +1,17 @@
 """Something happens to the whole cluster amid traffic: a pause, a stall, or a new date."""
 
-import os
 import signal
-import struct
 import time
-from pathlib import Path
 
 from promises.harness import clients, payers
+from promises.harness.clocks import HOUR, YEAR, give_clocks, set_clock
 from promises.harness.disks import fill, free
-from promises.harness.processes import run
 from promises.harness.world import NODES, SMALL
 from promises.scenarios.firms import start_applications
 
 # The second may not fail over, and has a deadline, so that some of its payments are cancelled.
 GATEWAYS = {"g0": [], "g1": ["--deadline", "3s", "--via"]}
 PAYMENTS_PER_S = 1000
-HOUR, YEAR = 3600, 365 * 24 * 3600
 STEPS = [-2, 2, -HOUR, 25 * HOUR, -25 * HOUR, 10 * YEAR, -30 * YEAR]
 
 
@@ -69,22 +65,8 @@ def stalls(world):
 
 def clock_steps(world):
     """The date of each process jumps about while it runs, and some restart with a wrong one."""
-    library = world.root / "clock_steps.so"
-    run("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock_steps.c"))
-    names, spawn = [*NODES, *GATEWAYS], world.spawn
-
-    def set_clock(name, seconds):
-        file = os.open(world.root / f"clock-{name}", os.O_WRONLY | os.O_CREAT)
-        os.write(file, struct.pack("q", seconds))
-        os.close(file)
-
-    def spawn_with_own_clock(name, *words, **options):
-        clock = {"LD_PRELOAD": str(library), "CLOCK_STEP_FILE": str(world.root / f"clock-{name}")}
-        return spawn(name, *words, **options | {"env": os.environ | clock})
-
-    for name in names:
-        set_clock(name, 0)
-    world.spawn = spawn_with_own_clock
+    give_clocks(world, names := [*NODES, *GATEWAYS])
+    world.note("most clocks are ahead")
     world.found(SMALL)
     _start_gateways(world)
     _start_clients(world)
@@ -96,7 +78,7 @@ def clock_steps(world):
         victim = world.random.choice(names)
         world.fault(f"set the clocks to {steps}, and then restart {victim}")
         for name, seconds in steps.items():
-            set_clock(name, seconds)
+            set_clock(world, name, seconds)
         time.sleep(2)
         world.kill(victim)
         if victim in NODES:
