@@ -123,6 +123,14 @@ def test_data_that_a_retry_could_not_send_again_is_refused_before_anything_is_se
         Gateway("http://127.0.0.1:1", timeout=0.5).pay("key", data)
 
 
+def test_a_current_read_ends_if_its_period_does_while_it_begins(monkeypatch):
+    gateway, beyond = Gateway("http://127.0.0.1:1"), 1 << 53
+    # The log is proven to have 9 slots, and the period then turns out to have ended at slot 7.
+    pages = [([], beyond, 9), ([], 7, 7), ([], beyond, 7)]
+    monkeypatch.setattr(gateway, "_page", lambda *_, **__: pages.pop(0))
+    assert not [*gateway.read(until="2027-01-09", current=True)] and not pages
+
+
 def test_entries_have_a_time_by_which_they_can_be_read(local):
     local.start_gateway()
     gateway, client, day = Gateway(local.gateway), Client(local.cluster), timedelta(days=1)

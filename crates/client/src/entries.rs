@@ -103,6 +103,8 @@ pub struct EntryReader {
     until: Option<Minute>,
     /// Whether the slots of those two have yet to be looked for.
     must_search: bool,
+    /// Whether `from` already takes `since` into account.
+    has_found_start: bool,
     has_given_page: bool,
     /// The name of each account that has paid so far.
     names: HashMap<Account, Arc<str>>,
@@ -139,6 +141,7 @@ impl EntryReader {
             since,
             until,
             must_search: since.or(until).is_some(),
+            has_found_start: false,
             has_given_page: false,
             failed: false,
             checked_at: None,
@@ -171,8 +174,16 @@ impl EntryReader {
 
     /// Starts a new read after the entries that were returned, also if this one has ended or failed. It
     /// keeps its memory, and so need not look back again. A look back that was cut short goes on.
+    ///
+    /// A period that was open may be over by now, so it asks again where that ends.
     pub fn resume(&mut self, follow: bool, current: bool) {
         (self.source.follow, self.current) = (follow, current);
+        self.must_search |= self.until.is_some() && !self.is_period_over();
+        self.reopen();
+    }
+
+    fn reopen(&mut self) {
+        let (follow, current) = (self.source.follow, self.current);
         self.reader =
             self.source.open(self.from, None, Read { follow, current, ..Read::default() });
         self.counter.interrupt();
@@ -207,7 +218,8 @@ impl EntryReader {
                 }
             }
         };
-        let (start, end) = tokio::try_join!(find(self.since), find(self.until))?;
+        let since = self.since.filter(|_| !self.has_found_start);
+        let (start, end) = tokio::try_join!(find(since), find(self.until))?;
         if let Some(Reached::At(slot) | Reached::NotYet { end: slot, .. }) = start {
             self.from = self.from.max(slot);
             self.counter = Counter::new(validators, self.from);
@@ -215,8 +227,8 @@ impl EntryReader {
         if let Some(Reached::At(slot)) = end {
             self.source.end = Some(slot);
         }
-        self.must_search = false;
-        self.resume(follow, self.current);
+        (self.must_search, self.has_found_start) = (false, true);
+        self.reopen();
         Ok(())
     }
 

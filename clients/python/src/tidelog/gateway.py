@@ -155,6 +155,10 @@ class Gateway:
             if not current:
                 # Until a page reaches the end, `retrieved` is the word of a validator that may lie.
                 end = min(end, retrieved)
+            elif until is not None and retrieved <= slot < end:
+                # The period may have ended just before the log's end was proven.
+                _, _, proven = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **period)
+                end = min(end, proven)
             if not entries and slot < end:
                 time.sleep(PAUSE_SECONDS)
 

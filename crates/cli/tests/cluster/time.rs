@@ -119,6 +119,23 @@ fn commands_and_a_gateway_read_exactly_the_entries_of_a_period() {
     assert_eq!(followed, [("17:30".into(), at("17:30"))]);
 }
 
+/// A gateway keeps the reader of each request for the next. Python's current read begins with this one.
+#[test]
+fn a_gateway_names_the_end_of_a_period_that_was_open_when_it_was_last_asked() {
+    let cluster = Cluster::created(4);
+    let clocks = Clocked::start(&cluster);
+    clocks.reach(&cluster, "09:00");
+    let (_gateway, app) = start_with(&cluster, 0, &[]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let end = |from: u64| {
+        let path = format!("/v1/log?from={from}&until={}&current=true", at("09:01"));
+        runtime.block_on(insist(app.get(&path))).1["retrieved"].as_u64().unwrap()
+    };
+    end(1 << 50);
+    ["09:01", "09:02"].into_iter().for_each(|time| clocks.reach(&cluster, time));
+    assert_eq!(end(1 << 50), end(0));
+}
+
 #[test]
 fn a_statement_across_a_handover_verifies_offline_and_not_without_any_of_its_lines() {
     let cluster = Cluster::created(4);
