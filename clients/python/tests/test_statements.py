@@ -46,6 +46,16 @@ def test_a_statement_saved_on_windows_gives_its_period_and_times(
     assert [(it.payer, it.time) for it in payments] == [("acme", NINE + n * minute) for n in (1, 2)]
 
 
+def test_lines_end_and_are_blank_as_they_are_for_tidelog_verify(tmp_path: Path) -> None:
+    cluster, path = files(tmp_path, "three pages")
+    text = path.read_bytes()
+    path.write_bytes(text.replace(b",", b",\r").replace(b"\n", b"\n\f\n"))
+    assert verify_statement(cluster, path).payments == 2
+    path.write_bytes(text.replace(b"\n", b"\r"))
+    with pytest.raises(Unproven):
+        verify_statement(cluster, path)
+
+
 def test_a_verifier_can_choose_whose_attestations_count(tmp_path: Path) -> None:
     statement = files(tmp_path, "one mirror")
     assert verify_statement(*statement, signers=[4, 5], agree=1).payments == 0

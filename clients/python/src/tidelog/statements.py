@@ -65,7 +65,8 @@ def verify_statement(
         raise ValueError("`agree` is how many of `signers` must attest: name them, and at least 1")
     with open(path, "rb") as file:
         is_wide = file.peek(2).startswith((BOM_UTF16_LE, BOM_UTF16_BE))
-        lines, count = _lines(TextIOWrapper(file, "utf-16" if is_wide else "utf-8-sig")), 0
+        text = TextIOWrapper(file, "utf-16" if is_wide else "utf-8-sig", newline="\n")
+        lines, count = _lines(text), 0
         with untrusted():
             heading = as_object(next(lines), ["statement"])["statement"]
             checker = _Checker(cluster, heading, None if signers is None else {*signers}, agree)
@@ -79,7 +80,7 @@ def verify_statement(
 def _lines(text: TextIOWrapper) -> Iterator[Json]:
     while line := text.readline(MAX_LINE_BYTES + 1):
         require(len(line) <= MAX_LINE_BYTES, "a line has more than 64 MiB")
-        if line.strip(" \t\n"):
+        if line.strip(" \t\n\f\r"):
             yield parse(line)
 
 
