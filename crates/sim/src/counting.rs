@@ -9,7 +9,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, Deduplicator, Digest, Leaf, Payment, Position, Slot, TopicIndex, Validity,
+    Batch, Deduplicator, Digest, Leaf, Meaning, Payment, Position, Slot, SlotKind, TopicIndex,
+    Validity,
 };
 
 /// The topics that simulated payments choose from.
@@ -60,16 +61,19 @@ impl Counting {
     /// Checks the slots before `end`, all of which have been read, and the `receipts` for them.
     pub fn check<'a>(&mut self, end: Slot, receipts: impl Iterator<Item = (&'a Bytes, Position)>) {
         let (mut firsts, mut copies) = (BTreeMap::new(), 0);
-        for (&slot, (_, batch)) in self.batches.range(..end) {
+        for (&slot, (leaf, batch)) in self.batches.range(..end) {
             for (index, bytes) in (0..).zip(batch.transactions()) {
                 let Some((bytes, terms)) = self.terms.get_key_value(bytes) else { continue };
                 copies += 1;
-                if terms.slots.contains(&slot.0) {
+                if leaf.kind == SlotKind::Legacy && terms.slots.contains(&slot.0) {
                     firsts.entry(bytes).or_insert(Position { slot, index });
                 }
             }
         }
-        for (bytes, position) in receipts.filter(|(_, position)| position.slot < end) {
+        // No unsigned payment counts after the cut-over (rule X17).
+        let is_cut_over =
+            |slot| self.batches.get(&slot).is_some_and(|it| it.0.kind != SlotKind::Legacy);
+        for (bytes, position) in receipts.filter(|(_, at)| at.slot < end && !is_cut_over(at.slot)) {
             let payment = Payment::parse(bytes.clone());
             assert!(
                 !payment.is_some_and(|payment| payment.validity().contains(position.slot))
@@ -113,7 +117,10 @@ impl Counting {
 
 /// The payments that a reader of `topic`, or of the whole log, gets of one slot.
 fn serve(leaf: &Leaf, batch: &Batch, topic: Option<&str>) -> Vec<(u32, Payment)> {
-    let parse = |(index, bytes)| Some((index, Payment::parse(bytes)?));
+    let parse = |(index, bytes): (u32, Bytes)| match Meaning::of(leaf.kind, &bytes)? {
+        Meaning::Unsigned(payment) => Some((index, payment)),
+        _ => None,
+    };
     let Some(topic) = topic.map(str::as_bytes) else {
         let transactions = batch.transactions().map(|bytes| batch.bytes().slice_ref(bytes));
         return (0..).zip(transactions).filter_map(parse).collect();
@@ -128,4 +135,25 @@ fn serve(leaf: &Leaf, batch: &Batch, topic: Option<&str>) -> Vec<(u32, Payment)>
         leaf.slot
     );
     proof.payments.into_iter().map(|it| (it.index, it.transaction)).filter_map(parse).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::Protocol;
+
+    use super::*;
+    use crate::{Cluster, Shape};
+
+    #[test]
+    fn an_unsigned_payment_counts_only_before_the_cut_over() {
+        for (protocol, tally) in [(Protocol::UNSIGNED, [1, 0]), (Protocol::SIGNED, [0, 1])] {
+            let mut shape = Shape::of(4);
+            shape.rules.protocol = protocol;
+            let (mut cluster, validity) = (Cluster::of(shape), Validity::after(Slot(0), 100));
+            let payment = cluster.world.audit.counting.make(validity, b"key", vec!["bob"], b"10");
+            cluster.submit(0, payment.bytes());
+            cluster.run_for(std::time::Duration::from_secs(5)).world.audit.check_payments();
+            assert_eq!(cluster.world.audit.counting.tally, tally);
+        }
+    }
 }
