@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::http::{HeaderMap, Request, header};
 use axum::response::{IntoResponse, Response};
 use bytes::{BufMut, Bytes};
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use prost::Message;
@@ -21,6 +21,8 @@ use crate::messages::{Messages, PREFIX_BYTES};
 
 /// The limit for every request that carries no transactions.
 pub const SMALL_REQUEST_BYTES: usize = 1024;
+/// No further message joins a frame of this size.
+const SHARED_FRAME_BYTES: usize = 4096;
 
 /// Whether `request` says that it is gRPC with protocol buffers, and so expects a gRPC status.
 pub fn is_call<B>(request: &Request<B>) -> bool {
@@ -62,10 +64,22 @@ pub fn count(mut message: &[u8], field: u32) -> Result<usize, Denial> {
 }
 
 /// Sends `messages` up to the first error, and then the status.
-pub fn respond<T: Message + 'static, E: Into<Status> + 'static>(
+///
+/// Small ones that are ready together share a frame. A client may hang up on thousands of tiny frames that it has not read.
+pub fn respond<T: Message + 'static, E: Into<Status> + Send + 'static>(
     messages: impl Stream<Item = Result<T, E>> + Send + 'static,
 ) -> Response {
-    respond_encoded(messages.map(|message| message.map(|it| encode(&it))))
+    let messages = Box::pin(messages.map(|message| message.map(|it| encode(&it))).peekable());
+    respond_encoded(stream::unfold(messages, async |mut messages| {
+        let mut frame = messages.next().await?.map(Vec::from);
+        while let Ok(bytes) = &mut frame
+            && bytes.len() < SHARED_FRAME_BYTES
+            && let Some(Some(Ok(next))) = messages.as_mut().next_if(Result::is_ok).now_or_never()
+        {
+            bytes.extend_from_slice(&next);
+        }
+        Some((frame.map(Bytes::from), messages))
+    }))
 }
 
 /// The same for messages that have been through [`encode`].
@@ -100,4 +114,22 @@ pub fn encode(message: &impl Message) -> Bytes {
     bytes.put_u32(length as u32);
     message.encode(&mut bytes).expect("a vector has room");
     bytes.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::BodyStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn ready_messages_share_frames_and_all_come_before_an_error() {
+        let messages = (0..2000_u32).map(Ok).chain([Err(Status::aborted(""))]);
+        let body = BodyStream::new(respond(stream::iter(messages)).into_body());
+        let frames: Vec<_> = body.map(Result::unwrap).collect().await;
+        let data = Vec::from_iter(frames.iter().filter_map(Frame::data_ref).cloned());
+        assert_eq!(data.concat(), Vec::from_iter((0..2000_u32).flat_map(|it| encode(&it))));
+        assert_eq!(data.len(), 4);
+        assert_eq!(frames[4].trailers_ref().unwrap()["grpc-status"], "10");
+    }
 }

@@ -30,6 +30,7 @@ fn every_public_scenario_is_accepted() {
         "liars",
         "main-job",
         "many-machines",
+        "membership",
         "mirrors",
         "more",
         "real",
@@ -37,11 +38,12 @@ fn every_public_scenario_is_accepted() {
         "speed",
         "storage",
     ];
-    let files: Vec<_> =
-        folders.iter().flat_map(|name| fs::read_dir(public(name)).unwrap()).collect();
+    let entries = folders.iter().flat_map(|name| fs::read_dir(public(name)).unwrap());
+    let mut files = Vec::from_iter(entries.map(|it| it.unwrap().path()));
+    files.retain(|it| it.extension().is_some_and(|it| it == "toml"));
     assert!(files.len() >= 25);
     for file in files {
-        Scenario::load(&file.unwrap().path()).unwrap_or_else(|mistake| panic!("{mistake}"));
+        Scenario::load(&file).unwrap_or_else(|mistake| panic!("{mistake}"));
     }
 }
 
