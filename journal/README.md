@@ -56,6 +56,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [mirrors-that-lagged](mirrors-that-lagged.md) | A mirror took its own busy processors for a full link, and took thin validators for good sources. |
 | [mirrors-at-the-peak](mirrors-at-the-peak.md) | A mirror that was behind asked twice and blindly, and so stayed behind. Every byte that it receives is accounted for. |
 | [peaks-at-128](peaks-at-128.md) | Why high loads were slow before idle validators knew their links. |
+| [last-checks-of-0.3.0](last-checks-of-0.3.0.md) | What ran on the release, what failed, and how it compares with 190bdfcc. |
 | [crowded-lanes](crowded-lanes.md) | The slowest payments of a good day were in lanes that nearly filled their uplinks. Those now offer to fewer voters, and their gateways leave early. |
 | [testing-idle-links](testing-idle-links.md) | A burst of padding to a dozen neighbours shows an idle link to within about a quarter, for 1% of it. |
 | [results-before-gateways](results-before-gateways.md) | Superseded: all runs up to 190bdfcc, with the client library in place of gateways. |

@@ -44,18 +44,24 @@ The estimate's headroom, the late wake-ups, the survey and the choice of leaders
 | crowding alone | 983 | 2,991 | 1,991 |
 | with tests of links, late wake-ups, and [mirrors that spare heavy lanes](mirrors-at-the-peak.md) | 791 | 1,119 | 1,063 |
 
+The finished build then had 1,019, 799 and 931 in `firms-128`, and 1,215 in `peak-128`. So the 791 was one of the better runs.
+
+**It may have cost the drop something.** Its worst thin firm had 1,231 to 1,423 ms in four earlier runs, of which one had the tests of links. The finished build had 2,207, 2,879 and 2,015, where 2,500 is allowed.
+Each time one firm was late for 3 to 4 s, between 25 and 45 s after the links fell. That looks like a move to a thin validator, or home. Those runs were not traced. Looking further away when behind is the only change to moves since the good run, and it gained next to nothing below, so it is the first thing to take out again.
+
 ## Why a million still misses
 
 | payments a second, from 64 gateways | build | p50, ms | p99 | share over 2.5 s |
 | --- | --- | --- | --- | --- |
 | 500,000, for 60 s | crowding alone | 927 | 7,711 | 3.9% |
+| 500,000, for 90 s | the finished one | 951 | 3,471 | |
 | 700,000, for 60 s | with tests of links | 963 | 4,063 | 2.0% |
 | 700,000, for 60 s | gateways that are behind look further away | 955 | 3,663 | 1.7% |
 | 1,000,000, for 90 s | the same | 1,095 | over 36,000 | 19% |
 
 The last run saved 1,004,398 a second from its 15th second on. We gave it 5 s to settle in place of 120, and three gateways still held 1% of the payments then.
 
-- **The busiest gateway cannot catch up, by arithmetic.** It brings 39,000 payments of about 304 bytes a second, which is 95 Mbps, and no lane advised one client more than 96. It has 3.9% of the payments, so the seconds that it loses in finding a carrier are enough to miss a p99.
+- **The busiest gateway cannot catch up, by arithmetic.** It brings 39,000 payments of about 304 bytes a second, which is 95 Mbps, and a client may by default use three quarters of a lane's quota, which is 96. It has 3.9% of the payments, so the seconds that it loses in finding a carrier are enough to miss a p99.
 - **South America has too few good links.** Its sixteen gateways each need a carrier with about 90 Mbps, and most there have less. Those that go north pay for a long way with slow uploads.
 - **A move sends all unanswered batches again.** At these rates that is 5 to 10 MB.
 
