@@ -177,7 +177,7 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
         true => Ok(()),
         false => Err(CommitteeError::Rule { key, expected }),
     };
-    require(Protocol::KNOWN.contains(&rules.protocol), "protocol", "1 to 3")?;
+    require(Protocol::KNOWN.contains(&rules.protocol), "protocol", "1 to 4")?;
     require(Rules::WINDOWS.contains(&rules.window), "window", "1 to 8")?;
     require(usize::from(rules.leader_views) <= Rules::LEADER_VIEWS, "leader_views", "0 to 3")?;
     rules

@@ -63,8 +63,10 @@ impl Protocol {
     pub const SIGNED: Self = Self(2);
     /// Blocks have a time (rule X16).
     pub const TIMED: Self = Self(3);
+    /// A charter can expel a validator (rule H14), and strike off a key that has the last number (rule H1).
+    pub const EXPELLING: Self = Self(4);
     /// The versions that this release speaks.
-    pub const KNOWN: std::ops::RangeInclusive<Self> = Self::UNSIGNED..=Self::TIMED;
+    pub const KNOWN: std::ops::RangeInclusive<Self> = Self::UNSIGNED..=Self::EXPELLING;
 
     /// Whether no unsigned payment is valid under it.
     pub fn is_signed_only(&self) -> bool {
