@@ -19,43 +19,68 @@ const ABSENT: Duration = Duration::from_secs(5);
 /// The most validators that one line names.
 const MOST_NAMED: usize = 10;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// A trouble is remembered across handovers, which remove seats and give them to others. So it names a node, as
+/// [`called`] does.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Trouble {
     NoQuorum,
     NoFeed,
-    KeyUsedTwice(u32),
-    AtQuota(u32),
+    OwnKeyUsedTwice,
+    KeyUsedTwice(String),
+    AtQuota(String),
 }
 
 /// Watches `board` for ever.
 pub(crate) async fn run(board: Arc<StatusBoard>) {
-    let (started, mut had_quorum) = (Instant::now(), false);
-    // When each trouble that has been logged was last seen.
-    let mut logged = BTreeMap::new();
+    let mut observer = Observer::new(Instant::now());
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let (overview, now) = (board.overview(), Instant::now());
+        observer.look(&board.overview(), Instant::now());
+    }
+}
+
+struct Observer {
+    started: Instant,
+    had_quorum: bool,
+    /// When each trouble that has been logged was last seen.
+    logged: BTreeMap<Trouble, Instant>,
+}
+
+impl Observer {
+    fn new(started: Instant) -> Self {
+        Self { started, had_quorum: false, logged: BTreeMap::new() }
+    }
+
+    fn look(&mut self, overview: &Overview, now: Instant) {
         let Some(own) = overview.own_status().filter(|it| it.membership() == Membership::Member)
         else {
-            continue;
+            return;
         };
         let lacks_quorum = own.is_cut_off() || own.is_stalled();
-        had_quorum |= !lacks_quorum;
-        let expects_quorum = had_quorum || now - started >= STARTING;
-        let lanes = (0..).zip(&own.quota_used_percent).filter(|it| Status::is_at_quota(*it.1));
-        let troubles = (lacks_quorum && expects_quorum)
-            .then_some(if own.mirror { Trouble::NoFeed } else { Trouble::NoQuorum })
-            .into_iter()
-            .chain(own.keys_used_twice.iter().copied().map(Trouble::KeyUsedTwice))
-            .chain(lanes.map(|(lane, _)| Trouble::AtQuota(lane)));
-        for trouble in troubles {
-            if logged.insert(trouble, now).is_none() {
-                trouble.log_beginning(&overview);
+        self.had_quorum |= !lacks_quorum;
+        let mut troubles = Vec::new();
+        if lacks_quorum && (self.had_quorum || now - self.started >= STARTING) {
+            troubles.push(if own.mirror { Trouble::NoFeed } else { Trouble::NoQuorum });
+        }
+        for (seat, member) in (0..).zip(&overview.members) {
+            if own.keys_used_twice.contains(&seat) {
+                troubles.push(match member.id == overview.validator {
+                    true => Trouble::OwnKeyUsedTwice,
+                    false => Trouble::KeyUsedTwice(called(member)),
+                });
             }
         }
-        for (trouble, _) in logged.extract_if(.., |_, seen| now - *seen >= ABSENT) {
-            trouble.log_end(&overview);
+        let lanes = overview.members.iter().zip(&own.quota_used_percent);
+        let full = lanes.filter(|(_, percent)| Status::is_at_quota(**percent));
+        troubles.extend(full.map(|(member, _)| Trouble::AtQuota(called(member))));
+
+        for trouble in troubles {
+            if self.logged.insert(trouble.clone(), now).is_none() {
+                trouble.log_beginning(overview);
+            }
         }
+        let ended = self.logged.extract_if(.., |_, seen| now - *seen >= ABSENT);
+        ended.for_each(|(trouble, _)| trouble.log_end());
     }
 }
 
@@ -67,32 +92,23 @@ impl Trouble {
                 "it cannot follow the log: see that the validators vote, list this mirror, and can reach \
                  its peer port"
             ),
-            Self::KeyUsedTwice(id) if overview.members[id as usize].id == overview.validator => {
-                tracing::error!(
-                    "its peers see a second process with this validator's key: find it and stop it, and \
+            Self::OwnKeyUsedTwice => tracing::error!(
+                "its peers see a second process with this validator's key: find it and stop it, and \
                  if it is not yours, the key is stolen"
-                )
+            ),
+            Self::KeyUsedTwice(who) => {
+                tracing::error!("two processes use the key of {who}: tell its firm");
             }
-            Self::KeyUsedTwice(id) => {
-                tracing::error!(
-                    "two processes use the key of {}: tell its firm",
-                    called(overview, id)
-                );
-            }
-            Self::AtQuota(id) => {
-                tracing::warn!("the lane of {} is at its quota", called(overview, id))
-            }
+            Self::AtQuota(who) => tracing::warn!("the lane of {who} is at its quota"),
         }
     }
 
-    fn log_end(self, overview: &Overview) {
+    fn log_end(self) {
         match self {
             Self::NoQuorum => tracing::info!("it has a quorum again"),
             Self::NoFeed => tracing::info!("it follows the log again"),
-            Self::KeyUsedTwice(_) => {}
-            Self::AtQuota(id) => {
-                tracing::info!("the lane of {} is below its quota again", called(overview, id))
-            }
+            Self::OwnKeyUsedTwice | Self::KeyUsedTwice(_) => {}
+            Self::AtQuota(who) => tracing::info!("the lane of {who} is below its quota again"),
         }
     }
 }
@@ -123,8 +139,7 @@ fn no_quorum(Overview { members, quorum, .. }: &Overview) -> String {
     line
 }
 
-fn called(overview: &Overview, seat: u32) -> String {
-    let Member { id, name, contact, .. } = &overview.members[seat as usize];
+fn called(Member { id, name, contact, .. }: &Member) -> String {
     let separator = if contact.is_empty() { "" } else { ": " };
     format!("validator {id} ({name}{separator}{contact})")
 }
@@ -132,6 +147,23 @@ fn called(overview: &Overview, seat: u32) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_trouble_of_a_removed_seat_ends_though_the_figures_still_have_its_lane() {
+        let status = Status {
+            quota_used_percent: vec![0, 0, 0, 0, 90],
+            keys_used_twice: vec![4],
+            ..Status::default()
+        };
+        let member = |id| Member { id, status: Some(status.clone()), ..Member::default() };
+        let seats = |n| Overview { members: (0..n).map(member).collect(), ..Overview::default() };
+        let now = Instant::now();
+        let mut observer = Observer::new(now);
+        observer.look(&seats(5), now);
+        assert_eq!(observer.logged.len(), 2);
+        observer.look(&seats(4), now + ABSENT);
+        assert_eq!(observer.logged, BTreeMap::new());
+    }
 
     #[test]
     fn a_quorum_that_makes_no_progress_is_not_said_to_be_missing() {

@@ -34,11 +34,10 @@ pub(crate) fn member(mesh: &Mesh, peer: NodeId, operator: Operator) -> Member {
     }
 }
 
-/// The keys that the last bulletin of `peer` lists as used twice, on whichever connection it came: two
-/// processes with one key take that from each other all the time.
-pub(crate) fn keys_used_twice(mesh: &Mesh, peer: ValidatorId) -> Vec<u32> {
-    let status = mesh.bulletin(peer).and_then(|it| Status::decode(it.bytes).ok());
-    status.map(figures).unwrap_or_default().keys_used_twice
+/// The last bulletin of `peer`, on whichever connection it came: two processes with one key take that
+/// from each other all the time.
+pub(crate) fn last_status(mesh: &Mesh, peer: ValidatorId) -> Option<Status> {
+    mesh.bulletin(peer).and_then(|it| Status::decode(it.bytes).ok())
 }
 
 /// Whether `peer` has said on its present connection that it does not vote.

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidelog_core::{Header, Quota, Verifier};
+use tidelog_core::{Header, Quota, ValidatorId, Verifier};
 
 /// The time constant of the average. A lane that is full shows as such after about twice as long.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -19,6 +19,8 @@ struct Lane {
     /// The shares of its bytes and of its transactions, as of `at`.
     shares: [f64; 2],
     at: Instant,
+    /// The epoch of its last batch, which tells whose use this is.
+    epoch: u64,
 }
 
 impl Lane {
@@ -38,7 +40,7 @@ impl QuotaUse {
     /// Has a lane for each seat of `committee` from now on.
     pub fn enter(&self, committee: &dyn Verifier) {
         let (at, mut lanes) = (Instant::now(), self.0.lock());
-        let lane = |id| Lane { quota: committee.rules().quota(id), shares: [0.0; 2], at };
+        let lane = |id| Lane { quota: committee.rules().quota(id), shares: [0.0; 2], at, epoch: 0 };
         let added = committee.thresholds().validators().skip(lanes.len());
         lanes.extend(added.map(lane));
         lanes.truncate(committee.thresholds().n);
@@ -50,6 +52,10 @@ impl QuotaUse {
         let mut lanes = self.0.lock();
         for header in headers {
             let Some(lane) = lanes.get_mut(header.lane.index()) else { continue };
+            // The seat may have another holder now.
+            if std::mem::replace(&mut lane.epoch, header.generation.epoch()) != lane.epoch {
+                lane.shares = [0.0; 2];
+            }
             let [bytes, transactions] = lane.shares_at(now);
             lane.shares = [
                 bytes + share(header.length, lane.quota.bytes_per_s),
@@ -59,17 +65,18 @@ impl QuotaUse {
         }
     }
 
-    /// For each lane, in percent.
-    pub fn percent(&self, now: Instant) -> Vec<u32> {
-        let percent =
-            |[bytes, transactions]: [f64; 2]| (100.0 * bytes.max(transactions)).round() as u32;
-        self.0.lock().iter().map(|lane| percent(lane.shares_at(now))).collect()
+    /// The percentage of `lane`, and the epoch in which it was used.
+    pub fn percent(&self, now: Instant, lane: ValidatorId) -> Option<(u32, u64)> {
+        let lanes = self.0.lock();
+        let lane = lanes.get(lane.index())?;
+        let [bytes, transactions] = lane.shares_at(now);
+        Some(((100.0 * bytes.max(transactions)).round() as u32, lane.epoch))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidelog_core::{Generation, Rules, ValidatorId, deal};
+    use tidelog_core::{Generation, Rules, deal};
 
     use super::*;
 
@@ -88,7 +95,12 @@ mod tests {
             now += Duration::from_millis(100);
             usage.on_ordered(now, &[batch(1, 9000, 1), batch(2, 200, 50)]);
         }
-        assert_eq!(usage.percent(now), [0, 90, 50, 0]);
-        assert_eq!(usage.percent(now + 10 * MEMORY), [0; 4]);
+        let percent =
+            |now| [0, 1, 2, 3].map(|lane| usage.percent(now, ValidatorId(lane)).unwrap().0);
+        assert_eq!(percent(now), [0, 90, 50, 0]);
+        assert_eq!(percent(now + 10 * MEMORY), [0; 4]);
+
+        usage.on_ordered(now, &[Header::opening(ValidatorId(1), Generation::start_of(1).next())]);
+        assert_eq!(usage.percent(now, ValidatorId(1)), Some((0, 1)), "a newcomer inherits no use");
     }
 }

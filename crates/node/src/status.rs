@@ -1,7 +1,7 @@
 //! The board on which a node's threads note how they are doing, and the [`Status`] that is
 //! read off it. Reading it waits for no other thread's work, so a stuck validator can still say so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -12,10 +12,10 @@ use tidelog_core::{Node, NodeId, Slot, Thresholds, ValidatorId};
 use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
-use tidelog_store::Store;
+use tidelog_store::{Accused, Store};
 use tokio::sync::Notify;
 
-use crate::epochs::Epochs;
+use crate::epochs::{Epochs, Known};
 use crate::halts::Halts;
 use crate::quota_use::QuotaUse;
 use crate::reading::{LogStores, Reader};
@@ -291,16 +291,17 @@ impl StatusBoard {
 
     /// Whether the last bulletin of `peer` lists this validator's key. A liar's may, falsely.
     fn says_key_is_used_twice(&self, peer: ValidatorId) -> bool {
-        self.seat.is_some_and(|seat| {
-            overview::keys_used_twice(&self.mesh, peer).contains(&seat.0.into())
+        self.seat.zip(overview::last_status(&self.mesh, peer)).is_some_and(|(seat, said)| {
+            said.keys_used_twice.contains(&seat.0.into())
+                && self.epochs.known().has_kept_key(seat, said.epoch)
         })
     }
 
-    /// What it knows of `node`, which may be itself.
-    pub fn member(&self, node: &Node) -> Member {
+    /// What it has heard of a `node` of the `known` epoch, which may be itself.
+    pub fn member(&self, known: &Known, node: &Node) -> Member {
         match overview::member(&self.mesh, node.id, node.operator.clone()) {
             own if node.id == self.me => {
-                Member { connected: true, status: Some(self.status()), ..own }
+                Member { connected: true, status: Some(self.status_in(known)), ..own }
             }
             peer => peer,
         }
@@ -310,14 +311,29 @@ impl StatusBoard {
         let known = self.epochs.known();
         Overview {
             validator: self.me.0.into(),
-            quorum: self.thresholds().q as u32,
-            members: known.validators().map(|it| self.member(&it.node)).collect(),
-            mirrors: known.mirrors.iter().map(|it| self.member(&it.node)).collect(),
+            quorum: known.cluster.thresholds().q as u32,
+            members: known.validators().map(|it| self.member(&known, &it.node)).collect(),
+            mirrors: known.mirrors.iter().map(|it| self.member(&known, &it.node)).collect(),
             agree: known.mirrors.agree().unwrap_or(0) as u32,
         }
     }
 
     pub fn status(&self) -> Status {
+        self.status_in(&self.epochs.known())
+    }
+
+    /// The seats whose present keys have signed two headers for one height, or an unclean batch.
+    fn accused(&self, known: &Known, summary: Option<&Summary>) -> Vec<u32> {
+        let mut all = self.stores.get().map(|(store, _)| store.accused()).unwrap_or_default();
+        if let Some(Summary { accused, epoch, .. }) = summary {
+            all.extend(accused.iter().map(|seat| Accused { seat: *seat, epoch: *epoch }));
+        }
+        all.retain(|it| known.has_kept_key(it.seat, it.epoch));
+        BTreeSet::from_iter(all.iter().map(|it| it.seat.0.into())).into_iter().collect()
+    }
+
+    /// Every seat that it names stands for that seat's holder in the `known` epoch.
+    fn status_in(&self, known: &Known) -> Status {
         let (notes, traffic) = (self.notes.lock().clone(), self.traffic());
         let link = self.mesh.bandwidth();
         let peers = self.peers().filter(|peer| self.mesh.is_connected(*peer, Channel::Control));
@@ -333,7 +349,11 @@ impl StatusBoard {
                 is_recent(self.mesh.key_used_twice(*id))
             }
         };
-        let keys_used_twice = self.thresholds().validators().filter(is_used_twice);
+        let keys_used_twice = known.cluster.thresholds().validators().filter(is_used_twice);
+        let quota_used = |seat| {
+            let used = self.quota_use.percent(Instant::now(), seat);
+            used.filter(|(_, epoch)| known.has_kept_key(seat, *epoch)).map_or(0, |it| it.0)
+        };
         let mut status = Status {
             keys_used_twice: keys_used_twice.map(|id| id.0.into()).collect(),
             disk_was_old: is_recent(notes.disk_was_old),
@@ -354,7 +374,7 @@ impl StatusBoard {
             quorum: self.peers_needed() as u32 + u32::from(self.seat.is_some()),
             channels: Channel::ALL.map(|channel| self.describe(channel)).into(),
             reloads: notes.reloads.iter().map(|(key, count)| (key.to_string(), *count)).collect(),
-            quota_used_percent: self.quota_use.percent(Instant::now()),
+            quota_used_percent: known.cluster.thresholds().validators().map(quota_used).collect(),
             ..Status::default()
         };
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
@@ -366,7 +386,8 @@ impl StatusBoard {
             None => format!("{needed} validators that a mirror needs"),
         };
         let summary = notes.summary.as_ref().map(|(summary, _)| summary);
-        details.extend(self.epochs.describe(summary, &mut status));
+        status.accused = self.accused(known, summary);
+        details.extend(self.epochs.describe(known, summary, &mut status));
         let is_member = status.membership() == Membership::Member;
         if is_member && lacks_quorum {
             stalls.push(silence);
@@ -461,7 +482,6 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
     status.lane_height = summary.height.0;
     status.queued_bytes = summary.queued_bytes as u64;
     status.queue_limit_bytes = summary.queue_limit_bytes as u64;
-    status.accused.extend(summary.accused.iter().map(|id| u32::from(id.0)));
     status.set_state(match summary.state {
         VotingState::Checking => State::Starting,
         VotingState::Mirroring => State::Mirroring,
@@ -496,9 +516,6 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.bytes_read = reading.bytes_read;
     status.useful_download_bytes = reading.useful_download_bytes;
     status.invalid_batches = reading.invalid_batches;
-    status.accused.extend(reading.accused.iter().map(|id| u32::from(id.0)));
-    status.accused.sort_unstable();
-    status.accused.dedup();
     status.released = store.released().0;
     status.chunk_store_bytes = health.chunk_bytes;
     status.whole_log_bytes = health.log_bytes;

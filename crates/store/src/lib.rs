@@ -29,6 +29,7 @@ mod chunks;
 mod commit;
 mod disk;
 mod error;
+mod evidence;
 mod foreign;
 mod format;
 mod fsck;
@@ -68,6 +69,7 @@ pub use disk::{Disk, FileId, FolderDisk, durable};
 #[cfg(feature = "memory-disk")]
 pub use disk::{MemoryDisk, ReadFault};
 pub use error::{Error, Result};
+pub use evidence::Accused;
 pub use format::Location;
 pub use fsck::{Inspection, fsck};
 pub use health::Health;

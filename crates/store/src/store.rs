@@ -1,7 +1,6 @@
 //! The stores of one validator, together.
 
 use std::{
-    collections::BTreeMap,
     path::Path,
     sync::{
         Arc, OnceLock,
@@ -11,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Sizes, Slot, ValidatorId};
+use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Sizes, Slot};
 
 use crate::{
     Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, Opening, OwnBatch, Result,
@@ -19,9 +18,10 @@ use crate::{
     archive::{ownership::Ownership, packs::Packs},
     blocks,
     chunks::Chunks,
-    disk::{Files, number_in},
+    disk::Files,
+    evidence::{Accused, Evidence},
     foreign::own_frames,
-    format::{Draft, note, segment_path},
+    format::{Draft, segment_path},
     legacy::{Release, read_release},
     losses::{Loss, Losses, Lost},
     no_room::thin_without_room,
@@ -34,8 +34,6 @@ use crate::{
     survey::{self, Survey},
     turns::{AnyTime, Turns},
 };
-
-const EVIDENCE_FOLDER: &str = "evidence";
 
 /// Everything that a validator keeps. All methods block, and any thread may call them.
 pub struct Store {
@@ -64,9 +62,7 @@ pub struct Store {
     is_vote_only: AtomicBool,
     /// How long the whole log was, or had ever been, at the opening.
     first_length: Slot,
-    /// The validators against whom evidence is kept, and whether it has been found sound since the
-    /// start. The lock is held while such a file is written.
-    accused: Mutex<BTreeMap<ValidatorId, bool>>,
+    evidence: Evidence,
 }
 
 /// The kinds of maintenance. Each wants a thread of its own, so that waiting for a slow
@@ -142,12 +138,7 @@ impl Store {
         let own_frames = own_frames(settings, blocks.clone(), losses.clone());
         let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
         let packs = Arc::new(Packs::open(archive, &files, ownership, losses.clone())?);
-        let names = files.list(EVIDENCE_FOLDER)?;
-        let accused = names
-            .iter()
-            .filter_map(|name| Some((ValidatorId(number_in(name, 4)? as u16), false)))
-            .filter(|(lane, _)| losses.sizes(&settings).largest().contains(*lane))
-            .collect();
+        let evidence = Evidence::open(&files, losses.sizes(&settings).largest().n)?;
         let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
         let mut store = Self {
             safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
@@ -170,7 +161,7 @@ impl Store {
             restoring: Restoring::default(),
             is_vote_only: AtomicBool::default(),
             first_length: Slot(0),
-            accused: Mutex::new(accused),
+            evidence,
         };
         // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
         match store.losses.look(|lost| lost.log_end.max(lost.log_length)) {
@@ -421,36 +412,19 @@ impl Store {
         Ok(has_more)
     }
 
-    /// Keeps proof that the owner of `lane` has lied, unless there is one already.
-    pub fn keep_evidence(&self, lane: ValidatorId, evidence: &[u8]) -> Result<()> {
-        let mut accused = self.accused.lock();
-        // The liar chooses how large its proof is, and how often this is called. So it is read once.
-        let is_kept = match accused.get(&lane) {
-            None => false,
-            Some(true) => true,
-            Some(false) => match note::read::<Bytes>(&self.files, &evidence_path(lane)) {
-                Ok(kept) => kept.is_some(),
-                // A proof that cannot be read now is not overwritten.
-                Err(_) => return Ok(()),
-            },
-        };
-        if !is_kept {
-            note::write(&self.files, &evidence_path(lane), &evidence)?;
-        }
-        accused.insert(lane, true);
-        Ok(())
+    /// Keeps proof that `accused` has lied, unless there is one already. Returns whether it is the first.
+    pub fn keep_evidence(&self, accused: Accused, evidence: &[u8]) -> Result<bool> {
+        self.evidence.keep(accused, evidence)
     }
 
-    /// The proof that was kept against the owner of `lane`. If that is lost, the next takes its place.
-    pub fn evidence(&self, lane: ValidatorId) -> Result<Option<Bytes>> {
-        let kept = note::read(&self.files, &evidence_path(lane))?;
-        self.accused.lock().entry(lane).and_modify(|is_sound| *is_sound = kept.is_some());
-        Ok(kept)
+    /// The proof that was kept against `accused`. If that is lost, the next takes its place.
+    pub fn evidence(&self, accused: Accused) -> Result<Option<Bytes>> {
+        self.evidence.read(accused)
     }
 
-    /// The validators against whom proof was kept.
-    pub fn accused(&self) -> Vec<ValidatorId> {
-        self.accused.lock().keys().copied().collect()
+    /// The keys against which proof was kept. Waits for no disk.
+    pub fn accused(&self) -> Vec<Accused> {
+        self.evidence.accused()
     }
 
     /// Takes the result of a [`Census`](crate::Census) for the size of the archive. Later puts add to it.
@@ -490,8 +464,4 @@ impl Store {
             damaged_files: self.files.some_damaged(),
         }
     }
-}
-
-fn evidence_path(lane: ValidatorId) -> String {
-    format!("{EVIDENCE_FOLDER}/{:04}", lane.0)
 }

@@ -142,7 +142,8 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
     let status =
         own.map_or(Err("it was not asked".into()), |it| it.map_err(|error| error.to_string()));
     let statuses = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
-    let statuses = statuses.filter(|(from, _)| cluster.thresholds().contains(*from));
+    let statuses = statuses
+        .filter(|(from, it)| cluster.thresholds().contains(*from) && it.epoch == cluster.epoch());
     // A liar can understate its own lane and overstate another's, but cannot move the median far.
     let is_alone = statuses.clone().all(|(from, _)| from == id);
     let views = statuses.filter(|(from, _)| *from != id || is_alone);

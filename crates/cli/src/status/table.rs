@@ -1,8 +1,10 @@
 //! The table that `tidelog status` prints for people.
 
+use std::sync::Arc;
+
 use indicatif::DecimalBytes;
 use tidelog_client::{Membership, Status};
-use tidelog_core::{Cluster, Node, ValidatorId};
+use tidelog_core::{Charter, Cluster, Node, ValidatorId};
 
 const HEADINGS: [&str; 12] = [
     "NODE",
@@ -38,9 +40,9 @@ pub struct Row {
 
 /// It ends with a warning if fewer than `agree` of the rows are those of mirrors that keep up.
 pub fn table(rows: &[Row], cluster: &Cluster, agree: Option<usize>) -> String {
-    let validators = cluster.validators();
+    let charters = cluster.charters();
     let mut all = vec![HEADINGS.map(String::from)];
-    all.extend(rows.iter().map(|row| cells(row, &validators, cluster.epoch())));
+    all.extend(rows.iter().map(|row| cells(row, &charters, cluster.epoch())));
     let width = |column: usize| all.iter().map(|row| row[column].len()).max().unwrap_or(0);
     let widths: [usize; HEADINGS.len()] = std::array::from_fn(width);
     let line = |row: &Cells| {
@@ -60,11 +62,11 @@ pub fn table(rows: &[Row], cluster: &Cluster, agree: Option<usize>) -> String {
     all.iter().map(line).chain(footnote).chain(warning).collect::<Vec<_>>().join("\n")
 }
 
-fn cells(row: &Row, validators: &[Node], epoch: u64) -> Cells {
+fn cells(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Cells {
     let mbps = |bits: u64| format!("{:.1} Mbps", bits as f64 / 1e6);
     let number = if row.is_mirror { row.node.id.0 } else { row.id.0 };
     let id = format!("{number}{}", if row.heard_by.is_some() { "*" } else { "" });
-    let (name, note) = (row.node.operator.name.clone(), notes(row, validators, epoch).join("; "));
+    let (name, note) = (row.node.operator.name.clone(), notes(row, charters, epoch).join("; "));
     let quota = row.quota_percent.map_or("-".into(), |percent| format!("{percent}%"));
     let Ok(status) = &row.status else {
         let [ordered, retrieved, lag, up, down, peers, disk] = ["-"; 7].map(String::from);
@@ -104,9 +106,9 @@ fn cells(row: &Row, validators: &[Node], epoch: u64) -> Cells {
     ]
 }
 
-fn notes(row: &Row, validators: &[Node], epoch: u64) -> Vec<String> {
+fn notes(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Vec<String> {
     let mut notes = match &row.status {
-        Ok(status) => own_notes(status, validators, epoch),
+        Ok(status) => own_notes(status, charters, epoch),
         Err(why) => vec![shortened(why)],
     };
     let is_at_quota = row.quota_percent.is_some_and(Status::is_at_quota);
@@ -124,12 +126,15 @@ fn notes(row: &Row, validators: &[Node], epoch: u64) -> Vec<String> {
     notes
 }
 
-fn own_notes(status: &Status, validators: &[Node], epoch: u64) -> Vec<String> {
+fn own_notes(status: &Status, charters: &[Arc<Charter>], epoch: u64) -> Vec<String> {
     let Status { detail, accused, keys_used_twice, unrestored_slots, stalled_ms, .. } = status;
-    let names = |ids: &[u32]| {
-        let names = ids.iter().filter_map(|id| Some(&*validators.get(*id as usize)?.operator.name));
-        shortened(&names.collect::<Vec<_>>().join(", "))
+    // A node that has missed a handover means the holders of its own epoch.
+    let seats = charters.get(status.epoch as usize).map_or(&[][..], |it| &it.terms().seats);
+    let name = |seat: &u32| {
+        let holder = seats.get(*seat as usize);
+        holder.map_or_else(|| format!("seat {seat}"), |it| it.node.operator.name.clone())
     };
+    let names = |seats: &[u32]| shortened(&Vec::from_iter(seats.iter().map(name)).join(", "));
     let notes = [
         status.vote_only.then(|| "vote-only".into()),
         (status.epoch != epoch).then(|| format!("it is in epoch {}", status.epoch)),

@@ -71,7 +71,10 @@ fn decide(
             let has_entered =
                 epoch <= epochs.durable().borrow().number().min(caller.last_epoch + 1);
             let is_restored = |holder: &Listing, epoch| {
-                board.member(&holder.node).fresh_status().is_some_and(|it| it.is_restored_in(epoch))
+                board
+                    .member(known, &holder.node)
+                    .fresh_status()
+                    .is_some_and(|it| it.is_restored_in(epoch))
             };
             let restored = known.validators().filter(|it| is_restored(it, known.epoch()));
             let are_old_codes_kept =

@@ -109,6 +109,14 @@ impl Known {
         })
     }
 
+    /// Whether `seat` still has the key that it had in `epoch`.
+    pub fn has_kept_key(&self, seat: ValidatorId, epoch: u64) -> bool {
+        let keys_in = |epoch: u64| {
+            Some(&self.charters.get(epoch as usize)?.terms().seats.get(seat.index())?.keys)
+        };
+        keys_in(epoch).is_some_and(|then| Some(then) == keys_in(self.epoch()))
+    }
+
     pub fn listing_of(&self, key: &[u8; 32]) -> Option<&Listing> {
         self.listings.iter().find(|it| it.key.as_bytes() == key)
     }

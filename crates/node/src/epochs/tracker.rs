@@ -152,8 +152,12 @@ impl Epochs {
     }
 
     /// Puts the epoch in `status`, which is the orderer's once there is a `summary`, and says what is unusual.
-    pub fn describe(&self, summary: Option<&Summary>, status: &mut Status) -> Option<String> {
-        let known = self.known();
+    pub fn describe(
+        &self,
+        known: &Known,
+        summary: Option<&Summary>,
+        status: &mut Status,
+    ) -> Option<String> {
         status.epoch = summary.map_or(known.epoch(), |it| it.epoch.min(known.epoch()));
         let charter = &known.charters[status.epoch as usize];
         status.charter = charter.hash().to_string();
@@ -162,7 +166,7 @@ impl Epochs {
         status.newest_protocol = Protocol::KNOWN.end().0.into();
         status.release = env!("CARGO_PKG_VERSION").into();
         status.lacks_coin_share = known.lacks_coin_share;
-        let (membership, detail) = self.membership(&known);
+        let (membership, detail) = self.membership(known);
         status.set_membership(membership);
         match summary.map_or(0, |it| it.left_over.len()) {
             count @ 1.. if known.role == Role::Leaver => Some(format!(

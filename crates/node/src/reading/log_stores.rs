@@ -21,7 +21,7 @@ use tidelog_protocol::wire::retrieval::{
     Answer, BatchName, FULL_BLOCKS_BYTES, Form, Holding, Legacy, Question, Recoded, share_weight,
 };
 use tidelog_protocol::{Summary, VotingState};
-use tidelog_store::{Held, Judged, LogEntry, Store};
+use tidelog_store::{Accused, Held, Judged, LogEntry, Store};
 
 use super::archive_cost::{ArchiveCost, waits_for_archive};
 
@@ -397,16 +397,33 @@ impl LogStores {
         })
     }
 
+    fn keep_evidence(&self, evidence: &Evidence) -> tidelog_store::Result<()> {
+        let (seat, slot) = (evidence.header.lane, evidence.slot);
+        let Some(block) = self.store.blocks().containing(slot)? else { return Ok(()) };
+        let epoch = block.epoch();
+        if self.store.keep_evidence(Accused { seat, epoch }, &codec::encode(evidence))? {
+            tracing::warn!(validator = %seat, epoch, %slot, "a validator dispersed chunks that are no encoding of a batch; the proof is kept");
+        }
+        Ok(())
+    }
+
+    /// Files each proof under the epoch of its slot. 0.3.0 gave them all the names that now stand for epoch 0. One that
+    /// cannot be read accuses no later holder of its seat, and is tried again at the next start.
+    pub(super) fn refile_evidence(&self) {
+        let undated = self.store.accused().into_iter().filter(|it| it.epoch == 0);
+        let proofs = undated.filter_map(|it| or_later(self.store.evidence(it)));
+        for evidence in proofs.filter_map(|it| codec::decode(&it).ok()) {
+            self.wrote(self.keep_evidence(&evidence));
+        }
+    }
+
     fn append(&self, entries: &[Entry]) -> Slot {
         let log = self.store.log();
-        let keep_evidence = || {
-            entries.iter().filter_map(|entry| entry.evidence.as_ref()).try_for_each(|evidence| {
-                self.store.keep_evidence(evidence.header.lane, &codec::encode(evidence))
-            })
-        };
+        let mut evidence = entries.iter().filter_map(|entry| entry.evidence.as_ref());
         if log.has_room() {
             let entries: Vec<_> = entries.iter().map(log_entry).collect();
-            let result = keep_evidence().and_then(|()| log.append(&entries));
+            let kept = evidence.try_for_each(|it| self.keep_evidence(it));
+            let result = kept.and_then(|()| log.append(&entries));
             let failure = result.as_ref().err().map(|error| (error.to_string(), log.len()));
             *self.failed_append.lock() = failure;
             self.wrote(result);

@@ -73,6 +73,7 @@ pub fn start(
 ) -> io::Result<Reading> {
     let Setup { verifier, signer, store, mesh, inbox, vote_only } = setup;
     let stores = LogStores::new(store.clone()).with_vote_only(vote_only);
+    stores.refile_evidence();
     let seats = verifier.thresholds().n;
     let retriever = wrap(match (store.me(), signer) {
         (Peer::Validator(_), Some(signer)) => Retriever::new(verifier, signer, store.log().len()),

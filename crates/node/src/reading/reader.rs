@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
-use tidelog_core::{Ack, Body, CheckpointProof, Slot, ValidatorId};
+use tidelog_core::{Ack, Body, CheckpointProof, Slot};
 use tidelog_protocol::retrieval::{
     Certified, Entry, Event, Input, Storage, download_overhead, slot_bytes,
 };
@@ -71,8 +71,6 @@ pub struct ReadingStatus {
     pub useful_download_bytes: u64,
     /// The batches that were found invalid.
     pub invalid_batches: u64,
-    /// The validators whose lanes have had an unclean batch, rising. The proof is in the store.
-    pub accused: Vec<ValidatorId>,
 }
 
 /// Reading has stopped, because the validator is shutting down.
@@ -104,7 +102,6 @@ struct State {
     bytes_read: u64,
     useful_download_bytes: u64,
     invalid_batches: u64,
-    accused: Vec<ValidatorId>,
 }
 
 /// What the state machine's thread and the readers share.
@@ -132,7 +129,6 @@ impl Shared {
             bytes_read: 0,
             useful_download_bytes: 0,
             invalid_batches: 0,
-            accused: stores.store().accused(),
         };
         let retrieved = watch::Sender::new(stores.store().log().len());
         let (news, state) = (watch::Sender::new(()), Mutex::new(state));
@@ -188,13 +184,6 @@ impl State {
                 self.bytes_read += batch.transactions().map(<[u8]>::len).sum::<usize>() as u64;
             }
             None => self.invalid_batches += 1,
-        }
-        if entry.evidence.is_some()
-            && let Err(place) = self.accused.binary_search(&entry.header.lane)
-        {
-            let (validator, slot) = (entry.header.lane, entry.slot());
-            tracing::warn!(%validator, %slot, "a validator dispersed chunks that are no encoding of a batch; the proof is kept");
-            self.accused.insert(place, validator);
         }
     }
 
@@ -481,7 +470,6 @@ impl Reader {
             bytes_read: state.bytes_read,
             useful_download_bytes: state.useful_download_bytes,
             invalid_batches: state.invalid_batches,
-            accused: state.accused.clone(),
         }
     }
 

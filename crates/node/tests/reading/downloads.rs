@@ -1,9 +1,10 @@
 //! Getting batches and blocks from peers, whatever some of them do.
 
-use tidelog_core::{Batch, BlockNumber, Digest, Slot, ValidatorId, codec};
+use tidelog_core::{Batch, BlockNumber, Digest, Slot, codec};
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::{BUFFER_BYTES, Evidence};
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
+use tidelog_store::Accused;
 
 use crate::cluster::{Cluster, seconds};
 use crate::validator::Manner;
@@ -70,8 +71,8 @@ fn the_owner_of_an_invalid_batch_is_named_with_proof() {
     let slot = cluster.disperse_garbage(5);
     cluster.grow(1, 1000).run_for(seconds(2));
 
-    assert_eq!(cluster[0].store().accused(), [ValidatorId(5)]);
-    let kept = cluster[0].store().evidence(ValidatorId(5)).unwrap().unwrap();
+    assert_eq!(cluster[0].store().accused(), [Accused::founder(5)]);
+    let kept = cluster[0].store().evidence(Accused::founder(5)).unwrap().unwrap();
     let mut evidence: Evidence = codec::decode(&kept).unwrap();
     assert!(evidence.slot == slot && evidence.holds(cluster.thresholds));
     evidence.header = cluster.log[1].0;

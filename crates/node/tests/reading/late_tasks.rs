@@ -1,9 +1,9 @@
 //! Rule R10: a task that was handed out before the whole log was cut back, and ends after that.
 
-use tidelog_core::{Slot, ValidatorId};
+use tidelog_core::Slot;
 use tidelog_protocol::retrieval::Job;
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
-use tidelog_store::{Disk, Judged};
+use tidelog_store::{Accused, Disk, Judged};
 
 use crate::cluster::{Cluster, seconds};
 use crate::validator::{Manner, call_all_invalid};
@@ -75,7 +75,7 @@ fn an_old_failure_does_not_split_honest_validators_on_a_clean_batch() {
 fn an_old_failure_does_not_accuse_the_owner_of_a_batch_that_is_coded_by_the_rules() {
     let (cluster, _) = read_across_a_cut_back(false);
     cluster.assert_has_log(VICTIM);
-    assert_eq!(cluster[VICTIM].store().accused(), Vec::<ValidatorId>::new());
+    assert_eq!(cluster[VICTIM].store().accused(), Vec::<Accused>::new());
 }
 
 /// The liar's word and that of a misled validator would be f + 1 (rule R6).

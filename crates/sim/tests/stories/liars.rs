@@ -4,6 +4,7 @@ use tidelog_core::ValidatorId;
 use tidelog_protocol::wire::retrieval::Message;
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Packet, Payload, Shape, Signatures};
+use tidelog_store::Accused;
 
 use crate::{MOMENT, SECOND, asynchronous};
 
@@ -35,7 +36,7 @@ fn miscoded_batches_are_the_same_invalid_batches_everywhere_and_name_their_owner
     for cluster in survive(&BAD_ENCODING) {
         assert!(cluster.lies_told()["bad-encoding"] > 5000);
         assert!(cluster.invalid_slots().len() > 100);
-        assert_eq!(cluster.stores(2).store().accused(), [ValidatorId(0)]);
+        assert_eq!(cluster.stores(2).store().accused(), [Accused::founder(0)]);
     }
 }
 

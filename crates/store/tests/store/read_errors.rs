@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{BlockNumber, FullBlock, Slot, ValidatorId};
-use tidelog_store::{Held, ReadFault, Result, Store};
+use tidelog_core::{BlockNumber, FullBlock, Slot};
+use tidelog_store::{Accused, Held, ReadFault, Result, Store};
 
 use crate::{
     faults::{aged, finish, resume},
@@ -103,14 +103,14 @@ fn ask_everything(workload: &Workload, store: &Store) -> Vec<Result<String>> {
             text(log.path(slot, log.len())),
         ]
     });
-    answers.chain([text(store.evidence(ValidatorId(1)))]).collect()
+    answers.chain([text(store.evidence(Accused::founder(1)))]).collect()
 }
 
 #[test]
 fn a_failed_read_while_serving_is_an_error_and_never_a_wrong_answer() {
     let workload = Workload::new();
     let aged = aged(&workload);
-    aged.open().keep_evidence(ValidatorId(1), b"two headers").unwrap();
+    aged.open().keep_evidence(Accused::founder(1), b"two headers").unwrap();
     let (store, mut expected) = (aged.open(), Vec::new());
     for good in 0..reads_of(&aged, || expected = ask_everything(&workload, &store)) {
         for bad in OUTAGES {
@@ -120,11 +120,11 @@ fn a_failed_read_while_serving_is_an_error_and_never_a_wrong_answer() {
             for (answer, expected) in ask_everything(&workload, &store).iter().zip(&expected) {
                 assert!(answer.is_err() || answer.as_ref().ok() == expected.as_ref().ok());
             }
-            store.keep_evidence(ValidatorId(1), b"and two more").unwrap();
+            store.keep_evidence(Accused::founder(1), b"and two more").unwrap();
 
             machine.disk.fail_reads(None);
             assert_unharmed(&workload, &machine, &store, workload.len());
-            assert_eq!(store.evidence(ValidatorId(1)).unwrap().unwrap(), "two headers");
+            assert_eq!(store.evidence(Accused::founder(1)).unwrap().unwrap(), "two headers");
         }
     }
 }

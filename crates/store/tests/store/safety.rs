@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidelog_core::{Digest, Slot, ValidatorId};
-use tidelog_store::{Commit, Disk, Error, Found, MemoryDisk, OwnBatch, Settings, Store};
+use tidelog_core::{Digest, Slot};
+use tidelog_store::{Accused, Commit, Disk, Error, Found, MemoryDisk, OwnBatch, Settings, Store};
 
 use crate::{
     history::{History, decide, record, settings, vote},
@@ -210,24 +210,24 @@ fn retired_own_batches_stay_for_a_while_and_others_for_ever() {
 #[test]
 fn the_first_evidence_against_a_validator_is_kept() {
     let machine = Machine::new(settings());
-    machine.open().keep_evidence(ValidatorId(3), b"two headers").unwrap();
-    machine.open().keep_evidence(ValidatorId(3), b"and two more").unwrap();
+    machine.open().keep_evidence(Accused::founder(3), b"two headers").unwrap();
+    machine.open().keep_evidence(Accused::founder(3), b"and two more").unwrap();
     machine.disk.power_cut();
 
     let store = machine.open();
-    assert_eq!(store.accused(), [ValidatorId(3)]);
-    assert_eq!(store.evidence(ValidatorId(3)).unwrap().unwrap(), "two headers");
+    assert_eq!(store.accused(), [Accused::founder(3)]);
+    assert_eq!(store.evidence(Accused::founder(3)).unwrap().unwrap(), "two headers");
 }
 
 /// A liar makes its first proof as large as it likes, and then adds hundreds of bad batches a second.
 #[test]
 fn kept_evidence_is_read_once_after_a_start_and_not_for_every_later_lie() {
     let machine = Machine::new(settings());
-    machine.open().keep_evidence(ValidatorId(3), b"a large batch").unwrap();
+    machine.open().keep_evidence(Accused::founder(3), b"a large batch").unwrap();
     let store = machine.open();
-    store.keep_evidence(ValidatorId(3), b"a small one").unwrap();
+    store.keep_evidence(Accused::founder(3), b"a small one").unwrap();
     let reads = machine.disk.reads();
-    (0..500).for_each(|_| store.keep_evidence(ValidatorId(3), b"another").unwrap());
+    (0..500).for_each(|_| assert!(!store.keep_evidence(Accused::founder(3), b"another").unwrap()));
     assert_eq!(machine.disk.reads(), reads);
 }
 
@@ -235,11 +235,11 @@ fn kept_evidence_is_read_once_after_a_start_and_not_for_every_later_lie() {
 fn evidence_that_is_found_lost_is_replaced_by_the_next() {
     let machine = Machine::new(settings());
     let store = machine.open();
-    store.keep_evidence(ValidatorId(3), b"two headers").unwrap();
+    store.keep_evidence(Accused::founder(3), b"two headers").unwrap();
     for path in machine.files_in("evidence") {
         tidelog_store::Disk::remove(&*machine.disk, &path).unwrap();
     }
-    assert_eq!(store.evidence(ValidatorId(3)).unwrap(), None);
-    store.keep_evidence(ValidatorId(3), b"and two more").unwrap();
-    assert_eq!(store.evidence(ValidatorId(3)).unwrap().unwrap(), "and two more");
+    assert_eq!(store.evidence(Accused::founder(3)).unwrap(), None);
+    store.keep_evidence(Accused::founder(3), b"and two more").unwrap();
+    assert_eq!(store.evidence(Accused::founder(3)).unwrap().unwrap(), "and two more");
 }

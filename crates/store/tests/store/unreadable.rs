@@ -1,7 +1,7 @@
 //! Files and packs that stay unreadable. They count as damaged, so there is no cue while one is needed.
 
-use tidelog_core::{Slot, ValidatorId};
-use tidelog_store::{Disk, Maintenance, ReadFault};
+use tidelog_core::Slot;
+use tidelog_store::{Accused, Disk, Maintenance, ReadFault};
 
 use crate::{
     cue::{BLOCKS, STEPS_TO_SCRUB, aged, await_the_cue},
@@ -136,7 +136,7 @@ fn a_passing_error_does_not_end_the_alarm_for_a_lasting_one() {
         machine.disk.fail_reads(fault);
         assert!(validator.store.log().leaf(Slot(slot)).is_err());
     }
-    assert!(validator.store.evidence(ValidatorId(1)).is_err());
+    assert!(validator.store.evidence(Accused::founder(1)).is_err());
     machine.disk.fail_reads(first_row());
     steps(&mut validator, 10);
     assert!(!validator.gives_the_cue() && names(&validator, "log/index"));

@@ -1,6 +1,7 @@
 //! Real validators change their keys and hand their seats over (rules H1 to H8, H15 and M9).
 
 mod absences;
+mod accusations;
 mod consortium;
 mod handing_on;
 mod keys;
