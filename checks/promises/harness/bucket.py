@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
 
 NAME = "acme"
-LISTED = "<Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified>"
+LISTED = "<Size>{}</Size><LastModified>2026-01-01T00:00:00Z</LastModified>"
 
 # A mute one does what it is asked, and hangs up. A short one sends half of each answer.
 AILMENTS = ["slow", "down", "full", "mute", "short"]
@@ -46,9 +46,13 @@ class Bucket(ThreadingHTTPServer):
         return 200, f"<DeleteResult>{deleted}</DeleteResult>".encode()
 
     def listing(self, prefix: str):
-        below = sorted(key[len(prefix) :] for key in list(self.objects) if key.startswith(prefix))
+        objects = self.objects.copy().items()
+        sizes = {key[len(prefix) :]: len(body) for key, body in objects if key.startswith(prefix)}
+        below = sorted(sizes)
         items = [
-            f"<Contents><Key>{prefix}{it}</Key>{LISTED}</Contents>" for it in below if "/" not in it
+            f"<Contents><Key>{prefix}{it}</Key>{LISTED.format(sizes[it])}</Contents>"
+            for it in below
+            if "/" not in it
         ]
         for folder in sorted({it.split("/")[0] for it in below if "/" in it}):
             items.append(f"<CommonPrefixes><Prefix>{prefix}{folder}/</Prefix></CommonPrefixes>")
@@ -78,8 +82,10 @@ class _Handler(BaseHTTPRequestHandler):
             status, answer = bucket.listing(query.get("prefix", [""])[0])
         elif key in bucket.unreadable:
             status, answer = 403, b""
+        elif key in bucket.objects:
+            status, answer = 200, bucket.objects[key]
         else:
-            status, answer = (200, bucket.objects[key]) if key in bucket.objects else (404, b"")
+            status, answer = 404, b"<Error><Code>NoSuchKey</Code></Error>"
         self.close_connection |= ailment in ("mute", "short")
         if ailment == "mute":
             return

@@ -20,10 +20,12 @@ use object_store::{
 use tokio::runtime::{Builder, Runtime};
 
 use super::{
-    Archive, bucket_settings,
+    Archive,
+    bucket_answers::{has_checksum_of, is_not_implemented, not_the_bucket, proves_absence},
+    bucket_settings,
     patience::{Patience, SILENCE, longest_wait},
 };
-use crate::{Error, Result};
+use crate::{Error, Result, format::MAGIC};
 
 /// More than any pack or listing has.
 const LARGEST_ANSWER: usize = 16_000_000;
@@ -113,19 +115,36 @@ impl BucketArchive {
         self.wait(longest_wait(LARGEST_ANSWER), listing)?.map_err(with_root_cause)
     }
 
+    /// What is answered for the object `name`, which may still be a proxy's page.
+    fn download(&self, name: &str) -> io::Result<Option<Bytes>> {
+        let (bucket, path) = (self.requests.clone(), Path::from(name));
+        let download = async move { bucket.get(&path).await?.bytes().await };
+        match self.wait(longest_wait(LARGEST_ANSWER), download)? {
+            Err(error) if proves_absence(&error) => Ok(None),
+            outcome => outcome.map(Some).map_err(with_root_cause),
+        }
+    }
+
+    /// Puts an object, and makes sure that the bucket has it. The inner error is the server's refusal.
     fn upload(
         &self,
         name: &str,
         bytes: Bytes,
         mode: PutMode,
     ) -> io::Result<object_store::Result<()>> {
-        let (bucket, path) = (self.uploads.clone(), Path::from(name));
+        let (bucket, path, sent) = (self.uploads.clone(), Path::from(name), bytes.clone());
         let (size, began) = (bytes.len(), Instant::now());
         let outcome = self.wait(self.patience.limit(size), async move {
-            bucket.put_opts(&path, bytes.into(), mode.into()).await.map(drop)
+            bucket.put_opts(&path, sent.into(), mode.into()).await
         });
-        self.patience.note(size, matches!(outcome, Ok(Ok(()))).then(|| began.elapsed()));
-        outcome
+        self.patience.note(size, matches!(outcome, Ok(Ok(_))).then(|| began.elapsed()));
+        if let Ok(Ok(answer)) = &outcome
+            && !has_checksum_of(answer, &bytes)
+            && self.download(name)? != Some(bytes)
+        {
+            return Err(not_the_bucket("the put was answered, but the object does not come back"));
+        }
+        Ok(outcome?.map(drop))
     }
 }
 
@@ -140,26 +159,6 @@ fn with_root_cause(error: object_store::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{error}: {root}"))
 }
 
-/// Turns "no such object" into `None`. A bucket that is missing has the same status, and says nothing
-/// about any object: its name may only be mistyped.
-fn if_present<T>(outcome: object_store::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(object_store::Error::NotFound { source, .. })
-            if !source.to_string().contains("NoSuchBucket") =>
-        {
-            Ok(None)
-        }
-        outcome => outcome.map(Some).map_err(with_root_cause),
-    }
-}
-
-/// Whether the server says that it lacks a feature, or the operator has said so of it. The library has
-/// the server's status only in its text.
-fn is_not_implemented(error: &object_store::Error) -> bool {
-    matches!(error, object_store::Error::NotImplemented { .. })
-        || error.to_string().contains("501 Not Implemented")
-}
-
 impl Archive for BucketArchive {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.upload(name, bytes, PutMode::Overwrite)?.map_err(with_root_cause)
@@ -167,7 +166,10 @@ impl Archive for BucketArchive {
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         match self.upload(name, bytes.clone(), PutMode::Create)? {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                let refusal = || not_the_bucket("the put was refused, but no object is in its way");
+                self.get(name)?.map(drop).ok_or_else(refusal)
+            }
             Err(error) if is_not_implemented(&error) => match self.get(name)? {
                 Some(_) => Ok(()),
                 None => self.put(name, bytes),
@@ -177,9 +179,14 @@ impl Archive for BucketArchive {
     }
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let (bucket, path) = (self.requests.clone(), Path::from(name));
-        let download = async move { bucket.get(&path).await?.bytes().await };
-        if_present(self.wait(longest_wait(LARGEST_ANSWER), download)?)
+        let answer = self.download(name)?;
+        if let Some(bytes) = answer.as_ref().filter(|bytes| !bytes.starts_with(MAGIC)) {
+            let (folder, last_part) = name.rsplit_once('/').unwrap_or(("", name));
+            if !self.sizes(folder)?.contains(&(last_part.to_owned(), bytes.len() as u64)) {
+                return Err(not_the_bucket("the answer is not the object that the bucket lists"));
+            }
+        }
+        Ok(answer)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {

@@ -10,6 +10,8 @@ use object_store::{
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
 };
 
+use super::bucket_answers::StrictConnector;
+
 /// Maintenance tries again by itself, so long retries here would only delay the alarm.
 const RETRIES: usize = 2;
 const RETRY_FOR: Duration = Duration::from_secs(10);
@@ -80,7 +82,7 @@ pub(super) fn builder<'a>(
             builder = builder.with_config(key, value);
         }
     }
-    builder = builder.with_bucket_name(bucket);
+    builder = builder.with_bucket_name(bucket).with_http_connector(StrictConnector);
     builder = options.into_iter().fold(builder, |it, (key, value)| it.with_config(key, value));
     check_endpoint(&builder)?;
     Ok(builder)

@@ -2,6 +2,7 @@
 
 mod bad_puts;
 mod bucket;
+mod bucket_answers;
 mod bucket_settings;
 mod census;
 mod doubles;
@@ -22,13 +23,13 @@ pub use folder::FolderArchive;
 
 /// Named objects, with `/` between the parts of a name. None is ever deleted. Calls may be slow, but must end.
 pub trait Archive: Send + Sync {
-    /// Stores an object whole or not at all, and returns once it is durable.
+    /// Stores an object whole or not at all, and returns once it is known to be durable.
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()>;
 
     /// Like [`Self::put`], but an object that is there already stays as it is.
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()>;
 
-    /// An object, if there is one of this name.
+    /// An object, or `None` if the archive itself says that it has none of this name.
     fn get(&self, name: &str) -> io::Result<Option<Bytes>>;
 
     /// The last parts of the names of the objects and folders in a folder, sorted.

@@ -13,7 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{VERSION, strip_checksum, version_of, with_checksum};
 use crate::{Error, Result, disk::Files};
 
-const MAGIC: &[u8; 8] = b"tidelog\0";
+pub(crate) const MAGIC: &[u8; 8] = b"tidelog\0";
 pub(crate) const PREAMBLE: usize = 16;
 const MARK: usize = 12;
 const FIRST_FRAME: usize = PREAMBLE + 2 * MARK;

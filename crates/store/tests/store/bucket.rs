@@ -13,7 +13,7 @@ use tidelog_store::{Archive, BucketArchive, MemoryDisk, Settings, Store};
 
 use crate::{
     history::settings,
-    s3_server::{Objects, bucket_at, bucket_with, serve},
+    s3_server::{NO_SUCH_KEY, Objects, bucket_at, bucket_with, listing, serve},
 };
 
 #[test]
@@ -65,7 +65,7 @@ fn signature(bucket: impl FnOnce(&str) -> BucketArchive) -> (String, Option<Stri
     let endpoint = serve(move |request| {
         let header = |name| request.header(name).map(String::from);
         send.send((header("authorization").unwrap(), header("x-amz-security-token"))).unwrap();
-        request.answer(404, "");
+        request.answer(404, NO_SUCH_KEY);
     });
     assert_eq!(bucket(&endpoint).get("owner").unwrap(), None);
     sent.try_recv().unwrap()
@@ -150,10 +150,13 @@ fn a_transfer_may_take_over_30_s_and_a_silence_may_not() {
         },
         ("put", _) => {
             thread::sleep(Duration::from_secs(SECONDS as u64));
-            request.answer(200, "");
+            request.confirm();
+        }
+        (_, target) if target.contains("list-type") => {
+            request.answer(200, listing([("tidelog/pack", SECONDS)]));
         }
         _ => {
-            request.begin_answer(200, SECONDS);
+            request.begin_answer(200, "content-type: binary/octet-stream", SECONDS);
             for _ in 0..SECONDS {
                 thread::sleep(Duration::from_secs(1));
                 request.stream.write_all(&[7]).unwrap();
@@ -176,7 +179,7 @@ fn a_pack_that_hangs_is_given_up_sooner_at_a_bucket_that_has_been_fast() {
         (_, "/acme/tidelog/hangs") => loop {
             thread::park();
         },
-        _ => request.answer(200, ""),
+        _ => request.confirm(),
     }));
     bucket.put("passes", vec![7; 4_000_000].into()).unwrap();
     let failure = bucket.put("hangs", vec![7; 4_000_000].into()).unwrap_err().to_string();

@@ -8,10 +8,15 @@ use std::{
     thread,
 };
 
+use md5::{Digest, Md5};
 use tidelog_store::{BucketArchive, Result};
 
 /// With these, the client asks no other server for credentials.
 const CREDENTIALS: [(&str, &str); 2] = [("access_key_id", "test"), ("secret_access_key", "test")];
+
+pub const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+/// An entity tag that is no checksum.
+const ANY_TAG: &str = "etag: \"0\"";
 
 pub struct Request {
     /// The request line and the headers, in lower case.
@@ -43,20 +48,39 @@ impl Request {
         self.head.iter().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
     }
 
-    /// Sends all that comes before a body of `length` bytes.
-    pub fn begin_answer(&mut self, status: u16, length: usize) {
-        let headers = format!("connection: close\r\ncontent-length: {length}\r\netag: \"0\"");
+    /// Sends all that comes before a body of `length` bytes, with one further `header`.
+    pub fn begin_answer(&mut self, status: u16, header: &str, length: usize) {
+        let headers = format!("connection: close\r\ncontent-length: {length}\r\n{header}");
         // The client may have been killed.
         _ = write!(self.stream, "HTTP/1.1 {status} \r\n{headers}\r\n\r\n");
     }
 
-    pub fn answer(mut self, status: u16, body: impl AsRef<[u8]>) {
-        self.begin_answer(status, body.as_ref().len());
+    pub fn answer(self, status: u16, body: impl AsRef<[u8]>) {
+        self.answer_with(status, ANY_TAG, body);
+    }
+
+    pub fn answer_with(mut self, status: u16, header: &str, body: impl AsRef<[u8]>) {
+        self.begin_answer(status, header, body.as_ref().len());
         _ = self.stream.write_all(body.as_ref());
+    }
+
+    /// Answers a put with the checksum of its body.
+    pub fn confirm(self) {
+        let tag = format!("etag: \"{}\"", hex::encode(Md5::digest(&self.body)));
+        self.answer_with(200, &tag, "");
     }
 }
 
-/// What a server holds. Its listings are always empty, and it has no request to delete many objects.
+/// The answer to a listing that finds objects of these keys and sizes.
+pub fn listing<'a>(objects: impl IntoIterator<Item = (&'a str, usize)>) -> String {
+    let entries = String::from_iter(objects.into_iter().map(|(key, size)| {
+        let time = "<LastModified>2027-01-01T00:00:00Z</LastModified>";
+        format!("<Contents><Key>{key}</Key><Size>{size}</Size>{time}</Contents>")
+    }));
+    format!("<ListBucketResult>{entries}</ListBucketResult>")
+}
+
+/// What a server holds. Its listings show no folders.
 #[derive(Default)]
 pub struct Objects {
     objects: Mutex<BTreeMap<String, Vec<u8>>>,
@@ -66,22 +90,32 @@ pub struct Objects {
 
 impl Objects {
     pub fn serve(&self, request: Request) {
-        let ((method, name), mut objects) = (request.line(), self.objects.lock().unwrap());
-        let (status, body) = match method {
-            "put" if request.header("if-none-match").is_some() && objects.contains_key(name) => {
-                (412, Vec::new())
+        let ((method, target), mut objects) = (request.line(), self.objects.lock().unwrap());
+        let key = target.splitn(3, '/').nth(2).unwrap_or_default();
+        match (method, target.split_once("prefix=")) {
+            ("put", _)
+                if request.header("if-none-match").is_some() && objects.contains_key(key) =>
+            {
+                request.answer(412, "");
             }
-            "put" => {
+            ("put", _) => {
                 *self.puts.lock().unwrap() += 1;
-                objects.insert(name.to_owned(), request.body.clone());
-                (200, Vec::new())
+                objects.insert(key.to_owned(), request.body.clone());
+                request.confirm();
             }
-            "get" if name.contains("list-type") => (200, b"<ListBucketResult/>".to_vec()),
-            "get" => objects.get(name).map_or((404, Vec::new()), |it| (200, it.clone())),
-            "delete" => (objects.remove(name).map_or(404, |_| 204), Vec::new()),
-            _ => (501, Vec::new()),
-        };
-        request.answer(status, body);
+            ("get", prefix) if target.contains("list-type") => {
+                let folder = prefix.unwrap_or_default().1.replace("%2f", "/");
+                let is_inside =
+                    |key: &str| key.strip_prefix(&folder).is_some_and(|rest| !rest.contains('/'));
+                let sizes = objects.iter().map(|(key, bytes)| (&**key, bytes.len()));
+                request.answer(200, listing(sizes.filter(|(key, _)| is_inside(key))));
+            }
+            ("get", _) => match objects.get(key) {
+                Some(bytes) => request.answer(200, bytes),
+                None => request.answer(404, NO_SUCH_KEY),
+            },
+            _ => request.answer(501, ""),
+        }
     }
 }
 
