@@ -20,6 +20,7 @@
 //! drives it owes it three things:
 //!
 //! 1. **An index.** It keeps the keys of every [`Link`], and looks a key up there before it offers it.
+//!    It forgets none before [`Payer::least_age`], and tells the machine what is left.
 //! 2. **Order.** What [`Output`] says to store is durable before any later output takes effect.
 //! 3. **Verified answers.** It proves the block of each order proof, and judges each batch (rule F6).
 
@@ -32,4 +33,4 @@ mod rules;
 pub use calls::{Action, Answer, CallId, Question};
 pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip};
 pub use payer::{Config, Output, Payer, Role};
-pub use rules::{Admission, Backlog, Pending, Retention, WINDOW};
+pub use rules::{Admission, Backlog, Outbox, Pending, Promise, Reach, Retention, Trust, WINDOW};

@@ -4,12 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{CarryEvent, Digest, PayerSigner, SignedBatch, ValidatorId, Verifier};
+use tidelog_core::{CarryEvent, Digest, PayerSigner, SignedBatch, Term, ValidatorId, Verifier};
 
-use crate::calls::{Action, Answer, CallId};
+use crate::calls::{Action, Answer, CallId, Question};
 use crate::data::{Link, Number, Request, Signing, Tip};
 use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned};
-use crate::rules::{Admission, Backlog, Pending, Reader, Retention, Size, Writer};
+use crate::rules::{
+    Admission, Backlog, Horizon, Outbox, Pending, Reach, Reader, Retention, Size, Writer,
+};
+
+/// About what a folder takes for a key beside its batch.
+const KEY_BYTES: u64 = 100;
 
 /// What a copy is started with.
 #[derive(Clone)]
@@ -20,7 +25,7 @@ pub struct Config {
     pub signer: PayerSigner,
     /// The validators that it may use, in the order in which it tries them. The first is its home.
     pub validators: Vec<ValidatorId>,
-    /// How far back an empty folder reads.
+    /// For how long it remembers keys.
     pub retention: Retention,
     /// A key is cancelled once it has been pending for this long, or since before the start (rule X10).
     pub deadline: Option<Duration>,
@@ -31,6 +36,8 @@ pub struct Config {
 /// What the driver must do, in this order.
 #[derive(Clone, Debug)]
 pub enum Output {
+    /// Delete the history and its index, since they do not reach far enough back. The folder is then empty.
+    Discard,
     /// Store that the history of this empty folder begins here.
     Begin(Tip),
     /// Store the next batch of the chain, and put its keys in the index. They can then be answered.
@@ -44,7 +51,7 @@ pub enum Output {
 /// Where a copy stands in its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// Its folder was empty, and it has not read the chain yet. It should be given no key.
+    /// Its folder was empty or its history too short, and it has not read the chain yet. It should be given no key.
     Starting,
     /// It reads the chain, and takes over when it is given a key.
     Standby,
@@ -77,22 +84,28 @@ pub struct Payer {
     back_off: BackOff,
     yields_until: Duration,
     is_asked_to_write: bool,
+    /// Whether the chain has promised all that this copy does, at any time since its start.
+    has_announced: bool,
+    /// The bytes that its folder can take of other copies' batches.
+    room: u64,
     asked_to_poll_at: Option<Duration>,
 }
 
 impl Payer {
-    /// Starts from what was stored. `tip` is that of the last link, and `None` for an empty folder.
-    pub fn new(now: Duration, config: Config, tip: Option<Tip>, backlog: Backlog) -> Self {
+    /// Starts from what was stored. `history` has the tip of the last link, and is `None` for an empty folder.
+    pub fn new(
+        now: Duration,
+        config: Config,
+        history: Option<(Tip, Reach)>,
+        backlog: Backlog,
+    ) -> Self {
         let Config { cluster, signer, validators, retention, deadline, seed } = config;
+        let (tip, reach) = history.unzip();
         let floor = (!backlog.requests.is_empty()).then_some(backlog.absent_before);
+        let horizon = Horizon::new(now, signer.number(), retention, reach, floor);
         let network = Network::new(validators, seed);
-        Self {
-            reader: Reader::new(
-                cluster.clone(),
-                (signer.account(), signer.number()),
-                retention,
-                floor,
-            ),
+        let mut payer = Self {
+            reader: Reader::new(cluster.clone(), signer.account(), horizon),
             writer: Writer::new(cluster, signer, tip, backlog, now),
             carriers: Carriers::new(now, network.home()),
             polls: Polls::new(network.home()),
@@ -108,8 +121,12 @@ impl Payer {
             back_off: BackOff::default(),
             yields_until: Duration::ZERO,
             is_asked_to_write: false,
+            has_announced: false,
+            room: u64::MAX,
             asked_to_poll_at: None,
-        }
+        };
+        payer.check_reach();
+        payer
     }
 
     /// Offers a key that the index lacks. `absent_at` is the chain hash up to which the index has been filled.
@@ -121,6 +138,19 @@ impl Payer {
     ) -> Admission {
         self.handle_timeout(now);
         self.writer.take(now, request, absent_at)
+    }
+
+    /// Tells it how far back its history reaches once all output is stored, and for how many more bytes there is `room`.
+    pub fn handle_folder(&mut self, now: Duration, reach: Reach, room: u64) {
+        self.handle_timeout(now);
+        self.reader.horizon.begin(now, reach.first_slot, reach.age);
+        self.room = room;
+    }
+
+    /// Tells it how far the import of its outbox has come.
+    pub fn handle_outbox(&mut self, now: Duration, outbox: Outbox) {
+        self.handle_timeout(now);
+        self.reader.horizon.set_outbox(outbox);
     }
 
     /// Makes it take over although it may have no key, unless it is the writer.
@@ -238,10 +268,9 @@ impl Payer {
 
     /// Where it stands.
     pub fn role(&self) -> Role {
-        let term = self.reader.newest().map(|it| it.header.part.term);
-        if self.writer.counter_after(term.or(self.tip().and_then(|it| it.term))).is_none() {
+        if self.writer.counter_after(self.term()).is_none() {
             Role::CutOff
-        } else if self.is_starting {
+        } else if self.is_starting || !self.reader.horizon.is_reached(self.now) {
             Role::Starting
         } else if self.now < self.yields_until {
             Role::Yielding
@@ -255,6 +284,26 @@ impl Payer {
     /// The end of the chain as far as it has been read, once an empty folder knows where to begin.
     pub fn tip(&self) -> Option<&Tip> {
         self.writer.tip()
+    }
+
+    /// How far back its history reaches.
+    pub fn reach(&self) -> Reach {
+        self.reader.horizon.reach(self.now)
+    }
+
+    /// For how long its account remembers keys.
+    pub fn keep(&self) -> Duration {
+        self.reader.horizon.keep()
+    }
+
+    /// The age at which its folder may forget keys, if it may forget any.
+    pub fn least_age(&self) -> Option<Duration> {
+        self.reader.horizon.least_age()
+    }
+
+    /// For how much longer it can call no key new or unknown, since it lacks keys from before the chain.
+    pub fn lacks_earlier_for(&self) -> Option<Duration> {
+        self.reader.horizon.lacks_earlier_for(self.now)
     }
 
     /// The keys that have no outcome yet.
@@ -288,23 +337,52 @@ impl Payer {
         self.carriers.moves()
     }
 
+    /// The newest that it has proof of.
+    fn term(&self) -> Option<Term> {
+        self.reader.newest().map(|it| it.header.part.term).or(self.tip().and_then(|it| it.term))
+    }
+
+    /// Starts again as an empty folder if the history begins too late.
+    fn check_reach(&mut self) {
+        if !self.is_starting && !self.reader.horizon.is_reached(self.now) {
+            self.reader.discard_history();
+            self.writer.discard_history();
+            self.polls = Polls::new(self.network.home());
+            (self.is_starting, self.has_surveyed, self.has_written) = (true, false, false);
+            self.room = u64::MAX;
+            self.to_store.push_back(Output::Discard);
+        }
+    }
+
     /// Passes on the batches that follow the tip, and asks for those that are missing.
     fn read(&mut self) {
+        self.check_reach();
         if !self.has_surveyed {
             self.has_surveyed = self.polls.have_surveyed(self.now);
             self.reader.keep_newest();
             if !self.has_surveyed {
                 return;
             }
+            self.term().inspect(|it| self.reader.horizon.hear(*it, false));
         }
         if let (None, Some(tip)) = (self.tip(), self.reader.beginning()) {
             self.writer.begin(tip);
+            self.reader.horizon.begin(self.now, tip.next_slot, None);
             self.to_store.push_back(Output::Begin(tip));
         }
         while let Some(tip) = self.writer.tip()
-            && let Some(proven) = self.reader.next(tip, |it| self.writer.has_signed(it))
+            && let Some(proven) =
+                self.reader.next(tip, self.room > 0, |it| self.writer.has_signed(it))
         {
+            let header = proven.counted.header;
             let link = self.writer.extend(self.now, proven);
+            if self.reader.horizon.is_surprised_by(header.part.term) {
+                self.writer.withdraw_unsigned();
+            }
+            self.reader.horizon.hear(header.part.term, link.tip.is_own);
+            self.reader.horizon.date(self.now, link.age);
+            let bytes = u64::from(header.length) + KEY_BYTES * u64::from(header.count);
+            self.room = self.room.saturating_sub(bytes);
             let had_written = std::mem::replace(&mut self.has_written, link.tip.is_own);
             if self.has_written {
                 self.yields_until = Duration::ZERO;
@@ -318,11 +396,15 @@ impl Payer {
             self.to_store.push_back(Output::Link(Box::new(link)));
         }
         self.is_starting &= self.tip().is_none() || !self.reader.is_idle();
+        if self.reader.is_idle() && !self.is_starting && self.lacks_earlier_for().is_some() {
+            self.writer.withdraw_unsigned();
+        }
         if self.questions.expire(self.now, &mut self.network) {
             self.reader.forget_list();
         }
         let is_own = |it: &_| self.writer.has_signed(it);
-        let wanted = self.reader.questions(self.writer.tip(), is_own, self.questions.width());
+        let mut wanted = self.reader.questions(self.writer.tip(), is_own, self.questions.width());
+        wanted.retain(|it| self.room > 0 || !matches!(it, Question::Batch(_)));
         self.questions.advance(self.now, &mut self.network, &wanted);
     }
 
@@ -332,12 +414,14 @@ impl Payer {
             return self.hang_up();
         }
         self.carry();
-        let newest = self.reader.newest().map(|it| it.header.part.term);
-        let term = newest.or(self.tip().and_then(|it| it.term));
+        let term = self.term();
         // A spare cuts a thief off at once, without reading what that has written.
         if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover() {
-            self.writer.take_over(term, self.network.random(self.now));
+            let promise = self.reader.horizon.bits(self.now, term);
+            self.writer.take_over(term, promise, self.network.random(self.now));
         } else if self.writer.may_sign()
+            && self.knows_all_keys()
+            && self.has_promised()
             && let Some((bytes, count)) = self.carriers.room(self.now, &self.outstanding())
         {
             let first = self.writer.first_unsigned();
@@ -350,6 +434,17 @@ impl Payer {
         if !self.writer.is_writer() && self.writer.unanswered().is_empty() {
             self.carriers.stand_by(&mut self.network);
         }
+    }
+
+    /// Whether a key that its history lacks is new.
+    fn knows_all_keys(&self) -> bool {
+        self.reader.horizon.is_reached(self.now) && self.lacks_earlier_for().is_none()
+    }
+
+    /// Whether the term at its tip tells other copies what this one promises.
+    fn has_promised(&self) -> bool {
+        let term = self.tip().and_then(|it| it.term);
+        term.is_some_and(|it| self.reader.horizon.is_said_by(self.now, it))
     }
 
     fn hang_up(&mut self) {
@@ -370,14 +465,23 @@ impl Payer {
         if !has_read || self.writer.takeover().is_some() {
             return false;
         }
+        let has_keys = !self.pending().is_empty() && self.knows_all_keys();
+        // An old folder's tip says nothing about what the chain has promised since.
+        let has_polled = self.polled_at().is_some();
+        let has_news = self.reader.horizon.has_news(self.now, self.term());
+        self.has_announced |= has_polled && self.term().is_some() && !has_news;
         if self.writer.is_writer() {
+            if (has_keys || has_polled) && !self.has_promised() {
+                return true;
+            }
             let is_overdue =
                 |(first, deadline)| self.pending().overdue_until(first, self.now, deadline) > first;
             let must_cancel =
                 self.oldest_signed_payment().zip(self.deadline).is_some_and(is_overdue);
             return must_cancel || self.writer.is_miscoded() || self.carriers.wants_takeover();
         }
-        (self.is_asked_to_write || !self.pending().is_empty()) && self.yields_until <= self.now
+        let must_announce = has_polled && has_news && !self.has_announced;
+        (self.is_asked_to_write || has_keys || must_announce) && self.yields_until <= self.now
     }
 
     /// The key whose deadline calls for a takeover. There is none while cancellations are unanswered,

@@ -10,7 +10,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{Options, Right};
 use tidelog_core::Slot;
 use tidelog_daemon::log::STDOUT;
-use tidelog_gateway::folder::Limits;
+use tidelog_gateway::folder::Retention;
 use tidelog_gateway::{Config, Gateway, Listen, Paying};
 use tidelog_node::config::read_secret;
 use tokio::signal::unix::{SignalKind, signal};
@@ -47,7 +47,7 @@ pub struct Args {
     // due by a fixed time. See journal/gateway-chain.md.
     #[arg(long, value_name = "TIME", requires = "payer_key", value_parser = deadline)]
     deadline: Option<Duration>,
-    /// With a spare key: the slot from which a thief may have had the account's earlier keys
+    /// With a later key: the account's earlier keys were still secret before this slot, so an empty folder may read less
     #[arg(long, value_name = "SLOT", requires = "payer_key")]
     stolen_since: Option<u64>,
     /// A PEM file that holds the certificate chain and the key with which it serves TLS
@@ -63,9 +63,15 @@ pub struct Args {
     #[arg(long, default_value_t = 50_000, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(8..))]
     disk_mb: u32,
-    /// No key is forgotten sooner; new payments are refused instead
+    /// No key is forgotten sooner, at any gateway of the account; new payments are refused instead
     #[arg(long, default_value_t = 24, value_name = "HOURS")]
     keep_hours: u32,
+    /// Make --keep-hours hold although the account has had more. A later retry is then a second payment
+    #[arg(long, requires = "payer_key")]
+    lower_keep_hours: bool,
+    /// Your word that no key from before 0.3.0 will be retried, so that a folder which lacks them may pay at once
+    #[arg(long, requires = "payer_key")]
+    forget_earlier_keys: bool,
     /// The memory for payments that have no outcome yet
     #[arg(long, default_value_t = 128, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -124,13 +130,16 @@ pub async fn run(args: Args) -> Result<()> {
     let paying = key.zip(args.dir).map(|(key, folder)| Paying {
         key,
         folder,
-        limits: Limits {
-            disk_bytes: u64::from(args.disk_mb) * MB,
-            keep: Duration::from_hours(args.keep_hours.into()),
-        },
+        disk_bytes: u64::from(args.disk_mb) * MB,
         pending_bytes: u64::from(args.pending_mb) * MB,
         deadline: args.deadline,
-        stolen_since: args.stolen_since.map(Slot),
+        retention: Retention {
+            keep: Duration::from_hours(args.keep_hours.into()),
+            lowers: args.lower_keep_hours,
+            forgets_earlier: args.forget_earlier_keys,
+            stolen_since: Slot(args.stolen_since.unwrap_or(0)),
+            outbox: None,
+        },
     });
     let gateway = Gateway::open(client, Config { listen, paying }).await?;
     STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));

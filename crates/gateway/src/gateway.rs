@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidelog_chain::Retention;
 use tidelog_client::Client;
-use tidelog_core::{Charter, Counting, Digest, PayerKey, PayerSigner, Slot, Verifier};
+use tidelog_core::{Charter, Counting, Digest, PayerKey, PayerSigner, Verifier};
 use tidelog_daemon::DiskWatch;
 use tidelog_store::FolderDisk;
 use tokio::signal::unix::Signal;
@@ -18,7 +18,7 @@ use crate::Error;
 use crate::chain_end::ChainEnd;
 use crate::driver::{Handle, Setup};
 use crate::earlier::{Earlier, Import};
-use crate::folder::{Evidence, Limits};
+use crate::folder::Evidence;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
@@ -44,14 +44,14 @@ pub struct Paying {
     pub key: PayerKey,
     /// Its folder, which may be empty or missing. One process at a time can hold it.
     pub folder: PathBuf,
-    /// How much that holds.
-    pub limits: Limits,
+    /// The most that all its files take.
+    pub disk_bytes: u64,
     /// The memory for payments that have no outcome yet.
     pub pending_bytes: u64,
     /// A payment is cancelled once it has been pending for this long (rule X10).
     pub deadline: Option<Duration>,
-    /// From this slot on, a thief may have had the account's earlier keys (rule X11).
-    pub stolen_since: Option<Slot>,
+    /// For how long keys are remembered (rule X11). The gateway finds out itself whether it has an outbox.
+    pub retention: Retention,
 }
 
 /// A gateway that has its folder and its socket.
@@ -109,17 +109,19 @@ fn start_paying(
     (signer, disk): (PayerSigner, FolderDisk),
     metrics: &Metrics,
 ) -> Result<Payments, Error> {
-    let Paying { limits, pending_bytes, deadline, stolen_since, .. } = paying;
+    let Paying { disk_bytes, pending_bytes, deadline, mut retention, .. } = paying;
+    // Only a thief would say that an account has earlier keys, in a log that never had unsigned payments.
+    retention.forgets_earlier |=
+        client.cluster().charters()[0].signers().rules().protocol.is_signed_only();
     let committee = client.cluster().charter().signers().clone();
-    metrics.gauges.keep_seconds.set(limits.keep.as_secs() as i64);
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.
     let disk = watch.wrap(Arc::new(disk));
-    let import =
-        |earlier| Import::new(earlier, client.clone(), client.cluster().committee.thresholds());
+    let evidence = Evidence::new(disk.clone());
+    let import = |earlier| Import::new(earlier, client.clone(), evidence.clone());
     let import = Earlier::open(&disk, committee.id())?.map(import);
-    let receipts = Receipts::new(Evidence::new(disk.clone()), client.clone());
-    let (retention, chains) = (Retention { keep: limits.keep, stolen_since }, client.chains());
+    let receipts = Receipts::new(evidence, client.clone());
+    let chains = client.chains();
     let (prover, account) = (chains.clone(), signer.account());
     let chain_end = ChainEnd::start(move || {
         let prover = prover.clone();
@@ -136,7 +138,8 @@ fn start_paying(
             deadline,
             seed,
         },
-        limits,
+        import: import.clone(),
+        disk_bytes,
         pending_bytes,
         client: client.clone(),
         chains,

@@ -55,16 +55,27 @@ pub enum Refusal {
     Busy,
     #[error(
         "the folder is full of keys that are too young to forget; try again later, or restart the \
-         gateway with a higher --disk-mb or a lower --keep-hours"
+         gateway with a higher --disk-mb or with fewer --keep-hours and --lower-keep-hours"
     )]
     Full,
     #[error("this gateway only reads; start it with --payer-key, or pay through another")]
     OnlyReads,
     #[error(
-        "the gateway's folder was empty, and it takes no key until it has read its account's payments from \
+        "the gateway's folder was empty or did not reach far enough back, and it takes no key until it has read its account's payments from \
          the log. It has got to slot {0}; try again later with the same key"
     )]
     Starting(Slot),
+    #[error(
+        "the folder is too small for the keys that the gateway must read from the log; restart it with a \
+         higher --disk-mb, with --stolen-since after a change of --payer-key, or with --lower-keep-hours"
+    )]
+    TooSmall,
+    #[error(
+        "this account has keys from before its upgrade to signed payments, which this folder lacks and \
+         applications may retry for {0} more minutes; until then use the gateway that has the whole outbox, \
+         or a copy of its folder. If none of those keys will be retried, restart with --forget-earlier-keys"
+    )]
+    LacksEarlier(u64),
     #[error(
         "the gateway is still reading what may have been paid from its account, and has got to slot {0}. If \
          that number does not rise, see that it reaches a validator that lets it read"
@@ -72,8 +83,8 @@ pub enum Refusal {
     Behind(Slot),
 
     #[error(
-        "the earlier release's outbox may lack keys, and the log is being searched for them; try again \
-         later with the same key"
+        "the log is being searched for the payments of the earlier release's outbox; try again later with \
+         the same key. If this lasts, the gateway's log says why"
     )]
     Importing,
     #[error(
@@ -132,6 +143,8 @@ impl Refusal {
             Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::OnlyReads => (StatusCode::FORBIDDEN, Code::FailedPrecondition),
             Self::Starting(_)
+            | Self::TooSmall
+            | Self::LacksEarlier(_)
             | Self::Behind(_)
             | Self::Importing
             | Self::Stray

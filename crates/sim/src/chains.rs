@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_chain::{ContentHash, KeyHash, Link, Request};
 use tidelog_core::{
@@ -40,6 +41,8 @@ pub(crate) struct Chains {
     taken_in: BTreeMap<(ValidatorId, Digest), u64>,
     read: BTreeMap<(Account, KeyHash), Outcome>,
     answered: BTreeSet<(Account, KeyHash, Position, Option<[u8; 16]>)>,
+    /// When each key was first offered, and for how long the gateway that paid it was told to keep keys.
+    promised: BTreeMap<(Account, KeyHash), (Duration, Duration)>,
     /// How often each thing has happened that a history is meant to bring about.
     pub seen: BTreeMap<&'static str, u64>,
 }
@@ -52,6 +55,7 @@ impl Chains {
             verifier,
             later: BTreeMap::new(),
             taken_in: BTreeMap::new(),
+            promised: BTreeMap::new(),
             liars,
             signed,
             stolen,
@@ -200,6 +204,24 @@ impl Chains {
             assert_eq!(earlier, None, "pays once: a key of account {account} is also {outcome:?}");
             self.note(if is_paid { "paid-key" } else { "cancelled-key" });
         }
+    }
+
+    pub fn on_offered(&mut self, account: Account, key: KeyHash, now: Duration) {
+        self.promised.entry((account, key)).or_insert((now, Duration::ZERO));
+    }
+
+    /// A gateway that was told to `keep` keys for so long has paid those of `link`.
+    pub fn on_promised(&mut self, account: Account, link: &Link, keep: Duration) {
+        for record in &link.keys {
+            self.promised.entry((account, record.key)).and_modify(|it| it.1 = keep);
+        }
+    }
+
+    /// Whether an application may send `key`, if no gateway keeps keys for less than `least`.
+    pub fn may_send(&self, account: Account, key: KeyHash, now: Duration, least: Duration) -> bool {
+        self.promised
+            .get(&(account, key))
+            .is_none_or(|(since, keep)| now < *since + least.max(*keep))
     }
 
     /// A gateway of `account` will answer the keys of `link` from now on.

@@ -1,12 +1,15 @@
 //! What may be signed, and what is proven. A mistake here can pay a key twice.
 
 mod pending;
+mod promise;
 mod reader;
 mod retention;
 mod writer;
 
 pub use pending::{Backlog, Pending};
+pub use promise::Promise;
 pub(crate) use reader::Reader;
-pub use retention::{Retention, WINDOW};
+pub(crate) use retention::Horizon;
+pub use retention::{Outbox, Reach, Retention, Trust, WINDOW};
 pub use writer::Admission;
 pub(crate) use writer::{Size, Writer};

@@ -11,11 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Account, Batch, ChainPage, ChainQuery, CountedBatch, Digest, KeyNumber, OrderProof, Slot,
-    Verifier,
+    Account, Batch, ChainPage, ChainQuery, CountedBatch, Digest, OrderProof, Slot, Verifier,
 };
 
-use super::retention::{Age, Retention};
+use super::retention::{Age, Horizon};
 use crate::calls::{Answer, Question};
 use crate::data::Tip;
 
@@ -31,7 +30,7 @@ pub struct Proven {
 
 impl Proven {
     pub fn age(&self) -> Duration {
-        self.age.get()
+        if self.counted.header.length == 0 { self.age.of_takeover() } else { self.age.get() }
     }
 }
 
@@ -46,10 +45,7 @@ struct Listed {
 pub struct Reader {
     pub cluster: Arc<dyn Verifier>,
     account: Account,
-    key: KeyNumber,
-    retention: Retention,
-    /// An empty folder that has pending keys all the same reads back to this slot at least.
-    floor: Option<Slot>,
+    pub horizon: Horizon,
     /// What is proven beyond the tip.
     proven: BTreeMap<Slot, Proven>,
     /// Oldest first: the batches that follow the tip, or else one that is nearer to it than any proven one.
@@ -57,14 +53,15 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn new(
-        cluster: Arc<dyn Verifier>,
-        (account, key): (Account, KeyNumber),
-        retention: Retention,
-        floor: Option<Slot>,
-    ) -> Self {
+    pub fn new(cluster: Arc<dyn Verifier>, account: Account, horizon: Horizon) -> Self {
         let (proven, listed) = Default::default();
-        Self { cluster, account, key, retention, floor, proven, listed }
+        Self { cluster, account, horizon, proven, listed }
+    }
+
+    /// Makes it look for a beginning, as for an empty folder.
+    pub fn discard_history(&mut self) {
+        (self.proven, self.listed) = Default::default();
+        self.horizon.discard();
     }
 
     /// Whether it knows of no batch beyond the tip.
@@ -120,15 +117,21 @@ impl Reader {
         self.may_begin_at(counted, age).then_some(tip)
     }
 
+    /// A spare signs its takeover before it has read the chain, so that may not say all that was promised.
     fn may_begin_at(&self, counted: &CountedBatch, age: &Age) -> bool {
-        age.get() >= self.retention.keep && self.floor.is_none_or(|floor| counted.slot <= floor)
+        counted.header.length > 0 && self.horizon.allows(counted.slot, age.get())
     }
 
-    /// The batch after `tip`, if it is proven and its transactions are known.
-    pub fn next(&mut self, tip: &Tip, is_own: impl Fn(&CountedBatch) -> bool) -> Option<Proven> {
+    /// The batch after `tip`, if it is proven and its transactions are known. Another copy's needs room.
+    pub fn next(
+        &mut self,
+        tip: &Tip,
+        has_room: bool,
+        is_own: impl Fn(&CountedBatch) -> bool,
+    ) -> Option<Proven> {
         let first = self.proven.first_entry()?;
         let Proven { counted, batch, .. } = first.get();
-        if counted.before != tip.hash || (batch.is_none() && !is_own(counted)) {
+        if counted.before != tip.hash || !((has_room && batch.is_some()) || is_own(counted)) {
             return None;
         }
         self.listed.pop_front_if(|it| it.counted.before == tip.hash);
@@ -205,7 +208,7 @@ impl Reader {
         let mut listed = VecDeque::from([Listed { counted: later, age: age.clone() }]);
         for counted in page.batches() {
             // Only the anchor's slot is proven, and no listed batch has a higher one.
-            age.step_back(self.retention.elapsed(self.key, &later.header, anchor.counted.slot));
+            age.step_back(self.horizon.elapsed(&later.header, anchor.counted.slot));
             listed.push_front(Listed { counted, age: age.clone() });
             if tip.is_some_and(|tip| counted.before == tip.hash) {
                 self.listed = listed;

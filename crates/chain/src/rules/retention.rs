@@ -1,28 +1,209 @@
-//! How far back an empty folder must read (rule X11).
+//! How far back a history must reach (rule X11). [`Horizon::allows`] alone decides that: for an empty folder, at
+//! each start, and whenever the chain promises more. Whatever is in doubt makes the history longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_core::{KeyNumber, PayerHeader, Slot};
+use serde::{Deserialize, Serialize};
+use tidelog_core::{KeyNumber, PayerHeader, Slot, Term};
+
+use super::promise::{EarlierKeys, Promise, sayable};
 
 /// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
 pub const WINDOW: usize = 32;
 
-/// For how long keys are remembered.
-#[derive(Clone, Copy, Debug)]
+/// For how long one copy is told to remember keys.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Retention {
-    /// The least time from a key's outcome.
+    /// The least time from a key's outcome. If the chain has promised more, that holds instead.
     pub keep: Duration,
-    /// From this slot on, a thief may have had the signing keys below this copy's.
-    pub stolen_since: Option<Slot>,
+    /// The operator's word that `keep` holds for the whole account, whatever was promised.
+    pub lowers: bool,
+    /// The operator's word that no key from before the chain will be retried.
+    pub forgets_earlier: bool,
+    /// The operator's word that the signing keys below this copy's were secret before this slot.
+    pub stolen_since: Slot,
+    /// What this copy has of the account's keys from before its chain.
+    pub outbox: Option<Outbox>,
 }
 
-impl Retention {
+/// The outbox of an earlier release, in a copy's folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outbox {
+    /// Whether nothing shows that it lacks keys.
+    pub is_whole: bool,
+    /// Whether it has payments yet to offer, which a copy of it may have paid anywhere in the chain.
+    pub has_unpaid: bool,
+}
+
+/// Whose signed times a copy believes: those of `key` and later ones, and of earlier keys before `stolen_since`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trust {
+    /// The copy's signing key.
+    pub key: KeyNumber,
+    /// See [`Retention::stolen_since`].
+    pub stolen_since: Slot,
+}
+
+impl Trust {
+    /// Whether it believes every time that `other` believes.
+    pub fn covers(self, other: Self) -> bool {
+        self.key <= other.key && self.stolen_since >= other.stolen_since
+    }
+}
+
+/// How far back a stored history reaches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reach {
+    /// It has every batch from this slot on.
+    pub first_slot: Slot,
+    /// All keys before that were answered at least this long ago. That is unknown while it has no batch.
+    pub age: Option<Duration>,
+    /// What the chain has promised up to its tip.
+    pub promised: Promise,
+}
+
+/// What a running copy must remember, and what it does remember.
+#[derive(Clone, Debug)]
+pub(crate) struct Horizon {
+    key: KeyNumber,
+    retention: Retention,
+    reach: Reach,
+    /// The time at which the age in `reach` held.
+    aged_at: Duration,
+    /// A history that has yet to be accepted or begun must have every batch from this slot on.
+    floor: Option<Slot>,
+}
+
+impl Horizon {
+    /// `floor` is the first slot that may hold one of the copy's pending keys.
+    pub fn new(
+        now: Duration,
+        key: KeyNumber,
+        retention: Retention,
+        reach: Option<Reach>,
+        floor: Option<Slot>,
+    ) -> Self {
+        let floor = floor.filter(|floor| reach.is_none_or(|it| it.first_slot > *floor));
+        Self { key, retention, reach: reach.unwrap_or_default(), aged_at: now, floor }
+    }
+
+    /// Whether a history may begin at `slot`, if all keys before that were answered `age` ago.
+    pub fn allows(&self, slot: Slot, age: Duration) -> bool {
+        slot == Slot(0)
+            || (self.least_age().is_some_and(|it| age >= it)
+                && self.floor.is_none_or(|it| slot <= it))
+    }
+
+    /// The age at which keys may be forgotten, if any may.
+    pub fn least_age(&self) -> Option<Duration> {
+        Some(self.keep()).filter(|_| !self.retention.outbox.is_some_and(|it| it.has_unpaid))
+    }
+
+    /// Whether the history that there is reaches far enough.
+    pub fn is_reached(&self, now: Duration) -> bool {
+        self.allows(self.reach.first_slot, self.age(now))
+    }
+
+    pub fn reach(&self, now: Duration) -> Reach {
+        Reach { age: self.reach.age.map(|_| self.age(now)), ..self.reach }
+    }
+
+    /// The account's retention.
+    pub fn keep(&self) -> Duration {
+        let Retention { keep, lowers, .. } = self.retention;
+        if lowers { keep } else { keep.max(self.reach.promised.keep) }
+    }
+
+    fn age(&self, now: Duration) -> Duration {
+        let since = now.saturating_sub(self.aged_at);
+        self.reach.age.map_or(Duration::ZERO, |age| age.saturating_add(since))
+    }
+
+    /// What a term of this copy must promise.
+    fn promise(&self, now: Duration) -> Promise {
+        let Retention { outbox, forgets_earlier, .. } = self.retention;
+        let earlier = match self.reach.promised.earlier {
+            EarlierKeys::None if outbox.is_none() => EarlierKeys::None,
+            EarlierKeys::Expired(key) if key >= self.key => EarlierKeys::Expired(key),
+            _ if forgets_earlier || self.age(now) >= self.keep() => EarlierKeys::Expired(self.key),
+            _ => EarlierKeys::Live,
+        };
+        Promise { keep: sayable(self.keep()), earlier }
+    }
+
+    /// Whether `term` promises just what this copy must.
+    pub fn is_said_by(&self, now: Duration, term: Term) -> bool {
+        Promise::of(term) == Some(self.promise(now))
+    }
+
+    /// Whether this copy promises more than others can learn from a chain that ends in `term`.
+    pub fn has_news(&self, now: Duration, term: Option<Term>) -> bool {
+        let (own, known) = (self.promise(now), self.reach.promised);
+        (term.is_some() && own.keep > known.keep)
+            || (own.earlier, known.earlier) == (EarlierKeys::Live, EarlierKeys::None)
+    }
+
+    /// The low bits of the counter with which this copy takes over from `term`.
+    pub fn bits(&self, now: Duration, term: Option<Term>) -> u64 {
+        let (own, known) = (self.promise(now), self.reach.promised);
+        // Only the writer of a term that says nothing knows that it has promised less than others assume.
+        let is_own_unsaid = term.is_some_and(|it| it.key == self.key && Promise::of(it).is_none());
+        let assumed = term.map_or(known, |it| known.after(it, false));
+        own.bits(own.keep < assumed.keep && (self.retention.lowers || is_own_unsaid))
+    }
+
+    /// For how much longer applications may retry keys from before the chain that this copy lacks.
+    pub fn lacks_earlier_for(&self, now: Duration) -> Option<Duration> {
+        let lacks = self.promise(now).earlier == EarlierKeys::Live && !self.has_whole_outbox();
+        lacks.then(|| self.keep().saturating_sub(self.age(now)))
+    }
+
+    /// Whether `term` is the first to tell of keys from before the chain, which this copy lacks. A key that it has
+    /// taken until then may be one of them, however long ago that was.
+    pub fn is_surprised_by(&self, term: Term) -> bool {
+        let known = self.reach.promised;
+        (known.earlier, known.after(term, false).earlier) == (EarlierKeys::None, EarlierKeys::Live)
+            && !self.has_whole_outbox()
+    }
+
+    fn has_whole_outbox(&self) -> bool {
+        self.retention.outbox.is_some_and(|it| it.is_whole)
+    }
+
     /// The time that `header` adds to the age of earlier batches, if its slot is proven to be at most `slot`.
-    pub(super) fn elapsed(&self, own: KeyNumber, header: &PayerHeader, slot: Slot) -> Duration {
-        let is_suspect =
-            header.part.term.key < own && self.stolen_since.is_some_and(|it| slot >= it);
+    pub(super) fn elapsed(&self, header: &PayerHeader, slot: Slot) -> Duration {
+        let is_suspect = header.part.term.key < self.key && slot >= self.retention.stolen_since;
         Duration::from_millis(if is_suspect { 0 } else { header.part.elapsed })
+    }
+
+    /// Notes a batch in `term` that is proven to count.
+    pub fn hear(&mut self, term: Term, is_own: bool) {
+        self.reach.promised = self.reach.promised.after(term, is_own);
+    }
+
+    /// Notes where the history begins now.
+    pub fn begin(&mut self, now: Duration, first_slot: Slot, age: Option<Duration>) {
+        (self.reach, self.aged_at, self.floor) =
+            (Reach { first_slot, age, ..self.reach }, now, None);
+    }
+
+    /// Notes the `age` of the next batch. The first one dates the beginning.
+    pub fn date(&mut self, now: Duration, age: Duration) {
+        if self.reach.age.is_none() {
+            self.begin(now, self.reach.first_slot, Some(age));
+        }
+    }
+
+    /// Gives up the history. The next one begins no later, so it has all that may settle a pending key.
+    pub fn discard(&mut self) {
+        let first_slot = self.reach.first_slot;
+        self.floor = Some(self.floor.map_or(first_slot, |it| it.min(first_slot)));
+        self.reach = Reach { promised: self.reach.promised, ..Reach::default() };
+    }
+
+    pub fn set_outbox(&mut self, outbox: Outbox) {
+        self.retention.outbox = Some(outbox);
     }
 }
 
@@ -38,6 +219,11 @@ pub(super) struct Age {
 impl Age {
     pub fn get(&self) -> Duration {
         self.counted
+    }
+
+    /// The age if the batch is a takeover, behind which nothing is signed until it is answered (rule X8).
+    pub fn of_takeover(&self) -> Duration {
+        self.uncounted.iter().fold(self.counted, |sum, it| sum.saturating_add(*it))
     }
 
     /// Turns the age of a batch with this `elapsed` into that of the batch before it.

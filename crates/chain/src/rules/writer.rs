@@ -19,6 +19,7 @@ use tidelog_core::{
 };
 
 use super::pending::{Backlog, Pending};
+use super::promise::next_takeover;
 use super::reader::Proven;
 use super::retention::WINDOW;
 use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip};
@@ -157,19 +158,23 @@ impl Writer {
         self.is_struck_off
     }
 
-    /// The counter with which its key can take over from `term`, if it can.
+    /// The high bits of the counter with which its key can take over from `term`, if it can.
     pub fn counter_after(&self, term: Option<Term>) -> Option<u64> {
         match term.filter(|term| term.key >= self.signer.number()) {
             _ if self.is_struck_off => None,
-            None => Some(0),
-            Some(term) if term.key == self.signer.number() => term.counter.checked_add(1),
+            None => next_takeover(0),
+            Some(term) if term.key == self.signer.number() => next_takeover(term.counter),
             Some(_) => None,
         }
     }
 
-    /// Whether its key would cut off the one that signs in `term`.
+    /// Whether a lower key than its own can still sign after `term`.
     pub fn outranks(&self, term: Option<Term>) -> bool {
-        term.is_some_and(|term| term.key < self.signer.number())
+        let lowest_listed = || {
+            let mut payers = self.cluster.rules().payers.iter();
+            Some(payers.find(|it| it.account == self.signer.account())?.keys.first()?.number)
+        };
+        term.map(|it| it.key).or_else(lowest_listed).is_some_and(|it| it < self.signer.number())
     }
 
     pub fn has_signed(&self, counted: &CountedBatch) -> bool {
@@ -181,6 +186,18 @@ impl Writer {
     /// Gives an empty folder its first tip.
     pub fn begin(&mut self, tip: Tip) {
         self.tip.get_or_insert(tip);
+    }
+
+    /// Goes on as with an empty folder, but for its pending keys. What it has signed is read like another's.
+    pub fn discard_history(&mut self) {
+        self.tip = None;
+        self.unanswered.clear();
+    }
+
+    /// Drops the pending keys that no unanswered batch has. They get no outcome, and may be given again.
+    pub fn withdraw_unsigned(&mut self) {
+        let unsigned = self.pending.within(self.first_unsigned()..Number::MAX);
+        self.pending.settle(Vec::from_iter(unsigned.map(|(_, request)| request.key())));
     }
 
     /// Takes a key that no batch has up to the chain hash `absent_at`.
@@ -226,12 +243,12 @@ impl Writer {
         Some(signing)
     }
 
-    /// Signs a takeover above the proven `term`, unless one is unanswered.
-    pub fn take_over(&mut self, term: Option<Term>, random: Digest) {
+    /// Signs a takeover above the proven `term`, unless one is unanswered. Its counter ends in `promise`.
+    pub fn take_over(&mut self, term: Option<Term>, promise: u64, random: Digest) {
         let Some(counter) = self.counter_after(term).filter(|_| self.takeover.is_none()) else {
             return;
         };
-        self.sign_takeover(counter, random);
+        self.sign_takeover(counter + promise, random);
     }
 
     fn sign_takeover(&mut self, counter: u64, random: Digest) {

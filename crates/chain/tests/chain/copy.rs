@@ -15,7 +15,7 @@ pub fn config(key: u8) -> Config {
         cluster: CLUSTER.clone(),
         signer: signer(key),
         validators: (0..4).map(ValidatorId).collect(),
-        retention: Retention { keep: KEEP, stolen_since: None },
+        retention: Retention { keep: KEEP, ..Retention::default() },
         deadline: None,
         seed: Digest::ZERO,
     }
@@ -69,7 +69,12 @@ impl Copy {
             signings: self.signings.clone(),
         };
         self.config.seed = Digest::of(&self.config.seed.0);
-        self.payer = Payer::new(now, self.config.clone(), self.tip, backlog);
+        self.payer = Payer::new(
+            now,
+            self.config.clone(),
+            self.tip.map(|tip| (tip, self.payer.reach())),
+            backlog,
+        );
         (self.streams, self.questions) = Default::default();
         self.drain();
     }
@@ -101,6 +106,7 @@ impl Copy {
     pub fn drain(&mut self) {
         while let Some(output) = self.payer.poll_output() {
             match output {
+                Output::Discard => (self.tip, self.index) = Default::default(),
                 Output::Begin(tip) => self.tip = Some(tip),
                 Output::Link(link) => {
                     assert_eq!(link.proof.before, self.tip.map(|it| it.hash), "a gap");

@@ -3,6 +3,7 @@
 mod copy;
 mod log;
 mod reading;
+mod retention;
 mod schedules;
 mod timing;
 mod traps;

@@ -1,6 +1,6 @@
 //! One story for each way in which a nearly right design pays twice or gives a false answer.
 
-use tidelog_chain::{Admission, Answer, Config, Question, Retention, Role, WINDOW};
+use tidelog_chain::{Admission, Answer, Config, Question, Role, WINDOW};
 use tidelog_core::*;
 
 use crate::copy::{Copy, KEEP, config, request};
@@ -8,19 +8,19 @@ use crate::log::{CLUSTER, counting, signer};
 use crate::world::{TICK, World, seconds};
 
 /// Orders a batch that the holder of the first key has signed onto the chain's end.
-fn append(world: &mut World, elapsed: u64, batch: &Batch, spoil: impl Fn(&mut SignedBatch)) {
+pub fn append(world: &mut World, elapsed: u64, batch: &Batch, spoil: impl Fn(&mut SignedBatch)) {
     let row = world.log.row().unwrap();
     let mut signed = signer(0).sign(&counting(), row.term.counter, row.chain, elapsed, batch);
     spoil(&mut signed);
     assert!(world.log.order(world.now, &signed).before.is_some());
 }
 
-fn batch_of(key: &str) -> Batch {
+pub fn batch_of(key: &str) -> Batch {
     Batch::of([request(key, "data").envelope().bytes()]).unwrap()
 }
 
 /// Lets the log grow by `count` batches that are a second apart.
-fn grow(world: &mut World, copy: &mut Copy, count: usize) {
+pub fn grow(world: &mut World, copy: &mut Copy, count: usize) {
     for _ in 0..count {
         world.run_for(copy, seconds(1));
         world.pay(copy, &format!("filler at {:?}", world.now));
@@ -47,7 +47,8 @@ fn a_list_cannot_hide_the_batch_before_a_takeover() {
     world.run_until(&mut old, |it| it.is_saved("known"));
     let known = world.log.row().unwrap().chain;
     world.pay(&mut first, "hidden");
-    let takeover = signer(0).sign(&counting(), 1, known, 0, &Batch::default());
+    let counter = world.log.row().unwrap().term.counter + 1;
+    let takeover = signer(0).sign(&counting(), counter, known, 0, &Batch::default());
     let proof = world.log.order(world.now, &takeover);
     let hiding = CountedBatch { before: known, ..CountedBatch::of(&proof).unwrap() };
     assert_ne!(hiding.after(&**CLUSTER), world.log.row().unwrap().chain);
@@ -91,8 +92,8 @@ fn a_key_is_cancelled_only_by_a_cancellation_that_counts() {
     world.pay(&mut copy, "first");
     world.withholding.insert(ValidatorId(0));
     copy.pay(world.now, "k", "data");
-    let takeovers = world.log.takeovers();
-    world.run_until(&mut copy, |it| it.payer.tip().unwrap().term.unwrap().counter > 0);
+    let (takeovers, term) = (world.log.takeovers(), copy.payer.tip().unwrap().term);
+    world.run_until(&mut copy, |it| it.payer.tip().unwrap().term > term);
     assert_eq!((world.log.takeovers(), copy.outcome("k")), (takeovers + 1, None));
 
     // Its batch is dead, and yet another copy can still pay the key.
@@ -180,7 +181,6 @@ fn a_spare_pays_after_a_thief_has_signed_invalid_batches_and_false_times() {
     let mut world = World::new();
     let mut first = world.start(config(0));
     world.pay(&mut first, "paid");
-    let stolen_since = Some(Slot(world.log.slots.len() as u64));
     append(&mut world, 0, &batch_of("invalid"), |it| it.bytes = vec![1; it.bytes.len()].into());
     append(&mut world, 0, &Batch::of(["no envelope"]).unwrap(), |_| ());
     for number in 0..2 * WINDOW {
@@ -190,8 +190,7 @@ fn a_spare_pays_after_a_thief_has_signed_invalid_batches_and_false_times() {
     world.log.order(world.now, &last_term);
     world.run_until(&mut first, |it| it.payer.role() == Role::CutOff);
 
-    let retention = Retention { keep: KEEP, stolen_since };
-    let mut spare = world.start(Config { retention, ..config(1) });
+    let mut spare = world.start(config(1));
     world.run_until(&mut spare, |it| it.payer.role() == Role::Writer);
     for key in ["paid", "invalid", "stolen 0"] {
         world.pay(&mut spare, key);

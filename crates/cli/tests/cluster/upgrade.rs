@@ -1,5 +1,7 @@
 //! Clusters, outboxes, receipts and state files that earlier releases really wrote open whole.
 
+mod earlier_keys;
+
 use std::fs;
 use std::process::Command;
 use std::sync::Arc;
@@ -152,8 +154,13 @@ fn emptied<const N: usize>(cluster: &Cluster, logs: [&'static str; N]) -> [Recor
     logs.map(|log| RecordLog::open(disk.clone(), log, u64::MAX).unwrap())
 }
 
+/// A gateway that pays new keys although its outbox lacks some.
+fn assured_gateway(cluster: &Cluster) -> (Process, App) {
+    start_in(cluster, OUTBOX, 0, &["--forget-earlier-keys"])
+}
+
 async fn assert_retries_count_once(cluster: &Cluster) {
-    let (_gateway, app) = gateway(cluster);
+    let (_gateway, app) = assured_gateway(cluster);
     for (key, answer) in earlier_answers(cluster) {
         assert_eq!(position(&pay(&app, &key).await), position(&answer));
     }
@@ -187,7 +194,7 @@ async fn a_backup_of_an_earlier_outbox_pays_no_key_again_and_none_unasked() {
 async fn a_backup_of_an_outbox_without_seals_pays_no_key_again() {
     let cluster = upgraded("77a5a8b");
     emptied(&cluster, ["settled", "pending"]);
-    let (killed, app) = gateway(&cluster);
+    let (killed, app) = assured_gateway(&cluster);
     assert_eq!(insist(app.get("/readyz")).await.0, 200);
     drop(killed);
     for _start in 0..2 {
@@ -200,7 +207,7 @@ async fn a_backup_of_an_outbox_without_seals_pays_no_key_again() {
 async fn a_payment_in_the_name_of_an_outbox_without_seals_answers_for_nothing_else() {
     let cluster = upgraded("77a5a8b");
     emptied(&cluster, ["settled", "pending"]);
-    let (_gateway, app) = gateway(&cluster);
+    let (_gateway, app) = assured_gateway(&cluster);
     assert_eq!(insist(app.get("/v1/transactions/never")).await.0, 404);
     let (status, answer) = send(app.get("/v1/transactions/settled")).await;
     assert_eq!(status, 503, "it is neither unknown nor known to be saved: {answer}");
@@ -216,7 +223,7 @@ async fn a_payment_in_the_name_of_an_outbox_without_seals_answers_for_nothing_el
 async fn of_such_a_payment_and_another_with_its_key_that_come_at_once_only_one_is_called_saved() {
     let cluster = upgraded("77a5a8b");
     emptied(&cluster, ["settled", "pending"]);
-    let (_gateway, app) = gateway(&cluster);
+    let (_gateway, app) = assured_gateway(&cluster);
     for key in ["settled", "in-the-log"] {
         let post = async |data: String| insist(app.post(key, "?topic=bob", data)).await.0;
         let statuses = tokio::join!(post(format!("pay {key}")), post("other data".into()));

@@ -80,6 +80,8 @@ pub struct State {
     pub role: Role,
     /// Whether the newest charter lacks its key.
     pub is_struck_off: bool,
+    /// For how much longer applications may retry keys from before the chain that the folder lacks.
+    pub lacks_earlier_for: Option<Duration>,
     pub usage: Usage,
     pub pending: usize,
     pub pending_bytes: u64,
@@ -98,15 +100,24 @@ impl State {
         self.pending_bytes > self.pending_limit
     }
 
+    /// Why a key that the folder lacks may have been paid before its tip.
+    pub fn ignorance(&self) -> Option<Refusal> {
+        match self.role {
+            Role::Starting if self.usage.room() == 0 => Some(Refusal::TooSmall),
+            Role::Starting => Some(Refusal::Starting(self.next_slot)),
+            _ => self.lacks_earlier_for.map(|it| Refusal::LacksEarlier(it.as_secs().div_ceil(60))),
+        }
+    }
+
     /// Why a new key is not taken now.
     pub fn obstacle(&self) -> Option<Refusal> {
         match self.role {
-            Role::Starting => Some(Refusal::Starting(self.next_slot)),
+            Role::Starting => self.ignorance(),
             Role::Yielding => Some(Refusal::Yielding),
             Role::CutOff if self.is_struck_off => Some(Refusal::StruckOff),
             Role::CutOff => Some(Refusal::CutOff),
             Role::Standby | Role::Writer if self.usage.is_full => Some(Refusal::Full),
-            Role::Standby | Role::Writer => None,
+            Role::Standby | Role::Writer => self.ignorance(),
         }
     }
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidelog_chain::{Admission, CallId, Config, KeyHash, Link, Output, Payer, Request, Role};
+use tidelog_chain::{
+    Admission, CallId, Config, KeyHash, Link, Output, Payer, Request, Role, Trust,
+};
 use tidelog_client::{Chains, Client};
 use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId};
 use tidelog_store::Disk;
@@ -15,7 +17,8 @@ use super::messages::{Condition, Fit, Known, Message, Offered, State};
 use super::rounds::{Effects, Release, Rounds};
 use super::sequence::Sequence;
 use super::waiting::{Waiter, Waiting};
-use crate::folder::{Folder, Limits, Owner};
+use crate::earlier::Import;
+use crate::folder::{Folder, Owner};
 use crate::metrics::Metrics;
 use crate::{Error, Refusal};
 
@@ -27,7 +30,8 @@ pub struct Setup {
     pub disk: Arc<dyn Disk>,
     /// Its cluster, its validators and its seed are set anew for each session.
     pub config: Config,
-    pub limits: Limits,
+    pub import: Option<Import>,
+    pub disk_bytes: u64,
     pub pending_bytes: u64,
     pub client: Client,
     pub chains: Chains,
@@ -38,6 +42,7 @@ pub struct Setup {
 pub struct Session {
     payer: Payer,
     folder: Folder,
+    import: Option<Import>,
     calls: Calls,
     waiting: Waiting,
     rounds: Rounds,
@@ -62,20 +67,24 @@ pub struct Session {
 
 impl Session {
     pub fn open(setup: &Setup) -> Result<Self, Error> {
-        let Setup { disk, config, limits, client, chains, runtime, metrics, .. } = setup;
+        let Setup { disk, config, import, client, chains, runtime, metrics, .. } = setup;
         let owner = Owner { cluster: config.cluster.cluster(), account: config.signer.account() };
-        let (mut folder, backlog) = Folder::open(disk.clone(), owner, *limits)?;
+        let trust =
+            Trust { key: config.signer.number(), stolen_since: config.retention.stolen_since };
+        let (folder, backlog) = Folder::open(disk.clone(), owner, setup.disk_bytes, trust)?;
         let (now, validators) = (folder.clock(), chains.candidates());
-        folder.make_room(now)?;
         let home = validators[0];
         let cluster = client.cluster().charter().signers().clone();
-        let config = Config { cluster, validators, seed: Digest(rand::random()), ..config.clone() };
+        let mut config =
+            Config { cluster, validators, seed: Digest(rand::random()), ..config.clone() };
+        config.retention.outbox = import.as_ref().map(Import::outbox);
         Ok(Self {
             key: (config.signer.account(), config.signer.number()),
             is_struck_off: false,
             resizes: config.cluster.sizes().changes(),
-            payer: Payer::new(now, config, folder.tip(), backlog),
+            payer: Payer::new(now, config, folder.tip().zip(folder.reach(now)), backlog),
             folder,
+            import: import.clone(),
             calls: Calls::new(chains.clone(), runtime.clone()),
             waiting: Waiting::default(),
             rounds: Rounds::default(),
@@ -99,8 +108,8 @@ impl Session {
         inbox: &mut mpsc::Receiver<Message>,
         report: &watch::Sender<Condition>,
     ) -> Result<(), Error> {
+        self.end_round(true)?;
         loop {
-            self.end_round()?;
             if !self.wait_for_work(inbox, report).await? {
                 while !self.rounds.is_empty() {
                     let effects = self.rounds.next().await?;
@@ -115,6 +124,7 @@ impl Session {
             for (id, news) in Vec::from_iter(self.calls.waiting()) {
                 self.hear(id, news);
             }
+            self.end_round(false)?;
         }
     }
 
@@ -172,6 +182,12 @@ impl Session {
         }
     }
 
+    fn follow_import(&mut self) {
+        if let Some(import) = &self.import {
+            self.payer.handle_outbox(self.now(), import.outbox());
+        }
+    }
+
     fn hear(&mut self, id: CallId, news: News) {
         self.follow_resizes();
         let now = self.now();
@@ -183,6 +199,7 @@ impl Session {
     }
 
     fn handle(&mut self, message: Message) -> Result<(), Error> {
+        self.follow_import();
         let release: Release = match message {
             // Its application has given up, perhaps long ago, while the disk hung.
             Message::Offer(.., reply) if reply.is_closed() => return Ok(()),
@@ -269,9 +286,8 @@ impl Session {
             self.has_shown_pending = true;
             return Ok(Ok(Some(Known::Pending)));
         }
-        let State { role, next_slot, .. } = self.state();
         Ok(match self.look_up(key)? {
-            Ok(None) if role == Role::Starting => Err(Refusal::Starting(next_slot)),
+            Ok(None) => self.state().ignorance().map_or(Ok(None), Err),
             found => found,
         })
     }
@@ -285,13 +301,21 @@ impl Session {
     }
 
     /// Queues what the machine has to store, and behind that what it has to do.
-    fn end_round(&mut self) -> Result<(), Error> {
+    fn end_round(&mut self, is_first: bool) -> Result<(), Error> {
+        self.follow_import();
         let now = self.now();
         self.payer.handle_timeout(now);
         let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
         while let Some(output) = self.payer.poll_output() {
             match output {
-                Output::Begin(tip) => self.folder.begin(tip)?,
+                Output::Discard => {
+                    tracing::info!(
+                        "the folder may lack keys that must be remembered, so it is filled again"
+                    );
+                    self.merge = None;
+                    self.folder.discard()?;
+                }
+                Output::Begin(tip) => self.folder.begin(now, tip)?,
                 Output::Link(link) => {
                     *links_are_own.get_or_insert(true) &= link.tip.is_own;
                     self.count(&link);
@@ -312,7 +336,9 @@ impl Session {
                 &self.folder,
                 are_own.then_some(records),
             )?;
-            self.folder.make_room(now)?;
+        }
+        if is_first || links_are_own.is_some() {
+            self.make_room(now)?;
         }
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
             self.caught_up_at = now;
@@ -327,6 +353,18 @@ impl Session {
         Ok(())
     }
 
+    fn make_room(&mut self, now: Duration) -> Result<(), Error> {
+        self.folder.make_room(now, self.payer.least_age())?;
+        if let Some(reach) = self.folder.reach(now) {
+            self.payer.handle_folder(now, reach, self.folder.usage().room());
+        }
+        let keep = self.payer.keep().as_secs() as i64;
+        if self.metrics.gauges.keep_seconds.set(keep) != keep {
+            tracing::info!("this account keeps its keys for {} hours", keep / 3600);
+        }
+        Ok(())
+    }
+
     fn tick(&mut self, now: Duration) -> Result<(), Error> {
         self.ticked_at = now;
         self.follow_resizes();
@@ -336,7 +374,7 @@ impl Session {
         {
             self.folder.finish_merge(merged)?;
         }
-        self.folder.make_room(now)?;
+        self.make_room(now)?;
         if let (None, Some(merge)) = (&self.merge, self.folder.plan_merge()) {
             self.merge = Some(MergeThread::start(merge)?);
         }
@@ -370,6 +408,7 @@ impl Session {
         State {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
+            lacks_earlier_for: self.payer.lacks_earlier_for(),
             usage: self.folder.usage(),
             pending: pending.len(),
             pending_bytes: pending.bytes() as u64,
@@ -383,7 +422,7 @@ impl Session {
 }
 
 fn announce(before: Option<State>, state: State) {
-    let standing = |it: State| (it.role, it.usage.is_full);
+    let standing = |it: State| (it.role, it.usage.is_full, it.lacks_earlier_for.is_some());
     if before.map(standing) != Some(standing(state)) {
         match (state.obstacle(), state.role) {
             (None, Role::Writer) => tracing::info!("this gateway writes its account's chain"),

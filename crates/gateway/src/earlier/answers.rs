@@ -1,40 +1,55 @@
 //! What an earlier outbox says to a request, once it can.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tidelog_chain::Outbox;
 use tidelog_client::Client;
-use tidelog_core::{Envelope, Position, Receipt, Thresholds};
+use tidelog_core::{Envelope, Position, Receipt};
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::time::{Instant, timeout_at};
 
-use super::error::ImportError;
 use super::keys::{Earlier, Fate, Known, Step};
 use crate::Refusal;
+use crate::folder::Evidence;
+
+/// How long a group of requests waits for the search.
+const SEARCH_WAIT: Duration = Duration::from_secs(5);
 
 /// An earlier outbox in a running gateway. Clones share it.
 #[derive(Clone)]
 pub struct Import {
     pub(super) earlier: Arc<Earlier>,
     pub(super) client: Client,
-    pub(super) thresholds: Thresholds,
+    evidence: Evidence,
     /// Is told when a part of the search has ended.
     pub(super) searched: watch::Sender<()>,
     turns: Arc<Mutex<()>>,
 }
 
-/// Keeps other requests from the keys of strays. A caller holds it until the chain has taken its new keys,
-/// or one key could become both a stray's and a new payment's.
+/// What the requests of one group share.
 #[derive(Default)]
-pub struct Turn(Option<OwnedMutexGuard<()>>);
+pub struct Turn {
+    /// Keeps other groups from the keys of strays. A caller holds it until the chain has taken its new keys,
+    /// or one key could become both a stray's and a new payment's.
+    strays: Option<OwnedMutexGuard<()>>,
+    gives_up_at: Option<Instant>,
+}
 
 impl Import {
-    pub fn new(earlier: Earlier, client: Client, thresholds: Thresholds) -> Self {
+    pub fn new(earlier: Earlier, client: Client, evidence: Evidence) -> Self {
         Self {
             earlier: Arc::new(earlier),
             client,
-            thresholds,
+            evidence,
             searched: watch::Sender::new(()),
             turns: Arc::default(),
         }
+    }
+
+    /// What the chain must know of it.
+    pub fn outbox(&self) -> Outbox {
+        self.earlier.outbox()
     }
 
     /// Whether the outbox has just this key, which today's rules may not allow.
@@ -68,49 +83,68 @@ impl Import {
         known.map_or_else(|| readiness.map(|()| None), |known| Ok(Some(known)))
     }
 
-    /// The payment with the key of `request`. It waits for the search if that has a say in it. A payment that
+    /// The payment with the key of `request`. It waits briefly for the search if that has a say in it. A payment that
     /// only the log has stands for the key if it is the one that is asked for, and the key `is_unused` since.
     pub async fn decided(
         &self,
         request: &Envelope,
         is_unused: impl Future<Output = Result<bool, Refusal>>,
-        Turn(turn): &mut Turn,
+        turn: &mut Turn,
     ) -> Result<Option<Known>, Refusal> {
-        let mut known = self.after_search(request).await?;
-        if known.is_none() && turn.is_none() && self.earlier.has_stray(request.key()) {
-            *turn = Some(self.turns.clone().lock_owned().await);
-            known = self.after_search(request).await?;
+        let deadline = *turn.gives_up_at.get_or_insert_with(|| Instant::now() + SEARCH_WAIT);
+        let mut known = self.after_search(request, deadline).await?;
+        if known.is_none() && turn.strays.is_none() && self.earlier.has_stray(request.key()) {
+            let lock = timeout_at(deadline, self.turns.clone().lock_owned());
+            turn.strays = Some(lock.await.map_err(|_| Refusal::Busy)?);
+            known = self.after_search(request, deadline).await?;
         }
         let strays = self.earlier.strays(request);
+        // The chain gives that refusal only for a key that it does not have.
+        let is_unused = async {
+            match is_unused.await {
+                Err(Refusal::LacksEarlier(_)) => Ok(true),
+                other => other,
+            }
+        };
         if known.is_none() && !strays.is_empty() && is_unused.await? {
             for position in strays {
                 let (stray, wanted) = (self.client.receipt(position).await?, request.clone());
                 if self.blocking(move |earlier| earlier.adopt(stray, &wanted)).await? {
-                    return self.after_search(request).await;
+                    return self.after_search(request, deadline).await;
                 }
             }
         }
         Ok(known)
     }
 
-    async fn after_search(&self, request: &Envelope) -> Result<Option<Known>, Refusal> {
+    async fn after_search(
+        &self,
+        request: &Envelope,
+        deadline: Instant,
+    ) -> Result<Option<Known>, Refusal> {
         let mut searched = self.searched.subscribe();
         loop {
             match self.look_up(request.key(), Some(request)).await {
                 Ok(Some(Known { fate: Fate::Undecided, .. })) | Err(Refusal::Importing) => {}
                 decided => return decided,
             }
-            _ = searched.changed().await;
+            _ = timeout_at(deadline, searched.changed()).await.map_err(|_| Refusal::Importing)?;
         }
     }
 
-    /// The receipt of a payment that is saved at `position`.
+    /// The receipt of a payment that is saved at `position`. One from the log is kept, so that it stays the same.
     pub async fn receipt(&self, known: Known, position: Position) -> Result<Receipt, Refusal> {
-        let thresholds = self.thresholds;
-        match self.blocking(move |_| Ok(known.receipt(thresholds))).await? {
-            Some(receipt) => Ok(receipt),
-            None => Ok(self.client.receipt(position).await?),
+        let (thresholds, evidence) =
+            (self.client.cluster().sizes().at(position.slot), self.evidence.clone());
+        let stored = move |_: &_| match known.receipt(thresholds) {
+            None => evidence.kept_receipt(position),
+            own => Ok(own),
+        };
+        if let Some(receipt) = self.blocking(stored).await? {
+            return Ok(receipt);
         }
+        let (fetched, evidence) = (self.client.receipt(position).await?, self.evidence.clone());
+        self.blocking(move |_| evidence.keep_receipt(fetched)).await
     }
 
     /// What the chain has yet to pay. It knows its keys, so a start may offer them again until [`Self::finish`].
@@ -128,9 +162,9 @@ impl Import {
         self.blocking(Earlier::mark_paid).await
     }
 
-    pub(super) async fn blocking<T: Send + 'static>(
+    pub(super) async fn blocking<T: Send + 'static, E: ToString + Send + 'static>(
         &self,
-        work: impl FnOnce(&Earlier) -> Result<T, ImportError> + Send + 'static,
+        work: impl FnOnce(&Earlier) -> Result<T, E> + Send + 'static,
     ) -> Result<T, Refusal> {
         let earlier = self.earlier.clone();
         let done = tokio::task::spawn_blocking(move || work(&earlier)).await;

@@ -20,7 +20,12 @@ pub enum ImportError {
 
     #[error(
         "the earlier release's outbox in --dir cannot be read: {0}\n\
-         remedy: delete nothing, since a forgotten key can be paid twice; see docs/upgrading.md"
+         remedy: see to the disk, and delete nothing, since a forgotten key can be paid twice"
     )]
     Store(#[from] tidelog_store::Error),
+
+    #[error(
+        "`imported/` in --dir is damaged, and cannot be deleted: {0}\nremedy: delete that folder"
+    )]
+    Undeletable(std::io::Error),
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidelog_chain::Outbox;
 use tidelog_core::{Digest, Envelope, Payment, Position, Receipt, Slot, Thresholds, Validity};
 use tidelog_store::{Disk, Error, Location, RecordLog};
 
@@ -131,7 +132,8 @@ impl Known {
 /// The keys of an earlier outbox. See the [module](super).
 pub struct Earlier {
     pub(super) topic: Bytes,
-    settled: RecordLog,
+    /// `None` if it is too damaged to be opened.
+    settled: Option<RecordLog>,
     settlements: Vec<Location>,
     /// Sorted.
     rows: Vec<Row>,
@@ -146,19 +148,30 @@ struct Progress {
     step: Option<Step>,
     /// By each of their names, and then by key.
     unsettled: BTreeMap<(u64, Vec<u8>), (Payment, Option<Position>)>,
+    /// How many of those have no position.
+    unplaced: usize,
     strays: BTreeSet<Stray>,
+    /// Whether the outbox is known to lack keys. The log has only those of them that were paid.
+    is_incomplete: bool,
 }
 
 impl Progress {
     fn apply(&mut self, record: Record) {
         match record {
-            Record::Reached(step) => self.step = Some(step),
+            Record::Reached(step) => {
+                if let Step::Unchecked(search, ..) | Step::Listed(search) = &step {
+                    self.is_incomplete |= search.lacks_keys == Lacks::Yes;
+                }
+                self.step = Some(step);
+            }
             Record::Unsettled(payments) => {
                 for (bytes, position) in payments {
                     let Some(payment) = Payment::parse(bytes) else { continue };
                     for name in names(payment.key()) {
                         let entry = (payment.clone(), position);
-                        self.unsettled.insert((name, payment.key().into()), entry);
+                        let before = self.unsettled.insert((name, payment.key().into()), entry);
+                        self.unplaced += usize::from(position.is_none());
+                        self.unplaced -= usize::from(matches!(before, Some((_, None))));
                     }
                 }
             }
@@ -170,24 +183,49 @@ impl Progress {
 
 impl Earlier {
     /// Opens the earlier outbox on `disk`, if there is one. The first time, this reads all of it.
+    /// Damage stops no start: the list is made again, and an outbox that cannot be listed whole lacks keys.
     pub fn open(disk: &Arc<dyn Disk>, cluster: Digest) -> Result<Option<Self>, ImportError> {
-        let Some(label) = Label::claim(disk, cluster)? else { return Ok(None) };
-        let mut earlier = Self {
-            topic: label.topic.clone(),
-            settled: files::open(disk, SETTLED)?,
-            settlements: Vec::new(),
-            rows: Vec::new(),
-            last_read: Mutex::default(),
-            log: Mutex::new(RecordLog::open(disk.clone(), FOLDER, SEGMENT_BYTES)?),
-            progress: Mutex::default(),
+        let label = match Label::claim(disk, cluster) {
+            Ok(None) => return Ok(None),
+            Err(ImportError::Store(error)) => unless_damaged(Err(error))?,
+            label => label?,
         };
-        earlier.load()?;
-        if earlier.progress.get_mut().step.is_none() {
+        let mut earlier = match unless_damaged(Self::open_list(disk))? {
+            Some(earlier) => earlier,
+            None => delete_list(disk).and_then(|()| Ok(Self::open_list(disk)?))?,
+        };
+        earlier.settled = unless_damaged(files::open(disk, SETTLED))?;
+        let progress = earlier.progress.get_mut();
+        let Some(label) = label else {
+            // Without its name the log cannot be searched, so what is undecided stays unknown.
+            if !matches!(progress.step, Some(Step::Searched | Step::Paid)) {
+                progress.unsettled.retain(|_, (_, position)| position.is_some());
+                (progress.step, progress.is_incomplete) = (Some(Step::Paid), true);
+            }
+            return Ok(Some(earlier));
+        };
+        if progress.step.is_none() {
             tracing::info!("importing the keys of an earlier release's outbox");
-            list(disk, &label, &earlier.settled, earlier.log.get_mut())?;
+            list(disk, &label, earlier.settled.as_ref(), earlier.log.get_mut())?;
             earlier.load()?;
         }
-        Ok(Some(earlier))
+        Ok(Some(Self { topic: label.topic, ..earlier }))
+    }
+
+    fn open_list(disk: &Arc<dyn Disk>) -> Result<Self, Error> {
+        let log = Mutex::new(RecordLog::open(disk.clone(), FOLDER, SEGMENT_BYTES)?);
+        let (topic, settled, settlements, rows, last_read, progress) = Default::default();
+        let mut earlier = Self { topic, settled, settlements, rows, last_read, log, progress };
+        earlier.load().map(|()| earlier)
+    }
+
+    /// A stray may be the original's payment, so it too shows that keys may be missing.
+    pub(super) fn outbox(&self) -> Outbox {
+        let progress = self.progress.lock();
+        Outbox {
+            is_whole: !progress.is_incomplete && progress.strays.is_empty(),
+            has_unpaid: progress.unplaced > 0 && progress.step != Some(Step::Paid),
+        }
     }
 
     fn load(&mut self) -> Result<(), Error> {
@@ -295,7 +333,7 @@ impl Earlier {
             Some((_, settlement)) => settlement,
             None => {
                 let location = self.settlements.get(row.settlement as usize).ok_or_else(damaged)?;
-                Arc::new(self.settled.read::<Settled>(*location)?.1)
+                Arc::new(self.settled.as_ref().ok_or_else(damaged)?.read::<Settled>(*location)?.1)
             }
         };
         *self.last_read.lock() = Some((row.settlement, settlement.clone()));
@@ -373,8 +411,7 @@ impl Earlier {
 
     /// An outbox that lacks keys may also lack the word that a payment has expired. So it pays only on a retry.
     pub(super) fn mark_searched(&self) -> Result<(), ImportError> {
-        let is_suspect = self.lacks_keys() == Lacks::Yes || !self.progress.lock().strays.is_empty();
-        let step = if is_suspect { Step::Paid } else { Step::Searched };
+        let step = if self.outbox().is_whole { Step::Searched } else { Step::Paid };
         Ok(self.write(Record::Reached(step))?)
     }
 
@@ -394,25 +431,44 @@ impl Earlier {
     }
 }
 
+/// `None` for damage, which it logs. A read that has failed is still an error.
+fn unless_damaged<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(damage @ Error::Damaged(_)) => {
+            tracing::warn!(
+                "the gateway goes on without a part of the earlier release's outbox: {damage}"
+            );
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+fn delete_list(disk: &Arc<dyn Disk>) -> Result<(), ImportError> {
+    let remove = |name: String| disk.remove(&format!("{FOLDER}/{name}"));
+    let is_ours = |name: &String| name.starts_with("manifest") || name.parse::<u32>().is_ok();
+    let removed =
+        disk.list(FOLDER).and_then(|all| all.into_iter().filter(is_ours).try_for_each(remove));
+    removed.and_then(|()| disk.sync_folder(FOLDER)).map_err(ImportError::Undeletable)
+}
+
 /// Reads the whole outbox, and writes its keys to `log`.
 fn list(
     disk: &Arc<dyn Disk>,
     label: &Label,
-    settled: &RecordLog,
+    settled: Option<&RecordLog>,
     log: &mut RecordLog,
 ) -> Result<(), Error> {
-    let Pending { mut payments, settled_end, seals } = Pending::read(disk)?;
+    let pending = unless_damaged(Pending::read(disk))?;
+    let mut gap = (pending.is_none() || settled.is_none()).then_some(Slot(0));
+    let Pending { mut payments, settled_end, seals } = pending.unwrap_or_default();
     log.push(&Record::Begun)?;
     // The slot of the last settlement before any that is missing.
-    let (mut reached, mut gap, mut count) = (Slot(0), None, 0);
-    for segment in settled.segments() {
-        let records = match settled.scan::<Settled>(segment) {
-            Err(error @ Error::Damaged(_)) => {
-                tracing::warn!("{error}, so its keys will be taken from the log");
-                gap.get_or_insert(reached);
-                continue;
-            }
-            records => records?,
+    let (mut reached, mut count) = (Slot(0), 0);
+    for records in settled.iter().flat_map(|log| log.segments().map(|it| log.scan::<Settled>(it))) {
+        let Some(records) = unless_damaged(records)? else {
+            gap.get_or_insert(reached);
+            continue;
         };
         let (mut locations, mut rows) = (Vec::new(), Vec::new());
         for (location, (_, settlement)) in records {
@@ -432,7 +488,8 @@ fn list(
         log.push(&Record::Settled(locations, rows))?;
         log.sync()?;
     }
-    let is_cut_short = (*settled.segments().end(), settled.last_size()) < settled_end;
+    let is_cut_short =
+        settled.is_some_and(|it| (*it.segments().end(), it.last_size()) < settled_end);
     let marked = label.lacks_key_at.map(|slot| slot.min(reached));
     let gap = [gap, marked, is_cut_short.then_some(reached)].into_iter().flatten().min();
 

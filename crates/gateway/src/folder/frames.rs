@@ -29,7 +29,7 @@ impl Files {
     }
 
     /// Queues a change of the file at `path`.
-    fn later(
+    pub fn later(
         &self,
         path: &str,
         change: impl FnOnce(&dyn Disk, &str) -> io::Result<()> + Send + 'static,

@@ -14,9 +14,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{KeyRecord, Link, Tip};
-use tidelog_core::{Ack, OrderProof, Position, Slot};
+use tidelog_chain::{KeyRecord, Link, Reach, Tip, Trust};
+use tidelog_core::{Ack, KeyNumber, OrderProof, Position, Slot};
 
+use super::ages::{Ages, Time, duration, millis};
 use super::frames::{Appender, Files, numbered};
 use super::index::Index;
 use super::label::{self, Owner};
@@ -28,13 +29,15 @@ const BATCHES: &str = "batches";
 const ACKS: &str = "acks";
 /// A segment ends with the batch that takes it to this many keys, since those are in memory.
 const SEGMENT_KEYS: usize = 250_000;
+/// How often the clock is written down while no link does that.
+const CLOCK_STEP: Time = 10_000;
 
 /// The end of the history at some point.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct End {
     tip: Tip,
-    /// By the folder's clock, in milliseconds, all keys so far had been answered by then.
-    answered_by: i64,
+    /// All keys so far had been answered by then.
+    answered_by: Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,63 +64,154 @@ pub struct History {
     links: Appender,
     batches: Appender,
     end: End,
+    ages: Ages,
+    /// The clock when the label was last read or written.
+    labelled_at: Time,
+    /// Whether it has been written since the opening, and so says whose times the new links believe.
+    is_labelled: bool,
+    /// By how much its clock is behind the times that it is told.
+    lag: Duration,
     pub index: Index,
 }
 
 impl History {
-    /// Opens the history, if the folder has one that begins no later than the slot `needed`. Otherwise it
-    /// deletes what there is. Runs that must be made again are merged up to `run_bytes`.
+    /// Opens the history, if the folder has one. Otherwise it deletes what there is. It is told no time before
+    /// `now`. Runs that must be made again are merged up to `run_bytes`.
     pub fn open(
         files: &Files,
         owner: Owner,
-        needed: Option<Slot>,
+        trust: Trust,
+        now: Duration,
         run_bytes: u64,
     ) -> Result<Option<Self>, Error> {
         // A segment is begun only once the one before it is synced.
         if let Some(&newest) = files.numbers(LINKS)?.last() {
             [LINKS, BATCHES].iter().try_for_each(|it| files.make_durable(&numbered(it, newest)))?;
         }
-        let mut segments = VecDeque::new();
-        if let Some((first, hash)) = label::read(files, owner)? {
-            segments = (first..)
-                .map_while(|it| Segment::read(files, it).transpose())
-                .collect::<Result<_, _>>()?;
-            let is_usable = |Segment { opening: End { tip, .. }, .. }: &Segment| {
-                tip.hash == hash && needed.is_none_or(|slot| tip.next_slot <= slot)
-            };
-            if !segments.front().is_some_and(is_usable) {
-                segments.clear();
-            }
+        let Some(((first, hash), ages)) = label::read(files, owner)? else {
+            return Self::delete(files, owner).map(|()| None);
+        };
+        let mut segments: VecDeque<_> = (first..)
+            .map_while(|it| Segment::read(files, it).transpose())
+            .collect::<Result<_, _>>()?;
+        if let Some(ages) = &ages {
+            let pairs = segments.iter().zip(ages.names());
+            segments
+                .truncate(pairs.take_while(|(it, name)| it.opening.answered_by == *name).count());
         }
-        if segments.is_empty() {
-            label::write(files, owner, None)?;
-            Index::survey(files, |_| false)?;
-            return remove_others(files, &segments).map(|()| None);
+        if segments.front().is_none_or(|it| it.opening.tip.hash != hash) {
+            return Self::delete(files, owner).map(|()| None);
         }
         let (index, end) = fill_index(files, &mut segments, run_bytes)?;
         remove_others(files, &segments)?;
+        let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
+        ages.truncate(segments.len());
+        ages.clock = ages.clock.max(end.answered_by);
+        ages.set_trust(trust);
         let open = segments.back().expect("it is not empty");
         let links = Appender::open(files, numbered(LINKS, open.number), open.link_bytes)?;
         let batches = Appender::open(files, numbered(BATCHES, open.number), open.batch_bytes)?;
-        Ok(Some(Self { files: files.clone(), owner, segments, links, batches, end, index }))
+        let (files, labelled_at, lag) =
+            (files.clone(), ages.clock, now.saturating_sub(duration(ages.clock)));
+        let mut history = Self {
+            files,
+            owner,
+            segments,
+            links,
+            batches,
+            end,
+            ages,
+            labelled_at,
+            is_labelled: false,
+            lag,
+            index,
+        };
+        history.hear(end.tip);
+        Ok(Some(history))
+    }
+
+    /// Leaves the folder without a history.
+    pub fn delete(files: &Files, owner: Owner) -> Result<(), Error> {
+        label::write(files, owner, None);
+        files.flush()?;
+        Index::survey(files, |_| false)?;
+        remove_others(files, &VecDeque::new())
     }
 
     /// Begins the history of a folder that has none.
-    pub fn begin(files: &Files, owner: Owner, tip: Tip) -> Result<Self, Error> {
-        let end = End { tip, answered_by: i64::MIN };
+    pub fn begin(
+        files: &Files,
+        owner: Owner,
+        trust: Trust,
+        now: Duration,
+        tip: Tip,
+    ) -> Result<Self, Error> {
+        // This time names the first segment, so it differs from that of every other history.
+        let end = End { tip, answered_by: Time::MIN + Time::from(rand::random::<u32>()) };
         let (segment, links, batches) = Segment::create(files, 0, end)?;
-        label::write(files, owner, Some((0, tip.hash)))?;
         let (segments, index) = ([segment].into(), Index::new(files, 0));
-        Ok(Self { files: files.clone(), owner, segments, links, batches, end, index })
+        let mut ages = Ages::new(millis(now), trust);
+        ages.push(end.answered_by);
+        let (files, labelled_at, lag) = (files.clone(), ages.clock, Duration::ZERO);
+        let mut history = Self {
+            files,
+            owner,
+            segments,
+            links,
+            batches,
+            end,
+            ages,
+            labelled_at,
+            is_labelled: false,
+            lag,
+            index,
+        };
+        history.write_label();
+        history.files.flush().map(|()| history)
     }
 
     pub fn tip(&self) -> Tip {
         self.end.tip
     }
 
+    pub fn reach(&self, now: Duration) -> Reach {
+        let (first_slot, age) = (self.segments[0].opening.tip.next_slot, self.age_before(0, now));
+        Reach { first_slot, age, promised: self.ages.promised }
+    }
+
     /// A time that the folder's clock has reached.
     pub fn clock(&self) -> Duration {
-        Duration::from_millis(self.end.answered_by.try_into().unwrap_or(0))
+        duration(self.ages.clock) + self.lag
+    }
+
+    /// Sets the clock, and now and then queues a write of it.
+    pub fn tick(&mut self, now: Duration) {
+        self.ages.clock = self.time(now);
+        let stored = self.labelled_at.max(self.end.answered_by);
+        if self.ages.clock >= stored.saturating_add(CLOCK_STEP) {
+            self.write_label();
+        }
+    }
+
+    fn time(&self, now: Duration) -> Time {
+        millis(now.saturating_sub(self.lag))
+    }
+
+    fn age_before(&self, place: usize, now: Duration) -> Option<Duration> {
+        self.ages.before(place, self.time(now))
+    }
+
+    /// Notes what the batch before `tip` has promised, and says whether that is news.
+    fn hear(&mut self, Tip { term, is_own, .. }: Tip) -> bool {
+        let before = self.ages.promised;
+        self.ages.promised = term.map_or(before, |term| before.after(term, is_own));
+        self.ages.promised != before
+    }
+
+    fn write_label(&mut self) {
+        let beginning = (self.segments[0].number, self.segments[0].opening.tip.hash);
+        label::write(&self.files, self.owner, Some((beginning, &self.ages)));
+        (self.labelled_at, self.is_labelled) = (self.ages.clock, true);
     }
 
     pub fn bytes(&self) -> u64 {
@@ -132,17 +226,21 @@ impl History {
     /// Adds the next batch. A segment ends once it has `segment_bytes`.
     pub fn push(
         &mut self,
-        clock: Duration,
+        now: Duration,
         link: Link,
         segment_bytes: u64,
     ) -> Result<Vec<Entry>, Error> {
+        self.ages.clock = self.time(now);
         let is_full = self.links.size() + self.batches.size() >= segment_bytes;
         if is_full || self.index.open_keys() >= SEGMENT_KEYS {
             self.roll()?;
         }
         let Link { proof, batch, keys, age, tip } = link;
-        let answered_by = millis(clock).saturating_sub(millis(age)).max(self.end.answered_by);
+        let answered_by = self.ages.clock.saturating_sub(millis(age)).max(self.end.answered_by);
         self.end = End { tip, answered_by };
+        if self.hear(tip) | self.ages.date(answered_by) | !self.is_labelled {
+            self.write_label();
+        }
         let batch_offset = if keys.is_empty() { 0 } else { self.batches.push(batch.bytes()) };
         let stored = StoredLink { proof, keys, batch_offset, end: self.end };
         let offset = self.links.push(&stored);
@@ -165,20 +263,21 @@ impl History {
         let (segment, links, batches) = Segment::create(&self.files, open.number + 1, self.end)?;
         (self.links, self.batches) = (links, batches);
         self.segments.push_back(segment);
+        self.ages.push(self.end.answered_by);
+        self.ages.date(self.end.answered_by);
+        self.write_label();
         Ok(())
     }
 
     /// How long ago the keys of the oldest closed segment had all been answered.
-    pub fn oldest_age(&self, clock: Duration) -> Option<Duration> {
-        self.segments.get(1).map(|next| next.opening.age(clock))
+    pub fn oldest_age(&self, now: Duration) -> Option<Duration> {
+        self.age_before(1, now)
     }
 
     /// Deletes the oldest closed segment's batches that are still there, if that is at least `least_age` old.
-    pub fn drop_batches(&mut self, clock: Duration, least_age: Duration) -> Result<bool, Error> {
+    pub fn drop_batches(&mut self, now: Duration, least_age: Duration) -> Result<bool, Error> {
         let at = self.segments.iter().position(|it| it.batch_bytes > 0);
-        let is_old = |at: &usize| {
-            self.segments.get(at + 1).is_some_and(|it| it.opening.age(clock) >= least_age)
-        };
+        let is_old = |at: &usize| self.age_before(at + 1, now).is_some_and(|age| age >= least_age);
         let Some(at) = at.filter(is_old) else { return Ok(false) };
         self.files.remove(&numbered(BATCHES, self.segments[at].number))?;
         self.segments[at].batch_bytes = 0;
@@ -186,10 +285,13 @@ impl History {
     }
 
     /// Forgets the keys of the oldest segment, unless it is open.
-    pub fn forget_oldest(&mut self) -> Result<(), Error> {
-        let Some(&Segment { number, opening, .. }) = self.segments.get(1) else { return Ok(()) };
-        label::write(&self.files, self.owner, Some((number, opening.tip.hash)))?;
+    pub fn forget_oldest(&mut self, now: Duration) -> Result<(), Error> {
+        let Some(&Segment { number, .. }) = self.segments.get(1) else { return Ok(()) };
         self.segments.pop_front();
+        self.ages.pop_oldest();
+        self.ages.clock = self.time(now);
+        self.write_label();
+        self.files.flush()?;
         self.index.forget_before(number)?;
         [LINKS, BATCHES, ACKS]
             .iter()
@@ -283,7 +385,7 @@ fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Erro
     for folder in [LINKS, BATCHES, ACKS] {
         for number in files.numbers(folder)?.into_iter().filter(|it| !kept.contains(it)) {
             // The newest file can be the torn beginning of a segment, and older ones were being forgotten.
-            if folder == LINKS && number > kept.end {
+            if folder == LINKS && !kept.is_empty() && number > kept.end {
                 tracing::warn!(
                     "{} follows a gap, and is read from the log again",
                     numbered(folder, number)
@@ -296,16 +398,21 @@ fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Erro
     Ok(())
 }
 
-fn millis(time: Duration) -> i64 {
-    time.as_millis().try_into().unwrap_or(i64::MAX)
-}
-
-impl End {
-    fn age(&self, clock: Duration) -> Duration {
-        Duration::from_millis(
-            millis(clock).saturating_sub(self.answered_by).try_into().unwrap_or(0),
-        )
+/// The ages of a history whose label has none. Its gateway believed every time that is signed in it.
+fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<Ages, Error> {
+    let path = numbered(LINKS, segments[0].number);
+    let mut scan = files.scan(&path)?;
+    scan.next::<End>();
+    let first = scan.next::<StoredLink>().flatten().map(|link| link.end);
+    let key = first.and_then(|it| it.tip.term).map_or(KeyNumber(0), |it| it.key);
+    let mut ages = Ages::new(end.answered_by.max(0), Trust { key, stolen_since: Slot(0) });
+    for Segment { number, opening, .. } in segments {
+        ages.push(opening.answered_by);
+        if let Some(end) = if *number == 0 { first } else { Some(*opening) } {
+            ages.date(end.answered_by);
+        }
     }
+    Ok(ages)
 }
 
 impl StoredLink {

@@ -1,10 +1,11 @@
-//! The file `label`: whose folder this is, and where its history begins.
+//! The file `label`: whose folder this is, where its history begins, and how old that is.
 //!
-//! Without the latter, a lost first segment would pass for one whose keys were old enough to forget.
+//! Without the beginning, a lost first segment would pass for one whose keys were old enough to forget.
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Account, Digest};
 
+use super::ages::Ages;
 use super::frames::{self, Files};
 use crate::Error;
 
@@ -37,26 +38,34 @@ impl Owner {
 /// The first segment of the history, and the chain hash before it.
 pub type Beginning = (u32, Digest);
 
-/// `None` if the folder has no history, or its label is missing or damaged.
-pub fn read(files: &Files, owner: Owner) -> Result<Option<Beginning>, Error> {
+/// `None` if the folder has no history, or its label is missing or damaged. A label of 0.3.0 has no ages.
+pub fn read(files: &Files, owner: Owner) -> Result<Option<(Beginning, Option<Ages>)>, Error> {
     let mut scan = files.scan(PATH)?;
     match scan.next::<u32>().flatten() {
         Some(FORMAT) => {}
         Some(format) => return Err(Error::Format(format)),
         None => return Ok(None),
     }
-    let Some((found, beginning)) = scan.next().flatten() else { return Ok(None) };
-    owner.check(found).map(|()| beginning)
+    let Some((found, beginning)) = scan.next::<(_, Option<_>)>().flatten() else { return Ok(None) };
+    owner.check(found)?;
+    let has_ages = scan.offset() < files.size(PATH)?;
+    let ages = scan.next().flatten();
+    Ok(beginning.filter(|_| has_ages == ages.is_some()).map(|it| (it, ages)))
 }
 
-pub fn write(files: &Files, owner: Owner, beginning: Option<Beginning>) -> Result<(), Error> {
+/// Queues a new label.
+pub fn write(files: &Files, owner: Owner, history: Option<(Beginning, &Ages)>) {
+    let (beginning, ages) = history.unzip();
     let mut bytes = frames::encode(PATH, 0, &FORMAT);
     bytes.extend(frames::encode(PATH, bytes.len() as u64, &(owner, beginning)));
-    files.call(PATH, |disk| {
+    if let Some(ages) = ages {
+        bytes.extend(frames::encode(PATH, bytes.len() as u64, ages));
+    }
+    files.later(PATH, move |disk, path| {
         disk.truncate(DRAFT, 0)?;
         disk.write(DRAFT, 0, &bytes)?;
         disk.sync(DRAFT)?;
-        disk.rename(DRAFT, PATH)?;
+        disk.rename(DRAFT, path)?;
         disk.sync_folder("")
-    })
+    });
 }

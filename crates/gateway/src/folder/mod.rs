@@ -2,12 +2,13 @@
 //!
 //! | | holds | if it is lost or damaged |
 //! | --- | --- | --- |
-//! | `label` | the account, and where the history begins | the history is read from the log again |
+//! | `label` | the account, where the history begins, and its ages | the history is read from the log again |
 //! | `journal/` | pending keys and signed batches | those keys are paid when they are retried |
 //! | `links/` | each batch's order proof and keys | they are read from the log again |
 //! | `keys/` | an index of those keys | it is made again from `links/` |
 //! | `acks/` | the acks that some of those proofs came without | they are fetched again |
 //! | `batches/` | the batches, while there is room | they are fetched when a receipt is asked for |
+//! | `receipts/` | receipts that an earlier outbox lacked | they are fetched again |
 //!
 //! One invariant makes all of that safe: **the index has every key from the history's beginning to its tip.**
 //! An old tip does no harm, since nothing that is signed on it counts.
@@ -15,6 +16,7 @@
 //! The folder has no thread or clock. It queues most of its [`Writes`], for its user to make on any thread.
 //! After any error it must be dropped, and opened again.
 
+mod ages;
 mod frames;
 mod history;
 mod index;
@@ -27,11 +29,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_chain::{Backlog, KeyHash, Link, Pending, Request, Signing, Tip};
-use tidelog_core::{Ack, OrderProof};
+pub use tidelog_chain::Retention;
+use tidelog_chain::{Backlog, KeyHash, Link, Pending, Reach, Request, Signing, Tip, Trust};
+use tidelog_core::{Ack, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
 
-use self::frames::Files;
+use self::frames::{Appender, Files};
 use self::history::History;
 pub use self::index::{Merge, Merged};
 use self::journal::{Journal, Progress};
@@ -52,15 +55,6 @@ const AMPLE_BYTES: u64 = 2_000_000_000;
 /// How often the clock is written down while nothing happens.
 const CLOCK_STEP: Duration = Duration::from_secs(10);
 
-/// How much a folder holds.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// All its files together. It keeps to less if its disk has less room.
-    pub disk_bytes: u64,
-    /// No key is forgotten sooner after it was answered, by the time for which the gateway has run.
-    pub keep: Duration,
-}
-
 /// How full a folder is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
@@ -78,11 +72,20 @@ pub struct Usage {
     pub oldest_age: Option<Duration>,
 }
 
+impl Usage {
+    /// How many more bytes it takes of other gateways' batches. That lasts a little beyond being full, so that a
+    /// standby keeps up with a writer that has the same budget.
+    pub fn room(&self) -> u64 {
+        (self.budget - self.budget / MARGIN / 2).saturating_sub(self.bytes)
+    }
+}
+
 /// An open folder. Times are those of its own clock, which goes on from [`Folder::clock`].
 pub struct Folder {
     files: Files,
     owner: Owner,
-    limits: Limits,
+    disk_bytes: u64,
+    trust: Trust,
     journal: Journal,
     history: Option<History>,
     usage: Usage,
@@ -120,18 +123,42 @@ impl Evidence {
         let _turn = self.writing.lock();
         history::keep_acks(&Files::new(self.disk.clone()), record, acks)
     }
+
+    /// The receipt that is kept for a payment from before the chain.
+    pub fn kept_receipt(&self, position: Position) -> Result<Option<Receipt>, Error> {
+        Files::new(self.disk.clone()).record(&receipt_path(position), 0)
+    }
+
+    /// Keeps such a receipt. It returns the one that was kept first.
+    pub fn keep_receipt(&self, receipt: Receipt) -> Result<Receipt, Error> {
+        let _turn = self.writing.lock();
+        if let Some(kept) = self.kept_receipt(receipt.position())? {
+            return Ok(kept);
+        }
+        let files = Files::new(self.disk.clone());
+        let mut file = Appender::open(&files, receipt_path(receipt.position()), 0)?;
+        file.push(&receipt);
+        file.sync();
+        files.flush().map(|()| receipt)
+    }
+}
+
+fn receipt_path(position: Position) -> String {
+    format!("receipts/{position}")
 }
 
 impl Folder {
-    /// Opens the folder on `disk`, which may be empty, and returns it with what is left to do.
+    /// Opens the folder on `disk`, which may be empty, and returns it with what is left to do. All its files
+    /// together keep to `disk_bytes`, or to less if the disk has less room.
     pub fn open(
         disk: Arc<dyn Disk>,
         owner: Owner,
-        limits: Limits,
+        disk_bytes: u64,
+        trust: Trust,
     ) -> Result<(Self, Backlog), Error> {
         let files = Files::new(disk);
         loop {
-            match Self::try_open(&files, owner, limits) {
+            match Self::try_open(&files, owner, disk_bytes, trust) {
                 // The run has been deleted, and is made again.
                 Err(damage @ Error::DamagedIndex(_)) => tracing::warn!("{damage}"),
                 opened => return opened,
@@ -139,14 +166,19 @@ impl Folder {
         }
     }
 
-    fn try_open(files: &Files, owner: Owner, limits: Limits) -> Result<(Self, Backlog), Error> {
+    fn try_open(
+        files: &Files,
+        owner: Owner,
+        disk_bytes: u64,
+        trust: Trust,
+    ) -> Result<(Self, Backlog), Error> {
         label::read(files, owner)?;
         let (journal, mut backlog) = Journal::open(files, owner)?;
-        let needed = (!backlog.requests.is_empty()).then_some(backlog.absent_before);
-        let run_bytes = limits.disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
-        let history = History::open(files, owner, needed, run_bytes)?;
+        let run_bytes = disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
+        let history = History::open(files, owner, trust, journal.clock(), run_bytes)?;
         let (files, usage) = (files.clone(), Usage::default());
-        let mut folder = Self { files, owner, limits, journal, history, usage, taken_writes: 0 };
+        let mut folder =
+            Self { files, owner, disk_bytes, trust, journal, history, usage, taken_writes: 0 };
         // The history can be ahead of the journal, which then lacks the withdrawals too.
         let mut has_conflict = false;
         for (number, request) in std::mem::take(&mut backlog.requests) {
@@ -168,6 +200,11 @@ impl Folder {
     /// The end of its history, if it has one.
     pub fn tip(&self) -> Option<Tip> {
         self.history.as_ref().map(History::tip)
+    }
+
+    /// How far back its history reaches, if it has one.
+    pub fn reach(&self, now: Duration) -> Option<Reach> {
+        self.history.as_ref().map(|it| it.reach(now))
     }
 
     /// What has become of `key` up to the tip.
@@ -195,9 +232,15 @@ impl Folder {
         self.journal.sign(signing);
     }
 
+    /// Deletes the history. No merge may be under way.
+    pub fn discard(&mut self) -> Result<(), Error> {
+        self.history = None;
+        History::delete(&self.files, self.owner)
+    }
+
     /// Begins the history of an empty folder.
-    pub fn begin(&mut self, tip: Tip) -> Result<(), Error> {
-        self.history = Some(History::begin(&self.files, self.owner, tip)?);
+    pub fn begin(&mut self, now: Duration, tip: Tip) -> Result<(), Error> {
+        self.history = Some(History::begin(&self.files, self.owner, self.trust, now, tip)?);
         Ok(())
     }
 
@@ -215,7 +258,10 @@ impl Folder {
     /// Queues the writes that make the new links and signed batches durable. New keys then outlast the process, and a
     /// power cut once they are [synced](Self::sync_pending) or signed.
     pub fn commit(&mut self, now: Duration, pending: &Pending) -> Result<(), Error> {
-        self.history.iter_mut().for_each(History::sync);
+        if let Some(history) = &mut self.history {
+            history.sync();
+            history.tick(now);
+        }
         let last = self.journal.progress();
         let absent_before = self.tip().map_or(last.absent_before, |it| it.next_slot);
         let (pending, next_number) = (pending.ranges(), pending.next_number());
@@ -242,17 +288,17 @@ impl Folder {
     }
 
     /// Keeps to the budget, right after a commit. Batches go before their keys, and whatever is older than
-    /// keys must be kept goes before anything younger.
-    pub fn make_room(&mut self, now: Duration) -> Result<(), Error> {
+    /// `least_age` goes before anything younger. No younger key goes, and none at all without a `least_age`.
+    pub fn make_room(&mut self, now: Duration, least_age: Option<Duration>) -> Result<(), Error> {
         self.measure(now)?;
         while let Some(history) = self.history.as_mut().filter(|_| self.usage.is_full) {
-            let keep = self.limits.keep;
+            let keep = least_age.unwrap_or(Duration::MAX);
             if history.drop_batches(now, keep)? {
             } else if history.oldest_age(now).is_some_and(|age| age >= keep) {
                 // The journal must not fall back to a slot that the history no longer has.
                 self.journal.sync();
                 self.files.flush()?;
-                history.forget_oldest()?;
+                history.forget_oldest(now)?;
             } else if !history.drop_batches(now, Duration::ZERO)? {
                 break;
             }
@@ -281,7 +327,7 @@ impl Folder {
             ..AMPLE_BYTES => self.files.flush().and_then(|()| room())?,
             ample => ample,
         };
-        let budget = self.limits.disk_bytes.min(bytes.saturating_add(free_bytes));
+        let budget = self.disk_bytes.min(bytes.saturating_add(free_bytes));
         let oldest_age = self.history.as_ref().and_then(|it| it.oldest_age(now));
         let batch_bytes = self.history.as_ref().map_or(0, History::batch_bytes);
         let is_full = bytes >= budget - budget / MARGIN;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidelog_core::{Account, Digest};
 use tidelog_gateway::Error;
-use tidelog_gateway::folder::{Evidence, Folder, Limits, Owner};
+use tidelog_gateway::folder::{Evidence, Folder, Owner};
 use tidelog_store::{Disk, MemoryDisk, ReadFault};
 
 use crate::fixture::*;
@@ -127,7 +127,8 @@ fn damaged_evidence_is_withheld_and_costs_no_other_key_its_own() {
 #[test]
 fn the_folder_of_another_cluster_or_account_is_refused_unchanged_also_without_its_label() {
     let (disk, _) = used();
-    let open = |owner, limits: Limits| Folder::open(disk.clone(), owner, limits).err();
+    let open =
+        |owner, limits: Limits| Folder::open(disk.clone(), owner, limits.disk_bytes, TRUST).err();
     for _ in 0..2 {
         let before = disk.files();
         let other = open(Owner { cluster: Digest::ZERO, ..owner() }, SMALL);

@@ -9,23 +9,35 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{
     Action, Admission, Answer, Config, KeyHash, Output, Payer, Question, Request, Retention, Role,
+    Trust,
 };
 use tidelog_core::{
     Account, Advice, Batch, CarryEvent, ChainPage, Committee, CountedBatch, Counting, Digest,
     Envelope, FullBlock, Header, KeyNumber, NumberedKey, OrderProof, PayerKey, PayerSigner, Payers,
-    Position, Rules, SignedBatch, Tip, ValidatorId, deal,
+    Position, Rules, SignedBatch, Slot, Tip, ValidatorId, deal,
 };
 use tidelog_gateway::Error;
-use tidelog_gateway::folder::{Folder, Limits, Owner};
+use tidelog_gateway::folder::{Folder, Owner};
 use tidelog_store::MemoryDisk;
 
-const KEY: PayerKey = PayerKey { secret: [1; 32] };
+/// The account's first key, and its spare.
+const KEYS: [PayerKey; 2] = [PayerKey { secret: [1; 32] }, PayerKey { secret: [2; 32] }];
+pub const TRUST: Trust = Trust { key: KeyNumber(0), stolen_since: Slot(0) };
 pub const HOUR: Duration = Duration::from_hours(1);
 /// Its segments have the least size there is.
 pub const SMALL: Limits = Limits { disk_bytes: 4_000_000, keep: HOUR };
 
+#[derive(Clone, Copy)]
+pub struct Limits {
+    pub disk_bytes: u64,
+    pub keep: Duration,
+}
+
 static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
-    let keys = vec![NumberedKey { number: KeyNumber(0), public: KEY.public() }];
+    let keys = (0..)
+        .zip(&KEYS)
+        .map(|(it, key)| NumberedKey { number: KeyNumber(it), public: key.public() })
+        .collect();
     let payer = tidelog_core::Payer { account: Account(0), name: "acme".into(), keys };
     let rules = Rules { payers: Payers::new([payer]).unwrap(), ..Rules::for_size(4) };
     Arc::new(deal(4, rules, &mut ChaCha8Rng::seed_from_u64(0)).unwrap().0)
@@ -111,19 +123,24 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn open(disk: &Arc<MemoryDisk>, limits: Limits) -> Result<Self, Error> {
-        let (mut folder, backlog) = Folder::open(disk.clone(), owner(), limits)?;
+        Self::open_with_key(disk, limits, 0)
+    }
+
+    pub fn open_with_key(disk: &Arc<MemoryDisk>, limits: Limits, key: u16) -> Result<Self, Error> {
+        let trust = Trust { key: KeyNumber(key), ..TRUST };
+        let (folder, backlog) = Folder::open(disk.clone(), owner(), limits.disk_bytes, trust)?;
         let now = folder.clock();
-        folder.make_room(now)?;
         let config = Config {
             cluster: CLUSTER.clone(),
-            signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEY).unwrap(),
+            signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEYS[usize::from(key)]).unwrap(),
             validators: vec![ValidatorId(0)],
-            retention: Retention { keep: limits.keep, stolen_since: None },
+            retention: Retention { keep: limits.keep, ..Retention::default() },
             deadline: None,
             seed: Digest::of(&disk.changes().to_be_bytes()),
         };
-        let payer = Payer::new(now, config, folder.tip(), backlog);
-        Ok(Self { folder, payer, now, is_in_order: false, actions: VecDeque::new() })
+        let payer = Payer::new(now, config, folder.tip().zip(folder.reach(now)), backlog);
+        let mut gateway = Self { folder, payer, now, is_in_order: false, actions: VecDeque::new() };
+        gateway.round().map(|()| gateway)
     }
 
     /// Takes those of `keys` that are new, each with `bytes` of data, and sends nothing.
@@ -149,14 +166,22 @@ impl Gateway {
 
     /// Runs until it has read the chain and nothing is pending.
     pub fn finish(&mut self, log: &mut Log) -> Result<(), Error> {
-        let began = self.now;
         let is_done = |it: &Payer| {
             it.role() != Role::Starting
                 && it.polled_at().is_some()
                 && it.slots_behind() == 0
                 && it.pending().is_empty()
         };
-        while !is_done(&self.payer) {
+        self.run_until(log, |it| is_done(&it.payer))
+    }
+
+    pub fn run_until(
+        &mut self,
+        log: &mut Log,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> Result<(), Error> {
+        let began = self.now;
+        while !is_done(self) {
             assert!(self.now < began + HOUR, "it never finishes");
             self.now += Duration::from_millis(10);
             for action in std::mem::take(&mut self.actions) {
@@ -212,14 +237,18 @@ impl Gateway {
         self.payer.handle_timeout(self.now);
         while let Some(output) = self.payer.poll_output() {
             match output {
-                Output::Begin(tip) => self.folder.begin(tip)?,
+                Output::Discard => self.folder.discard()?,
+                Output::Begin(tip) => self.folder.begin(self.now, tip)?,
                 Output::Link(link) => drop(self.folder.push(self.now, *link)?),
                 Output::Signed(signing) => self.folder.sign(*signing),
                 Output::Act(action) => self.actions.push_back(action),
             }
         }
         self.folder.commit(self.now, self.payer.pending())?;
-        self.folder.make_room(self.now)?;
+        self.folder.make_room(self.now, self.payer.least_age())?;
+        if let Some(reach) = self.folder.reach(self.now) {
+            self.payer.handle_folder(self.now, reach, self.folder.usage().room());
+        }
         if let Some(merge) = self.folder.plan_merge() {
             self.folder.finish_merge(merge.run(&AtomicBool::new(false)))?;
         }

@@ -1,5 +1,6 @@
 //! The folder under a real machine, on a disk that loses power, fails, fills and rots.
 
+mod ages;
 mod damage;
 mod faults;
 mod fixture;

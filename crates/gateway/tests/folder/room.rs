@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_gateway::folder::Limits;
 use tidelog_store::MemoryDisk;
 
 use crate::fixture::*;
@@ -81,13 +80,18 @@ fn an_empty_folder_counts_the_age_that_keys_had_when_it_read_them() {
         first.now += Duration::from_secs(15);
         first.pay(&mut log, round * 250..(round + 1) * 250, 1).unwrap();
     }
-    let mut second = Gateway::open(&memory(1), SMALL).unwrap();
+    let disk = memory(1);
+    let mut second = Gateway::open(&disk, SMALL).unwrap();
+    // It stops reading at its limit, and forgets nothing for that.
+    second.run_until(&mut log, |it| it.now >= Duration::from_mins(5)).unwrap();
+    assert!(second.folder.usage().is_full && second.position(0).unwrap().is_some());
+    assert!(bytes(&disk) <= SMALL.disk_bytes, "it has {} bytes", bytes(&disk));
+    second.now += HOUR * 7 / 12;
     second.finish(&mut log).unwrap();
-    second.check(&log).unwrap();
-    assert!(second.folder.usage().is_full);
-    second.now += HOUR * 2 / 3;
-    second.round().unwrap();
-    assert!(!second.folder.usage().is_full && second.position(150 * 250).unwrap().is_some());
+    assert!(!second.folder.usage().is_full);
+    for (key, position) in log.positions.range(120 * 250..) {
+        assert_eq!(second.position(*key).unwrap(), Some(*position));
+    }
 }
 
 #[test]

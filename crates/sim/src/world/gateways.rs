@@ -1,21 +1,24 @@
-//! Gateways: the real [`Payer`] machine, with a folder in memory that is always durable.
+//! Gateways: the real [`Payer`] machine, with a folder in memory that is always durable, and forgets
+//! each key as soon as it may.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_chain::{
-    Action, Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Request, Retention, Role,
-    Signing, Tip,
+    Action, Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Reach, Request, Retention,
+    Role, Signing, Tip,
 };
-use tidelog_core::{Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, ValidatorId};
+use tidelog_core::{
+    Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, ValidatorId,
+};
 
 use super::{Happening, World};
 use crate::chains::Outcome;
 use crate::payers::signer;
 
 /// No history lasts this long, so no key is forgotten.
-const KEEP: Duration = Duration::from_secs(86_400);
+const FOR_EVER: Duration = Duration::from_secs(86_400);
 
 /// Names a gateway from one start to its end. It is also its name as a client of the validators.
 pub(crate) type GatewayId = u64;
@@ -37,9 +40,28 @@ pub(crate) struct Gateway {
     /// Those that it has sent, whether or not they count, each with the role that it had before.
     pub takeovers: HashMap<PayerHeader, Role>,
     tip: Option<Tip>,
+    /// For each link, the slot after it, when it was read, and its age then.
+    links: VecDeque<(Slot, Duration, Duration)>,
     signings: Vec<Signing>,
+    /// For how long it was told to keep keys when it signed each batch.
+    keeps: HashMap<PayerHeader, Duration>,
     /// When it is next told the time.
     alarm: Duration,
+}
+
+impl Gateway {
+    fn has_old_link(&self, now: Duration) -> bool {
+        let oldest = self.links.front().zip(self.machine.least_age());
+        oldest.is_some_and(|((_, at, age), least)| *age + (now - *at) >= least)
+    }
+
+    /// Forgets its oldest link, and returns how many keys that had.
+    fn forget(&mut self, now: Duration) -> usize {
+        let Some((first_slot, at, age)) = self.links.pop_front() else { return 0 };
+        let reach = Reach { first_slot, age: Some(age + (now - at)), ..self.machine.reach() };
+        self.machine.handle_folder(now, reach, u64::MAX);
+        self.outcomes.extract_if(.., |_, (position, _)| position.slot < first_slot).count()
+    }
 }
 
 impl World {
@@ -50,18 +72,39 @@ impl World {
         home: ValidatorId,
         deadline: Option<Duration>,
     ) -> GatewayId {
+        self.start_forgetful_gateway((account, number), home, deadline, FOR_EVER)
+    }
+
+    /// The same for one that is told to `keep` keys only for so long.
+    pub fn start_forgetful_gateway(
+        &mut self,
+        (account, number): (Account, KeyNumber),
+        home: ValidatorId,
+        deadline: Option<Duration>,
+        keep: Duration,
+    ) -> GatewayId {
         let validators = self.seats_from(home);
         let config = Config {
             cluster: self.newest_verifier().clone(),
             signer: signer(self.verifier(), account, number),
             validators,
-            retention: Retention { keep: KEEP, stolen_since: None },
+            retention: Retention { keep, ..Retention::default() },
             deadline,
             seed: Digest(self.rng.random()),
         };
         let machine = Payer::new(self.now, config.clone(), None, Backlog::default());
-        let (outcomes, takeovers, tip, signings, alarm) = Default::default();
-        self.resume_gateway(Gateway { config, machine, outcomes, takeovers, tip, signings, alarm })
+        let (outcomes, takeovers, tip, links, signings, keeps, alarm) = Default::default();
+        self.resume_gateway(Gateway {
+            config,
+            machine,
+            outcomes,
+            takeovers,
+            tip,
+            links,
+            signings,
+            keeps,
+            alarm,
+        })
     }
 
     fn seats_from(&self, home: ValidatorId) -> Vec<ValidatorId> {
@@ -86,6 +129,12 @@ impl World {
     /// Starts a gateway again from its folder, with the key of that `number`.
     pub fn restart_gateway(&mut self, id: GatewayId, number: KeyNumber) -> GatewayId {
         let mut it = self.stop_gateway(id);
+        // With another key it believes none of the times that were signed.
+        let mut reach = it.machine.reach();
+        if number != it.config.signer.number() {
+            reach.age = reach.age.map(|_| Duration::ZERO);
+            it.links.iter_mut().for_each(|(.., age)| *age = Duration::ZERO);
+        }
         it.config.cluster = self.newest_verifier().clone();
         it.config.signer = signer(self.verifier(), it.config.signer.account(), number);
         it.config.seed = Digest(self.rng.random());
@@ -98,7 +147,8 @@ impl World {
             requests: pending.ranges().into_iter().flatten().filter_map(request).collect(),
             absent_before: it.tip.unwrap_or(Tip::FIRST).next_slot,
         };
-        it.machine = Payer::new(self.now, it.config.clone(), it.tip, backlog);
+        it.machine =
+            Payer::new(self.now, it.config.clone(), it.tip.map(|tip| (tip, reach)), backlog);
         self.resume_gateway(it)
     }
 
@@ -109,6 +159,7 @@ impl World {
         if let Some(tip) =
             it.tip.filter(|_| takes_keys && !it.outcomes.contains_key(&request.key()))
         {
+            self.audit.chains.on_offered(it.config.signer.account(), request.key(), self.now);
             it.machine.handle_request(self.now, request, tip.hash);
             self.poll_gateway(id);
         }
@@ -145,7 +196,14 @@ impl World {
                     }
                     self.act_for(id, action)
                 }
-                Some(Output::Signed(signing)) => it.signings.push(*signing),
+                Some(Output::Signed(signing)) => {
+                    it.keeps.insert(signing.header, it.config.retention.keep);
+                    it.signings.push(*signing);
+                }
+                Some(Output::Discard) => {
+                    (it.tip, it.outcomes, it.links) = Default::default();
+                    self.audit.chains.note("refilled-folder");
+                }
                 Some(Output::Begin(tip)) => it.tip = Some(tip),
                 Some(Output::Link(link)) => {
                     let (role, pending) = (it.machine.role(), it.machine.pending().len());
@@ -156,6 +214,15 @@ impl World {
                     it.outcomes
                         .extend(link.keys.iter().map(|it| (it.key, (place(it.index), it.content))));
                     it.tip = Some(link.tip);
+                    it.links.push_back((link.tip.next_slot, self.now, link.age));
+                    if let Some(keep) =
+                        link.proof.header.payer().and_then(|header| it.keeps.get(&header))
+                    {
+                        self.audit.chains.on_promised(it.config.signer.account(), &link, *keep);
+                    }
+                }
+                None if it.has_old_link(self.now) => {
+                    (0..it.forget(self.now)).for_each(|_| self.audit.chains.note("forgotten-key"));
                 }
                 None => {
                     let due =

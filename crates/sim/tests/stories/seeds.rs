@@ -64,7 +64,15 @@ fn histories_in_which_gateways_pay_keep_every_promise() {
     assert_passed(&tally);
     let batches =
         ["counted", "stale", "forged", "thief's", "void", "resent"].map(|it| format!("{it}-batch"));
-    let others = ["takeover", "paid-key", "cancelled-key", "batch-ahead-of-log", "fork-gateway"];
+    let others = [
+        "takeover",
+        "paid-key",
+        "cancelled-key",
+        "batch-ahead-of-log",
+        "fork-gateway",
+        "forgotten-key",
+        "refilled-folder",
+    ];
     for what in batches.iter().map(String::as_str).chain(others) {
         assert!(tally.troubles.get(what) > Some(&20), "{what} is rare");
     }

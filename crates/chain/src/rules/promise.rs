@@ -1,0 +1,142 @@
+//! What the gateways of an account promise about its keys, and how a term's counter says that (rule X11).
+//!
+//! Validators only compare counters, and every header has one. So any batch tells what its writer has promised.
+//!
+//! | bits of the counter | |
+//! | --- | --- |
+//! | from 29 | rise with each takeover. Below 2²⁴ takeovers a counter is exact in JavaScript. |
+//! | 13 to 28 | the retention: seconds below an hour, and then hours |
+//! | 11 and 12 | [`EarlierKeys`] |
+//! | 10 | the retention replaces a longer one |
+//! | 0 to 9 | are 0. A gateway of 0.3.0 adds 1 to a counter, and so passes on the promise that it found. |
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{KeyNumber, Term};
+
+const TAKEOVER: u64 = 1 << 29;
+const KEEP: u64 = 1 << 13;
+const EARLIER: u64 = 1 << 11;
+const LOWERS: u64 = 1 << 10;
+
+const HOUR: u64 = 3600;
+/// What a gateway of 0.3.0, which does not say, is taken to have promised. It was that release's default.
+const UNSAID_KEEP: Duration = Duration::from_hours(24);
+
+/// Whether an account has keys from before its chain, which only the outbox of an earlier release knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum EarlierKeys {
+    #[default]
+    None,
+    /// Applications may still retry them.
+    Live,
+    /// They may not, says the holder of this signing key.
+    Expired(KeyNumber),
+}
+
+/// What applications may rely on at every gateway of an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    pub(crate) keep: Duration,
+    pub(crate) earlier: EarlierKeys,
+}
+
+impl Promise {
+    /// What a chain has promised after one more batch in `term`. That grows, unless the term says otherwise.
+    pub fn after(self, term: Term, is_own: bool) -> Self {
+        let said = Self::in_counter(term);
+        let keep = match Self::of(term) {
+            Some(_) if term.counter & LOWERS != 0 => said.keep,
+            None if !is_own => self.keep.max(said.keep).max(UNSAID_KEEP),
+            _ => self.keep.max(said.keep),
+        };
+        Self { keep, earlier: self.earlier.max(said.earlier) }
+    }
+
+    /// What the writer of `term` has said itself.
+    pub(super) fn of(term: Term) -> Option<Self> {
+        let is_said = term.counter >= TAKEOVER && term.counter.is_multiple_of(LOWERS);
+        is_said.then(|| Self::in_counter(term))
+    }
+
+    fn in_counter(Term { key, counter }: Term) -> Self {
+        let bits = if counter < TAKEOVER { 0 } else { counter % TAKEOVER };
+        let earlier = match bits % KEEP / EARLIER {
+            1 => EarlierKeys::Live,
+            2 => EarlierKeys::Expired(key),
+            _ => EarlierKeys::None,
+        };
+        Self { keep: keep_of(bits / KEEP), earlier }
+    }
+
+    /// The low bits of a counter that says this.
+    pub(super) fn bits(self, lowers: bool) -> u64 {
+        let earlier = match self.earlier {
+            EarlierKeys::None => 0,
+            EarlierKeys::Live => 1,
+            EarlierKeys::Expired(_) => 2,
+        };
+        code_of(self.keep) * KEEP + earlier * EARLIER + u64::from(lowers) * LOWERS
+    }
+}
+
+/// The high bits of the counter that takes over from `counter`, unless those are used up.
+pub(super) fn next_takeover(counter: u64) -> Option<u64> {
+    (counter / TAKEOVER + 1).checked_mul(TAKEOVER)
+}
+
+/// What a counter can say of `keep`: it rounds up, and ends at about seven years.
+pub(super) fn sayable(keep: Duration) -> Duration {
+    keep_of(code_of(keep))
+}
+
+fn code_of(keep: Duration) -> u64 {
+    let seconds = keep.as_secs().saturating_add((keep.subsec_nanos() > 0).into());
+    let code = if seconds < HOUR { seconds } else { HOUR - 1 + seconds.div_ceil(HOUR) };
+    code.min(TAKEOVER / KEEP - 1)
+}
+
+fn keep_of(code: u64) -> Duration {
+    Duration::from_secs(if code < HOUR { code } else { (code + 1 - HOUR) * HOUR })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hours(hours: u64) -> Promise {
+        Promise { keep: Duration::from_hours(hours), earlier: EarlierKeys::Live }
+    }
+
+    fn term(counter: u64) -> Term {
+        Term { key: KeyNumber(0), counter }
+    }
+
+    #[test]
+    fn a_counter_says_the_promise_and_rises_whatever_that_is() {
+        let mut counter = 5000;
+        for promise in [72, 0, 1, 24, 60_000, 2].map(hours) {
+            let next = next_takeover(counter).unwrap() + promise.bits(false);
+            assert!(counter < next && next < 1 << 53);
+            assert_eq!(Promise::of(term(next)), Some(promise));
+            counter = next;
+        }
+        assert_eq!(next_takeover(u64::MAX), None);
+    }
+
+    #[test]
+    fn a_promise_shrinks_only_in_a_term_that_says_so() {
+        let after = |lowers| hours(24).after(term(TAKEOVER + hours(1).bits(lowers)), false);
+        assert_eq!((after(false), after(true)), (hours(24), hours(1)));
+    }
+
+    #[test]
+    fn a_gateway_of_the_last_release_passes_a_promise_on_and_is_taken_to_promise_a_day() {
+        let after =
+            |it: Promise| Promise::default().after(term(TAKEOVER + it.bits(true) + 1), false);
+        assert_eq!((after(hours(72)), after(hours(1))), (hours(72), hours(24)));
+        let unsaid = Promise::default().after(term(TAKEOVER - 1), false);
+        assert_eq!(unsaid, Promise { keep: UNSAID_KEEP, earlier: EarlierKeys::None });
+    }
+}

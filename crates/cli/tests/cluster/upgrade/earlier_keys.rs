@@ -1,0 +1,127 @@
+//! The keys of an earlier release's outbox count once at standbys too, and after backups and damage.
+
+use std::fs;
+
+use serde_json::Value;
+
+use super::{OUTBOX, counted, each_once, earlier_answers, emptied, pay, unpacked, upgraded};
+use crate::gateway::harness::{App, copy_folder, insist, logged, position, send, start_in};
+use crate::harness::{TIMEOUT, until};
+
+/// Requires that `key` is neither paid nor called unknown, because the folder lacks earlier keys.
+async fn assert_lacks(app: &App, key: &str) {
+    let is_final = |(status, problem): (u16, Value)| {
+        assert_eq!(status, 503, "{problem}");
+        problem.to_string().contains("--forget-earlier-keys")
+    };
+    let (get, data) = (app.get(&format!("/v1/transactions/{key}")), format!("pay {key}"));
+    for request in [app.post(key, "?topic=bob", data), get] {
+        let refused = async { while !is_final(send(request.try_clone().unwrap()).await) {} };
+        tokio::time::timeout(TIMEOUT, refused).await.expect("it never says why");
+    }
+}
+
+#[tokio::test]
+async fn a_standby_takes_no_key_until_it_has_the_outbox_or_the_operators_word() {
+    let cluster = upgraded("190bdfcc");
+    let (first, app) = start_in(&cluster, OUTBOX, 0, &[]);
+    let paid = position(&pay(&app, "new").await);
+    drop(first);
+
+    let (standby, app) = start_in(&cluster, "standby", 0, &[]);
+    assert_eq!(position(&pay(&app, "new").await), paid);
+    assert_lacks(&app, "settled").await;
+    drop(standby);
+
+    copy_folder(&cluster, OUTBOX, "copy");
+    let (copy, app) = start_in(&cluster, "copy", 0, &[]);
+    assert_eq!(pay(&app, "settled").await, earlier_answers(&cluster)["settled"]);
+    pay(&app, "newer").await;
+    drop(copy);
+
+    let (_standby, app) = start_in(&cluster, "standby", 0, &["--forget-earlier-keys"]);
+    pay(&app, "newest").await;
+}
+
+/// The log has no trace of a key that got 410, so any key that a backup lacks may be one.
+#[tokio::test]
+async fn a_backup_of_an_outbox_pays_no_key_that_its_original_may_have_cancelled() {
+    for release in ["77a5a8b", "190bdfcc"] {
+        let cluster = upgraded(release);
+        emptied(&cluster, ["settled", "pending"]);
+        for _start in 0..2 {
+            let (_gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
+            assert_lacks(&app, "expired").await;
+            let answer = &earlier_answers(&cluster)["settled"];
+            assert_eq!(position(&pay(&app, "settled").await), position(answer));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backup_from_the_upgrade_does_not_pay_its_pending_keys_again_after_the_retention() {
+    let (cluster, flags) = (upgraded("190bdfcc"), ["--keep-hours", "0"]);
+    copy_folder(&cluster, OUTBOX, "backup");
+    for (imports, folder) in [(1, OUTBOX), (2, "backup")] {
+        let (_gateway, app) = start_in(&cluster, folder, 0, &flags);
+        until("it has imported", || logged(&cluster).matches("is imported").count() == imports);
+        // The 32 batches behind a key do not age it.
+        for key in (0..40).filter(|_| folder == OUTBOX) {
+            app.pay(&key.to_string(), "", "10").await;
+        }
+        assert_eq!(counted(&cluster), each_once(&cluster));
+    }
+}
+
+#[tokio::test]
+async fn no_damage_to_an_outbox_stops_the_start_or_has_a_key_paid_twice() {
+    let cluster = upgraded("190bdfcc");
+    copy_folder(&cluster, OUTBOX, "backup");
+    let (gateway, _) = start_in(&cluster, OUTBOX, 0, &[]);
+    until("it has imported", || logged(&cluster).contains("is imported"));
+    drop(gateway);
+    for (from, parts) in [(OUTBOX, 4), ("backup", 3)] {
+        for part in &["identity", "pending", "settled", "imported"][..parts] {
+            let folder = format!("{from}-{part}");
+            copy_folder(&cluster, from, &folder);
+            let path = cluster.path(&format!("{folder}/{part}/0000000000"));
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.iter_mut().skip(40).step_by(50).for_each(|byte| *byte ^= 1);
+            fs::write(path, bytes).unwrap();
+
+            let (_gateway, app) = start_in(&cluster, &folder, 0, &[]);
+            if [(OUTBOX, "settled"), ("backup", "identity")].contains(&(from, part)) {
+                assert_eq!(send(app.post("settled", "?topic=bob", "pay settled")).await.0, 503);
+            } else {
+                let answer = &earlier_answers(&cluster)["settled"];
+                assert_eq!(position(&pay(&app, "settled").await), position(answer), "{folder}");
+            }
+            if from == OUTBOX {
+                app.pay(&folder, "", "10").await;
+            }
+        }
+    }
+    assert_eq!(counted(&cluster), each_once(&cluster));
+}
+
+#[tokio::test]
+async fn a_key_that_waits_for_an_import_is_refused_and_counted() {
+    let cluster = unpacked("190bdfcc");
+    let (_gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
+    let (status, problem) = send(app.post("new", "", "10")).await;
+    assert!(status == 503 && problem.to_string().contains("is being searched"), "{problem}");
+    app.until_counted("refused", 1).await;
+}
+
+#[tokio::test]
+async fn a_receipt_that_the_outbox_lacked_is_fetched_once() {
+    let mut cluster = upgraded("190bdfcc");
+    let (gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
+    let answer = pay(&app, "in-the-log").await;
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    until("it has imported", || logged(&cluster).contains("is imported"));
+    drop(gateway);
+    (0..4).for_each(|node| cluster.kill(node));
+    let (_gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
+    assert_eq!(send(app.post("in-the-log", "?topic=bob", "pay in-the-log")).await, (200, answer));
+}
