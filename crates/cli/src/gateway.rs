@@ -145,6 +145,6 @@ pub async fn run(args: Args) -> Result<()> {
     STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));
     tokio::select! {
         () = stop => Ok(()),
-        never = gateway.serve(reloads) => match never {},
+        forked = gateway.serve(reloads) => Err(forked.into()),
     }
 }

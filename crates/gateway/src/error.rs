@@ -72,6 +72,13 @@ pub enum Error {
     )]
     OtherAccount { found: Account, expected: Account },
 
+    #[error(
+        "the log has forked: the validators contradict a saved batch that --dir has proof of\n\
+         remedy: keep this folder as evidence, and tell the other members. Once they have restored the true \
+         log, delete its file `forked`; to pay in the forked log, use another --dir"
+    )]
+    Forked,
+
     #[error("--dir has format {0}, which is unknown\nremedy: run the release that wrote it")]
     Format(u32),
 

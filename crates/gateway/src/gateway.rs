@@ -1,6 +1,5 @@
 //! Puts the parts together.
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::chain_end::ChainEnd;
-use crate::driver::{Handle, Setup};
+use crate::driver::{ForkWatch, Handle, Setup};
 use crate::earlier::{Earlier, Import};
 use crate::folder::Evidence;
 use crate::metrics::Metrics;
@@ -58,6 +57,7 @@ pub struct Paying {
 pub struct Gateway {
     listener: Listener,
     shared: Shared,
+    forks: Option<ForkWatch>,
 }
 
 impl Gateway {
@@ -81,8 +81,8 @@ impl Gateway {
             tidelog_daemon::release::register(registry);
         });
         let start = |(paying, means)| start_paying(&client, paying, means, &metrics);
-        let payments = paying.zip(means).map(start).transpose()?;
-        Ok(Self { listener, shared: Shared::new(payments, client, metrics) })
+        let (payments, forks) = paying.zip(means).map(start).transpose()?.unzip();
+        Ok(Self { listener, shared: Shared::new(payments, client, metrics), forks })
     }
 
     /// Where it listens.
@@ -90,16 +90,16 @@ impl Gateway {
         self.listener.address()
     }
 
-    /// Serves until it is dropped. To end it at any moment, in any way, is safe. At each of `reloads` it reads
-    /// the files of [`Listen`] again.
-    pub async fn serve(self, reloads: Signal) -> Infallible {
-        let payments = self.shared.payments().ok().cloned();
-        let import = async {
-            if let Some(payments) = payments {
-                payments.import().await;
-            }
-        };
-        tokio::join!(self.listener.serve(port::routes(self.shared), reloads), import).0
+    /// Serves until it is dropped, or the log has forked. To end it at any moment, in any way, is safe. At each of
+    /// `reloads` it reads the files of [`Listen`] again.
+    pub async fn serve(self, reloads: Signal) -> Error {
+        let paying = self.shared.payments().ok().cloned().zip(self.forks);
+        let serve = self.listener.serve(port::routes(self.shared), reloads);
+        let Some((payments, forks)) = paying else { match serve.await {} };
+        tokio::select! {
+            never = async { tokio::join!(serve, payments.import()).0 } => match never {},
+            forked = forks.run(|| payments.driver.condition().ok()?.tip) => forked,
+        }
     }
 }
 
@@ -108,7 +108,7 @@ fn start_paying(
     paying: Paying,
     (signer, disk): (PayerSigner, FolderDisk),
     metrics: &Metrics,
-) -> Result<Payments, Error> {
+) -> Result<(Payments, ForkWatch), Error> {
     let Paying { disk_bytes, pending_bytes, deadline, mut retention, .. } = paying;
     // Only a thief would say that an account has earlier keys, in a log that never had unsigned payments.
     retention.forgets_earlier |=
@@ -123,6 +123,7 @@ fn start_paying(
     let receipts = Receipts::new(evidence, client.clone());
     let chains = client.chains();
     let (prover, account) = (chains.clone(), signer.account());
+    let forks = ForkWatch::new(disk.clone(), client.clone(), chains.clone(), account)?;
     let chain_end = ChainEnd::start(move || {
         let prover = prover.clone();
         async move { prover.end(account).await.ok() }
@@ -146,7 +147,10 @@ fn start_paying(
         runtime: tokio::runtime::Handle::current(),
         metrics: metrics.clone(),
     })?;
-    Ok(Payments { driver, chain_end, receipts, import, disk: watch, metrics: metrics.clone() })
+    Ok((
+        Payments { driver, chain_end, receipts, import, disk: watch, metrics: metrics.clone() },
+        forks,
+    ))
 }
 
 /// Finds `key` in the newest charter. The validators are asked for later ones only if no known one lists it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_chain::{KeyHash, Request, Role};
+use tidelog_chain::{KeyHash, Request, Role, Tip};
 use tidelog_core::{Slot, ValidatorId};
 use tokio::sync::oneshot;
 
@@ -88,6 +88,7 @@ pub struct State {
     pub pending_limit: u64,
     pub unanswered: usize,
     pub carrier: Option<ValidatorId>,
+    pub tip: Option<Tip>,
     /// The chain has been read up to here.
     pub next_slot: Slot,
     /// For how long it has known of batches that it has not read, or as an empty folder has known nothing.

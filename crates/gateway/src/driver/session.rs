@@ -415,6 +415,7 @@ impl Session {
             pending_limit: self.pending_limit.min(self.folder.pending_limit()),
             unanswered: self.payer.unanswered(),
             carrier: self.payer.carrier(),
+            tip: self.payer.tip().copied(),
             next_slot: self.payer.tip().map_or(Slot(0), |tip| tip.next_slot),
             behind: self.now() - self.caught_up_at,
         }

@@ -1,5 +1,7 @@
 //! A gateway on a folder that is empty, damaged, short of room or full. crates/gateway/tests has more of the folder alone.
 
+mod forks;
+
 use std::fs;
 
 use futures::{TryStreamExt, stream};
