@@ -9,7 +9,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          description: Start it again, or send its payments to another gateway with the same key.
+          description: Unless its log says that the log has forked, start it again, or send its payments to another gateway with the same key.
 
       - alert: GatewayHalted
         # A full disk seems to work from each reopening until the next write, which may be most of the time.
@@ -98,7 +98,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The folder of {{ $labels.instance }} is full of young keys, and refuses new payments"
-          description: Restart it with a higher --disk-mb, or a lower --keep-hours.
+          description: Restart it with a higher --disk-mb, or with fewer --keep-hours and --lower-keep-hours.
 
       - alert: GatewayStuck
         expr: tidelog_gateway_pending > 0 and sum without (outcome) (rate(tidelog_gateway_settled_total[1m])) == 0
@@ -124,7 +124,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The folder of {{ $labels.instance }} fills faster than its keys grow old"
-          description: Once it is full of young keys it refuses payments. Raise --disk-mb, or lower --keep-hours.
+          description: Once it is full of young keys it refuses payments. Raise --disk-mb, or give fewer --keep-hours and --lower-keep-hours.
 
       - alert: GatewayPaymentsCancelled
         expr: increase(tidelog_gateway_settled_total{outcome="cancelled"}[1h]) > 0
