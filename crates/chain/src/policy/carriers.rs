@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidelog_core::{CarryEvent, Digest, DropReason, SignedBatch, ValidatorId};
 
 use super::brief_stays::BriefStays;
+use super::broken_uploads::BrokenUploads;
 use super::failover::{Failover, Verdict};
 use super::network::Network;
 use super::notice::Notice;
@@ -52,6 +53,7 @@ pub struct Carriers {
     failover: Failover,
     notice: Notice,
     brief_stays: BriefStays,
+    broken_uploads: BrokenUploads,
     signed_at: Option<Duration>,
     moves: u64,
 }
@@ -83,6 +85,7 @@ impl Carriers {
             failover: Failover::new(now),
             notice: Notice::default(),
             brief_stays: BriefStays::default(),
+            broken_uploads: BrokenUploads::default(),
             signed_at: None,
             moves: 0,
         }
@@ -188,6 +191,9 @@ impl Carriers {
         let carrier = self.carrier.take_if(is_it);
         if carrier.as_ref().is_some_and(|it| it.waits_since().is_some()) {
             self.note_move(now, network, carrier.as_ref().map(|it| it.validator));
+        }
+        if let Some((batch, bytes)) = carrier.as_ref().and_then(Stream::stuck_upload) {
+            self.wants_takeover |= self.broken_uploads.note(now, batch, bytes);
         }
         let other = self.rival.take_if(is_it).or(self.probes.open.extract_if(.., is_it).next());
         let candidate = self.failover.candidates.extract_if(.., is_it).next();
@@ -404,7 +410,9 @@ impl Carriers {
         let carrier = self.carrier.as_ref().filter(|it| it.has_room() && !self.wants_takeover)?;
         let is_level = outstanding.batches.iter().all(|(digest, _)| carrier.carries(digest));
         let is_due = self.next_batch_at(outstanding.unsigned).is_none_or(|at| at <= now);
-        carrier.size().filter(|_| is_level && is_due && !carrier.is_backed_up(now))
+        let (bytes, count) =
+            carrier.size().filter(|_| is_level && is_due && !carrier.is_backed_up(now))?;
+        Some((bytes.min(self.broken_uploads.most_bytes(now)), count))
     }
 
     pub fn note_signed(&mut self, now: Duration) {

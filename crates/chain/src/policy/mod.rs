@@ -3,6 +3,7 @@
 
 mod back_off;
 mod brief_stays;
+mod broken_uploads;
 mod carriers;
 mod failover;
 mod network;

@@ -69,6 +69,9 @@ pub const UPLOAD_TIME: Duration = Duration::from_millis(200);
 /// The size of a batch before the link is measured, and the least that measuring can make it.
 pub const FIRST_UPLOAD_BYTES: usize = 256_000;
 pub const LEAST_UPLOAD_BYTES: usize = 32_000;
+/// After so many broken uploads of one batch, batches are kept to half its size, for this long.
+pub const MOST_BROKEN_UPLOADS: u32 = 3;
+pub const SMALL_BATCHES_FOR: Duration = Duration::from_secs(60);
 /// An upload that is slower than this, in bytes a second, does not count as progress.
 pub const SLOWEST_UPLOAD: f64 = 4000.0;
 /// Batches are spaced so that about this many are unanswered, since a full window would stop all sending.

@@ -198,6 +198,12 @@ impl Stream {
         self.sendings.iter().any(|it| it.state == State::Sent)
     }
 
+    /// Its oldest batch and the length of that, if the carrier has answered and yet not dispersed it.
+    pub fn stuck_upload(&self) -> Option<(Digest, usize)> {
+        let oldest = self.sendings.front().filter(|it| it.state == State::Sent)?;
+        self.advice.map(|_| (oldest.digest, oldest.bytes))
+    }
+
     fn on_the_way(&self) -> usize {
         let missing = |it: &Sending| it.end.saturating_sub(self.received_bytes) as usize;
         self.sendings.iter().map(|it| missing(it).min(it.bytes)).sum()

@@ -425,3 +425,27 @@ fn a_chain_gets_past_several_near_carriers_that_advise_more_than_they_take() {
     // Each liar may have it for 20 s.
     assert!(most < 1400, "known issue: {most} keys are pending");
 }
+
+#[test]
+fn a_backlog_gets_past_a_proxy_that_ends_each_stream_after_so_many_bytes() {
+    for most_bytes in [1_000_000, 100_000] {
+        let mut world = World::new();
+        world.advice.iter_mut().for_each(|it| (it.bytes, it.count) = (4_000_000, 10_000));
+        let mut copy = writer(&mut world, Config { validators: vec![ValidatorId(0)], ..config(0) });
+        let (data, began) = ("x".repeat(10_000), world.now);
+        (0..400).for_each(|number| _ = copy.pay(world.now, &number.to_string(), &data));
+        while !is_done(&copy) {
+            assert!(world.now < began + seconds(300), "it is stuck behind a limit of {most_bytes}");
+            let ended = copy.streams.extract_if(.., |_, stream| {
+                let waiting = stream.batches.iter().map(|it| it.bytes.len() as u64);
+                stream.received + waiting.sum::<u64>() > most_bytes
+            });
+            for (call, _) in ended {
+                copy.payer.handle_event(world.now, call, CarryEvent::Advice(world.advice[0]));
+                copy.payer.handle_failure(world.now, call);
+            }
+            world.run_for(&mut copy, TICK);
+        }
+        assert_eq!(world.log.envelopes().len(), 401);
+    }
+}
