@@ -20,6 +20,6 @@ But that also holds up the connection's other calls, and its pings, which end it
 
 A gateway's connection now has a window of 256 MiB, which puts h2's limit beyond the listener's. Each stream has 768 KiB in place of 4 MiB. That is 60,000 of the smallest requests, where a credential has room for 65,536 frames,
 and all 64 streams together stay within its 64 MiB. The price is that one stream carries 768 KiB in a round trip. A gateway stands beside its applications, and several streams on one connection now add up.
-Several stalled streams of tiny requests under one credential can still use up its frames, which is a stated limit. Validators' ports keep their windows, since their clients are far away.
+Several stalled streams of tiny requests under one credential can still use up its frames, which is a stated limit. Validators' streams keep their windows, since their clients are far away. Their connections [got the large window later](bug-small-frames-at-a-validator.md).
 
 `a_stream_of_very_many_tiny_requests_is_held_back` is the test.

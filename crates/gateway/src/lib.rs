@@ -35,6 +35,9 @@ mod signer_metrics;
 pub mod api {
     tonic::include_proto!("tidelog.gateway.v1");
 
+    /// The metadata in which a stream of submissions may name the cluster that it means to pay in.
+    pub const CLUSTER_METADATA: &str = "tidelog-cluster";
+
     /// The schema in protobuf's own encoding, for reflection.
     pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }

@@ -6,18 +6,20 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tidelog_client::{Chains, Client};
 use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot};
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 
 use crate::Refusal;
 use crate::folder::{Evidence, Record};
 
-/// Coded batches that are kept, and that are being made at once.
+/// Coded batches that are kept.
 const KEPT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// Those that are being made at once from the folder, and as many with the help of the log.
 const LOADING: usize = 4;
 
 struct Coded {
@@ -28,6 +30,9 @@ struct Coded {
 }
 
 type Cell = Arc<OnceCell<Arc<Coded>>>;
+/// Room for one batch, from before it is read until it is coded. Blocking work shares it, since that goes on
+/// when its caller hangs up.
+type Turn = Arc<OwnedSemaphorePermit>;
 
 /// Clones share what they keep.
 #[derive(Clone)]
@@ -55,43 +60,66 @@ impl Receipts {
         let pages = pages.as_ref().and_then(|it| it.prove([position.index]));
         let Some((transaction, pages)) = transaction.zip(pages) else {
             // It may hold the whole batch (rule P9), so only a few are fetched at once.
-            return self.fetch(self.client.receipt(position)).await;
+            let _turn = turn(&self.fetching).await;
+            return Ok(self.client.receipt(position).await?);
         };
+        // A slice would keep the whole batch in memory.
         let (transaction, proof) =
-            (batch.bytes().slice_ref(transaction), Proof::Pages { order: order.clone(), pages });
+            (Bytes::copy_from_slice(transaction), Proof::Pages { order: order.clone(), pages });
         Ok(Receipt { slot: position.slot, index: position.index, transaction, proof })
     }
 
     async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
-        let (evidence, slot) = (self.evidence.clone(), record.position.slot);
-        let turn = self.reading.clone().acquire_owned().await;
-        let read = blocking(move || (evidence.read(&record), turn).0).await?;
-        let (stored, bytes) = read.map_err(|error| Refusal::ReadFailed(error.to_string()))?;
-        let batch = stored
-            .as_ref()
-            .zip(bytes)
-            .and_then(|(it, bytes)| Batch::framed(&it.header, bytes).ok());
-        // The stored proof has the acks of the first answer.
-        let (order, batch) = match (stored, batch) {
-            (Some(order), Some(batch)) if !order.acks.is_empty() => (order, batch),
-            (_, Some(batch)) => {
-                let order = self.fetch(self.chains.fetch_order(slot)).await?;
-                (self.with_kept_acks(record, order).await?, batch)
+        let reading = turn(&self.reading).await;
+        if let (Some(order), Some(batch)) = self.read(record, reading.clone()).await? {
+            return self.code(order, batch, reading).await;
+        }
+        // A request that needs the log waits with no batch in hand, and holds up none that the folder can answer.
+        drop(reading);
+        let (fetching, slot) = (turn(&self.fetching).await, record.position.slot);
+        let (order, batch) = match self.read(record, fetching.clone()).await? {
+            (Some(order), Some(batch)) => (order, batch),
+            (None, Some(batch)) => {
+                (self.with_kept_acks(record, self.chains.fetch_order(slot).await?).await?, batch)
             }
             (stored, None) => {
-                let fetched = self.fetch(self.chains.fetch_batch(slot)).await?;
-                let order = match stored.filter(|it| !it.acks.is_empty()) {
+                let fetched = self.chains.fetch_batch(slot).await?;
+                let order = match stored {
                     Some(order) => order,
                     None => self.with_kept_acks(record, fetched.order).await?,
                 };
                 (order, fetched.batch.unwrap_or_default())
             }
         };
-        let (thresholds, _turn) =
-            (self.client.cluster().sizes().at(slot), self.reading.acquire().await);
-        let code =
-            move || Coded { pages: Pages::under(thresholds, &order.header, &batch), order, batch };
-        blocking(code).await.map(Arc::new)
+        self.code(order, batch, fetching).await
+    }
+
+    /// What the folder has of a key: its order proof with the acks of the first answer, and its batch.
+    async fn read(
+        &self,
+        record: Record,
+        turn: Turn,
+    ) -> Result<(Option<OrderProof>, Option<Batch>), Refusal> {
+        let evidence = self.evidence.clone();
+        let read = blocking(move || (evidence.read(&record), turn).0).await?;
+        let (order, bytes) = read.map_err(|error| Refusal::ReadFailed(error.to_string()))?;
+        let batch =
+            order.as_ref().zip(bytes).and_then(|(it, bytes)| Batch::framed(&it.header, bytes).ok());
+        Ok((order.filter(|it| !it.acks.is_empty()), batch))
+    }
+
+    async fn code(
+        &self,
+        order: OrderProof,
+        batch: Batch,
+        turn: Turn,
+    ) -> Result<Arc<Coded>, Refusal> {
+        let thresholds = self.client.cluster().sizes().at(order.slot);
+        let code = move || {
+            let _held = turn;
+            Arc::new(Coded { pages: Pages::under(thresholds, &order.header, &batch), order, batch })
+        };
+        blocking(code).await
     }
 
     async fn with_kept_acks(
@@ -103,14 +131,10 @@ impl Receipts {
         let kept = blocking(move || evidence.keep_acks(&record, acks)).await?;
         Ok(OrderProof { acks: kept.map_err(|error| Refusal::Halted(error.to_string()))?, ..order })
     }
+}
 
-    async fn fetch<T>(
-        &self,
-        call: impl Future<Output = Result<T, tidelog_client::Error>>,
-    ) -> Result<T, Refusal> {
-        let _turn = self.fetching.acquire().await;
-        Ok(call.await?)
-    }
+async fn turn(turns: &Arc<Semaphore>) -> Turn {
+    turns.clone().acquire_owned().await.expect("it stays open").into()
 }
 
 async fn blocking<T: Send + 'static>(

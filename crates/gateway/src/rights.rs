@@ -1,8 +1,15 @@
-//! What an application may do.
+//! What an application may do, and how much it may tie up.
+
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tidelog_listener::Role;
+use tidelog_listener::{Budget, Role};
+
+/// The bytes of one application's large HTTP bodies that are on their way to the driver.
+const BODY_BYTES: usize = 32 << 20;
+/// Its open streams of submissions. Each can hold a request that waits for room.
+const STREAMS: usize = 64;
 
 /// Something that an application may be allowed to do. None implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -23,12 +30,17 @@ impl Right {
     }
 }
 
-/// Those of one application.
-pub struct Rights(Mutex<Vec<Right>>);
+/// Those of one application, with its own budgets, so that it can use up no other's.
+pub struct Rights {
+    granted: Mutex<Vec<Right>>,
+    pub bodies: Arc<Budget>,
+    pub streams: Arc<Budget>,
+}
 
 impl Rights {
     pub fn new(rights: Vec<Right>) -> Self {
-        Self(Mutex::new(rights))
+        let [bodies, streams] = [BODY_BYTES, STREAMS].map(Budget::new);
+        Self { granted: Mutex::new(rights), bodies, streams }
     }
 
     pub fn all() -> Self {
@@ -36,22 +48,19 @@ impl Rights {
     }
 
     pub fn has(&self, right: Right) -> bool {
-        self.0.lock().contains(&right)
+        self.granted.lock().contains(&right)
     }
 }
 
 impl Role for Rights {
     /// This holds a `Submit` stream back before its tiniest requests have used up an application's room for frames.
     const STREAM_WINDOW_BYTES: u32 = 768 << 10;
-    /// `h2` ends a connection once it has an unread small frame for each 512 bytes of this. Each application's
-    /// budgets bound the memory instead (journal/bug-test-client-and-small-frames.md).
-    const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 
     fn update(&self, new: &Self) -> bool {
-        let mut rights = self.0.lock();
+        let mut rights = self.granted.lock();
         let keeps_all = rights.iter().all(|right| new.has(*right));
         if keeps_all {
-            rights.clone_from(&new.0.lock());
+            rights.clone_from(&new.granted.lock());
         }
         keeps_all
     }

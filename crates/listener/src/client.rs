@@ -40,8 +40,6 @@ pub enum Credential {
 pub trait Role: Send + Sync + 'static {
     /// HTTP/2's flow-control window for each stream. This is enough for 160 Mbps across an ocean.
     const STREAM_WINDOW_BYTES: u32 = 4 << 20;
-    /// That for each connection.
-    const CONNECTION_WINDOW_BYTES: u32 = Self::STREAM_WINDOW_BYTES;
 
     /// Takes on the terms of `new` at a reload. If it declines, the client starts afresh with `new`, and
     /// its connections are closed. It must decline if a right is lost, since open streams have passed that check.

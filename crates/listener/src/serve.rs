@@ -24,6 +24,9 @@ const PING_EVERY: Duration = Duration::from_secs(30);
 const STREAMS: u32 = 256;
 /// The usual limit of gRPC servers. Split into tiny fields, it takes six times as much memory.
 const HEADER_LIST_BYTES: u32 = 8 << 10;
+/// `h2` ends a connection once it has an unread small frame for each 512 bytes of this. Each client's budgets
+/// bound the memory instead (journal/bug-test-client-and-small-frames.md).
+const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 /// What an HTTP/1 connection buffers each way, and so the largest head of a request.
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -78,7 +81,7 @@ async fn serve_http<R: Role>(
         .max_pending_accept_reset_streams(NEW_REQUESTS)
         .max_header_list_size(HEADER_LIST_BYTES)
         .initial_stream_window_size(R::STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(R::CONNECTION_WINDOW_BYTES);
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     let service = service_fn(|request: hyper::Request<_>| {
         // This comes first, or another connection of its client could evict this one as idle.
         let open = connection.begin_request();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
@@ -44,10 +44,10 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
     };
     let (method, built) = (|name| format!("/{SERVICE_NAME}/{name}"), "the schemas were compiled");
     let methods = axum::Router::new()
-        .route(&method("Submit"), post(|shared, permit, body| submit(shared, permit, body, None)))
+        .route(&method("Submit"), post(|shared, permit, call| submit(shared, permit, call, None)))
         .route(
             &method("SubmitInOrder"),
-            post(|shared, permit, body| submit(shared, permit, body, Some(Sequence::default()))),
+            post(|shared, permit, call| submit(shared, permit, call, Some(Sequence::default()))),
         )
         .route(&method("GetTransaction"), post(get_transaction))
         .route(&method("GetHandovers"), post(get_handovers))
@@ -65,12 +65,20 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
 async fn submit(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
-    body: Body,
+    call: Request,
     sequence: Option<Sequence>,
 ) -> Result<Response, Failed> {
     require(&permit, Right::Pay)?;
-    let place = shared.streams.clone().try_acquire_owned().map_err(|_| Refusal::Busy)?;
-    Ok(respond(intake::respond_to(body, shared.payments()?.clone(), place, sequence)))
+    let own = shared.cluster_id().to_string();
+    if call.headers().get_all(api::CLUSTER_METADATA).iter().any(|meant| *meant != own) {
+        let problem = format!(
+            "these payments are meant for another cluster than this gateway's, which is {own}; \
+             send them to a gateway of that cluster"
+        );
+        return Err(Refusal::Invalid(problem).into());
+    }
+    let place = permit.role().streams.try_charge(1).ok_or(Refusal::Busy)?;
+    Ok(respond(intake::respond_to(call.into_body(), shared.payments()?.clone(), place, sequence)))
 }
 
 async fn get_transaction(

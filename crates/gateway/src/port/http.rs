@@ -7,12 +7,13 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, State};
-use axum::http::{HeaderMap, header};
-use axum::response::IntoResponse;
+use axum::http::{HeaderMap, Uri, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use tidelog_client::Select;
 use tidelog_core::{Minute, Receipt, Slot};
@@ -32,12 +33,15 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 /// After this, a read that has found little so far is answered with that, unless it has yet to become current.
 const SEARCH_TIME: Duration = Duration::from_secs(10);
 const DEFAULT_LIMIT: u64 = 1000;
+/// The header in which an answer names its key, with all but the unreserved characters of RFC 3986 percent-encoded.
+const KEY_HEADER: &str = "tidelog-key";
+const ENCODED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const OPENAPI: &str = include_str!("../../openapi.json");
 
 fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 8] {
     [
-        ("/v1/transactions", post(submit)),
-        ("/v1/transactions/{*key}", get(transaction)),
+        ("/v1/transactions", post(submit).get(transaction_in_query)),
+        ("/v1/transactions/{*key}", get(transaction_in_path)),
         ("/v1/log", get(read)),
         ("/v1/handovers", get(handovers)),
         ("/livez", get(async || "alive\n")),
@@ -51,8 +55,8 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
     described_routes()
         .into_iter()
         .fold(axum::Router::new(), |all, (path, route)| all.route(path, route))
-        .route("/v1/transactions/", get(lost_key))
-        .route("/v1/", get(lost_key))
+        .route("/v1/transactions/", get(async || lost_key()))
+        .route("/v1/", get(async || lost_key()))
         .method_not_allowed_fallback(async || Refusal::Method)
         .with_state(shared)
 }
@@ -106,13 +110,13 @@ async fn submit(
     RawQuery(query): RawQuery,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<Saved>, Refusal> {
+) -> Result<Response, Refusal> {
     if let Err(refusal) = require(&permit, Right::Pay) {
         // A client that is still sending would see a broken connection, and not the refusal.
         let _ = permit.messages(body).discard().await;
         return Err(refusal);
     }
-    let (data, room) = receive(body, &shared.bodies).await?;
+    let (data, room) = receive(body, &permit.role().bodies).await?;
     let payments = shared.payments()?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
     let topics = Parameters::new(query, &["topic"])?.all("topic");
@@ -127,28 +131,59 @@ async fn submit(
             Status::Saved(receipt) => {
                 // It is paid, so the refusal must not say that nothing was done.
                 check_room_for_receipt(&permit, &receipt).map_err(|_| Refusal::Timeout)?;
-                Ok(Json(receipt.into()))
+                Ok(Json(Saved::from(receipt)))
             }
             Status::Cancelled => Err(Refusal::Cancelled),
             Status::Pending => Err(Refusal::Timeout),
         }
     };
-    timeout(TIMEOUT, pay).await.map_err(|_| Refusal::Timeout)?
+    Ok(about(&key, timeout(TIMEOUT, pay).await.unwrap_or(Err(Refusal::Timeout))))
+}
+
+/// Names the `key` in its `answer`, so that a client can tell that from another server's, and from one about a key
+/// that a proxy has rewritten.
+fn about(key: &str, answer: Result<impl IntoResponse, Refusal>) -> Response {
+    ([(KEY_HEADER, utf8_percent_encode(key, ENCODED).to_string())], answer).into_response()
+}
+
+async fn transaction_in_query(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    RawQuery(query): RawQuery,
+) -> Result<Response, Refusal> {
+    require(&permit, Right::Pay)?;
+    let key = Parameters::new(query, &["key"])?.one::<String>("key")?.ok_or_else(lost_key)?;
+    Ok(about(&key, transaction(&shared, &permit, &key).await))
+}
+
+async fn transaction_in_path(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    uri: Uri,
+    key: Result<Path<String>, PathRejection>,
+) -> Result<Response, Refusal> {
+    require(&permit, Right::Pay)?;
+    let Path(key) = key.map_err(|error| Refusal::Invalid(error.body_text()))?;
+    // A proxy that decodes slashes also merges them, and so turns one key into another.
+    if uri.path().strip_prefix("/v1/transactions/").is_some_and(|it| it.contains('/')) {
+        let problem = "the key has a slash that is not percent-encoded, so a proxy may have changed it; \
+                       ask with `GET /v1/transactions?key=K`";
+        return Err(Refusal::Invalid(problem.into()));
+    }
+    Ok(about(&key, transaction(&shared, &permit, &key).await))
 }
 
 async fn transaction(
-    State(shared): State<Arc<Shared>>,
-    Extension(permit): Extension<Permit>,
-    key: Result<Path<String>, PathRejection>,
+    shared: &Shared,
+    permit: &Permit,
+    key: &str,
 ) -> Result<Json<Transaction>, Refusal> {
-    require(&permit, Right::Pay)?;
-    let Path(key) = key.map_err(|error| Refusal::Invalid(error.body_text()))?;
-    let status = timeout(TIMEOUT, shared.payments()?.status(&key)).await;
+    let status = timeout(TIMEOUT, shared.payments()?.status(key)).await;
     let too_slow = |_| Refusal::Interrupted("the disk or the log has not answered in time".into());
     Ok(Json(match status.map_err(too_slow)?? {
         Status::Pending => Transaction::Pending,
         Status::Saved(receipt) => {
-            check_room_for_receipt(&permit, &receipt)?;
+            check_room_for_receipt(permit, &receipt)?;
             Transaction::Saved(receipt.into())
         }
         Status::Cancelled => Transaction::Cancelled,
@@ -156,9 +191,8 @@ async fn transaction(
 }
 
 /// Many HTTP libraries resolve the keys `.` and `..` in a path. A 404 would call those keys unknown.
-async fn lost_key() -> Refusal {
-    let problem = "the path names no key; to ask about the key `.` or `..`, repeat its POST";
-    Refusal::Invalid(problem.into())
+fn lost_key() -> Refusal {
+    Refusal::Invalid("the URL names no key; ask with `GET /v1/transactions?key=K`".into())
 }
 
 async fn read(

@@ -4,12 +4,15 @@
 //! round of the driver. While the gateway is busy, or too much is unanswered, the stream is not read.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use tidelog_chain::ContentHash;
 use tidelog_listener::{Budget, Charge, Messages};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
 
 use crate::Refusal;
 use crate::api::{self, State};
@@ -25,6 +28,12 @@ const GATHERED_BYTES: usize = 1 << 20;
 /// The details in one response. With the most outcomes, it then still keeps to the 4 MiB that gRPC's
 /// libraries take by default.
 const DETAIL_BYTES: usize = 2 << 20;
+/// How long a group may wait to be accepted. Its keys are not pending yet, so nothing keeps the history from
+/// forgetting that another gateway has paid them meanwhile (rule X11).
+const LONGEST_HOLD: Duration = Duration::from_secs(60);
+
+/// What a payment asks for, or why it has no draft.
+type Checked = Result<ContentHash, Box<Refusal>>;
 
 /// A request, with the charge that keeps the stream from being read further until it is accepted.
 type Request = (Bytes, Charge);
@@ -33,21 +42,19 @@ type Request = (Bytes, Charge);
 struct Drafted {
     /// The valid ones.
     drafts: Vec<tidelog_chain::Request>,
-    /// For each payment, why it has no draft if it has none.
-    refusals: Vec<Option<Box<Refusal>>>,
+    payments: Vec<Checked>,
 }
 
 impl Drafted {
     /// What it counts for among [`UNANSWERED`].
     fn places(&self) -> usize {
-        self.refusals.len().max(1)
+        self.payments.len().max(1)
     }
 }
 
 /// Requests whose valid payments are accepted.
 struct Group {
-    /// For each payment of each request, why it had no draft if it had none.
-    requests: Vec<Vec<Option<Box<Refusal>>>>,
+    requests: Vec<Vec<Checked>>,
     accepted: Accepted,
     room: OwnedSemaphorePermit,
 }
@@ -56,29 +63,46 @@ struct Group {
 pub fn respond_to(
     body: Body,
     payments: Payments,
-    place: OwnedSemaphorePermit,
+    place: Charge,
     sequence: Option<Sequence>,
 ) -> impl Stream<Item = Result<api::SubmitResponse, Refusal>> {
     // Each group in it holds room for its payments.
     let (groups, mut waiting) = mpsc::unbounded_channel();
     let taker = payments.clone();
-    tokio::spawn(async move {
+    let task = tokio::spawn(async move {
         let (sender, requests) = mpsc::channel(GATHERED);
         // What has arrived before a bad request is still paid.
         let received = async { Ok(receive(body, sender).await) };
         let taken = take(&taker, sequence.as_ref(), requests, &groups);
-        tokio::select! {
-            () = groups.closed() => {}
-            both = futures::future::try_join(received, taken) => {
-                let _ = both.and_then(|(received, ())| received).map_err(|why| groups.send(Err(why)));
-            }
+        let both = tokio::select! {
+            () = groups.closed() => return None,
+            both = futures::future::try_join(received, taken) => both,
+        };
+        match both.and_then(|(received, ())| Ok(received?)).err()? {
+            Break::InTurn(why) => groups.send(Err(why)).ok().and(None),
+            Break::AtOnce(why) => Some(why),
         }
     });
     let groups = stream::poll_fn(move |context| {
         let _held = &place;
         waiting.poll_recv(context)
     });
-    groups.and_then(move |group| answer(payments.clone(), group)).try_flatten()
+    let responses = groups.and_then(move |group| answer(payments.clone(), group)).try_flatten();
+    stream::select(responses, stream::once(task).filter_map(async |why| why.ok()?.map(Err)))
+}
+
+/// Why a stream takes no more requests, and when its application is told.
+enum Break {
+    /// After the answers to all earlier requests.
+    InTurn(Refusal),
+    /// Before them, since they may be stuck too.
+    AtOnce(Refusal),
+}
+
+impl From<Refusal> for Break {
+    fn from(why: Refusal) -> Self {
+        Self::InTurn(why)
+    }
 }
 
 /// Reads requests, until the application closes its side.
@@ -100,7 +124,7 @@ async fn take(
     sequence: Option<&Sequence>,
     mut waiting: mpsc::Receiver<Request>,
     groups: &mpsc::UnboundedSender<Result<Group, Refusal>>,
-) -> Result<(), Refusal> {
+) -> Result<(), Break> {
     let room = Arc::new(Semaphore::new(UNANSWERED as usize));
     let mut drafter = Drafter { payments, is_in_order: sequence.is_some(), has_refused: false };
     while let Some(first) = waiting.recv().await {
@@ -121,15 +145,25 @@ async fn take(
             next = if has_room { waiting.try_recv().ok() } else { None };
         }
         if !requests.is_empty() {
-            let room = room.clone().acquire_many_owned(count as u32).await.expect("it stays open");
-            let drafts = requests.iter_mut().flat_map(|request| request.drafts.drain(..));
-            let accepted = payments.accept(drafts.collect(), Wait::ForRoom, sequence).await?;
-            let requests = requests.into_iter().map(|request| request.refusals).collect();
+            let drafts = requests.iter_mut().flat_map(|request| request.drafts.drain(..)).collect();
+            let accept = async {
+                let room = room.clone().acquire_many_owned(count as u32).await;
+                let accepted = payments.accept(drafts, Wait::ForRoom, sequence).await;
+                accepted.map(|it| (room.expect("it stays open"), it))
+            };
+            let (room, accepted) =
+                timeout(LONGEST_HOLD, accept).await.map_err(|_| held(payments))??;
+            let requests = requests.into_iter().map(|request| request.payments).collect();
             let _ = groups.send(Ok(Group { requests, accepted, room }));
         }
         bad_request.map_or(Ok(()), Err)?;
     }
     Ok(())
+}
+
+fn held(payments: &Payments) -> Break {
+    let what = format!("the gateway has been unable to take a request for {LONGEST_HOLD:?}");
+    Break::AtOnce(payments.readiness().err().unwrap_or(Refusal::Interrupted(what)))
 }
 
 /// Checks the payments of one stream.
@@ -142,13 +176,13 @@ struct Drafter<'a> {
 impl Drafter<'_> {
     fn draft_all(&mut self, request: Bytes) -> Result<Drafted, Refusal> {
         let decoded = request::payments(request)?;
-        let (mut drafts, mut refusals) = (Vec::new(), Vec::with_capacity(decoded.len()));
+        let (mut drafts, mut payments) = (Vec::new(), Vec::with_capacity(decoded.len()));
         for payment in decoded {
             let draft = payment.and_then(|it| self.draft(&it));
             self.has_refused |= draft.is_err();
-            refusals.push(draft.map(|draft| drafts.push(draft)).err().map(Box::new));
+            payments.push(draft.map_err(Box::new).map(|draft| drafts.push_mut(draft).content()));
         }
-        Ok(Drafted { drafts, refusals })
+        Ok(Drafted { drafts, payments })
     }
 
     fn draft(&self, payment: &api::Payment) -> Result<tidelog_chain::Request, Refusal> {
@@ -168,22 +202,36 @@ async fn answer(
     let mut replies = payments.outcomes(accepted).await?.into_iter();
     Ok(stream::iter(requests).map(move |request| {
         let _held = &room;
-        let reply = |refusal: Option<_>| refusal.map(Err).or_else(|| replies.next());
+        let reply = |payment: Checked| match payment {
+            Ok(content) => replies.next().map(|reply| outcome(content, reply)),
+            Err(refusal) => Some(refused(&refusal)),
+        };
         Ok(response(request.into_iter().filter_map(reply)))
     }))
 }
 
-fn response(replies: impl Iterator<Item = Reply>) -> api::SubmitResponse {
+/// That of a payment that has asked for `content`.
+fn outcome(content: ContentHash, reply: Reply) -> api::Outcome {
+    match reply {
+        Ok(saved @ Outcome::Saved(_, record)) => {
+            let differs = record.is_none_or(|it| it.content != Some(content));
+            api::Outcome { differs, ..saved.into() }
+        }
+        Ok(other) => other.into(),
+        Err(refusal) => refused(&refusal),
+    }
+}
+
+fn response(outcomes: impl Iterator<Item = api::Outcome>) -> api::SubmitResponse {
     let mut detail_bytes = 0;
-    let outcome = |reply: Reply| {
-        let mut outcome = reply.map_or_else(|refusal| refused(&refusal), api::Outcome::from);
+    let shorten = |mut outcome: api::Outcome| {
         detail_bytes += outcome.detail.len();
         if detail_bytes > DETAIL_BYTES {
             outcome.detail = String::new();
         }
         outcome
     };
-    api::SubmitResponse { outcomes: replies.map(outcome).collect() }
+    api::SubmitResponse { outcomes: outcomes.map(shorten).collect() }
 }
 
 fn refused(refusal: &Refusal) -> api::Outcome {
@@ -207,7 +255,7 @@ impl From<Outcome> for api::Outcome {
             }
             Outcome::Saved(position, _) => {
                 let (slot, index) = (position.slot.0, position.index);
-                Self { state: State::Saved.into(), slot, index, detail: String::new() }
+                Self { state: State::Saved.into(), slot, index, ..Self::default() }
             }
         }
     }

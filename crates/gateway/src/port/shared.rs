@@ -1,11 +1,9 @@
 //! What all requests use.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_client::Client;
-use tidelog_listener::Budget;
-use tokio::sync::Semaphore;
+use tidelog_core::Digest;
 use tokio::time::timeout;
 
 use crate::Refusal;
@@ -13,10 +11,6 @@ use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::reads::Reads;
 
-/// The bytes of large HTTP bodies that are on their way to the driver.
-const BODY_BYTES: usize = 32 << 20;
-/// Open streams of submissions. Each can hold a request that waits for room.
-const STREAMS: usize = 64;
 /// How long a probe waits for the cluster to order something.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -24,8 +18,6 @@ pub struct Shared {
     payments: Option<Payments>,
     pub reads: Reads,
     pub metrics: Metrics,
-    pub bodies: Arc<Budget>,
-    pub streams: Arc<Semaphore>,
     /// For probes, which no reader must hold up.
     client: Client,
 }
@@ -33,14 +25,7 @@ pub struct Shared {
 impl Shared {
     /// Without `payments` the gateway only reads.
     pub fn new(payments: Option<Payments>, client: Client, metrics: Metrics) -> Self {
-        Self {
-            payments,
-            reads: Reads::new(client.separate()),
-            metrics,
-            bodies: Budget::new(BODY_BYTES),
-            streams: Semaphore::new(STREAMS).into(),
-            client,
-        }
+        Self { payments, reads: Reads::new(client.separate()), metrics, client }
     }
 
     pub fn payments(&self) -> Result<&Payments, Refusal> {
@@ -53,6 +38,11 @@ impl Shared {
         let head = timeout(PROBE_TIMEOUT, self.client.head()).await;
         head.map_err(|_| Refusal::Cluster("no validator shows that the log moves".into()))??;
         Ok(())
+    }
+
+    /// The identity of the cluster in which it pays.
+    pub fn cluster_id(&self) -> Digest {
+        self.client.cluster().committee.id()
     }
 
     /// The newest epoch, and the tables that take a cluster file there from the epoch `after`.

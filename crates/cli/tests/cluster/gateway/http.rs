@@ -135,7 +135,8 @@ async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
         (app.get("/v1/log?curent=true"), 400),
         (app.get("/v1/log?from=-1"), 400),
         (app.get("/v1/log?topic="), 400),
-        (app.get("/v1/transactions"), 405),
+        (app.get("/v1/transactions"), 400),
+        (app.http.put(format!("{}/v1/transactions", app.address)), 405),
         (app.get("/v2/log"), 404),
         (app.get("/v1/log").header("Host", "evil.example"), 403),
     ] {

@@ -147,7 +147,12 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     api.check_methods_and_parameters(&app).await;
     let need_no_right = ["/openapi.json", "/v1/handovers"];
     let guarded = || {
-        let paths = need_no_right.into_iter().chain(["/v1/transactions/k", "/v1/log", "/metrics"]);
+        let paths = need_no_right.into_iter().chain([
+            "/v1/transactions/k",
+            "/v1/transactions?key=k",
+            "/v1/log",
+            "/metrics",
+        ]);
         paths.map(|path| app.get(path)).chain([app.post("k", "", "")])
     };
     expect_all(guarded().map(|it| (401, it)).collect()).await;
@@ -167,6 +172,7 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     api.expect(200, post("paid", "10")).await;
     expect_all(vec![
         (200, get("/v1/transactions/paid")),
+        (200, get("/v1/transactions?key=paid")),
         (200, get("/v1/log?current=true")),
         (200, get("/metrics")),
         (200, app.get("/v1/handovers?after=0").bearer_auth("none")),
@@ -175,6 +181,7 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
         (200, hasty.get("/readyz")),
         (400, get("/v1/transactions/%ff")),
         (404, get("/v1/transactions/unknown")),
+        (404, get("/v1/transactions?key=unknown")),
         (413, post("k", &"x".repeat(1_000_000))),
         (415, post("k", "10").header("Content-Encoding", "gzip")),
         (422, post("paid", "20")),
@@ -188,6 +195,7 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
         (504, hasty.post("late", "", "10")),
         (503, empty.post("k", "", "10")),
         (503, empty.get("/v1/transactions/k")),
+        (503, empty.get("/v1/transactions?key=k")),
         (503, empty.get("/v1/log")),
         (503, empty.get("/readyz")),
     ])

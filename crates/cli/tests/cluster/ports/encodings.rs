@@ -51,7 +51,7 @@ async fn a_content_encoding_gets_415_and_what_is_accepted() {
 
 fn post_in_chunks(port: &App, headers: &str) -> String {
     let mut socket = TcpStream::connect(port.address.trim_start_matches("http://")).unwrap();
-    let head = "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k";
+    let head = "POST /v1/transactions HTTP/1.1\r\nHost: localhost";
     write!(socket, "{head}\r\n{headers}\r\n\r\n3\r\npay\r\n0\r\n\r\n").unwrap();
     BufReader::new(socket).lines().next().unwrap().unwrap()
 }
@@ -59,7 +59,7 @@ fn post_in_chunks(port: &App, headers: &str) -> String {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transfer_encoding_beside_chunked_gets_501() {
     at_both_ports(async |port, _| {
-        let answer = post_in_chunks(port, "Transfer-Encoding: gzip, chunked");
+        let answer = post_in_chunks(port, "Idempotency-Key: k\r\nTransfer-Encoding: gzip, chunked");
         assert_eq!(answer, "HTTP/1.1 501 Not Implemented");
     })
     .await;

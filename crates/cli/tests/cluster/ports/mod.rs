@@ -4,3 +4,4 @@ mod bursts;
 mod certificates;
 mod encodings;
 mod quoted_keys;
+mod small_frames;

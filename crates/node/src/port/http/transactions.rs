@@ -66,7 +66,7 @@ pub struct Saved {
 ///
 /// The same bytes get the same position from the same validator within its retry cache: its newest
 /// 64 MB, 400,000 transactions or 8,192 batches, which can pass in seconds. Later, or at another
-/// validator, they can be saved twice.
+/// validator, they can be saved twice. A request with an `Idempotency-Key` is meant for a gateway, and is refused.
 #[utoipa::path(
     post,
     path = "/v1/transactions",
@@ -86,6 +86,11 @@ pub async fn submit(
         Some(Kind::Pages) | None => ReceiptKind::Pages,
     };
     let transaction = permit.messages(body).transaction().await?;
+    if request.headers.contains_key("idempotency-key") {
+        let problem = "this is a validator's port, which makes no payment and knows no `Idempotency-Key`; \
+                       send a payment to your gateway, or plain bytes without that header";
+        return Err(Rejection::Invalid(problem.into()));
+    }
     Rejection::check_size(&transaction)?;
     let id = Digest::of(&transaction);
     let receipt = timeout(RECEIPT_TIMEOUT, save(&shared, &permit, transaction, kind)).await;
