@@ -11,7 +11,7 @@ from conftest import client_of
 from grpclib import GRPCError, Status
 from ports import denying_port, grpc_port, http_port
 from test_hostile_ports import NO_PROOF, WINDOW
-from test_proxies import once, page
+from test_proxies import NAMED, once, page
 
 from tidelog import Client, Expired, Gateway, Refused
 
@@ -19,7 +19,7 @@ UNKNOWN = "outcome is unknown.* 401 "
 
 
 def problem(status: int) -> list[bytes]:
-    return page(status, "application/problem+json")
+    return page(status, "application/problem+json", NAMED)
 
 
 @pytest.mark.parametrize("first", [[], page(502), page(503), problem(504)])

@@ -7,11 +7,14 @@ from ports import OK, http_port, slowly
 
 from tidelog import Expired, Gateway, Refused, Unproven
 
-SAVED = [OK, json.dumps({"state": "saved", "slot": 7, "index": 0, "receipt": {}}).encode()]
+NAMED = "Tidelog-Key: invoice\r\n"
+BODY = json.dumps({"state": "saved", "slot": 7, "index": 0, "receipt": {}})
+SAVED = [f"HTTP/1.1 200 OK\r\n{NAMED}\r\n{BODY}".encode()]
 
 
-def page(status: int, kind: str = "application/json") -> list[bytes]:
-    return [f'HTTP/1.1 {status} No\r\nContent-Type: {kind}\r\n\r\n{{"detail": "why"}}'.encode()]
+def page(status: int, kind: str = "application/json", more: str = "") -> list[bytes]:
+    head = f"HTTP/1.1 {status} No\r\nContent-Type: {kind}\r\n{more}\r\n"
+    return [head.encode() + b'{"detail": "why"}']
 
 
 def once(first: list[bytes], then: list[bytes]):
@@ -35,7 +38,7 @@ def test_also_those_in_a_problem_document_if_no_server_has_that_status(status):
 
 @pytest.mark.parametrize(("status", "error"), [(404, Refused), (410, Expired), (500, Refused)])
 def test_the_server_s_own_word_is_final(status, error):
-    problem = page(status, "application/problem+json; charset=utf-8")
+    problem = page(status, "application/problem+json; charset=utf-8", NAMED)
     with once(problem, SAVED) as proxy, pytest.raises(error, match="why"):
         Gateway(proxy).pay("invoice", b"")
 

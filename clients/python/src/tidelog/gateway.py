@@ -36,6 +36,13 @@ def _in_header(key: str) -> bytes:
     return b'%"' + b"".join(b"%%%02x" % byte for byte in key.encode()) + b'"'
 
 
+def _one_topic(topic: object) -> str | bytes:
+    """A URL would take any other value too, and make a topic of how that is printed."""
+    if not isinstance(topic, str | bytes):
+        raise TypeError(f"a topic is one string, and this is {topic!r}")
+    return topic
+
+
 @dataclass(frozen=True)
 class Paid:
     """The position of a payment that counts, and the receipt to hand to its payee."""
@@ -61,6 +68,8 @@ class Gateway:
     A call outlasts a restart of the gateway. It raises `TimeoutError` if there has been no answer for
     `timeout` seconds, and `Refused` if the request is wrong. A payment that is turned away after an
     attempt that may have arrived raises `TimeoutError` too. Threads may share a client.
+
+    An address with no scheme takes HTTPS if `tls` is given. A `token` travels only over HTTPS or loopback.
     """
 
     def __init__(
@@ -71,7 +80,7 @@ class Gateway:
         tls: SSLContext | None = None,
         timeout: float = 60,
     ):
-        address = address if "://" in address else f"http://{address}"
+        address = address if "://" in address else f"{'https' if tls else 'http'}://{address}"
         self._port = Port(address, token, tls, timeout)
 
     def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
@@ -89,14 +98,14 @@ class Gateway:
         if key != key.strip(" \t") or not {"\r", "\n", "\0"}.isdisjoint(key):
             raise Refused(400, CHANGED_BY_HTTP)
         self._refuse_if_paid_in_latin_1(key, data)
-        path = "/v1/transactions?" + urlencode([("topic", topic) for topic in topics])
+        path = "/v1/transactions?" + urlencode([("topic", _one_topic(topic)) for topic in topics])
 
         def paid(answer: Any) -> Paid:
             return Paid(answer["slot"], answer["index"], answer["receipt"])
 
         headers = {"Idempotency-Key": _in_header(key).decode("latin-1")}
         try:
-            return self._port.ask(path.rstrip("?"), paid, data, headers)
+            return self._port.ask(path.rstrip("?"), paid, data, headers, key=key)
         except Refused as refusal:
             if refusal.status == 410:
                 raise Expired(refusal.status, refusal.detail) from None
@@ -108,10 +117,9 @@ class Gateway:
         def status(answer: Any) -> Status:
             return Status(answer["state"], *map(answer.get, ["slot", "index", "receipt"]))
 
-        # A URL's parser would take the key ".." for a step up.
-        name = quote(key, safe="").replace(".", "%2E")
         try:
-            return self._port.ask(f"/v1/transactions/{name}", status)
+            # A proxy may rewrite a path, but passes a query on as it is.
+            return self._port.ask(f"/v1/transactions?key={quote(key, safe='')}", status, key=key)
         except Refused as refusal:
             if refusal.status == 404:
                 return None
@@ -201,7 +209,8 @@ class Gateway:
         self, slot: int, topic: str | None, unsigned: bool, current: bool, **period: str | None
     ) -> tuple[list[Counted], int, int]:
         flags = {name: "true" for name, on in [("unsigned", unsigned), ("current", current)] if on}
-        query = {"from": slot, "topic": topic, **period, **flags}
+        wanted = None if topic is None else _one_topic(topic)
+        query = {"from": slot, "topic": wanted, **period, **flags}
 
         def entry(it: Json) -> Counted:
             data, payment = b64decode(it["data"]), None

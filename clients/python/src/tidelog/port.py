@@ -5,9 +5,11 @@ A redirect is a refusal like any other. Following it could show the token to som
 
 import json
 import os
+import socket
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from ipaddress import ip_address
 from ssl import SSLCertVerificationError, SSLContext
 from typing import Any, TypeVar
 from urllib.parse import unquote
@@ -30,12 +32,28 @@ THINNEST_BYTES_PER_SECOND = 4000
 # A connection is reused only for so long, since a firewall forgets an idle one without a word.
 REUSE_SECONDS = 5
 MOST_IDLE_CONNECTIONS = 256
+# A gateway answers about a key within 15 s of having the request. After this long, the answer is lost.
+KEY_SECONDS = 20
+# A machine that crashes closes no connection, and a read may rightly take long. So silence is probed.
+PROBING = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3}
+SOCKET_OPTIONS = [
+    (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    # Each system has only some of these names.
+    *(
+        (socket.IPPROTO_TCP, getattr(socket, it), PROBING[it])
+        for it in PROBING
+        if hasattr(socket, it)
+    ),
+]
 # With these the gateway asks to be tried again, or a proxy has lost it.
 PASSING_STATUSES = {408, 429, 502, 503, 504}
 # Such a proxy may also say these, or any from 500 on. The gateway's own errors are problem documents.
 SHARED_STATUSES = {404, 410}
 # What the gateway knows of a key holds for all attempts: it is cancelled, or is another payment's.
 VERDICTS = {410, 422}
+# These say what has become of a key, and so count only if they name it.
+ABOUT_A_KEY = {200, 404, *VERDICTS}
 
 T = TypeVar("T")
 
@@ -46,6 +64,13 @@ class Port:
     def __init__(self, address: str, token: str | None, tls: SSLContext | None, timeout: float):
         self._address, self._tls, self._timeout = address.rstrip("/"), tls, timeout
         self._headers = {"Content-Type": "application/octet-stream"}
+        url = parse_url(address)
+        if url.scheme != "https" and tls:
+            raise ValueError(f"{address} would not use `tls`; write it with https://")
+        # No proxy gets to see such a token either.
+        self._has_bare_token = bool(token) and url.scheme != "https"
+        if self._has_bare_token and not _is_loopback(url.host or ""):
+            raise ValueError(f"a token would travel to {address} in the clear; use https://")
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
         self._pool: tuple[tuple[int, float], PoolManager] | None = None
@@ -59,20 +84,30 @@ class Port:
         read: Callable[[Any], T],
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
+        key: str | None = None,
     ) -> T:
-        """What `read` makes of the JSON at `path`.
+        """What `read` makes of the JSON at `path`, which must be about `key` if that is given.
 
         Once a `body` may have arrived, the refusal of a later attempt leaves the outcome unknown.
         """
         deadline, trouble, may_have_arrived = time.monotonic() + self._timeout, "none", False
         while time.monotonic() < deadline:
-            pause = PAUSE_SECONDS
+            pause, end = PAUSE_SECONDS, deadline
+            if key is not None:
+                upload = len(body or b"") / THINNEST_BYTES_PER_SECOND
+                end = min(end, time.monotonic() + upload + KEY_SECONDS)
             try:
-                answer, text = self._exchange(path, body, headers or {}, deadline)
+                answer, text = self._exchange(path, body, headers or {}, end)
             except (HTTPError, OSError) as error:
                 trouble = harmless(str(error))
                 may_have_arrived |= not _is_unconnected(error)
             else:
+                if key is not None and answer.status in ABOUT_A_KEY and not _may_pass(answer):
+                    require(
+                        unquote(answer.headers.get("Tidelog-Key", "")) == key,
+                        f"the answer {answer.status} does not name the key {key!r}, so its outcome is "
+                        f"unknown; see that {self._address} is a gateway, and of this release",
+                    )
                 if answer.status == 200:
                     with untrusted():
                         return read(json.loads(text))
@@ -123,21 +158,30 @@ class Port:
     def _connections(self) -> PoolManager:
         era, pool = (os.getpid(), time.monotonic() // REUSE_SECONDS), self._pool
         if pool is None or pool[0] != era:
-            pool = self._pool = era, _pool_for(self._address, self._tls)
+            pool = self._pool = era, _pool_for(self._address, self._tls, self._has_bare_token)
         return pool[1]
 
 
-def _pool_for(address: str, tls: SSLContext | None) -> PoolManager:
-    """It goes through the proxy that the environment names for `address`, if any."""
+def _pool_for(address: str, tls: SSLContext | None, is_direct: bool) -> PoolManager:
+    """Unless it `is_direct`, it goes through the proxy that the environment names for `address`."""
     url = parse_url(address)
     proxy = getproxies().get(url.scheme or "")
-    if not proxy or proxy_bypass(url.netloc or ""):
-        return PoolManager(maxsize=MOST_IDLE_CONNECTIONS, ssl_context=tls)
+    terms: dict[str, Any] = {
+        "maxsize": MOST_IDLE_CONNECTIONS,
+        "ssl_context": tls,
+        "socket_options": SOCKET_OPTIONS,
+    }
+    if is_direct or not proxy or proxy_bypass(url.netloc or ""):
+        return PoolManager(**terms)
     via = parse_url(proxy if "://" in proxy else f"http://{proxy}")
     login = make_headers(proxy_basic_auth=via.auth and unquote(via.auth))
-    return ProxyManager(
-        via.url, proxy_headers=login, maxsize=MOST_IDLE_CONNECTIONS, ssl_context=tls
-    )
+    return ProxyManager(via.url, proxy_headers=login, **terms)
+
+
+def _is_loopback(host: str) -> bool:
+    with suppress(ValueError):
+        return ip_address(host.strip("[]")).is_loopback
+    return host == "localhost"
 
 
 def _is_unconnected(error: Exception) -> bool:
