@@ -6,18 +6,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tidelog_core::{Cluster, read_text};
 use tidelog_gateway::api::gateway_client::GatewayClient;
-use tidelog_gateway::api::{HandoversRequest, Transaction, TransactionRequest};
+use tidelog_gateway::api::{CLUSTER_METADATA, HandoversRequest, Transaction, TransactionRequest};
 use tidelog_gateway::api::{Outcome, Payment, State, SubmitRequest, SubmitResponse};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
-use tonic::{Code, Request, Status, Streaming};
+use tonic::{Code, Request, Response, Status};
 
 use crate::dev;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A machine that crashes closes no connection. So one that is silent for this long is probed, so many times.
+const SILENCE: Duration = Duration::from_secs(5);
+const PROBES: u32 = 3;
 /// A receipt holds its transaction and the pages around it, in base64.
 const MOST_ANSWER_BYTES: usize = 64 << 20;
 
@@ -38,7 +42,17 @@ pub(super) struct Gateway {
     url: String,
     stub: GatewayClient<Channel>,
     token: Option<AsciiMetadataValue>,
+    /// The identity of the cluster in which it is meant to pay.
+    cluster: AsciiMetadataValue,
     patience: Duration,
+}
+
+/// The attempts to get one answer. They can be interrupted and go on, which puts neither time off.
+struct Attempts {
+    next_at: Instant,
+    end: Instant,
+    /// Why the last one has failed, in brackets.
+    trouble: String,
 }
 
 impl Gateway {
@@ -71,33 +85,52 @@ impl Gateway {
         let token = address.gateway_token_file.as_ref().map(read).transpose()?;
         let token = token.map(|token| format!("Bearer {}", token.trim()).parse()).transpose();
         let token = token.context("--gateway-token-file holds more than a token")?;
+        let endpoint = endpoint
+            .connect_timeout(SILENCE * PROBES)
+            .tcp_keepalive(Some(SILENCE))
+            .tcp_keepalive_interval(Some(SILENCE))
+            .tcp_keepalive_retries(Some(PROBES));
         let stub = GatewayClient::new(endpoint.connect_lazy())
             .max_decoding_message_size(MOST_ANSWER_BYTES);
-        Ok(Self { url, stub, token, patience })
+        let cluster = cluster.committee.id().to_string().parse().expect("hex is ASCII");
+        Ok(Self { url, stub, token, cluster, patience })
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
         let mut request = Request::new(message);
+        request.metadata_mut().insert(CLUSTER_METADATA, self.cluster.clone());
         if let Some(token) = &self.token {
             request.metadata_mut().insert("authorization", token.clone());
         }
         request
     }
 
+    fn attempts(&self) -> Attempts {
+        let now = Instant::now();
+        Attempts { next_at: now, end: now + self.patience, trouble: String::new() }
+    }
+
     /// Repeats `attempt` while it fails for a reason that may pass.
-    async fn insist<T>(&self, mut attempt: impl AsyncFnMut() -> Result<T, Status>) -> Result<T> {
-        let mut trouble = String::new();
+    async fn insist<T>(
+        &self,
+        Attempts { next_at, end, trouble }: &mut Attempts,
+        mut attempt: impl AsyncFnMut() -> Result<T, Status>,
+    ) -> Result<T> {
         let attempts = async {
             loop {
+                // Even a time that has passed would cost a tick of the timer.
+                if *next_at > Instant::now() {
+                    sleep_until(*next_at).await;
+                }
                 match attempt().await {
-                    Err(status) if may_pass(&status) => trouble = format!(" ({})", reason(status)),
+                    Err(status) if may_pass(&status) => *trouble = format!(" ({})", reason(status)),
                     answer => return answer,
                 }
-                sleep(RETRY_AFTER).await;
+                *next_at = Instant::now() + RETRY_AFTER;
             }
         };
         let (url, after) = (&self.url, self.patience);
-        match timeout(after, attempts).await {
+        match timeout_at(*end, attempts).await {
             Ok(answer) => {
                 answer.map_err(|it| anyhow!("the gateway at {url} refuses: {}", reason(it)))
             }
@@ -110,7 +143,7 @@ impl Gateway {
         let ask = async || {
             self.stub.clone().get_handovers(self.request(HandoversRequest { after })).await
         };
-        Ok(self.insist(ask).await?.into_inner().tables)
+        Ok(self.insist(&mut self.attempts(), ask).await?.into_inner().tables)
     }
 
     /// What has become of `key`, if the gateway knows it.
@@ -122,7 +155,7 @@ impl Gateway {
                 answer => answer.map(|it| Some(it.into_inner())),
             }
         };
-        self.insist(ask).await
+        self.insist(&mut self.attempts(), ask).await
     }
 }
 
@@ -147,44 +180,61 @@ fn reason(status: Status) -> String {
 /// Groups of payments on one stream, which are paid and answered in order.
 #[derive(Default)]
 pub(super) struct Submissions {
+    call: Call,
+    /// For the answer to the oldest group, once somebody has waited for that.
+    attempts: Option<Attempts>,
+}
+
+#[derive(Default)]
+struct Call {
     unanswered: VecDeque<SubmitRequest>,
     /// The outcomes of the first payments of the oldest group, which are not sent again.
     answered: Vec<Outcome>,
-    stream: Option<(UnboundedSender<SubmitRequest>, Streaming<SubmitResponse>)>,
+    stream: Option<(UnboundedSender<SubmitRequest>, Responses)>,
 }
+
+/// They include the opening of their call, which so outlasts whoever waits for them.
+type Responses = BoxStream<'static, Result<SubmitResponse, Status>>;
 
 impl Submissions {
     pub fn push(&mut self, payments: Vec<Payment>) {
-        let request = SubmitRequest { payments };
-        self.stream.take_if(|(sender, _)| sender.unbounded_send(request.clone()).is_err());
-        self.unanswered.push_back(request);
+        let (Call { stream, unanswered, .. }, request) =
+            (&mut self.call, SubmitRequest { payments });
+        // If the call has ended, its responses say why.
+        stream.iter().for_each(|(sender, _)| drop(sender.unbounded_send(request.clone())));
+        unanswered.push_back(request);
     }
 
     /// The final outcomes of the oldest unanswered group, of which there must be one. They end with the first
     /// refusal, after which the caller must not go on. Nothing is lost if this is dropped before it ends.
     pub async fn next(&mut self, gateway: &Gateway) -> Result<Vec<Outcome>> {
+        let Self { call, attempts } = self;
         let attempt = async || {
-            let received = self.receive(gateway).await;
-            self.stream.take_if(|_| received.is_err());
+            let received = call.receive(gateway).await;
+            call.stream.take_if(|_| received.is_err());
             received
         };
-        gateway.insist(attempt).await?;
-        self.unanswered.pop_front();
-        Ok(std::mem::take(&mut self.answered))
+        gateway.insist(attempts.get_or_insert_with(|| gateway.attempts()), attempt).await?;
+        *attempts = None;
+        call.unanswered.pop_front();
+        Ok(std::mem::take(&mut call.answered))
     }
+}
 
+impl Call {
     async fn receive(&mut self, gateway: &Gateway) -> Result<(), Status> {
         let (_, responses) = match &mut self.stream {
             Some(stream) => stream,
             closed => {
                 let (sender, requests) = unbounded();
                 self.unanswered.iter().for_each(|it| drop(sender.unbounded_send(it.clone())));
-                let responses =
-                    gateway.stub.clone().submit_in_order(gateway.request(requests)).await?;
-                closed.insert((sender, responses.into_inner()))
+                let (mut stub, requests) = (gateway.stub.clone(), gateway.request(requests));
+                let open =
+                    async move { stub.submit_in_order(requests).await.map(Response::into_inner) };
+                closed.insert((sender, stream::once(open).try_flatten().boxed()))
             }
         };
-        let response = responses.message().await?;
+        let response = responses.try_next().await?;
         let SubmitResponse { outcomes } = response.ok_or(Status::unavailable("it has hung up"))?;
         let payments = &mut self.unanswered[0].payments;
         if outcomes.len() != payments.len() {

@@ -2,7 +2,8 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
@@ -43,8 +44,12 @@ impl Source {
     pub fn read(self) -> Result<Input> {
         Ok(match (self.lines, self.text) {
             (Some(path), _) => {
-                let (input, (sender, groups)) = (open(&path)?, mpsc::channel(1));
-                std::thread::spawn(move || read_lines(input, &sender));
+                let (input, (sender, groups)) = (open_file(&path)?, mpsc::channel(1));
+                check_whole(&input).context("nothing was sent")?;
+                std::thread::spawn(move || {
+                    let read = read_lines(input, |group| sender.blocking_send(Ok(group)).is_ok());
+                    read.or_else(|error| sender.blocking_send(Err(error)))
+                });
                 Input::Lines(groups)
             }
             (None, Some(text)) if text != "-" => Input::One(text.into_vec().into()),
@@ -55,13 +60,25 @@ impl Source {
 
 /// The file at `path`, or standard input for `-`.
 pub fn open(path: &Path) -> Result<Box<dyn Read + Send>> {
-    if path == Path::new("-") {
-        return Ok(Box::new(io::stdin()));
+    Ok(Box::new(open_file(path)?))
+}
+
+fn open_file(path: &Path) -> Result<File> {
+    let file = match path == Path::new("-") {
+        true => io::stdin().as_fd().try_clone_to_owned().map(File::from),
+        false => File::open(path),
+    };
+    file.map_err(|error| anyhow!("cannot read {}: {error}\nremedy: check the path", path.display()))
+}
+
+/// Finds a bad line before any is sent, unless the `input` is a pipe or a terminal, which can be read only once.
+fn check_whole(mut input: &File) -> Result<()> {
+    if input.metadata()?.is_file() {
+        let start = input.stream_position()?;
+        read_lines(input, |_| true)?;
+        input.seek(SeekFrom::Start(start))?;
     }
-    let file = File::open(path).map_err(|error| {
-        anyhow!("cannot read {}: {error}\nremedy: check the path", path.display())
-    })?;
-    Ok(Box::new(file))
+    Ok(())
 }
 
 fn read_transaction(path: &Path) -> Result<Bytes> {
@@ -75,25 +92,23 @@ fn read_transaction(path: &Path) -> Result<Bytes> {
     Ok(bytes.into())
 }
 
-fn read_lines(input: impl Read, groups: &mpsc::Sender<Result<Vec<Bytes>>>) {
+/// Gives each group of lines to `take`, for as long as that wants more.
+fn read_lines(input: impl Read, mut take: impl FnMut(Vec<Bytes>) -> bool) -> Result<()> {
     let mut input = BufReader::with_capacity(GROUP_BYTES, decode_text(input));
     let (mut group, mut line) = (Vec::new(), Vec::new());
     for number in 1_u64.. {
         line.clear();
         let most = (MAX_TRANSACTION_BYTES + SLACK_BYTES + 1) as u64;
         let read = (&mut input).take(most).read_until(b'\n', &mut line);
-        match read.context("cannot read the lines").and_then(|_| transaction(number, &line)) {
-            Ok(transaction) => group.extend(transaction),
-            Err(error) => return drop(groups.blocking_send(Err(error))),
-        }
+        read.context("cannot read the lines")?;
+        group.extend(transaction(number, &line)?);
         let is_due = group.len() == GROUP_LINES || !input.buffer().contains(&b'\n');
-        let is_unwanted = is_due
-            && !group.is_empty()
-            && groups.blocking_send(Ok(std::mem::take(&mut group))).is_err();
+        let is_unwanted = is_due && !group.is_empty() && !take(std::mem::take(&mut group));
         if is_unwanted || line.is_empty() {
-            return;
+            break;
         }
     }
+    Ok(())
 }
 
 /// What the `line` with this `number` says, unless it is blank.

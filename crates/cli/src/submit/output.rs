@@ -37,6 +37,10 @@ impl Output {
         self.receipts.is_some()
     }
 
+    pub fn wants_ids(&self) -> bool {
+        self.json
+    }
+
     /// Reports the only transaction. `describe` adds what else is known of it to its JSON.
     pub fn one(mut self, receipt: &Receipt, describe: impl FnOnce(&mut Value)) -> Result<()> {
         let (ms, n) = (self.start.elapsed().as_millis(), self.validators);

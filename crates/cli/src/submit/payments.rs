@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_client::check_key;
-use tidelog_core::{Cluster, Envelope, Position, Receipt, Slot};
+use tidelog_core::{Cluster, Envelope, Meaning, Position, Receipt, Slot};
 use tidelog_gateway::api::{Outcome, Payment, State};
 use tokio::sync::Mutex;
 
@@ -98,8 +98,15 @@ impl Payer {
         };
         let receipt = self.receipt(&envelope, position).await?;
         let cluster = self.cluster.lock().await;
-        let payer = receipt.kind().account().and_then(|account| cluster.payers().name(account));
-        output.one(&receipt, |line| payer.into_iter().for_each(|it| describe(it, &envelope, line)))
+        // A retry may name fewer topics than the payment has.
+        output.one(&receipt, |line| {
+            if let Some(Meaning::Payment(account, paid)) =
+                Meaning::of(receipt.kind(), &receipt.transaction)
+                && let Some(payer) = cluster.payers().name(account)
+            {
+                describe(payer, &paid, line);
+            }
+        })
     }
 
     async fn pay_lines(&self, mut groups: Groups, output: &mut Output) -> Result<()> {
@@ -150,22 +157,30 @@ impl Payer {
         answers: Result<Vec<Outcome>>,
         output: &mut Output,
     ) -> Result<()> {
-        let (outcomes, wants_receipts) =
-            (answers.map_err(|it| self.in_doubt(it))?, output.wants_receipts());
-        let prove = async |(envelope, outcome): (Envelope, Outcome)| {
+        let outcomes = answers.map_err(|it| self.in_doubt(it))?;
+        let (wants_receipts, wants_ids) = (output.wants_receipts(), output.wants_ids());
+        // The first receipt of a run proves that the gateway pays in this cluster.
+        let first_saved = outcomes.iter().position(|it| it.state() == State::Saved);
+        let sample = first_saved.filter(|_| output.progress.saved == 0);
+        let prove = async |(place, (envelope, outcome)): (usize, (Envelope, Outcome))| {
             let position = position(&envelope, &outcome)?;
-            let receipt = match position.filter(|_| wants_receipts) {
+            let is_needed =
+                wants_receipts || sample == Some(place) || (wants_ids && outcome.differs);
+            let receipt = match position.filter(|_| is_needed) {
                 Some(position) => Some(self.receipt(&envelope, position).await?),
                 None => None,
             };
             anyhow::Ok((envelope, position, receipt))
         };
-        let lines = stream::iter(group.into_iter().flatten().zip(outcomes));
+        let lines = stream::iter(group.into_iter().flatten().zip(outcomes).enumerate());
         let mut lines = lines.map(prove).buffered(MOST_LOOK_UPS);
         while let Some((envelope, position, receipt)) = lines.try_next().await? {
             let number = output.progress.saved + output.progress.cancelled;
             match position {
-                Some(position) => output.saved(number, envelope.bytes(), position, receipt)?,
+                Some(position) => {
+                    let saved = receipt.as_ref().map_or(envelope.bytes(), |it| &it.transaction);
+                    output.saved(number, &saved.clone(), position, receipt)?;
+                }
                 None => output.cancelled(number)?,
             }
         }
@@ -197,6 +212,7 @@ impl Payer {
                 self.gateway.look_up(key(envelope)).await?.context("it does not know the key")?;
             let receipt: Receipt = serde_json::from_str(&found.receipt)?;
             self.verify(&receipt).await.context("is it a gateway of this --cluster?")?;
+            ensure!(pays(&receipt, envelope), "its receipt is for another payment");
             ensure!(receipt.position() == position, "its receipt is for another position");
             Ok(receipt)
         };
@@ -248,6 +264,15 @@ fn weight(group: &[Envelope]) -> usize {
 
 fn key(envelope: &Envelope) -> &str {
     str::from_utf8(envelope.key()).expect("it was made from text")
+}
+
+/// Whether `receipt` is that of a payment with the data of `envelope`. An imported key may be spelled otherwise there.
+fn pays(receipt: &Receipt, envelope: &Envelope) -> bool {
+    match Meaning::of(receipt.kind(), &receipt.transaction) {
+        Some(Meaning::Payment(_, it)) => it.data() == envelope.data(),
+        Some(Meaning::Unsigned(it)) => it.data() == envelope.data(),
+        _ => false,
+    }
 }
 
 /// Where the payment is saved, or `None` if it never will be.

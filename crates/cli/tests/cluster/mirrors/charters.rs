@@ -148,3 +148,17 @@ fn a_mirror_that_another_draft_gives_another_id_says_so_and_then_starts_with_tha
     let _mirror = start(&cluster, &[]);
     until("the mirror to be ready", || get(port, "/readyz").0 == 200);
 }
+
+#[test]
+fn lines_get_receipts_from_the_founding_file_after_a_charter_has_set_agree() {
+    let cluster = Cluster::running(4);
+    fs::copy(cluster.path(".tidelog/cluster.toml"), cluster.path("founding.toml")).unwrap();
+    enrol(&cluster);
+    pass(&cluster);
+    let _mirror = start(&cluster, &[]);
+    until("validators only vote", || (0..4).all(|node| cluster.get(node, "/v1/log").0 == 421));
+    let _ = fs::remove_dir_all(cluster.path("state"));
+    let submit = ["submit", "--cluster=founding.toml", "--lines=-", "--receipt=r", "--timeout=120"];
+    cluster.piped(&submit, b"a\nb\n");
+    assert_eq!(fs::read_to_string(cluster.path("r")).unwrap().lines().count(), 2);
+}

@@ -1,0 +1,40 @@
+//! A request that a gateway cannot take is given back in time, and not paid at some later day.
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tidelog_gateway::api::{Payment, SubmitRequest};
+use tokio::time::timeout;
+
+use super::harness::*;
+use crate::harness::TIMEOUT;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_ends_when_a_starting_or_busy_gateway_cannot_take_its_request() {
+    let (mut cluster, _gateway, busy) = start_alone(&["--pending-mb", "1"]).await;
+    let (_empty, starting) = start_in(&cluster, "empty", 1, &OTHER_FIRM);
+    let request = |keys: &[&str]| {
+        let large = |key: &&str| Payment {
+            key: key.to_string(),
+            data: vec![b'x'; 600_000].into(),
+            topics: vec![],
+        };
+        SubmitRequest { payments: keys.iter().map(large).collect() }
+    };
+    let calls = [
+        (&starting, vec![request(&["held"])]),
+        (&busy, vec![request(&["pending 1", "pending 2"]), request(&["held"])]),
+    ];
+    let _open = join_all(calls.map(async |(app, requests)| {
+        let call = app.grpc().submit(stream::iter(requests).chain(stream::pending())).await;
+        let mut responses = call.unwrap().into_inner();
+        let ending = timeout(TIMEOUT, responses.message()).await.expect("it is held without limit");
+        assert_eq!(ending.unwrap_err().code(), tonic::Code::Unavailable);
+        responses
+    }))
+    .await;
+
+    cluster.start_all();
+    busy.pay("later 1", "", "10").await;
+    starting.pay("later 2", "", "10").await;
+    assert!(counted(&cluster, 0).await.keys().eq(["later 1", "later 2", "pending 1", "pending 2"]));
+}

@@ -1,0 +1,55 @@
+//! What one application ties up at a gateway is bounded, and is not taken from another.
+
+use std::fs;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidelog_gateway::api::{Payment, State, SubmitRequest};
+
+use super::grpc::{payment, states};
+use super::harness::*;
+use crate::harness::Cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_applications_idle_streams_use_up_only_its_own() {
+    let cluster = Cluster::running(4);
+    let list = ["idle", "billing"].map(|name| application(name, &["pay"]));
+    fs::write(cluster.path("list.toml"), list.concat()).unwrap();
+    let (_gateway, app) = start(&cluster, &["--applications", "list.toml"]);
+    let open = async |name: &str, requests: Vec<SubmitRequest>| {
+        let mut call = tonic::Request::new(stream::iter(requests).chain(stream::pending()));
+        call.metadata_mut().insert("authorization", format!("Bearer {name}").parse().unwrap());
+        app.grpc().submit(call).await.map(tonic::Response::into_inner)
+    };
+    let idle = stream::iter(0..64).then(|_| open("idle", vec![]));
+    let _idle: Vec<_> = idle.try_collect().await.unwrap();
+    assert_eq!(open("idle", vec![]).await.unwrap_err().code(), tonic::Code::ResourceExhausted);
+
+    let request = SubmitRequest { payments: vec![payment("invoice", "10")] };
+    let response = open("billing", vec![request]).await.unwrap().message().await.unwrap();
+    assert_eq!(response.unwrap().outcomes[0].state(), State::Saved);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn questions_about_many_keys_at_once_hold_few_batches() {
+    const BATCHES: usize = 100;
+    const QUESTIONS: usize = 800;
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    for batch in 0..BATCHES {
+        let data = vec![b'x'; 700_000].into();
+        let filler = Payment { key: format!("filler {batch}"), data, topics: vec![] };
+        let payments = vec![payment(&batch.to_string(), "10"), filler];
+        assert_eq!(states(&app, [payments]).await, [[State::Saved; 2]]);
+    }
+    drop(gateway);
+
+    let (gateway, app) = start(&cluster, &[]);
+    let keys = Vec::from_iter((0..QUESTIONS).map(|it| (it % BATCHES).to_string()));
+    // The first round also opens the connections, which spreads its questions out.
+    for _ in 0..2 {
+        let answers = join_all(keys.iter().map(|key| app.state(key))).await;
+        assert!(answers.iter().all(|it| it["state"] == "saved"));
+    }
+    assert!(peak_mb(&gateway) < 350, "{} MB", peak_mb(&gateway));
+}
