@@ -72,6 +72,7 @@ impl From<ValidatorId> for Who {
 pub(crate) struct Table {
     pub links: BTreeMap<NodeId, PerChannel<Arc<Link>>>,
     pub holders: Vec<NodeId>,
+    pub seat_keys: Arc<[VerifyingKey]>,
     pub seats: BTreeMap<NodeId, ValidatorId>,
     /// What crossed the links that have been retired, so that no total ever falls.
     pub retired: PerChannel<Traffic>,
@@ -175,7 +176,8 @@ impl Members {
         };
         let links = BTreeMap::from_iter(peers.iter().map(links));
         let retired = self.retired;
-        let new = Table { links: links.clone(), holders, seats: seats.clone(), retired };
+        let seat_keys = roster.seats.iter().map(|it| it.key).collect();
+        let new = Table { links: links.clone(), holders, seat_keys, seats: seats.clone(), retired };
         table.send_replace(Arc::new(new));
         for (id, links) in links {
             if !self.members.contains_key(&id) {

@@ -4,8 +4,11 @@
 //! An unclean batch that was *released* in that way lasts only through the verdicts and recodings in the
 //! signers' whole logs. So a validator that may have been a signer gets that part of its whole log back after
 //! a loss, even if it only votes. In a cluster that never ran those programs, the numbers here are zero.
+//!
+//! Those numbers come from peers, and may be too high. So they never cancel a debt, but only let the slot in the whole
+//! log pay it, and they count for nothing from the first block that no earlier program can have made.
 
-use tidelog_core::{Ack, Checkpoint, Slot};
+use tidelog_core::{Ack, Checkpoint, FullBlock, Slot};
 
 use crate::{Result, Store, disk::Files, format::note, losses::Lost};
 
@@ -26,12 +29,22 @@ impl Lost {
         self.legacy_end.map(|end| end.max(self.confirmed_legacy_end))
     }
 
-    /// How long the whole log must be, to make up for its own lost end and for lost legacy slots. A release
-    /// beyond a loss was signed after it, and so does not rest on anything that was lost.
+    fn named_end(&self) -> Slot {
+        self.legacy_end().unwrap_or_default().max(self.released)
+    }
+
+    fn within_limit(&self, slot: Slot) -> Slot {
+        self.legacy_limit.map_or(slot, |limit| limit.min(slot))
+    }
+
+    /// How long the whole log must be, to make up for its own lost end and for lost legacy slots. Those include
+    /// the released slots whose shares are owed, since nobody may have their chunks any more.
     pub fn must_retrieve_below(&self) -> Slot {
-        let (_, end) = self.restoration;
-        let legacy = self.legacy_end().filter(|_| self.released < end).map(|it| it.min(end));
-        legacy.unwrap_or_default().max(self.log_end)
+        let released = self.within_limit(self.released);
+        let owed = self.shares.iter().rfind(|run| run.start < released.0);
+        let owed_end = Slot(owed.map_or(0, |run| run.end)).min(released);
+        let lost_end = self.named_end().min(self.restoration.1);
+        self.within_limit(lost_end.max(owed_end)).max(self.log_end)
     }
 }
 
@@ -52,9 +65,43 @@ impl Store {
         self.losses.strike(|lost| lost.confirmed_legacy_end = lost.confirmed_legacy_end.max(slot));
     }
 
-    /// The longest prefix that it knows to be released. It owes no share of that.
+    /// The longest prefix that it knows to be released.
     pub fn released(&self) -> Slot {
         self.losses.look(|lost| lost.released)
+    }
+
+    /// It owes no share below this slot, since an earlier program has released this very disk from it, or the
+    /// slot is released and in the whole log.
+    pub(crate) fn excused_below(&self) -> Slot {
+        let released = self.losses.look(|lost| lost.within_limit(lost.released));
+        released.min(self.log().len()).max(self.own_release())
+    }
+
+    /// Looks for the first slot that no earlier program can have ordered, if the legacy end is beyond that. All
+    /// that a release has excused from there on is owed again. A block that is missing shows nothing yet.
+    pub(crate) fn find_legacy_limit(&self) -> Result<()> {
+        let is_recent = |slot| -> Result<bool> {
+            let is_recent = |it: &FullBlock| it.block.accounts_root.is_some() || it.epoch() > 0;
+            Ok(self.blocks().containing(slot)?.is_some_and(|it| is_recent(&it)))
+        };
+        let named = self.losses.look(|lost| lost.within_limit(lost.named_end()));
+        let end = named.min(self.blocks().newest()?.map_or(Slot(0), |it| it.block.end_slot()));
+        if end == Slot(0) || !is_recent(end.minus(1))? {
+            return Ok(());
+        }
+        let (mut low, mut limit) = (Slot(0), end.minus(1));
+        while low < limit {
+            let middle = Slot(low.0.midpoint(limit.0));
+            match is_recent(middle)? {
+                true => limit = middle,
+                false => low = middle.next(),
+            }
+        }
+        self.losses.strike(|lost| {
+            lost.shares.insert(limit.0..lost.within_limit(lost.released).min(lost.restoration.1).0);
+            lost.legacy_limit = Some(limit);
+        });
+        Ok(())
     }
 
     /// Takes what its peers have shown: that no release goes beyond `end`, and that a prefix is `released`.
@@ -71,13 +118,14 @@ impl Store {
         self.acked_release.as_ref()
     }
 
-    /// Takes note of the longest release that an earlier program has written down anywhere.
-    pub(crate) fn take_over_release(&self) {
+    /// The longest release that an earlier program has written down anywhere on this disk.
+    fn own_release(&self) -> Slot {
         let acked = self.acked_release().map_or(Slot(0), |(checkpoint, _)| checkpoint.slots);
-        self.learn_legacy(
-            None,
-            acked.max(self.chunks.released()).max(self.packs.spills.released()),
-        );
+        acked.max(self.chunks.released()).max(self.packs.spills.released())
+    }
+
+    pub(crate) fn take_over_release(&self) {
+        self.learn_legacy(None, self.own_release());
     }
 
     /// Leaves the stores as 190bdfcc would have after this `release`, but for the packs that it would have

@@ -72,6 +72,9 @@ pub(crate) struct Lost {
     /// No loss: the codes of all slots, once they differ (rule H12). A start needs them to tell a chunk from damage.
     #[serde(deserialize_with = "default_if_absent")]
     sizes: Option<Sizes>,
+    /// The blocks show that no slot from this one on is a legacy slot, whatever the bounds above say.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub legacy_limit: Option<Slot>,
 }
 
 pub(crate) struct Losses {

@@ -103,8 +103,11 @@ impl Store {
     /// Takes the oldest owed slots off the list if their shares are there, and says whether there were
     /// any. The others are wanted.
     pub(crate) fn review_owed_shares(&self) -> Result<bool> {
-        let released = self.released();
-        self.losses.strike(|lost| lost.shares.remove(0..released.0));
+        // This comes first, since the log can grow over blocks that the search has found missing.
+        let retrieved = self.log().len();
+        self.find_legacy_limit()?;
+        let excused = self.excused_below().min(retrieved);
+        self.losses.strike(|lost| lost.shares.remove(0..excused.0));
         let mut to_fetch = self.losses.look(|lost| lost.shares.clone());
         let (mut to_inherit, left_to_log) = (to_fetch.clone(), self.left_to_log());
         to_fetch.remove(left_to_log.start.0..left_to_log.end.0);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tidelog_core::{Epoch, FullBlock, Peer, codec};
+use tidelog_core::{Epoch, FullBlock, Peer, ValidatorId, codec};
 use tidelog_net::pacing::Upload;
 use tidelog_net::{Channel, Event, Filter, Inbox, Mesh, Urgency, Who};
 use tidelog_protocol::Retrieving;
@@ -53,6 +53,7 @@ impl Driver {
     async fn run(&mut self, mut stopped: oneshot::Receiver<()>) {
         let start = Instant::now();
         let (mut links_due, mut is_streaming) = (Duration::ZERO, false);
+        let mut keys = self.mesh.seat_keys();
         self.blocks.mark_changed();
         loop {
             // While an answer streams in, its full parts are taken many at a time. A shorter one ends it, and cannot wait.
@@ -90,8 +91,18 @@ impl Driver {
                 self.retriever.handle(now, Input::Links(self.mesh.bandwidth().downlinks));
             }
             for input in first.into_iter().chain(messages.filter_map(input)) {
-                // The mesh is first to know of more seats, among which more may lie than retrieval allows for.
-                if self.mesh.seats() <= self.seats || !matches!(input, Input::Message { .. }) {
+                let former = std::mem::replace(&mut keys, self.mesh.seat_keys());
+                let has_changed =
+                    |seat: &ValidatorId| former.get(seat.index()) != keys.get(seat.index());
+                if !Arc::ptr_eq(&former, &keys) {
+                    let seats = (0..former.len() as u16).map(ValidatorId).filter(has_changed);
+                    self.retriever.handle(now, Input::NewHolders(seats.collect()));
+                }
+                // The mesh is first to know of more seats, among which more may lie than retrieval allows for. A
+                // message that was taken just as its seat changed may be the former key's.
+                let is_in_doubt = matches!(&input, Input::Message { from, .. }
+                    if keys.len() > self.seats || from.seat().as_ref().is_some_and(has_changed));
+                if !is_in_doubt {
                     self.retriever.handle(now, input);
                 }
             }

@@ -98,6 +98,12 @@ impl Backfill {
         }
     }
 
+    pub fn forget_words_of(&mut self, seat: ValidatorId) {
+        if let State::Polling { hashes, .. } = &mut self.state {
+            hashes.remove(&seat);
+        }
+    }
+
     /// Checks an answer to a request for the blocks up to `last`, and stores them if they are true.
     pub fn handle_blocks(&mut self, last: BlockNumber, answer: Answer, step: &mut Step) -> Check {
         let anchor = match self.state {

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Minute, Slot, SlotKind, Thresholds};
+use tidelog_core::{FullBlock, Header, Minute, Slot, SlotKind, Thresholds, ValidatorId};
 
 use super::chunks::Chunks;
 use super::judge::{Entry, Failure, Gathered, Judgement, Material};
@@ -430,6 +430,14 @@ impl DownloadBuffer {
         self.admitted = self.retrieved.plus(earlier.slots.len() as u64);
         self.new_bytes = earlier.slots.values().map(|it| self.charge(&it.header)).sum();
         (self.slots, self.appending) = (earlier.slots, earlier.appending);
+    }
+
+    pub fn forget_words_of(&mut self, seat: ValidatorId) {
+        for buffered in self.slots.values_mut() {
+            if let Stage::Gathering(chunks) = &mut buffered.stage {
+                chunks.forget_words_of(seat);
+            }
+        }
     }
 
     /// After the task with this `ticket`, the whole log has `durable` slots. Only now do they count

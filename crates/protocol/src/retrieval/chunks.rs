@@ -89,6 +89,13 @@ impl Chunks {
         take_if_k(thresholds, &mut self.second).map(Material::Unclean)
     }
 
+    /// The chunks that have come from `seat` stay, since they prove themselves.
+    pub fn forget_words_of(&mut self, seat: ValidatorId) {
+        self.say_unclean.remove(seat);
+        self.say_invalid.remove(seat);
+        self.recoded.remove(&seat);
+    }
+
     /// Counts that `from` has judged the batch unclean, and says whether the second pass begins.
     /// This validator's own word is `trusted`.
     pub fn hear_unclean(

@@ -49,6 +49,11 @@ impl LegacyBounds {
         self.has_told.remove(peer);
     }
 
+    pub fn forget_words_of(&mut self, seat: ValidatorId) {
+        self.claims.remove(&seat);
+        self.has_named_end.remove(seat);
+    }
+
     pub fn handle_claim(&mut self, from: ValidatorId, legacy: Legacy, retrieved: Slot) {
         self.claims.insert(from, (legacy, retrieved));
         self.is_due |= legacy.end.is_some() && self.has_named_end.insert(from);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidelog_core::{
     Ack, BlockNumber, Checkpoint, CheckpointProof, Chunk, Digest, Epoch, FullBlock, Header, Peer,
-    Slot, ValidatorId,
+    Slot, ValidatorId, ValidatorSet,
 };
 
 use super::judge::{Entry, Gathered, Judgement};
@@ -37,6 +37,9 @@ pub enum Input {
     Block(Arc<FullBlock>),
     /// The validator is in this epoch, whose keys sign and verify checkpoints from now on (rule H7).
     Epoch(Epoch),
+    /// From now on, other keys speak for these seats. What the former keys have said no longer counts, or
+    /// their liars would add to today's (rule H7). It comes before any message of the new keys.
+    NewHolders(ValidatorSet),
     /// Somebody waits for an [`Event::Proved`] of this slot, or an [`Event::Certified`] over it.
     Prove(Slot),
     /// Somebody wants to read these retrieved slots, which the whole log no longer has whole. As many

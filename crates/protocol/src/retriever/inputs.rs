@@ -60,6 +60,13 @@ impl Retriever {
                 // Entering may have skipped blocks that have no slots.
                 self.backfill.look();
             }
+            Input::NewHolders(seats) => {
+                for seat in seats.iter() {
+                    self.duties.iter_mut().for_each(|it| it.legacy.forget_words_of(seat));
+                    self.buffer.forget_words_of(seat);
+                    self.backfill.forget_words_of(seat);
+                }
+            }
             Input::FromLeaver(seat, shares) => {
                 let slots = Vec::from_iter(shares.iter().map(|(slot, _)| *slot));
                 for (slot, chunk) in shares {

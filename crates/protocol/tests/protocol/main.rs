@@ -13,6 +13,7 @@ mod durability;
 mod early_tips;
 mod false_proofs;
 mod fast_forward;
+mod former_holders;
 mod harness;
 mod judging;
 mod lane_votes;

@@ -6,6 +6,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use tidelog_core::{Ack, Epoch, Protocol, Verifier};
+use tidelog_protocol::retrieval::Input;
 
 use super::{Host, World};
 use crate::network::{HostId, Packet};
@@ -61,6 +62,9 @@ impl World {
         }
         if self.epoch.as_ref().is_none_or(|it| it.number() < epoch.number()) {
             self.epoch = Some(epoch.clone());
+        }
+        if let Some(former) = &self.hosts[host].epoch {
+            self.tell_retriever(host, Input::NewHolders(epoch.seats_changed_since(former)));
         }
         self.reconnect_after(host, |it| it.epoch = Some(epoch));
     }

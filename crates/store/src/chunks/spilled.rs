@@ -28,7 +28,7 @@ impl Chunks {
         let packs = &store.packs;
         let of_this_batch = |stored: Stored| (stored.header == *header).then_some(stored);
         let stored = packs.find_map(Section::Spilled, slot, of_this_batch)?;
-        if stored.is_none() && slot >= store.released() {
+        if stored.is_none() && slot >= store.excused_below() {
             for name in packs.spills.covering(slot)? {
                 self.check_pack(name, slot.0..slot.next().0, store)?;
             }
@@ -64,7 +64,7 @@ impl Chunks {
     /// forger can have taken any, it looks no further than `doubted`, which keeps a read cheap.
     fn check_pack(&self, name: PackName, mut doubted: Range<u64>, store: &Store) -> Result<u64> {
         // An earlier program may have deleted a pack of released chunks.
-        let released = store.released();
+        let released = store.excused_below();
         if name.last < released {
             return Ok(0);
         }

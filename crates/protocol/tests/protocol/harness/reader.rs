@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidelog_core::merkle::Tree;
 use tidelog_core::{
     Batch, BlockNumber, Chunk, Counting, Digest, Encoding, Fingerprinter, FullBlock, Header,
-    Layout, Leaf, Slot, SlotKind, ValidatorId, chunk_tree, codec, row_tree,
+    Layout, Leaf, Rules, Slot, SlotKind, ValidatorId, chunk_tree, codec, row_tree,
 };
 use tidelog_protocol::retrieval::{Entry, Event, Input, Outcome, Storage, Task};
 use tidelog_protocol::wire::retrieval::{Answer, Envelope, Form, Holding, Message, Part, Question};
@@ -109,6 +109,10 @@ struct Log {
 impl Reader {
     /// It has just learned that `header` is ordered at slot 0.
     pub fn new(header: Header) -> Self {
+        Self::under(with_leaders(), header)
+    }
+
+    pub fn under(rules: Rules, header: Header) -> Self {
         let genesis = FullBlock::genesis(THRESHOLDS);
         let block = genesis.child(
             &Counting::NO_PAYERS,
@@ -118,7 +122,7 @@ impl Reader {
             Bytes::new(),
         );
         let log = Log { block: Arc::new(block), entries: Vec::new() };
-        let mut retriever = Retriever::new(verifier(with_leaders()), signer(0), Slot(0));
+        let mut retriever = Retriever::new(verifier(rules), signer(0), Slot(0));
         retriever.handle(Duration::ZERO, Input::Block(log.block.clone()));
         Self {
             retriever,
