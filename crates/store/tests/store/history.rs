@@ -116,9 +116,14 @@ impl History {
 
     /// A block that leaves every lane at the start of `epoch`.
     pub fn begin_epoch(&mut self, epoch: u64) -> Arc<FullBlock> {
-        let generation = Generation::start_of(epoch);
-        let tips =
-            thresholds().validators().map(|lane| Tip { generation, ..Tip::none(lane) }).collect();
+        self.begin_epoch_of(thresholds().n, epoch)
+    }
+
+    /// The same, for an epoch that keeps only so many `lanes`.
+    pub fn begin_epoch_of(&mut self, lanes: usize, epoch: u64) -> Arc<FullBlock> {
+        let (generation, kept) =
+            (Generation::start_of(epoch), thresholds().validators().take(lanes));
+        let tips = kept.map(|lane| Tip { generation, ..Tip::none(lane) }).collect();
         (0..thresholds().n).for_each(|lane| self.open(lane, generation.next()));
         self.append(Vec::new(), tips)
     }
