@@ -2,7 +2,7 @@
 //!
 //! A note with one bad mark reads as ever, and the last segment of a series is replaced if it has no
 //! opening. `fsck` works on a copy that a start has mended, so it must look for these on the disk itself.
-//! Only files that every start reads anyway are read here.
+//! A start mends the files that it reads anyway, and a rebuild mends the closed segments too.
 
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -11,7 +11,7 @@ use crate::{
     archive::spills,
     blocks, chunks,
     disk::{Files, draft_for},
-    format::{Draft, Manifest, Scan, note, segment_path},
+    format::{Draft, Manifest, Scan, note, segment_path, segments_in},
     log, losses, owner, safety,
 };
 
@@ -40,12 +40,42 @@ pub(crate) fn mend_marks(files: &Files) -> Result<()> {
     Ok(())
 }
 
-/// The files with such damage. A start or a rebuild mends them all.
+/// The closed segments that have one bad mark. Both were synced when the segment was closed.
+fn closed_with_a_bad_mark(files: &Files) -> Result<Vec<String>> {
+    let mut paths = Vec::new();
+    for folder in [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER, log::FOLDER] {
+        let manifest = note::read::<Manifest<()>>(files, &Manifest::<()>::path(folder))?;
+        let closed = manifest.map_or(0..0, |it| it.first..it.last);
+        for segment in segments_in(files, folder)?.into_iter().filter(|it| closed.contains(it)) {
+            let path = segment_path(folder, segment);
+            // Whoever reads the whole segment reports a read that fails.
+            let opening = files.read(&path, 0, Draft::EMPTY as usize).unwrap_or_default();
+            paths.extend(Scan::new(&path, &opening)?.has_one_bad_mark.then_some(path));
+        }
+    }
+    Ok(paths)
+}
+
+/// Writes those segments anew, unless more than the mark is wrong with them.
+pub(crate) fn mend_closed_segments(files: &Files) -> Result<()> {
+    for path in closed_with_a_bad_mark(files)? {
+        let file = files.read_whole(&path)?.unwrap_or_default();
+        note::with_marks_mended(&path, &file).iter().try_for_each(|it| files.replace(&path, it))?;
+    }
+    Ok(())
+}
+
+/// The files with such damage. A rebuild mends them all.
 pub(crate) fn damaged(files: &Files) -> Result<Vec<String>> {
     let notes = notes_with_a_bad_mark(files)?.into_iter().map(|(path, _)| path);
     let of_blocks = last_segment_without_opening::<blocks::Numbers>(files, blocks::FOLDER)?;
     let of_log = last_segment_without_opening::<log::Closed>(files, log::FOLDER)?;
-    Ok(notes.chain(of_blocks).chain(of_log).collect())
+    let mut damaged = Vec::from_iter(notes.chain(of_blocks).chain(of_log));
+    for path in closed_with_a_bad_mark(files)? {
+        let file = files.read_whole(&path)?.unwrap_or_default();
+        damaged.extend(note::with_marks_mended(&path, &file).map(|_| path));
+    }
+    Ok(damaged)
 }
 
 /// A segment's opening is durable before a manifest names it, and only one of its marks can tear.

@@ -11,7 +11,7 @@ use crate::{
     format::Segment,
     fsck::inspect,
     losses::Losses,
-    openings::mend_marks,
+    openings::{mend_closed_segments, mend_marks},
     safety,
 };
 
@@ -28,6 +28,7 @@ pub fn rebuild(
     let files = Files::new(disk.clone());
     settings.owner().claim(&files)?;
     mend_marks(&files)?;
+    mend_closed_segments(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
     losses.learn_sizes(&opening.sizes);
     let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));

@@ -113,6 +113,7 @@ pub(crate) struct Scan {
     pub frames: Vec<Frame>,
     /// How far the file is known to have been synced; `None` if both marks are lost.
     pub synced: Option<u64>,
+    pub has_one_bad_mark: bool,
     pub(super) older_mark: usize,
     pub(super) has_preamble: bool,
 }
@@ -139,6 +140,7 @@ impl Scan {
         Ok(Self {
             frames,
             synced: marks[0].max(marks[1]),
+            has_one_bad_mark: marks[0].is_some() != marks[1].is_some(),
             older_mark: usize::from(marks[1] < marks[0]),
             has_preamble: version.is_some(),
         })

@@ -23,7 +23,7 @@ pub(crate) fn decode<T: DeserializeOwned>(path: &str, file: &Bytes) -> Result<(O
 /// What `file` was written with, if all that is wrong with it is one of its marks.
 pub(crate) fn with_marks_mended(path: &str, file: &Bytes) -> Option<Vec<u8>> {
     let size = file.len() as u64;
-    Scan::new(path, file).ok().filter(|it| !it.is_damaged() && it.synced == Some(size))?;
+    Scan::new(path, file).ok().filter(|it| !it.is_damaged() && it.end() == size)?;
     let (marks, mut mended) = (PREAMBLE..Draft::EMPTY as usize, file.to_vec());
     mended.get_mut(marks.clone())?.copy_from_slice(&opening(path, size)[marks]);
     (mended != *file).then_some(mended)

@@ -108,11 +108,17 @@ fn no_power_cut_at_any_write_is_reported() {
     }
 }
 
-/// Neither a start nor a rebuild writes such a segment anew, so a report would never end.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_bad_mark_in_a_closed_segment_is_reported() {
-    let machine = aged(&Workload::new());
-    machine.disk.flip_bit("blocks/0000000001", MARKS[0]);
-    assert!(machine.fsck().has_losses(), "known issue: it passes");
+fn a_bad_mark_in_a_closed_segment_is_reported_until_a_rebuild_mends_it() {
+    let aged = aged(&Workload::new());
+    for (folder, mark) in
+        ["blocks/0", "log/0", "chunks/0"].map(|it| MARKS.map(|mark| (it, mark))).concat()
+    {
+        let machine = aged.snapshot();
+        let path = machine.files_in(folder).remove(0);
+        machine.disk.flip_bit(&path, mark);
+        assert_eq!(machine.fsck().damaged_files, [path]);
+        let Machine { disk, archive, settings } = machine;
+        assert!(tidelog_store::rebuild(disk, archive, settings).unwrap().is_clean());
+    }
 }
