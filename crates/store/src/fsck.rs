@@ -247,7 +247,8 @@ impl Inspector<'_> {
             };
             if number != last.next() {
                 let missing = last.next().max(self.store.losses.look(|it| it.log_start.0))..number;
-                report.missing_blocks.extend((!missing.is_empty()).then_some(missing));
+                let is_missed = !missing.is_empty() && !self.store.awaits_log_start();
+                report.missing_blocks.extend(is_missed.then_some(missing));
                 hash = None;
             }
             let fits = |full: &FullBlock| {

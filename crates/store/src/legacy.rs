@@ -135,7 +135,9 @@ impl Store {
         let released = release.as_ref().map_or(Slot(0), |(checkpoint, _)| checkpoint.slots);
         note::write(&self.files, RELEASE, &release)?;
         for _ in self.chunks.segments() {
-            self.chunks.evict_oldest(self.blocks(), &self.packs, |slot| Ok(slot < released))?;
+            self.chunks.evict_oldest(self.blocks(), &self.packs, &self.reserve, |slot| {
+                Ok(slot < released)
+            })?;
         }
         self.losses.strike(|lost| {
             (lost.restoration, lost.legacy_end, lost.released) = Default::default();

@@ -1,6 +1,6 @@
 //! Room that is kept on the disk, so that a start can get out of a full one (rule S6).
 //!
-//! A start writes before it deletes, and so does thinning. So while the validator runs it keeps some
+//! A start writes before it deletes, and so do thinning and eviction. So while the validator runs it keeps some
 //! room from all use, its own too. A start gives that up, opens the stores, thins the log if the disk is
 //! short of room, and takes the reserve back before anything else is written. If the archive fails
 //! that start, maintenance thins later, and [borrows](Reserve::lend_to) the reserve for each deletion.
@@ -70,9 +70,13 @@ impl Reserve {
     /// that room meanwhile, so `work` must be short, and never wait for the archive.
     pub fn lend_to(&self, work: impl Fn() -> Result<()>) -> Result<()> {
         match work() {
-            Err(error) if error.is_for_want_of_room() => {}
-            outcome => return outcome,
+            Err(error) if error.is_for_want_of_room() => self.without(work),
+            outcome => outcome,
         }
+    }
+
+    /// Gives up the reserve for as long as `work` takes.
+    pub fn without(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         let mut kept = self.kept.lock();
         let lent = self.files.free_reserve()?;
         let outcome = work();

@@ -9,12 +9,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use parking_lot::Mutex;
 use tidelog_core::{Chunk, FullBlock, Header, Slot, ValidatorId, chunk_size};
 
-use crate::{
-    Result, Store,
-    archive::packs::{PACK_BYTES, Section},
-    format::Draft,
-    share::ShareFrame,
-};
+use crate::{Result, Store, archive::packs::PACK_BYTES, format::Draft, share::ShareFrame};
 
 /// How many owed slots are worked on at a time.
 const SLOTS_AT_ONCE: usize = 4096;
@@ -93,11 +88,13 @@ impl Store {
         }
         let (frames, bytes) = (state.fetched.clone(), state.fetched_bytes);
         drop(state);
-        self.packs.put(Section::Spilled, &frames)?;
+        let names = self.packs.put_spilled(&frames)?;
         let mut state = self.restoring.0.lock();
         state.fetched.retain(|slot, _| !frames.contains_key(slot));
         (state.fetched_bytes, state.steps_since_put) = (state.fetched_bytes - bytes, 0);
-        Ok(true)
+        drop(state);
+        // If this fails, the review lists each pack before it relies on it.
+        self.packs.spills.add(&names).map(|()| true)
     }
 
     /// Takes the oldest owed slots off the list if their shares are there, and says whether there were

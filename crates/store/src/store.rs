@@ -172,6 +172,7 @@ impl Store {
         store.log.settle_end(|| store.ordered_at_most(&found))?;
         store.packs.spills.compare_edition(store.chunks.needed_edition())?;
         store.first_length = store.log.len().max(store.losses.look(|lost| lost.log_end));
+        store.keep_first_slot()?;
         store.take_over_release();
         store.owe_unlisted_chunks()?;
         if !store.files.some_damaged().is_empty() {
@@ -361,7 +362,7 @@ impl Store {
 
     /// How long the whole log must grow, even if the validator only votes.
     pub fn must_retrieve_below(&self) -> Slot {
-        self.losses.look(Lost::must_retrieve_below)
+        self.losses.look(Lost::must_retrieve_below).max(self.log.gap_end())
     }
 
     /// Does a bounded piece of one kind of maintenance, and says whether to call again at once
@@ -388,7 +389,16 @@ impl Store {
             Maintenance::Chunks => {
                 self.reserve.grow(self.stored_bytes());
                 self.note_room();
-                unless_archive(self.chunks.evict(&self.blocks, &self.log, &self.packs))?
+                if self.settings.me.is_mirror() {
+                    // It has no votes to withdraw, and the search that such a loss began finds all else.
+                    self.losses.hand_over(u64::MAX);
+                }
+                unless_archive(self.chunks.evict(
+                    &self.blocks,
+                    &self.log,
+                    &self.packs,
+                    &self.reserve,
+                ))?
             }
             Maintenance::Shares => {
                 let put = unless_archive(self.put_fetched_shares());

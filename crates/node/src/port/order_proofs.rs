@@ -109,6 +109,15 @@ impl OrderProofs {
         Ok((parts.ok_or_else(lost)?, acks))
     }
 
+    /// Refuses a slot whose block this mirror lacks and will never fetch, since its log begins later (rule U3).
+    pub async fn require_kept(&self, slot: Slot) -> Result<(), Rejection> {
+        let first = self.store.first_slot();
+        if slot < first && self.find(move |store| Some(block_of(store, slot).is_none())).await? {
+            return Err(Rejection::BeforeFirstSlot(first));
+        }
+        Ok(())
+    }
+
     /// The block of an ordered slot.
     pub async fn block(&self, slot: Slot) -> Result<Block, Rejection> {
         self.find(move |store| Some(block_of(store, slot)?.0.block)).await

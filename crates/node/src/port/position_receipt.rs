@@ -39,6 +39,7 @@ pub async fn receipt(
     position: Position,
 ) -> Result<Receipt, Rejection> {
     let (services, slot) = (shared.services()?, position.slot);
+    services.order.require_kept(slot).await?;
     let find = async {
         tokio::select! {
             biased;

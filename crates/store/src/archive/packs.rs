@@ -166,18 +166,18 @@ impl Packs {
 
     /// Makes the values durable. Putting the same slots again overwrites the same packs, if they
     /// [may be overwritten](Self::may_overwrite). Whatever called for a second copy may strike that too, so
-    /// it is read back before the caller deletes its own.
-    pub fn put<T: Serialize>(&self, section: Section, values: &BTreeMap<Slot, T>) -> Result<()> {
-        self.put_with_repairs(section, values, Slot(0))
+    /// it is read back before the caller deletes its own. The caller must add the packs to the [catalogue](Spills).
+    pub fn put_spilled<T: Serialize>(&self, values: &BTreeMap<Slot, T>) -> Result<Vec<PackName>> {
+        self.put_with_repairs(Section::Spilled, values, Slot(0))
     }
 
-    /// The same, where the slots below `repairs_end` are second copies even if the first have been deleted.
+    /// The same in any section, where the slots below `repairs_end` are second copies even if the first have been deleted.
     pub fn put_with_repairs<T: Serialize>(
         &self,
         section: Section,
         values: &BTreeMap<Slot, T>,
         repairs_end: Slot,
-    ) -> Result<()> {
+    ) -> Result<Vec<PackName>> {
         // Thinning would come to the same pack again, and upload all before it at each try.
         if let (Section::Log, Some(error)) = (section, self.failed_second_copy()) {
             return Err(error);
@@ -194,6 +194,7 @@ impl Packs {
             return Err(error);
         }
         let (mut values, mut listed) = (values.iter().peekable(), (String::new(), Vec::new()));
+        let mut names = Vec::new();
         while let Some(first) = values.next() {
             let (mut pack, mut size) = (vec![first], Draft::size_of(&first));
             let same_folder = |slot: &Slot| slot.0 / FOLDER_SLOTS == first.0.0 / FOLDER_SLOTS;
@@ -249,11 +250,9 @@ impl Packs {
                     self.write("store", &path, || Err(io::Error::other(COMES_BACK_WRONG)))?;
                 }
             }
-            if let Section::Spilled = section {
-                self.spills.add(&[pack_name])?;
-            }
+            names.push(pack_name);
         }
-        Ok(())
+        Ok(names)
     }
 
     /// This is a part of writing, so it does not wait for an alarm of readers to end.

@@ -17,10 +17,11 @@ use super::{
 };
 use crate::{
     Result,
-    archive::packs::{Packs, Section},
+    archive::{name::PackName, packs::Packs},
     blocks::Blocks,
     format::{Location, Series},
     log::WholeLog,
+    reserve::Reserve,
 };
 
 /// Evictions in a row that freed nothing. Once they have gone round the whole store, another is
@@ -31,9 +32,22 @@ pub(super) struct Rounds {
     blocks: (Option<BlockNumber>, Option<BlockNumber>),
 }
 
+/// What the last eviction has put in the archive, if it failed after that. The next need not upload it again.
+#[derive(Default)]
+pub(super) struct Uploaded {
+    slots: Vec<Slot>,
+    packs: Vec<PackName>,
+}
+
 impl Chunks {
     /// Evicts the oldest segment if the store is crowded, and says whether it did.
-    pub fn evict(&self, blocks: &Blocks, log: &WholeLog, packs: &Packs) -> Result<bool> {
+    pub fn evict(
+        &self,
+        blocks: &Blocks,
+        log: &WholeLog,
+        packs: &Packs,
+        reserve: &Reserve,
+    ) -> Result<bool> {
         let mut rounds = self.rounds.lock();
         let known = (blocks.newest_number(), blocks.first_gap().map(|gap| gap.start));
         if rounds.blocks != known {
@@ -42,7 +56,7 @@ impl Chunks {
         if !self.is_crowded() || rounds.fruitless >= self.index.lock().charges.len() {
             return Ok(false);
         }
-        let frees_some = self.evict_oldest(blocks, packs, |slot| log.can_encode(slot))?;
+        let frees_some = self.evict_oldest(blocks, packs, reserve, |slot| log.can_encode(slot))?;
         rounds.fruitless = if frees_some { 0 } else { rounds.fruitless + 1 };
         Ok(true)
     }
@@ -53,9 +67,10 @@ impl Chunks {
         &self,
         blocks: &Blocks,
         packs: &Packs,
+        reserve: &Reserve,
         needless: impl Fn(Slot) -> Result<bool>,
     ) -> Result<bool> {
-        let segment = self.writer.with(|| self.recover(), Series::close_first)?;
+        let segment = self.oldest_closed()?;
         let is_indexed = |(location, stored): &(Location, Stored)| {
             let (digest, index) = (stored.header.digest(), self.index.lock());
             index.locations.get(&digest) == Some(location) && index.has_written(*location, stored)
@@ -74,33 +89,50 @@ impl Chunks {
                 Fate::Open(unordered_at) => copied.push(Stored { unordered_at, ..stored }),
             }
         }
-        self.spill(spilled, &mut copied, packs)?;
-        let edition = packs.spills.edition();
-        self.index.lock().progress.edition = edition;
-
-        let frees_some = self.charge_all(&copied) < held;
-        self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))?;
-        Ok(frees_some)
+        let names = self.spill(spilled, &mut copied, held, packs)?;
+        reserve.lend_to(|| {
+            packs.spills.add(&names)?;
+            let edition = packs.spills.edition();
+            self.index.lock().progress.edition = edition;
+            self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))
+        })?;
+        *self.uploaded.lock() = Uploaded::default();
+        Ok(self.charge_all(&copied) < held)
     }
 
-    /// Copying stands in for the archive where that frees enough: a few chunks are not worth
-    /// waiting for it, and an archive that is down should not hold up deleting the others.
+    /// The oldest segment, which is written no more. The writer may need room to recover, so it is left alone if it can be.
+    fn oldest_closed(&self) -> Result<u32> {
+        match self.segments() {
+            segments if segments.start + 1 < segments.end => Ok(segments.start as u32),
+            _ => self.writer.with(|| self.recover(), Series::close_first),
+        }
+    }
+
+    /// Returns the packs that it has made. Copying stands in for the archive in two cases: a few chunks are not worth waiting
+    /// for it, and an archive that is down should not hold up deleting a quarter of what the segment has `held`.
     fn spill(
         &self,
         chunks: BTreeMap<Slot, Stored>,
         copied: &mut Vec<Stored>,
+        held: u64,
         packs: &Packs,
-    ) -> Result<()> {
+    ) -> Result<Vec<PackName>> {
+        let (mut uploaded, slots) = (self.uploaded.lock(), Vec::from_iter(chunks.keys().copied()));
         let to_keep = self.charge_all(chunks.values().chain(&*copied));
-        if to_keep > self.budget.segment_bytes / 4 {
-            match packs.put(Section::Spilled, &chunks) {
-                Ok(()) => return Ok(()),
-                Err(error) if to_keep > self.budget.segment_bytes / 4 * 3 => return Err(error),
+        if to_keep > self.budget.segment_bytes / 4 && uploaded.slots != slots {
+            match packs.put_spilled(&chunks) {
+                Ok(packs) => *uploaded = Uploaded { slots: slots.clone(), packs },
+                Err(error) if to_keep > held.min(self.budget.segment_bytes) / 4 * 3 => {
+                    return Err(error);
+                }
                 Err(_) => {}
             }
         }
+        if uploaded.slots == slots {
+            return Ok(uploaded.packs.clone());
+        }
         copied.extend(chunks.into_values());
-        Ok(())
+        Ok(Vec::new())
     }
 
     /// Deletes `segment` once `copied` are durable elsewhere, and so is the news of any loss in it.
@@ -110,6 +142,11 @@ impl Chunks {
         segment: u32,
         copied: &[Stored],
     ) -> Result<()> {
+        // An earlier try may have failed at its very end.
+        if series.manifest.first != segment {
+            return Ok(());
+        }
+        series.close_first()?;
         self.append(series, copied)?;
         self.losses.save()?;
         let mut index = self.index.lock();

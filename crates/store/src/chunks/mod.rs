@@ -82,6 +82,7 @@ pub(crate) struct Chunks {
     writer: Writer<Series<Progress>>,
     /// Held throughout an eviction.
     rounds: Mutex<evict::Rounds>,
+    uploaded: Mutex<evict::Uploaded>,
 }
 
 #[derive(Default)]
@@ -125,6 +126,7 @@ impl Chunks {
             index: Mutex::default(),
             writer: Writer::new(),
             rounds: Mutex::default(),
+            uploaded: Mutex::default(),
         }
     }
 

@@ -15,6 +15,10 @@ use crate::{Blocks, Result, Turns, format::Draft, reserve::Reserve};
 const SLOTS_AT_ONCE: u64 = 4096;
 /// About the most that one piece of maintenance holds in memory.
 const BYTES_AT_ONCE: u64 = 16_000_000;
+/// Each gap costs a wait for retrieval and a thinning. So fewer slots and bytes than these between two gaps are downloaded too.
+const SHORTEST_RUN: (u64, u64) = (256, 4_000_000);
+/// That is not done until there have been so many gaps.
+const FEW_GAPS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Adoption {
@@ -22,6 +26,9 @@ pub(super) struct Adoption {
     left: Range<Slot>,
     /// Whether the last step failed. Retrieval does not wait for an archive that is down or full.
     has_failed: bool,
+    /// The last slot that was found sound while the log had yet to reach it.
+    resumes_at: Slot,
+    gaps: u32,
 }
 
 /// What the archive has of one slot.
@@ -40,10 +47,18 @@ impl WholeLog {
         self.left_to_adopt().filter(|_| !has_failed).map(|left| left.start)
     }
 
-    /// Where the slots end that the log is adopting now, with no download in between.
+    /// Where the slots end that the log is adopting, unless it must first download more slots than it then adopts.
     pub(crate) fn adoption_end(&self) -> Slot {
-        let is_adopting = self.download_end().is_some_and(|end| end <= self.len());
-        if is_adopting { self.adoption.lock().left.end } else { Slot(0) }
+        let len = self.len();
+        let end = self.adoption.lock().left.end;
+        let is_near = |start: &Slot| start.minus(len.0) <= end.minus(start.0);
+        self.download_end().filter(is_near).map_or(Slot(0), |_| end)
+    }
+
+    /// How far the log must download for that, even at a validator that only votes.
+    pub(crate) fn gap_end(&self) -> Slot {
+        let resumes_at = self.adoption.lock().resumes_at;
+        resumes_at.min(self.adoption_end())
     }
 
     /// Has the log adopt what it lacks of the slots below `end`, where its packs end. Without a budget it does not, since
@@ -87,7 +102,10 @@ impl WholeLog {
         match self.kept(first, blocks)? {
             Kept::Unknown => return Ok(false),
             Kept::Useless => return self.pass_over_useless(slots, blocks).map(|()| true),
-            Kept::Sound(_) if first > self.len() => return Ok(false),
+            Kept::Sound(_) if first > self.len() => {
+                self.adoption.lock().resumes_at = first;
+                return Ok(false);
+            }
             Kept::Sound(_) => {}
         }
         // All slots on the disk come after those in the archive, so what was downloaded moves there first.
@@ -109,13 +127,22 @@ impl WholeLog {
         Ok(true)
     }
 
-    /// Leaves the useless slots at the start of `slots` to retrieval.
+    /// Leaves the useless slots at the start of `slots` to retrieval, with any short runs between them.
     fn pass_over_useless(&self, slots: Range<Slot>, blocks: &Blocks) -> Result<()> {
-        let mut next = slots.start;
-        while next < slots.end && matches!(self.kept(next, blocks)?, Kept::Useless) {
-            next = next.next();
+        let has_many_gaps = self.adoption.lock().gaps >= FEW_GAPS;
+        let (mut next, mut bytes) = (slots.start, 0);
+        for slot in (slots.start.0..slots.end.0).map(Slot) {
+            match self.kept(slot, blocks)? {
+                Kept::Useless => (next, bytes) = (slot.next(), 0),
+                Kept::Sound(archived) if has_many_gaps => bytes += Draft::size_of(&archived),
+                Kept::Sound(_) | Kept::Unknown => break,
+            }
+            if slot >= next.plus(SHORTEST_RUN.0) || bytes >= SHORTEST_RUN.1 {
+                break;
+            }
         }
-        self.adoption.lock().left.start = next;
+        let mut adoption = self.adoption.lock();
+        (adoption.left.start, adoption.gaps) = (next, adoption.gaps + 1);
         Ok(())
     }
 

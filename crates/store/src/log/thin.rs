@@ -4,14 +4,14 @@
 //! rests on its signers (rule H11). So the segment is deleted only once the archive holds, for each slot, the batch or that
 //! chunk. Of a mended batch, it is the chunk of the mended bytes (rule S3).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Chunk, Encoding, Header, Leaf, Peer, Recoding, Sizes, Slot, Thresholds};
 
 use super::{Appender, Extent, FOLDER, LogEntry, WholeLog};
 use crate::{
-    Result, Settings,
+    Error, Result, Settings,
     format::{Draft, Location, segment_path},
     losses::Loss,
     reserve::Reserve,
@@ -98,6 +98,10 @@ fn own_chunk(entry: &LogEntry, me: Peer, code: Thresholds) -> Option<Chunk> {
         .then(|| encoding.chunk_without_row_path(me.chunk_under(code)))
 }
 
+fn is_full(cause: &io::Error) -> bool {
+    cause.kind() == io::ErrorKind::StorageFull
+}
+
 impl WholeLog {
     /// Thinning starts at three quarters of the budget, so that retrieval seldom waits for it.
     pub(crate) fn is_crowded(&self) -> bool {
@@ -125,16 +129,29 @@ impl WholeLog {
         let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
             .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings, &sizes)))
             .collect();
-        self.put_tagged(&archived)?;
-        let thinned_below = self.audit(segment, &archived)?;
-        if self.files.has_damage(&segment_path(FOLDER, segment)) {
-            // It may also have held the repairs of older slots, which the audit does not go back to.
-            self.losses.add(Loss::Unknown);
-        }
-        let deleted = reserve.lend_to(|| {
+        let put = || {
+            self.put_tagged(&archived)?;
+            let thinned_below = self.audit(segment, &archived)?;
+            if self.files.has_damage(&segment_path(FOLDER, segment)) {
+                // It may also have held the repairs of older slots, which the audit does not go back to.
+                self.losses.add(Loss::Unknown);
+            }
+            Ok(thinned_below)
+        };
+        let delete = |thinned_below| {
             self.losses.save()?;
             self.write(|appender| appender.delete_first(self, segment, thinned_below))
-        });
+        };
+        let deleted = match put() {
+            Ok(thinned_below) => reserve.lend_to(|| delete(thinned_below)),
+            // Only an archive in a folder fails like this, and that shares the disk.
+            Err(Error::Archive { cause, .. })
+                if is_full(&cause) && !self.settings.archives_whole() =>
+            {
+                reserve.without(|| delete(put()?))
+            }
+            Err(error) => return Err(error),
+        };
         *lacked_room = deleted.as_ref().is_err_and(|error| error.is_for_want_of_room());
         deleted
     }

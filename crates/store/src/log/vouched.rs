@@ -23,7 +23,9 @@ impl WholeLog {
         let (slots, cuts) = (Vec::from_iter(slots), cuts(slots.keys().copied()));
         slots.chunk_by(|_, (next, _)| !cuts.contains(next)).try_for_each(|run| {
             let tagged = run.iter().map(|(slot, archived)| (**slot, (archived, tag(archived))));
-            self.packs.put_with_repairs(Section::Log, &tagged.collect(), self.repairs_end())
+            self.packs
+                .put_with_repairs(Section::Log, &tagged.collect(), self.repairs_end())
+                .map(drop)
         })
     }
 

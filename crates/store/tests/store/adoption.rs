@@ -237,3 +237,44 @@ fn a_second_loss_and_other_settings_in_the_middle_of_adopting_lose_nothing() {
     assert!(retrieve(&machine.open(), &history)[0] > 50);
     assert_complete(&machine, &history);
 }
+
+fn lose_pack_of(machine: &Machine, slot: u64) {
+    let packs = machine.files_in(&format!("archive/log/000000/000/{slot:013}-"));
+    machine.disk.remove(&packs[0]).unwrap();
+}
+
+#[test]
+fn a_validator_that_only_votes_downloads_a_gap_and_adopts_what_follows_it() {
+    let (machine, history) = thinned(Retention::Thin);
+    let end = machine.open().log().thinned_below();
+    lose_all_but_the_archive(&machine);
+    lose_pack_of(&machine, 11);
+    let store = machine.open();
+    store.set_vote_only(true);
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    owe_shares(&store, Slot(100));
+    tidy(&store).unwrap();
+    assert_eq!((wanted_slots(&store)[0], store.must_retrieve_below()), (end, Slot(12)));
+    store.log().append(&[history.entry(11)]).unwrap();
+    tidy(&store).unwrap();
+    assert_eq!((store.log().len(), store.health().lost_shares), (end, 100 - end.0));
+}
+
+#[test]
+fn many_small_gaps_are_downloaded_in_one_go() {
+    let (machine, history) = thinned(Retention::Thin);
+    lose_all_but_the_archive(&machine);
+    (0..60).step_by(2).for_each(|slot| lose_pack_of(&machine, slot));
+    let (store, mut downloads) = (machine.open(), 0);
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    tidy(&store).unwrap();
+    while let Some(end) = store.log().download_end() {
+        assert!(end < Slot(60), "what follows the last gap is adopted");
+        store.log().append(&history.entries(store.log().len().0..end.0)).unwrap();
+        tidy(&store).unwrap();
+        downloads += 1;
+    }
+    assert!(downloads <= 5, "it waits for {downloads} downloads");
+    retrieve(&store, &history);
+    assert_complete(&machine, &history);
+}

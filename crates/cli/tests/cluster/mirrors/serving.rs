@@ -75,6 +75,20 @@ fn a_mirror_that_starts_late_refuses_earlier_slots_and_another_start() {
 }
 
 #[test]
+fn a_late_mirror_sends_elsewhere_for_a_receipt_whose_block_it_will_never_have() {
+    let mut cluster = Cluster::created_with_mirrors(4, 1);
+    (0..4).for_each(|node| cluster.start(node));
+    (0..4).for_each(|node| cluster.until_voting(node));
+    // Each takes a block, and a mirror fetches a few dozen before its first.
+    let log = Vec::from_iter((0..100).map(|it| cluster.submit(0, &format!("pay {it}"))));
+    let ([early, first], config) = ([0, 99].map(|it| slot_of(&log[it])), cluster.config(4));
+    cluster.start_with(4, &["mirror", "--config", &config, "--from", &first.to_string()]);
+    cluster.until_ready(4);
+    let (status, refusal) = cluster.get(4, &format!("/v1/receipts/{early}/0"));
+    assert!(status == 421 && refusal.contains("log begins at slot"), "{refusal}");
+}
+
+#[test]
 fn operators_see_each_mirror_and_when_too_few_keep_up() {
     let mut cluster = Cluster::mirrored(2);
     until("a validator hears both", || cluster.has_metric(0, "tidelog_mirrors_ready 2"));

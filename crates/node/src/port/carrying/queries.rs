@@ -54,6 +54,7 @@ pub async fn batch(
     request: BatchRequest,
 ) -> Result<(OrderedBatch, Option<ReceiptRoom>), Rejection> {
     let slot = Slot(request.slot);
+    services.order.require_kept(slot).await?;
     if request.descendants {
         let (blocks, acks) = in_time(slot, services.order.descendants(slot, permit)).await?;
         let answer = OrderedBatch::of_descendants(&blocks, &acks);

@@ -1,0 +1,43 @@
+//! What a mirror's store remembers over a restart, and what it forgets.
+
+use tidelog_core::{NodeId, Peer, Slot};
+use tidelog_store::{Disk, Maintenance, MemoryDisk, Settings};
+
+use crate::{
+    history::{History, decide, settings},
+    machine::{Machine, tidy},
+};
+
+fn mirror(first_slot: Slot) -> Machine {
+    let (me, node) = (Peer::Mirror(NodeId(9)), NodeId(9));
+    Machine::with(MemoryDisk::new(0), Settings { me, node, first_slot, ..settings() })
+}
+
+#[test]
+fn damage_that_would_cost_a_validator_its_votes_is_reported_only_until_it_is_mended() {
+    for path in ["losses/list", "spilled/index"] {
+        let machine = mirror(Slot(0));
+        drop(machine.open());
+        machine.disk.truncate(path, 0).unwrap();
+        let store = machine.open();
+        assert_eq!(store.health().damaged_files, [path]);
+        tidy(&store).unwrap();
+        drop(store);
+        assert_eq!(machine.open().health().damaged_files, [""; 0]);
+        assert!(machine.fsck().is_clean());
+    }
+}
+
+#[test]
+fn the_first_slot_is_kept_before_its_block_is_found() {
+    let (mut machine, history) = (mirror(Slot(80)), History::of(50, 100));
+    machine.open().commit(&decide(&history.blocks[30])).unwrap();
+    machine.settings.first_slot = Slot(0);
+    assert_eq!(machine.open().first_slot(), Slot(80));
+    assert!(machine.fsck().is_clean());
+
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[31..]).unwrap();
+    store.maintain(Maintenance::StartFiles).unwrap();
+    assert_eq!((store.log().start(), store.wanted_blocks().unwrap()), (Slot(80), None));
+}
