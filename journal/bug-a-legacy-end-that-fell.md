@@ -34,5 +34,5 @@ A new disk that votes before n − k + 1 peers have named an end still guesses, 
 
 ## What is left
 
-A validator with a new disk counts among the f. If f others lie at that time, they can give it any end, and then confirm that for all. Nothing is lost by it, but new disks then download the log up to that end, even if they only vote.
+A validator with a new disk counts among the f. If f others lie at that time, they can give it any end, and then confirm that for all. Nothing is lost by it, but new disks then download the log up to that end, even if they only vote. [The cut-over now bounds that](bug-an-expelled-liars-claim.md).
 So a cluster that was founded with signed batches, which no earlier program can have run, does not listen to peers in this matter.
