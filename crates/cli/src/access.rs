@@ -8,10 +8,11 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{
-    Client, Credentials, Error, Options, ProofStore, Right, STALE_FILE_ADVICE, Via, mirror_number,
+    Client, Credentials, Error, Options, ProofStore, Right, STALE_FILE_ADVICE, Via, has_left,
+    mirror_number,
 };
 use tidelog_core::{Cluster, ValidatorId};
 use tidelog_daemon::log::STDERR;
@@ -25,7 +26,7 @@ const ASK_AGAIN: Duration = Duration::from_secs(2);
 /// How the TLS library says that a port has answered, but is not trusted. Its errors reach us only as text.
 const UNTRUSTED: &str = "invalid peer certificate";
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Access {
     /// The cluster file
     #[arg(long, env = "TIDELOG_CLUSTER", default_value = DEFAULT_CLUSTER_FILE, value_name = "FILE")]
@@ -63,7 +64,22 @@ impl Access {
     /// The same, for a command that keeps its `proofs` elsewhere.
     pub fn load_with(&self, proofs: Option<&ProofStore>) -> Result<Cluster> {
         let mut cluster = Cluster::load(&self.cluster)?;
-        proofs.inspect(|it| _ = it.load(&mut cluster));
+        proofs.map(|it| it.load(&mut cluster)).transpose()?;
+        Ok(cluster)
+    }
+
+    /// As [`Self::load`], for a command that verifies by itself. A stored proof that is damaged is fetched again.
+    pub async fn load_undamaged(&self) -> Result<Cluster> {
+        let mut cluster = Cluster::load(&self.cluster)?;
+        let stored = state::proofs(None).map_or(Ok(0), |it| it.load(&mut cluster))?;
+        if cluster.epoch() < stored {
+            let fetch = async {
+                let client = self.client(&cluster, Options::default(), &[], false).await?;
+                client.look_for(|it| it.epoch() >= stored).await.map_err(with_remedy)
+            };
+            let fetched = fetch.await.context(Error::LostProof(cluster.epoch() + 1))?;
+            cluster.catch_up_with(&fetched);
+        }
         Ok(cluster)
     }
 
@@ -82,11 +98,21 @@ impl Access {
     pub async fn client(
         &self,
         cluster: &Cluster,
-        options: Options,
+        mut options: Options,
         needs: &'static [Right],
         stays: bool,
     ) -> Result<Client> {
-        let client = self.choose_client(cluster, options, needs, stays).await?;
+        let mut access = self.clone();
+        let named = self.via.clone().or(self.node.map(|it| it.to_string()));
+        if let Some(name) = named.filter(|it| has_left(cluster, it)) {
+            STDERR.line(format_args!(
+                "warning: node {name} has left the cluster, so others are used; change --node or --via"
+            ));
+            // The token was for that node alone.
+            (access.node, access.via, access.token_file) = (None, None, None);
+            options.failover |= !needs.contains(&Right::Submit);
+        }
+        let client = access.choose_client(cluster, options, needs, stays).await?;
         if stays {
             client.keep_up();
         }
@@ -153,10 +179,15 @@ impl Access {
                         "waiting for {via}: {reason}\n\
                          remedy: if that validator runs, check the URL; a port with TLS takes https"
                     ));
-                    // All requests go to the URL, so the id only says what messages call it.
-                    let listed =
-                        cluster.validators().iter().position(|it| it.addresses.client == *via);
-                    ValidatorId(self.node.unwrap_or(listed.unwrap_or(0).try_into()?))
+                    // All requests go to the URL, so the id only says what it is called, and whether it is a mirror.
+                    let mirrors = cluster.present_mirrors();
+                    let mut nodes = cluster
+                        .validators()
+                        .into_iter()
+                        .chain(mirrors.iter().map(|it| it.node.clone()));
+                    let listed = nodes.find(|it| it.addresses.client == *via);
+                    let listed = listed.map(|it| number_of(cluster, it.id.0.into()));
+                    self.node.map(ValidatorId).or(listed).unwrap_or(ValidatorId(0))
                 }
                 Err(error) => return Err(with_remedy(error).context(format!("cannot use {via}"))),
             };
@@ -166,7 +197,11 @@ impl Access {
             let id = self.named(cluster, via)?;
             if self.ca.is_some() {
                 // Only beside the others' hosts does it show that a certificate names two validators.
-                self.connect(cluster, Options { home: id, failover: false, ..Options::default() })?;
+                let proofs = options.proofs.clone();
+                self.connect(
+                    cluster,
+                    Options { home: id, failover: false, proofs, ..Options::default() },
+                )?;
             }
             (id, Some(Via::Home), cluster)
         };
@@ -215,7 +250,8 @@ impl Access {
         needs: &'static [Right],
         stays: bool,
     ) -> Result<Client> {
-        let scout = self.client_of_all(cluster, Options::default())?;
+        let proofs = options.proofs.clone();
+        let scout = self.client_of_all(cluster, Options { proofs, ..Options::default() })?;
         let all = Vec::from_iter(cluster.thresholds().validators());
         let found = if stays {
             Welcomes::ask(&scout, &all, needs).await

@@ -116,10 +116,10 @@ pub async fn run(args: Args) -> Result<()> {
     let remembered_payments = (u64::from(args.read_mb) * MB / REMEMBERED_BYTES) as usize;
     let key = args.payer_key.as_deref().map(read_secret).transpose()?;
     let memos = args.dir.as_ref().map(|dir| dir.join(state::MEMOS));
-    let options = Options { remembered_payments, memos, proofs, ..args.mirrors.options(&cluster)? };
+    let options = Options { remembered_payments, memos, proofs, ..Options::default() };
     let needs: &[Right] =
         if key.is_some() { &[Right::Submit, Right::Read] } else { &[Right::Read] };
-    let client = args.access.client(&cluster, options, needs, true).await?;
+    let client = args.mirrors.client(&args.access, &cluster, options, needs, true).await?;
     let listen = Listen {
         address: args.listen,
         identity: args.listen_identity,

@@ -14,6 +14,7 @@ mod gateway;
 mod mirror;
 mod mirror_choice;
 mod node;
+mod present_members;
 mod read;
 mod state;
 mod statement;

@@ -1,8 +1,10 @@
 //! The options with which a command that reads the log chooses other mirrors than the cluster file does.
 
 use anyhow::Result;
-use tidelog_client::Options;
-use tidelog_core::{Cluster, Signers};
+use tidelog_client::{Client, Options, Right};
+use tidelog_core::{Cluster, Signers, SignersError};
+
+use crate::access::Access;
 
 #[derive(clap::Args)]
 pub struct MirrorChoice {
@@ -31,6 +33,42 @@ impl MirrorChoice {
             signers: self.signers.of(cluster)?,
             ..Options::default()
         })
+    }
+
+    /// As [`Access::client`], with this choice. A name that `cluster` lacks is looked for in later charters.
+    pub async fn client(
+        &self,
+        access: &Access,
+        cluster: &Cluster,
+        options: Options,
+        needs: &'static [Right],
+        stays: bool,
+    ) -> Result<Client> {
+        let connect = async |cluster: &Cluster| {
+            let Options { mirror, signers, .. } = self.options(cluster)?;
+            access
+                .client(cluster, Options { mirror, signers, ..options.clone() }, needs, stays)
+                .await
+        };
+        if self.is_known_to(cluster) {
+            return connect(cluster).await;
+        }
+        let search = async {
+            let scout = access.client(cluster, options.clone(), needs, false).await?;
+            anyhow::Ok(scout.look_for(|it| self.is_known_to(it)).await?)
+        };
+        match search.await {
+            Ok(newest) => connect(&newest).await,
+            Err(why) => connect(cluster).await.map_err(|error| {
+                error.context(format!("cannot learn of later charters ({why:#})"))
+            }),
+        }
+    }
+
+    fn is_known_to(&self, cluster: &Cluster) -> bool {
+        let is_unknown =
+            |name| matches!(Signers::named(cluster, &[name], None), Err(SignersError::Unknown(_)));
+        !self.mirror.iter().chain(&self.signers.signers).any(is_unknown)
     }
 }
 

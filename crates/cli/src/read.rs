@@ -81,9 +81,9 @@ type End = Option<(ValidatorId, Slot)>;
 pub async fn run(args: Args) -> Result<()> {
     start_log(WARNINGS, false)?;
     let cluster = args.access.load()?;
-    let options =
-        Options { failover: args.access.node.is_none(), ..args.mirrors.options(&cluster)? };
-    let client = args.access.client(&cluster, options, &[Right::Read], args.follow).await?;
+    let options = Options { failover: args.access.node.is_none(), ..Options::default() };
+    let client =
+        args.mirrors.client(&args.access, &cluster, options, &[Right::Read], args.follow).await?;
     let end = if args.copies || args.mark_repeats.is_some() {
         read_copies(&client, &args).await?
     } else {

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use tidelog_client::{Entry, Error, Options, Origin, PeriodError, Right, text};
+use tidelog_client::{Entry, Error, Options, Origin, PeriodError, Right, Select, has_left, text};
 use tidelog_core::{
-    Cluster, Envelope, Heading, Minute, Signers, StatedPayment, StatementChecker, StatementError,
-    StatementLine, decode_text,
+    Cluster, Digest, Envelope, Hasher, Heading, Minute, StatedPayment, StatementChecker,
+    StatementError, StatementLine, codec, decode_text,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::access::{Access, with_remedy};
 use crate::daemon::{WARNINGS, start_log};
-use crate::mirror_choice::MirrorChoice;
+use crate::mirror_choice::{MirrorChoice, SignerChoice};
+use crate::present_members::{PresentMembers, unconfirmed};
 use crate::read::{one_word, print_entry, printable};
 use crate::strict_json::parse;
 
@@ -43,8 +44,8 @@ pub async fn run(Args { topic, since, until, access, mirrors }: Args) -> Result<
     start_log(WARNINGS, false)?;
     Envelope::check_topic(topic.as_bytes())?;
     let cluster = access.load()?;
-    let options = Options { failover: access.node.is_none(), ..mirrors.options(&cluster)? };
-    let client = access.client(&cluster, options, &[Right::Read], false).await?;
+    let options = Options { failover: access.node.is_none(), ..Options::default() };
+    let client = mirrors.client(&access, &cluster, options, &[Right::Read], false).await?;
     let (deadline, mut has_waited) = (Instant::now() + LONGEST_WAIT, false);
     let mut statement = loop {
         match client.statement(topic.clone().into(), since..until).await {
@@ -78,13 +79,14 @@ pub fn is_statement(start: &[u8]) -> bool {
 }
 
 /// Prints each payment of the statement called `name` once it is proven, and at the end that they are all.
-pub fn verify(
+pub async fn verify(
     name: &str,
     mut text: impl BufRead,
     cluster: Cluster,
-    signers: Option<Signers>,
-    json: bool,
+    signers: &SignerChoice,
+    members: &PresentMembers,
 ) -> Result<()> {
+    let json = members.access.json;
     let unproven = |error: StatementError| {
         let remedy = match error {
             StatementError::NoSigners
@@ -101,27 +103,43 @@ pub fn verify(
     let Some(StatementLine::Statement(heading)) = next_line(name, &mut text)? else {
         return Err(unproven(StatementError::Misplaced));
     };
-    let mut checker = StatementChecker::new(cluster, signers, heading.clone()).map_err(unproven)?;
-    let (mut out, mut count) = (BufWriter::new(io::stdout().lock()), 0_u64);
-    while let Some(line) = next_line(name, &mut text)? {
+    // The handovers at its start may have added the signers.
+    let mut lines = std::iter::from_fn(|| next_line(name, &mut text).transpose()).peekable();
+    let mut checker = StatementChecker::new(cluster, None, heading.clone()).map_err(unproven)?;
+    while let Some(line) = lines.next_if(|it| matches!(it, Ok(StatementLine::Handover(_)))) {
+        checker.take(line?).map_err(unproven)?;
+    }
+    let (cluster, chosen) = (checker.cluster().clone(), signers.of(checker.cluster())?);
+    let mut checker =
+        StatementChecker::new(cluster, chosen.clone(), heading.clone()).map_err(unproven)?;
+    let (mut out, mut count, mut stated) = (BufWriter::new(io::stdout()), 0_u64, Digest::ZERO);
+    for line in lines {
         for StatedPayment { position, time, account, envelope } in
-            checker.take(line).map_err(unproven)?
+            checker.take(line?).map_err(unproven)?
         {
             let name =
                 checker.cluster().payers().name(account).ok_or(Error::UnknownPayer(account))?;
             let transaction = envelope.bytes().clone();
             let origin = Origin::Payer { name: name.into(), account, envelope };
-            print_entry(
-                &mut out,
-                &Entry { position, time: Some(time), transaction, origin },
-                json,
-                true,
-            )?;
+            let entry = Entry { position, time: Some(time), transaction, origin };
+            print_entry(&mut out, &entry, json, true)?;
+            stated = add_to_digest(stated, &entry);
             count += 1;
         }
     }
-    let (Heading { topic, since, until, .. }, epoch) =
-        (heading, checker.finish().map_err(unproven)?);
+    let (epoch, cluster) = (checker.finish().map_err(unproven)?, checker.cluster());
+    if members.must_confirm(cluster, epoch) {
+        // The chosen signers have attested to the statement itself, so the listed ones can stand in once they have left.
+        let signers = chosen.filter(|it| !it.iter().any(|it| has_left(cluster, &it.name)));
+        let read =
+            read_again(members, cluster, Options { signers, ..Options::default() }, &heading);
+        ensure!(
+            read.await.map_err(|error| unconfirmed(name, epoch, error))? == stated,
+            "the log has other payments in that period, so {name} is forged\n\
+             remedy: do not count any of its payments; retired keys have leaked"
+        );
+    }
+    let Heading { topic, since, until, .. } = heading;
     let retired = epoch < checker.cluster().epoch();
     if json {
         let (topic, since, until) = (printable(&topic), since.to_string(), until.to_string());
@@ -144,6 +162,30 @@ pub fn verify(
         )?;
     }
     Ok(out.flush()?)
+}
+
+/// The digest of the payments that the present members prove for the topic and the period of `heading`.
+async fn read_again(
+    members: &PresentMembers,
+    cluster: &Cluster,
+    options: Options,
+    heading: &Heading,
+) -> Result<Digest> {
+    let (topic, since, until) =
+        (Some(heading.topic.clone()), Some(heading.since), Some(heading.until));
+    let client = members.client(cluster, options).await?;
+    let (mut reader, mut digest) =
+        (client.entries(Select { topic, since, until, ..Select::default() }), Digest::ZERO);
+    while let Some(page) = reader.next().await {
+        digest = page?.entries.iter().fold(digest, add_to_digest);
+    }
+    ensure!(reader.is_period_over(), "the period is not over");
+    Ok(digest)
+}
+
+fn add_to_digest(before: Digest, entry: &Entry) -> Digest {
+    let fields = codec::encode(&(entry.position, entry.time, entry.payer()));
+    Hasher::new(&before.0).bytes(&fields).bytes(&entry.transaction).finish()
 }
 
 /// The next line that is not blank.

@@ -1,20 +1,23 @@
 //! `tidelog verify`: judges receipts and statements with nothing but the cluster file and its handover proofs.
 //!
-//! It asks the validators only for the proofs of an epoch that it does not know yet, and with `--renew`.
+//! It asks the validators only for the proofs of an epoch that it does not know yet, to confirm what retired keys
+//! could have forged, and with `--renew`.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidelog_client::{Client, Error, Options, Right, text};
 use tidelog_core::{Account, Cluster, Digest, Meaning, Receipt, decode_text};
 use tidelog_store::durable::replace_file;
 
-use crate::access::{Access, with_remedy};
+use crate::access::with_remedy;
 use crate::mirror_choice::SignerChoice;
+use crate::present_members::{PresentMembers, unconfirmed};
 use crate::read::{describe, describe_unsigned, one_word, printable};
 use crate::statement;
 use crate::strict_json::parse;
@@ -30,13 +33,14 @@ pub struct Args {
     #[arg(long)]
     renew: bool,
     #[command(flatten)]
-    access: Access,
+    members: PresentMembers,
     #[command(flatten)]
     signers: SignerChoice,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut judge = Judge { cluster: Arc::new(args.access.load()?), args: &args, client: None };
+    let cluster = Arc::new(args.members.access.load_undamaged().await?);
+    let mut judge = Judge { cluster, args: &args, client: None };
     let name = args.receipt.display();
     let not_a_receipt = |problem: &dyn std::fmt::Display| {
         // The parser quotes what it does not know, and a liar may have written that.
@@ -48,34 +52,34 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let (mut text, mut start) = (open(&args.receipt)?, Vec::new());
     text.by_ref().take(64).read_to_end(&mut start).map_err(|error| not_a_receipt(&error))?;
-    let text = BufReader::new(start.chain(text));
+    let text = BufReader::new(decode_text(start.chain(text)));
     if statement::is_statement(&start) {
         ensure!(
             !args.renew,
             "--renew is for receipts\nremedy: make the statement again, which gives it fresh acks"
         );
-        let (signers, cluster) =
-            (args.signers.of(&judge.cluster)?, Arc::unwrap_or_clone(judge.cluster));
         return statement::verify(
             &name.to_string(),
-            BufReader::new(decode_text(text)),
-            cluster,
-            signers,
-            args.access.json,
-        );
+            text,
+            Arc::unwrap_or_clone(judge.cluster),
+            &args.signers,
+            &args.members,
+        )
+        .await;
     }
     if args.renew {
         ensure!(
             args.receipt.is_file(),
             "--renew rewrites a file, and {name} is none\nremedy: save the receipts in one"
         );
-        judge.updated_client().await.context("cannot learn the present epoch")?;
+        judge.present_client().await.context("cannot learn the present epoch")?;
     }
     let mut receipts =
         serde_json::Deserializer::from_reader(text).into_iter::<Box<RawValue>>().peekable();
     ensure!(receipts.peek().is_some(), not_a_receipt(&"it is empty"));
 
     let (mut rewritten, mut has_renewed) = (Vec::new(), false);
+    let mut unconfirmed_epochs = BTreeSet::new();
     for receipt in receipts {
         let mut receipt =
             receipt.and_then(|it| parse(it.get())).map_err(|error| not_a_receipt(&error))?;
@@ -85,8 +89,23 @@ pub async fn run(args: Args) -> Result<()> {
                 (receipt, has_renewed) = (judge.renew(receipt).await?, true);
             }
             writeln!(rewritten, "{}", serde_json::to_string(&receipt)?)?;
+        } else if args.members.must_confirm(&judge.cluster, receipt.epoch()) {
+            let confirm = async { Ok(judge.present_client().await?.confirm(&receipt).await?) };
+            confirm
+                .await
+                .map_err(|error| unconfirmed(&name.to_string(), receipt.epoch(), error))?;
+        } else {
+            unconfirmed_epochs.insert(receipt.epoch());
         }
         writeln!(io::stdout(), "{}", judge.verdict(receipt, meaning)?)?;
+    }
+    if let Some(epoch) =
+        unconfirmed_epochs.into_iter().find(|it| args.members.must_confirm(&judge.cluster, *it))
+    {
+        bail!(
+            "{name} has receipts of epoch {epoch}, and only later ones in it have shown that those keys are retired\n\
+             remedy: run `tidelog charter update` on the cluster file, and verify it again"
+        );
     }
     if has_renewed {
         let replaced = args.receipt.canonicalize().and_then(|it| replace_file(&it, &rewritten));
@@ -102,25 +121,29 @@ struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    /// A client that has asked the validators for the newest epoch.
-    async fn updated_client(&mut self) -> Result<Client> {
+    async fn present_client(&mut self) -> Result<Client> {
         if let Some(client) = &self.client {
             return Ok(client.clone());
         }
-        let client = self
-            .args
-            .access
-            .client(&self.cluster, Options::default(), &[Right::Read], false)
-            .await?;
-        self.cluster = client.update().await.map_err(with_remedy)?;
+        let client = self.args.members.client(&self.cluster, Options::default()).await?;
+        self.cluster = client.cluster();
         Ok(self.client.insert(client).clone())
     }
 
+    async fn fetch_proofs_of(&mut self, epoch: u64) -> Result<()> {
+        let access = &self.args.members.access;
+        let client =
+            access.client(&self.cluster, Options::default(), &[Right::Read], false).await?;
+        self.cluster = client.look_for(|it| it.epoch() >= epoch).await.map_err(with_remedy)?;
+        Ok(())
+    }
+
     async fn verify(&mut self, receipt: &Receipt) -> Result<Meaning> {
-        let (name, file) = (self.args.receipt.display(), self.args.access.cluster.display());
+        let (name, file) =
+            (self.args.receipt.display(), self.args.members.access.cluster.display());
         let (position, epoch) = (receipt.position(), receipt.epoch());
         if epoch > self.cluster.epoch()
-            && let Err(error) = self.updated_client().await
+            && let Err(error) = self.fetch_proofs_of(epoch).await
         {
             let why = error.to_string();
             return Err(anyhow!(
@@ -138,7 +161,7 @@ impl Judge<'_> {
     }
 
     async fn renew(&mut self, receipt: Receipt) -> Result<Receipt> {
-        let client = self.updated_client().await?;
+        let client = self.present_client().await?;
         let renewed = client.renew(receipt).await.map_err(with_remedy);
         self.cluster = client.cluster();
         renewed.with_context(|| {
@@ -195,7 +218,7 @@ impl Judge<'_> {
                 format!("valid: payment {id}, which counts once, {saved}: {data}")
             }
         };
-        Ok(if self.args.access.json { object.to_string() } else { sentence })
+        Ok(if self.args.members.access.json { object.to_string() } else { sentence })
     }
 }
 

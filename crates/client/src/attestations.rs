@@ -53,6 +53,10 @@ impl Received {
         self.next
     }
 
+    pub fn wanted(&self) -> Slot {
+        self.wanted
+    }
+
     /// Notes that a page has `block`, and returns whether none had got that far.
     pub fn want(&mut self, block: &Block) -> bool {
         let is_further = block.end_slot() > self.wanted;

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use tidelog_api::{self as api, MAX_SMALL_RESPONSE_BYTES};
-use tidelog_core::{ApprovedCharter, NodeId};
+use tidelog_core::{ApprovedCharter, Cluster, NodeId};
 use tokio::time::sleep;
 
 use crate::connection::answered;
 use crate::epochs::Epochs;
+use crate::recent_head::prove_epoch;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{Error, STALE_FILE_ADVICE};
 
@@ -50,15 +51,32 @@ pub(crate) async fn propose(
     Err(refusals.into_iter().next().or(failure).unwrap_or(Error::Stopped))
 }
 
+/// See [`Client::look_for`](crate::Client::look_for). A read that `follows` outlasts failures.
+pub(crate) async fn look_for(
+    validators: &Validators,
+    follows: bool,
+    has_it: impl Fn(&Cluster) -> bool,
+) -> Result<Arc<Cluster>, Error> {
+    let cluster = || validators.epochs.members().cluster.clone();
+    if !has_it(&cluster()) && !follows {
+        validators.epochs.update().await?;
+    }
+    if !has_it(&cluster()) {
+        prove_epoch(validators, follows).await?;
+    }
+    Ok(cluster())
+}
+
 /// Ends once the client and all its clones are gone.
-pub(crate) async fn keep_up(epochs: Weak<Epochs>, home: impl Fn() -> NodeId) {
+pub(crate) async fn keep_up(epochs: Weak<Epochs>) {
     let mut has_warned = false;
     for poll in (1..=POLLS_PER_SEARCH).cycle() {
         sleep(POLL_EVERY).await;
         let Some(epochs): Option<Arc<_>> = epochs.upgrade() else { return };
         epochs.store_again().await;
-        let connection = epochs.members().connections[&home()].clone();
-        match (epochs.ask(home(), connection).await, poll == POLLS_PER_SEARCH) {
+        let home = NodeId(epochs.home().0);
+        match (epochs.ask(home, epochs.members().connection(home)).await, poll == POLLS_PER_SEARCH)
+        {
             (Ok(()), false) => has_warned = false,
             (Err(_), true) if !std::mem::replace(&mut has_warned, true) => {
                 if let Err(error) = epochs.update().await {

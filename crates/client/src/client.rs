@@ -9,13 +9,13 @@ use tidelog_api::{
     MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
 };
 use tidelog_core::{
-    Addresses, ApprovedCharter, Cluster, Committee, Minute, NodeId, Operator, Position, Receipt,
-    Slot, ValidatorId, Verifier,
+    Addresses, ApprovedCharter, Cluster, Committee, Minute, NodeId, Operator, Position, Proof,
+    Receipt, Slot, ValidatorId, Verifier,
 };
 use tokio::time::timeout;
 
 use crate::chains::Chains;
-use crate::connection::{Connection, Stub, answered};
+use crate::connection::{Stub, answered};
 use crate::members::numbered;
 use crate::race::first_answer;
 use crate::read::Scope;
@@ -78,13 +78,16 @@ impl Client {
         self.validators.epochs.update().await.map(|()| self.cluster())
     }
 
+    /// A cluster that `has_it`, or else one whose newest epoch is proven to have lasted until this call. Only that
+    /// shows that no charter has something, since all nodes that answer [`Self::update`] may have missed one.
+    pub async fn look_for(&self, has_it: impl Fn(&Cluster) -> bool) -> Result<Arc<Cluster>, Error> {
+        charters::look_for(&self.validators, false, has_it).await
+    }
+
     /// Has it ask for later handovers every few seconds, for as long as it or a clone exists. A client that can be
     /// idle for long needs this, or all the validators that it knows may have left. This needs a tokio runtime.
     pub fn keep_up(&self) {
-        let Validators { epochs, later_home, options, .. } = self.validators.clone();
-        let first_home = options.home;
-        let home = move || NodeId(later_home.get().unwrap_or(&first_home).0);
-        tokio::spawn(charters::keep_up(Arc::downgrade(&epochs), home));
+        tokio::spawn(charters::keep_up(Arc::downgrade(&self.validators.epochs)));
     }
 
     /// Gives `charter` to home and one other validator, to be ordered. Success is only their word, so repeat this
@@ -111,7 +114,7 @@ impl Client {
 
     /// Where the log's time reaches `time`, or that it has not yet. Both are proven.
     pub async fn find_time(&self, time: Minute) -> Result<Reached, Error> {
-        period::find(&self.validators, time).await
+        period::find(&self.validators, time, false).await
     }
 
     /// Starts the statement of `topic` for a `period` that is over.
@@ -179,6 +182,15 @@ impl Client {
     /// forge a receipt of that epoch. A compact one is renewed only while validators sign checkpoints.
     pub async fn renew(&self, receipt: Receipt) -> Result<Receipt, Error> {
         fresh_acks::renew(&self.validators, receipt).await
+    }
+
+    /// Succeeds if the keys of the newest epoch prove all that `receipt` says. Unlike renewing, that needs no checkpoint.
+    pub async fn confirm(&self, receipt: &Receipt) -> Result<(), Error> {
+        let fresh = match receipt.proof {
+            Proof::Compact { .. } => self.receipt(receipt.position()).await?,
+            _ => self.renew(receipt.clone()).await?,
+        };
+        fresh_acks::agree(receipt, &fresh).then_some(()).ok_or(Error::Forged(receipt.position()))
     }
 
     async fn find_receipt(
@@ -281,7 +293,7 @@ impl Client {
 
     /// What this client and its clones have exchanged with the holders of each seat so far, and then with each mirror.
     pub fn traffic(&self) -> Vec<Traffic> {
-        self.validators.epochs.members().connections.values().map(Connection::traffic).collect()
+        self.validators.epochs.members().traffic()
     }
 
     fn lasting_stub(&self, node: ValidatorId) -> Stub {

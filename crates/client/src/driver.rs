@@ -20,6 +20,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::audit::{Auditor, Claim, Proven};
 use crate::connection::answered;
 use crate::error::Lie;
+use crate::members::Members;
 use crate::renewal::{Acked, Renewal};
 use crate::routing::{Command, Router, Run};
 use crate::unsent::Unsent;
@@ -52,6 +53,8 @@ pub struct Driver {
     streams: BTreeMap<ValidatorId, Stream>,
     serial: u64,
     tasks: JoinSet<()>,
+    /// The epoch whose holders the router and the sets below are about.
+    members: Arc<Members>,
     denied_by: BTreeSet<ValidatorId>,
     /// Those that have refused its kind of receipt since anything was last saved.
     refused_by: BTreeSet<ValidatorId>,
@@ -80,9 +83,11 @@ impl Driver {
         saved: mpsc::UnboundedSender<Result<Saved, Error>>,
         trouble: Arc<Mutex<Option<Error>>>,
     ) -> Self {
+        let members = validators.epochs.members();
         let (now, candidates) = (Instant::now(), validators.candidates());
         Self {
-            auditor: Auditor::new(validators.epochs.members().committee.clone()),
+            auditor: Auditor::new(members.committee.clone()),
+            members,
             hopeful: BTreeSet::from_iter(candidates.clone()),
             dead_end: Arc::default(),
             router: Router::new(now, candidates, validators.options.retry_bytes),
@@ -107,6 +112,7 @@ impl Driver {
         let mut submitting = true;
         while submitting || !self.router.is_done() {
             let now = Instant::now();
+            self.meet_newcomers(now);
             for command in self.router.poll(now) {
                 if let Err(error) = self.perform(command, &reporter) {
                     let _ = self.saved.send(Err(self.ending(error)));
@@ -131,6 +137,26 @@ impl Driver {
         }
     }
 
+    fn meet_newcomers(&mut self, now: Instant) {
+        if self.validators.epochs.newest() == self.members.epoch() {
+            return;
+        }
+        let before = std::mem::replace(&mut self.members, self.validators.epochs.members());
+        let holder = |it: &Members, seat| it.lists(seat).then(|| it.connection(seat).way().0);
+        for seat in self.validators.candidates() {
+            let source = NodeId(seat.0);
+            if !self.router.knows(seat) || holder(&before, source) != holder(&self.members, source)
+            {
+                if self.validators.options.failover {
+                    self.router.seated(now, seat);
+                }
+                self.hopeful.insert(seat);
+                self.denied_by.remove(&seat);
+                self.refused_by.remove(&seat);
+            }
+        }
+    }
+
     /// A denial alone would tell the caller that nothing was submitted.
     fn ending(&self, denial: Error) -> Error {
         if self.in_doubt.is_empty() {
@@ -143,7 +169,13 @@ impl Driver {
     fn perform(&mut self, command: Command, reporter: &mpsc::Sender<Report>) -> Result<(), Error> {
         match command {
             Command::Open(validator) => {
-                let connection = self.validators.connection(NodeId(validator.0));
+                // Without failover the router's only route stands for home, which moves if its seat is removed.
+                let seat = if self.validators.options.failover {
+                    validator
+                } else {
+                    self.validators.home()
+                };
+                let connection = self.validators.connection(NodeId(seat.0));
                 let node = connection.way().0;
                 let is_other_node = self.last_node.replace(node).is_some_and(|last| last != node);
                 // Only the node that was sent a transaction knows a retry of it.
@@ -153,7 +185,7 @@ impl Driver {
                 self.serial += 1;
                 let (requests, feed) = Unsent::new();
                 let (renewal, serial) =
-                    (Renewal::new(self.validators.clone(), validator, connection), self.serial);
+                    (Renewal::new(self.validators.clone(), seat, connection), self.serial);
                 let task =
                     self.tasks.spawn(relay(renewal, feed, validator, serial, reporter.clone()));
                 self.streams.insert(validator, Stream { serial, requests, task });

@@ -11,12 +11,11 @@
 use std::collections::HashMap;
 use std::iter::empty;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use tidelog_core::{Account, Meaning, Minute, NodeId, Payment, Slot, ValidatorId};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::counting::Counter;
 use crate::members::numbered;
@@ -27,9 +26,6 @@ use crate::{Entry, Error, Origin, Page, PeriodError, Reached, Read, Reader, peri
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
 pub const CROWDED_ENTRIES: usize = 50_000;
-
-/// How soon a follower asks again where its period is.
-const SEARCH_PAUSE: Duration = Duration::from_millis(500);
 
 /// Which entries to read.
 #[derive(Clone, Debug)]
@@ -197,6 +193,11 @@ impl EntryReader {
         self.source.end.is_some()
     }
 
+    /// A length that the log is proven to have, though no source may have served this read that far.
+    pub fn proven_length(&self) -> Slot {
+        self.source.validators.ranking.longest().map(|(slots, _)| slots).unwrap_or_default()
+    }
+
     /// How many unsigned payments it remembers, at 20 to 40 bytes each.
     pub fn remembered(&self) -> usize {
         self.counter.remembered()
@@ -210,13 +211,7 @@ impl EntryReader {
         let (validators, follow) = (&self.source.validators, self.source.follow);
         let find = |time: Option<Minute>| async move {
             let Some(time) = time else { return Ok(None) };
-            loop {
-                match period::find(validators, time).await {
-                    Err(error @ (Error::Period(_) | Error::Denied { .. })) => return Err(error),
-                    Err(_) if follow => sleep(SEARCH_PAUSE).await,
-                    found => return found.map(Some),
-                }
-            }
+            period::find(validators, time, follow).await.map(Some)
         };
         let since = self.since.filter(|_| !self.has_found_start);
         let (start, end) = tokio::try_join!(find(since), find(self.until))?;
@@ -342,6 +337,10 @@ impl EntryReader {
                         self.without_news = Some(NodeId::founder(page.validator));
                     }
                     return Ok(Some(page));
+                }
+                // The second source has proven that the log goes on, and the signers do not attest to that.
+                Some(Err(error @ Error::Unattested(_))) if self.from < self.proven_length() => {
+                    return Err(error);
                 }
                 // The first source has answered this read, so it does not fail for the others' sake.
                 _ if self.is_at_second_source => {

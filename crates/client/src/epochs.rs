@@ -8,8 +8,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -45,6 +45,8 @@ const ASKED_AT_ONCE: usize = 64;
 pub(crate) struct Epochs {
     members: watch::Sender<Arc<Members>>,
     options: Arc<Options>,
+    /// Once it is set, this takes the place of the home in `options`.
+    pub later_home: OnceLock<ValidatorId>,
     /// The newest epoch for which the store had a file at the start, sound or not.
     stored: u64,
     /// Whether an attempt to store the proofs has failed, and has not been repeated.
@@ -59,13 +61,22 @@ pub(crate) struct Epochs {
 
 impl Epochs {
     pub fn new(mut cluster: Cluster, options: Arc<Options>) -> Result<Arc<Self>, Error> {
-        let stored = options.proofs.as_ref().map_or(0, |store| store.load(&mut cluster));
+        let stored = options.proofs.as_ref().map_or(Ok(0), |store| store.load(&mut cluster))?;
         // The next start may have an older cluster file.
         let has_failed = options.proofs.as_ref().is_some_and(|store| store.save(&cluster).is_err());
         let is_unstored = Arc::new(has_failed.into());
         let members = watch::Sender::new(Arc::new(Members::first(cluster, &options)?));
-        let (entering, fetching, searching) = Default::default();
-        Ok(Arc::new(Self { members, options, stored, is_unstored, entering, fetching, searching }))
+        let (later_home, entering, fetching, searching) = Default::default();
+        Ok(Arc::new(Self {
+            members,
+            options,
+            later_home,
+            stored,
+            is_unstored,
+            entering,
+            fetching,
+            searching,
+        }))
     }
 
     pub fn members(&self) -> Arc<Members> {
@@ -74,6 +85,11 @@ impl Epochs {
 
     pub fn newest(&self) -> u64 {
         self.members.borrow().epoch()
+    }
+
+    /// The source that is asked first.
+    pub fn home(&self) -> ValidatorId {
+        self.members().home(*self.later_home.get().unwrap_or(&self.options.home), &self.options)
     }
 
     /// The only keys by which a live answer may be signed.
@@ -186,7 +202,7 @@ impl Epochs {
             {
                 has_answer |= outcome.is_ok();
                 level += usize::from(outcome.is_ok() && thresholds.contains(numbered(source)));
-                if failure.is_none() || numbered(source) == self.options.home {
+                if failure.is_none() || numbered(source) == self.home() {
                     failure = outcome.err();
                 }
             }
@@ -200,12 +216,13 @@ impl Epochs {
     fn questions(
         self: &Arc<Self>,
     ) -> Vec<impl Future<Output = (NodeId, Result<(), Error>)> + use<>> {
-        let mut sources = Vec::from_iter(self.members().connections.clone());
-        sources.retain(|(it, _)| self.options.via.is_none() || numbered(*it) == self.options.home);
+        let (members, home) = (self.members(), self.home());
+        let mut sources = Vec::from_iter(members.sources().map(|(it, way)| (it, way.separate())));
+        sources.retain(|(it, _)| self.options.via.is_none() || numbered(*it) == home);
         sources.shuffle(&mut rand::rng());
         let question = |(source, connection): (NodeId, Connection)| {
             let epochs = self.clone();
-            async move { (source, epochs.ask(source, connection.separate()).await) }
+            async move { (source, epochs.ask(source, connection).await) }
         };
         sources.into_iter().map(question).collect()
     }

@@ -174,6 +174,15 @@ impl PeriodError {
 }
 
 impl Error {
+    /// Whether the same call may succeed later, with no change to the client: its sources were down or behind.
+    pub fn may_pass(&self) -> bool {
+        use Error::{LostProof, OtherEpoch, TimeNotAgreed, Unavailable, Unserved};
+        matches!(
+            self,
+            Unavailable { .. } | Unserved(_) | OtherEpoch { .. } | LostProof(_) | TimeNotAgreed
+        )
+    }
+
     pub(crate) fn from_status(validator: ValidatorId, status: &tonic::Status) -> Self {
         // A transport error says only that it is one: the cause is at the end of the chain.
         let causes = std::iter::successors(std::error::Error::source(status), |e| e.source());

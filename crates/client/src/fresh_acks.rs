@@ -17,6 +17,7 @@ use crate::validators::Validators;
 const TOPIC: Bytes = Bytes::from_static(b"-");
 
 pub(crate) async fn renew(validators: &Validators, mut receipt: Receipt) -> Result<Receipt, Error> {
+    let claimed = receipt.clone();
     match &mut receipt.proof {
         Proof::Pages { order, .. } | Proof::Whole { order, .. } => {
             *order = Chains::sharing(validators.clone()).fetch_order(receipt.slot).await?;
@@ -28,7 +29,16 @@ pub(crate) async fn renew(validators: &Validators, mut receipt: Receipt) -> Resu
         }
     }
     let holds = validators.epochs.members().cluster.verify(&receipt).is_ok();
-    if holds { Ok(receipt) } else { Err(Error::Forged(receipt.position())) }
+    if holds && agree(&claimed, &receipt) {
+        Ok(receipt)
+    } else {
+        Err(Error::Forged(receipt.position()))
+    }
+}
+
+/// Whether two receipts of one position say the same. A forger could also give a true transaction another payer or time.
+pub(crate) fn agree(one: &Receipt, other: &Receipt) -> bool {
+    (&one.transaction, one.kind(), one.time()) == (&other.transaction, other.kind(), other.time())
 }
 
 /// A topic's page of `slot` alone, whose path is thus that of the slot's leaf.

@@ -83,7 +83,7 @@ pub use entry::{Entry, Origin};
 pub use error::{Error, PeriodError, STALE_FILE_ADVICE};
 pub use findings::Alerts;
 pub use key::{KeyError, MAX_KEY_BYTES, check_key};
-pub use members::mirror_number;
+pub use members::{has_left, mirror_number};
 pub use options::{Options, Receipts, Via};
 pub use page::{Page, SlotContent};
 pub use period::Reached;

@@ -8,14 +8,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Attester, Charter, Cluster, Committee, Node, NodeId, Protocol, Signers, Terms, ValidatorId,
+    Attester, Charter, Cluster, Committee, Node, NodeId, Protocol, Signers, Terms, Thresholds,
+    ValidatorId,
 };
 use tokio::time::Instant;
 
 use crate::connection::{Connection, hosts};
 use crate::findings::SharedFindings;
 use crate::options::Via;
-use crate::{Error, Options};
+use crate::{Error, Options, Traffic};
 
 /// All that changes with the epoch.
 pub(crate) struct Members {
@@ -27,8 +28,8 @@ pub(crate) struct Members {
     pub mirrors: BTreeMap<NodeId, String>,
     /// Those of them at which it reads the log.
     pub read_at: Vec<NodeId>,
-    /// By source. Former mirrors stay, since requests that are under way may still name them.
-    pub connections: BTreeMap<NodeId, Connection>,
+    /// By source. Former sources stay, since requests that are under way may still name them.
+    connections: BTreeMap<NodeId, Connection>,
     /// `None` if reads by topic rely on checkpoints, and an error if too few of the chosen signers are left.
     pub findings: Result<Option<SharedFindings>, Error>,
     /// The node that was home when the client was made. Only that is shown the token.
@@ -38,15 +39,9 @@ pub(crate) struct Members {
 impl Members {
     /// Those of the newest epoch of `cluster`. Options that cannot work are refused.
     pub fn first(cluster: Cluster, options: &Options) -> Result<Self, Error> {
-        // A client that may move starts after its home seat was removed, just as it would have run on.
-        let last_holder = || {
-            let holder =
-                |it: &Arc<Charter>| Some(it.terms().seats.get(options.home.index())?.node.clone());
-            let may_move = options.failover && options.via.is_none();
-            cluster.charters().iter().rev().find_map(holder).filter(|_| may_move)
-        };
+        // A client starts after its home has left, just as it would have run on.
         let home = nodes(&cluster).remove(&NodeId(options.home.0)).map(|(node, _)| node);
-        let Some(home) = home.or_else(last_holder) else {
+        let Some(home) = home.or_else(|| last_holder(&cluster, options.home)) else {
             return Err(no_validator(options.home, cluster.thresholds().n));
         };
         let (members, faults) = Self::new(cluster, options, home, None);
@@ -64,16 +59,22 @@ impl Members {
         if let Some([why, ..]) = unusable.as_deref() {
             return Err(Error::Setup(why.to_string()));
         }
-        let is_unknown = |name: &&String| members.mirrors.values().all(|it| it != *name);
-        if let Some(name) = options.mirror.as_ref().filter(is_unknown) {
-            return Err(Error::Setup(format!(
-                "no mirror is called {name}; give the `name` of one in the cluster file"
-            )));
+        let is_unlisted = |name: &&String| members.mirrors.values().all(|it| it != *name);
+        if let Some(name) = options.mirror.as_ref().filter(is_unlisted) {
+            // A cluster file keeps only the ids of the mirrors that were taken off it.
+            if members.cluster.former_mirrors.is_empty()
+                && mirrors_ever(&members.cluster).iter().all(|it| it.operator.name != *name)
+            {
+                return Err(Error::Setup(format!(
+                    "no mirror is called {name}; give the `name` of one in the cluster file"
+                )));
+            }
+            tracing::warn!("the cluster no longer lists {name}, so reads begin at other nodes");
         }
-        match &members.findings {
-            Err(error) => Err(Error::Setup(error.to_string())),
-            Ok(_) => Ok(members),
+        if let Err(error) = &members.findings {
+            tracing::warn!("reads by topic will fail until other signers are named: {error}");
         }
+        Ok(members)
     }
 
     /// Those of a `cluster` that knows later epochs. The connections to the nodes that stay are kept.
@@ -91,8 +92,12 @@ impl Members {
         let (nodes, n) = (nodes(&cluster), cluster.thresholds().n);
         let listed = nodes.values().map(|(node, _)| node).find(|it| it.id == first_home.id);
         let first_home = listed.cloned().unwrap_or(first_home);
-        let takes_mirrors =
-            options.via.is_none() || options.mirror.is_some() || options.signers.is_some();
+        // Where readers rely on mirrors, a mirror may have no checkpoints to serve a topic with.
+        let is_at_mirror = cluster.present_mirrors().iter().any(|it| it.node.id == first_home.id);
+        let takes_mirrors = options.via.is_none()
+            || options.mirror.is_some()
+            || options.signers.is_some()
+            || is_at_mirror;
         let is_mirror = |source: &NodeId| usize::from(source.0) >= n;
         let is_home = |source: &NodeId| source.0 == options.home.0;
 
@@ -144,6 +149,34 @@ impl Members {
         self.cluster.epoch()
     }
 
+    /// Whether `source` is a seat, or a mirror that the client may use.
+    pub fn lists(&self, source: NodeId) -> bool {
+        self.cluster.thresholds().contains(numbered(source)) || self.mirrors.contains_key(&source)
+    }
+
+    /// The `chosen` home, or else the seat that stands in for one that a charter has removed.
+    pub fn home(&self, chosen: ValidatorId, options: &Options) -> ValidatorId {
+        let mut choices = [&chosen].into_iter().chain(options.spares.iter().flatten());
+        let any = ValidatorId(chosen.0 % self.cluster.thresholds().n as u16);
+        choices.find(|it| self.lists(NodeId(it.0))).copied().unwrap_or(any)
+    }
+
+    /// The way to `source`. If the client has never had one, every call on it fails.
+    pub fn connection(&self, source: NodeId) -> Connection {
+        let missing = || Connection::unreachable((source, ""), "it has left the cluster".into());
+        self.connections.get(&source).cloned().unwrap_or_else(missing)
+    }
+
+    /// The present sources, with the way to each.
+    pub fn sources(&self) -> impl Iterator<Item = (NodeId, &Connection)> {
+        self.connections.iter().map(|(it, way)| (*it, way)).filter(|(it, _)| self.lists(*it))
+    }
+
+    /// What was exchanged with each source, former ones too.
+    pub fn traffic(&self) -> Vec<Traffic> {
+        self.connections.values().map(Connection::traffic).collect()
+    }
+
     /// The charter's protocol, if this release does not speak it.
     pub fn unknown_protocol(&self) -> Option<Protocol> {
         let protocol = (self.epoch() > 0).then(|| self.cluster.charter().terms().protocol);
@@ -176,11 +209,43 @@ fn nodes(cluster: &Cluster) -> Nodes {
 
 /// The number by which a client of `cluster` names the mirror `id`. That is its id, unless a seat has ever had that number.
 pub fn mirror_number(cluster: &Cluster, NodeId(id): NodeId) -> ValidatorId {
-    ValidatorId(if cluster.sizes().largest().contains(ValidatorId(id)) {
-        u16::MAX - id
-    } else {
-        id
-    })
+    if !cluster.sizes().largest().contains(ValidatorId(id)) {
+        return ValidatorId(id);
+    }
+    // The steps are so long that no two mirrors try the same number.
+    let mut numbers = (0..=u16::MAX - id).rev().step_by(*Thresholds::SIZES.end());
+    let others = mirrors_ever(cluster);
+    ValidatorId(numbers.find(|it| others.iter().all(|other| other.id.0 != *it)).unwrap_or(u16::MAX))
+}
+
+/// Whether a node of an earlier epoch had `name` as its name or its number, and no present one has.
+pub fn has_left(cluster: &Cluster, name: &str) -> bool {
+    let (number, charters) = (name.parse().ok().map(ValidatorId), cluster.charters());
+    let has_name = |node: &Node| node.operator.name == name;
+    let was_listed = number.is_some_and(|it| last_holder(cluster, it).is_some())
+        || number.is_some_and(|it| cluster.former_mirrors.contains(&NodeId(it.0)))
+        || charters.iter().flat_map(|it| &it.terms().seats).any(|it| has_name(&it.node))
+        || mirrors_ever(cluster).iter().any(has_name);
+    was_listed
+        && !nodes(cluster)
+            .iter()
+            .any(|(it, (node, _))| Some(numbered(*it)) == number || has_name(node))
+}
+
+/// The node that the source with this `number` last stood for.
+fn last_holder(cluster: &Cluster, number: ValidatorId) -> Option<Node> {
+    let holder = |it: &Arc<Charter>| Some(it.terms().seats.get(number.index())?.node.clone());
+    let mirror =
+        || mirrors_ever(cluster).into_iter().rfind(|it| mirror_number(cluster, it.id) == number);
+    let node = cluster.charters().iter().rev().find_map(holder).or_else(mirror)?;
+    Some(cluster.locate(&node))
+}
+
+/// The mirrors of every epoch, oldest first.
+fn mirrors_ever(cluster: &Cluster) -> Vec<Node> {
+    let charters = cluster.charters();
+    let chartered = charters.iter().flat_map(|it| it.terms().mirrors.iter());
+    cluster.mirrors.iter().chain(chartered).map(|it| it.node.clone()).collect()
 }
 
 /// Gives each source a connection to the node and the address that `ways` has for it.

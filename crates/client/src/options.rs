@@ -43,7 +43,8 @@ pub struct Options {
     pub failover: bool,
     /// The only other validators to use then, in the order of preference. By default they are all, in random order.
     pub spares: Option<Vec<ValidatorId>>,
-    /// Makes it contact one node only, and mirrors only if `mirror` or `signers` is given.
+    /// Makes it contact one node only, and mirrors only if `mirror` or `signers` is given. If that node is a
+    /// mirror, a read by topic also gets the attestations of the listed ones.
     pub via: Option<Via>,
     /// For [`Client::new`](crate::Client::new), the cluster's mirrors until a charter lists others. If their `agree` is set,
     /// a client with failover reads the log from them, and from validators only when they do not serve it.

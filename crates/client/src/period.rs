@@ -3,10 +3,12 @@
 //! A source shows the two blocks between which the time comes. Or it orders a barrier, which shows that the time has not come.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_api::{FoundTime, MAX_SMALL_RESPONSE_BYTES, TimeRequest};
-use tidelog_core::{Block, Committee, Minute, Slot, TimeProof};
+use tidelog_core::{Block, Cluster, Committee, Minute, Slot, TimeProof};
+use tokio::time::sleep;
 
 use crate::audit::Auditor;
 use crate::connection::Stub;
@@ -14,7 +16,10 @@ use crate::error::Lie;
 use crate::members::numbered;
 use crate::race::first_answer;
 use crate::validators::Validators;
-use crate::{Error, PeriodError};
+use crate::{Error, PeriodError, charters};
+
+/// How soon a follower asks again whether a new log has got its time.
+const PAUSE: Duration = Duration::from_millis(500);
 
 /// Where the log's time reaches some minute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,8 +44,18 @@ impl Reached {
     }
 }
 
-pub(crate) async fn find(validators: &Validators, time: Minute) -> Result<Reached, Error> {
-    Ok(search(validators, time).await?.0)
+/// For a read that `follows`, this outlasts the failures that the read itself would.
+pub(crate) async fn find(
+    validators: &Validators,
+    time: Minute,
+    follows: bool,
+) -> Result<Reached, Error> {
+    loop {
+        match search(validators, time, follows).await {
+            Err(Error::TimeNotAgreed) if follows => sleep(PAUSE).await,
+            found => return Ok(found?.0),
+        }
+    }
 }
 
 /// The first slot that shows `time` or a later one. Unlike [`find`], this passes over those that have no time.
@@ -48,12 +63,21 @@ pub(crate) async fn first_slot_showing(
     validators: &Validators,
     time: Minute,
 ) -> Result<Slot, Error> {
-    let (reached, earlier) = search(validators, time).await?;
+    let (reached, earlier) = search(validators, time, false).await?;
     reached.slot().map(|_| earlier.end_slot())
 }
 
 /// Where `time` is reached, and the last block before that.
-async fn search(validators: &Validators, time: Minute) -> Result<(Reached, Block), Error> {
+async fn search(
+    validators: &Validators,
+    time: Minute,
+    follows: bool,
+) -> Result<(Reached, Block), Error> {
+    let has_time = |it: &Cluster| it.charter().terms().protocol.has_time();
+    let cluster = charters::look_for(validators, follows, has_time).await?;
+    if !has_time(&cluster) {
+        return Err(PeriodError::NoTime.into());
+    }
     let ask = |source, stub: Stub| async move {
         let (source, challenge) = (numbered(source), rand::random::<[u8; 32]>());
         let request =
@@ -64,22 +88,8 @@ async fn search(validators: &Validators, time: Minute) -> Result<(Reached, Block
         verify(validators.epochs.committee()?, time, &challenge, answer)
             .map_err(|lie| lie.by(source))
     };
-    let found = first_answer(validators, || validators.readers(None), ask).await;
-    let cluster = validators.epochs.members().cluster.clone();
-    if !cluster.charter().terms().protocol.has_time() {
-        match found {
-            // The nodes may be of a release that lacks this call. One that answers another is not just down.
-            Err(Error::Unavailable { .. } | Error::Unserved(_)) => {
-                validators.epochs.update().await?
-            }
-            other => _ = other?,
-        }
-        return match validators.epochs.newest() > cluster.epoch() {
-            true => Box::pin(search(validators, time)).await,
-            false => Err(PeriodError::NoTime.into()),
-        };
-    }
-    let (earlier, reached) = found?;
+    let plan = || validators.plan_of_read(None, follows);
+    let (earlier, reached) = first_answer(validators, plan, ask).await?;
     let reached = match (earlier.time(), reached) {
         (Some(_), Some(block)) => Ok(Reached::At(block.first_slot)),
         (Some(time), None) => Ok(Reached::NotYet { end: earlier.end_slot(), time }),

@@ -4,11 +4,13 @@
 //! all. So any number of processes can share a folder with no lock, and none can undo what another has learned.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidelog_core::{Cluster, codec};
+
+use crate::Error;
 
 /// A folder of handover proofs, which may be of several clusters. It is made when the first is stored.
 #[derive(Clone, Debug)]
@@ -17,15 +19,35 @@ pub struct ProofStore(pub PathBuf);
 impl ProofStore {
     /// Takes `cluster` through the later epochs that are stored, and verifies each proof. It returns the newest
     /// epoch that has a file, which `cluster` falls short of only if a file is damaged or missing.
-    pub fn load(&self, cluster: &mut Cluster) -> u64 {
+    ///
+    /// It fails if the folder cannot be listed, since that may hide a handover which has retired the known keys.
+    pub fn load(&self, cluster: &mut Cluster) -> Result<u64, Error> {
+        let newest = self.newest(cluster).map_err(|error| {
+            Error::Setup(format!(
+                "cannot read the handover proofs in {}: {error}\n\
+                 remedy: let this user read that folder, or name a state folder of its own; \
+                 without those proofs it could trust retired keys",
+                self.0.display()
+            ))
+        })?;
         while let Ok(bytes) = fs::read(self.path(cluster, cluster.epoch() + 1))
             && let Ok(handover) = codec::decode(&bytes)
             && cluster.follow(Arc::new(handover)).is_ok()
         {}
+        Ok(newest)
+    }
+
+    fn newest(&self, cluster: &Cluster) -> io::Result<u64> {
+        let files = match fs::read_dir(&self.0) {
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                return Ok(0);
+            }
+            listing => listing?.collect::<io::Result<Vec<_>>>()?,
+        };
         let prefix = prefix(cluster);
         let epoch =
             |file: fs::DirEntry| file.file_name().to_str()?.strip_prefix(&prefix)?.parse().ok();
-        fs::read_dir(&self.0).into_iter().flatten().flatten().filter_map(epoch).max().unwrap_or(0)
+        Ok(files.into_iter().filter_map(epoch).max().unwrap_or(0))
     }
 
     /// Makes the proofs of `cluster` durable, except those that are stored already.

@@ -201,7 +201,10 @@ impl Reader {
             // The end may become known while a liar holds the read.
             let Ok(answer) = timeout(END_CHECK, race.next(ask)).await else { continue };
             let Some((source, Served { page, from, barrier })) = answer? else {
-                return Ok(None);
+                // A source that lags does not end a read for which another has proven more.
+                let Some(end) = self.proven_end() else { return Ok(None) };
+                (self.scope.until, self.race, self.doubted) = (Some(end), None, None);
+                continue;
             };
             if page.next > from {
                 race.advance(source, page.next, page.retrieved);
@@ -224,9 +227,14 @@ impl Reader {
     }
 
     fn plan(&self) -> Plan {
-        let plan = self.validators.readers(self.scope.first.map(NodeId::founder));
-        let patience = self.scope.longest_lull.or(plan.patience.filter(|_| !self.read.follow));
-        Plan { retries: self.read.follow, patience, ..plan }
+        let plan =
+            self.validators.plan_of_read(self.scope.first.map(NodeId::founder), self.read.follow);
+        Plan { patience: self.scope.longest_lull.or(plan.patience), ..plan }
+    }
+
+    /// The end of the slots that a page has proven to exist, if the read still waits for their attestations.
+    fn proven_end(&self) -> Option<Slot> {
+        self.vetting.as_ref().map(|it| it.proven_end()).filter(|end| self.next < *end)
     }
 
     /// The slot before which the read ends, whatever a source goes on sending, if that is known.
@@ -293,7 +301,7 @@ impl Reader {
         let retrieved = match self.barrier {
             // A liar could overstate its prefix, and keep whoever reads up to there waiting for ever.
             Some(barrier) if !self.read.follow => barrier,
-            barrier => page.retrieved.max(barrier.unwrap_or_default()),
+            barrier => page.retrieved.max(barrier.max(self.proven_end()).unwrap_or_default()),
         };
         let current = page.current || self.barrier.is_some();
         Page { next: self.next.max(start.slot), retrieved, current, ..page }

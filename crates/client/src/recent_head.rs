@@ -67,16 +67,30 @@ impl Head {
 
 /// A slot after all that was saved before this call, and when its challenge was drawn.
 pub(crate) async fn fresh_head(validators: &Validators) -> Result<(Instant, Slot), Error> {
-    barrier(validators, false, Auditor::barrier).await
+    barrier(validators, || at_voters(validators), false, Auditor::barrier).await
+}
+
+/// Has the keys of the client's newest epoch sign a new barrier, and follows any handovers on the way. Mirrors are
+/// asked too, since a reader may be admitted only there.
+pub(crate) async fn prove_epoch(validators: &Validators, follows: bool) -> Result<(), Error> {
+    let limit = Some(validators.options.timeout).filter(|_| !follows);
+    let plan =
+        || Plan { retries: true, patience: limit, deadline: limit, ..validators.readers(None) };
+    barrier(validators, plan, false, Auditor::barrier).await.map(drop)
 }
 
 /// A table of accounts that covers all that was saved before this call.
 pub(crate) async fn fresh_table(validators: &Validators) -> Result<Accounts, Error> {
-    Ok(barrier(validators, true, Auditor::barrier_table).await?.1)
+    Ok(barrier(validators, || at_voters(validators), true, Auditor::barrier_table).await?.1)
+}
+
+fn at_voters(validators: &Validators) -> Plan {
+    Plan { retries: true, deadline: Some(validators.options.timeout), ..validators.voters() }
 }
 
 async fn barrier<T: Send>(
     validators: &Validators,
+    plan: impl Fn() -> Plan,
     accounts: bool,
     verify: fn(&mut Auditor, BarrierProof, &[u8]) -> Result<T, Lie>,
 ) -> Result<(Instant, T), Error> {
@@ -88,6 +102,5 @@ async fn barrier<T: Send>(
         let answer = verify(&mut Auditor::new(validators.epochs.committee()?), proof, &challenge);
         Ok((asked, answer.map_err(|lie| lie.by(numbered(source)))?))
     };
-    let deadline = Some(validators.options.timeout);
-    first_answer(validators, || Plan { retries: true, deadline, ..validators.voters() }, ask).await
+    first_answer(validators, plan, ask).await
 }

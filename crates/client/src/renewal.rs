@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::Error;
 use crate::connection::{Connection, Stub, answered};
+use crate::members::Members;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 
 /// How many answers of a stream are renewed at once.
@@ -54,7 +55,8 @@ impl Renewal {
         let (this, validator) = (Arc::new(self.clone()), self.validator);
         let is_replaced = async move {
             let (source, way) = (self.source(), self.connection.way());
-            self.validators.epochs.wait_for(|it| it.connections[&source].way() != way).await;
+            let has_left = |it: &Members| !it.lists(source) || it.connection(source).way() != way;
+            self.validators.epochs.wait_for(has_left).await;
         };
         let renew = move |answer: tonic::Result<T>| {
             let this = this.clone();

@@ -45,7 +45,7 @@ impl StatementWriter {
             return Err(PeriodError::Empty.into());
         }
         let (start, end) = tokio::try_join!(
-            period::find(&validators, since),
+            period::find(&validators, since, false),
             period::first_slot_showing(&validators, until)
         )?;
         // One slot on either side shows that the period is covered.
@@ -127,8 +127,18 @@ async fn whole_slot(validators: &Validators, slot: Slot) -> Result<SlotProof, Er
         let (source, from, until) = (numbered(source), slot.0, slot.next().0);
         let request = ReadRequest { from, until, proofs: true, ..ReadRequest::default() };
         let failed = |status| Error::from_status(source, &status);
-        let page = stub.read(request).await.map_err(failed)?.into_inner().message().await;
-        let content = page.map_err(failed)?.and_then(|it| it.slots.into_iter().next());
+        let mut pages = stub.read(request).await.map_err(failed)?.into_inner();
+        let mut content = None;
+        // The first page is empty if the source has yet to download the slot.
+        for _ in 0..2 {
+            if content.is_none() {
+                content = pages
+                    .message()
+                    .await
+                    .map_err(failed)?
+                    .and_then(|it| it.slots.into_iter().next());
+            }
+        }
         let mut auditor = Auditor::new(validators.epochs.committee()?);
         let verify = || {
             let proof = present(content.and_then(|it| it.proof), "proof of a slot")?;

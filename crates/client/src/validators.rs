@@ -1,8 +1,8 @@
 //! The validators and mirrors that a client may ask, in which order, and for how long.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -50,17 +50,14 @@ pub(crate) struct Validators {
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
     pub ranking: Ranking,
-    /// Once it is set, this takes the place of the home in `options`.
-    pub later_home: Arc<OnceLock<ValidatorId>>,
 }
 
 impl Validators {
     pub fn new(cluster: Cluster, options: Options) -> Result<Self, Error> {
         let options = Arc::new(options);
-        let (pool, beside_pages, recent, remembered, ranking, later_home) = Default::default();
+        let (pool, beside_pages, recent, remembered, ranking) = Default::default();
         let epochs = Epochs::new(cluster, options.clone())?;
-        let validators =
-            Self { epochs, options, pool, beside_pages, recent, remembered, ranking, later_home };
+        let validators = Self { epochs, options, pool, beside_pages, recent, remembered, ranking };
         // A client that keeps to one node may keep to a mirror.
         let require =
             if validators.options.failover { Self::require_member } else { Self::require_node };
@@ -89,10 +86,7 @@ impl Validators {
 
     /// Whether a handover may be why a request that began in `epoch` has failed, so that it is worth making again.
     pub async fn is_due_to_handover(&self, epoch: u64, error: &Error) -> bool {
-        use Error::{LostProof, OtherEpoch, Unavailable, Unserved};
-        if self.epochs.newest() == epoch
-            && matches!(error, OtherEpoch { .. } | Unavailable { .. } | Unserved(_) | LostProof(_))
-        {
+        if self.epochs.newest() == epoch && error.may_pass() {
             self.epochs.start_search();
             if epoch > 0
                 && self.epochs.members().since.elapsed() < SETTLING.min(self.options.timeout)
@@ -121,16 +115,7 @@ impl Validators {
     }
 
     pub fn home(&self) -> ValidatorId {
-        let home = *self.later_home.get().unwrap_or(&self.options.home);
-        // With `via`, every seat stands for the same port.
-        let may_move = self.options.failover || self.options.via.is_some();
-        match may_move && self.is_removed(home) {
-            true => {
-                let spare = self.options.spares.iter().flatten().find(|it| !self.is_removed(**it));
-                spare.copied().unwrap_or(ValidatorId(home.0 % self.thresholds().n as u16))
-            }
-            false => home,
-        }
+        self.epochs.home()
     }
 
     /// Whether a charter has taken `seat` away (rule H12).
@@ -141,7 +126,7 @@ impl Validators {
 
     pub fn settle_home(&self, home: ValidatorId) {
         if self.options.failover && self.require_member(home).is_ok() {
-            let _ = self.later_home.set(home);
+            let _ = self.epochs.later_home.set(home);
         }
     }
 
@@ -188,8 +173,8 @@ impl Validators {
 
     /// A connection that lasts as long as the client, unless `source` changes hands or moves.
     pub fn lasting_connection(&self, source: NodeId) -> Connection {
-        let usual = &self.epochs.members().connections[&source];
-        let Some(pool) = &self.pool else { return usual.clone() };
+        let usual = self.epochs.members().connection(source);
+        let Some(pool) = &self.pool else { return usual };
         let mut pool = pool.lock();
         let own = pool.entry(source).or_insert_with(|| usual.separate());
         if own.way() != usual.way() {
@@ -245,6 +230,12 @@ impl Validators {
         plan.sources.splice(..0, ids.into_iter().map(|it| (it, Role::Mirror)));
         plan.sources.sort_by_key(|(it, _)| Some(*it) != first);
         plan
+    }
+
+    /// The same for a read that `follows` or not. A follower fails only once every source has turned it away or lied.
+    pub fn plan_of_read(&self, first: Option<NodeId>, follows: bool) -> Plan {
+        let plan = self.readers(first);
+        Plan { retries: follows, patience: plan.patience.filter(|_| !follows), ..plan }
     }
 
     /// A source of the log other than `first`, and mostly a mirror. It is random, or two liars could refer to each

@@ -82,6 +82,7 @@ impl Vetting {
         let (mut received, mut findings) = (self.received.subscribe(), self.findings.subscribe());
         let slots = claim.take_slots();
         self.received.send_if_modified(|it| it.want(claim.block()));
+        self.validators.ranking.on_proven(source, claim.end());
         while claim.end() > self.received.borrow().next() {
             self.hear(&mut claim);
             match self.findings.update(|it| it.payee.rule(source, &claim)) {
@@ -119,6 +120,11 @@ impl Vetting {
         words.filter(|(_, word)| word.topics == root).collect()
     }
 
+    /// The end of the furthest block that a page of this read has proven to be ordered, attested or not.
+    pub fn proven_end(&self) -> Slot {
+        self.received.borrow().wanted()
+    }
+
     /// The read has all slots before `next`.
     pub fn advance_to(&self, next: Slot) {
         if next <= self.received.borrow().next() {
@@ -135,7 +141,8 @@ impl Vetting {
         let mut findings = self.findings.subscribe();
         loop {
             let are_down = self.are_too_many_down();
-            if (are_down && !follows) || self.findings.borrow().payee.has_too_few_signers() {
+            let is_hopeless = !follows && (are_down || self.are_overdue());
+            if is_hopeless || self.findings.borrow().payee.has_too_few_signers() {
                 return self.give_up();
             }
             let was_raised = self.alert.lock().is_some();
@@ -213,6 +220,16 @@ impl Vetting {
 
     fn is_held_for(&self, time: Duration) -> bool {
         self.held.lock().as_ref().is_some_and(|(since, _)| since.elapsed() >= time)
+    }
+
+    /// Whether a page has waited a whole timeout for enough signers to say anything. Other sources may go on
+    /// sending that page, so the read does not run out of patience by itself.
+    fn are_overdue(&self) -> bool {
+        let block = self.held.lock().as_ref().map(|(_, claim)| *claim.block());
+        let heard =
+            |block| self.received.borrow().signers.iter().filter_map(|it| it.on(&block)).count();
+        self.is_held_for(self.validators.options.timeout)
+            && block.is_some_and(|it| heard(it) < self.signers.agree())
     }
 
     /// Whether the signers that have been failing for a while leave too few for what the read needs next.

@@ -103,17 +103,23 @@ impl Signers {
         Some(Self { list: attesters(mirrors).collect(), agree: mirrors.agree()? })
     }
 
-    /// The present nodes of `cluster` with these names or node ids. Unless `agree` is given, all must attest.
+    /// The nodes of `cluster` with these names or node ids, each as of the newest epoch that lists it. Unless `agree`
+    /// is given, all must attest.
     pub fn named(
         cluster: &Cluster,
         names: &[impl AsRef<str>],
         agree: Option<usize>,
     ) -> Result<Self, SignersError> {
-        let (charter, mirrors) = (cluster.charter(), cluster.present_mirrors());
-        let nodes = Vec::from_iter(Self::candidates(&charter, &mirrors));
+        let nodes = |charter: &Charter| {
+            let terms = charter.terms();
+            let mirrors = if terms.epoch == 0 { &cluster.mirrors } else { &terms.mirrors };
+            Vec::from_iter(Self::candidates(charter, mirrors))
+        };
+        let epochs = Vec::from_iter(cluster.charters().iter().map(|it| nodes(it)));
         let find = |name: &str| {
-            let mut found =
-                nodes.iter().filter(|it| it.name == name || name.parse() == Ok(it.id.0));
+            let fits = |it: &Attester| it.name == name || name.parse() == Ok(it.id.0);
+            let newest = epochs.iter().rfind(|nodes| nodes.iter().any(fits));
+            let mut found = newest.into_iter().flatten().filter(|it| fits(it));
             match (found.next(), found.next()) {
                 (Some(only), None) => Ok(only.clone()),
                 (Some(one), Some(other)) => {

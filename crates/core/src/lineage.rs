@@ -96,6 +96,18 @@ impl Cluster {
         }
     }
 
+    /// Whether more than f signing keys of `epoch` are known to be retired. Nobody need guard those any more, and
+    /// together they can sign any proof of that epoch (rule H9).
+    pub fn retired_keys_can_forge(&self, epoch: u64) -> bool {
+        let (charters, present) = (self.charters(), self.charter());
+        let is_retired = |key| present.terms().seats.iter().all(|it| it.keys.signing_key != key);
+        usize::try_from(epoch).ok().and_then(|it| charters.get(it)).is_some_and(|charter| {
+            let seats = charter.terms().seats.iter();
+            seats.filter(|it| is_retired(it.keys.signing_key)).count()
+                > charter.signers().thresholds().f
+        })
+    }
+
     /// Takes the epochs of `other`, if that is a copy of the same cluster's file and knows more of them.
     pub fn catch_up_with(&mut self, other: &Self) {
         if other.committee.id() == self.committee.id() && other.epoch() > self.epoch() {

@@ -156,10 +156,8 @@ fn start_paying(
 /// Finds `key` in the newest charter. The validators are asked for later ones only if no known one lists it.
 async fn signer(client: &Client, key: &PayerKey) -> Result<PayerSigner, Error> {
     let under = |charter: &Charter| PayerSigner::new(&Counting::of(&**charter.signers()), key);
-    if client.cluster().charters().iter().all(|it| under(it).is_none()) {
-        client.update().await.map_err(Error::UnconfirmedPayer)?;
-    }
-    let cluster = client.cluster();
+    let lists_it = |it: &tidelog_core::Cluster| it.charters().iter().any(|it| under(it).is_some());
+    let cluster = client.look_for(lists_it).await.map_err(Error::UnconfirmedPayer)?;
     under(&cluster.charter()).ok_or_else(|| {
         let last = cluster.charters().iter().rposition(|it| under(it).is_some());
         last.map_or(Error::UnknownPayer(cluster.epoch()), |it| Error::StruckOff(it as u64 + 1))

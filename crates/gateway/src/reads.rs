@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Read, Select};
+use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Reached, Read, Select};
 use tidelog_core::{Envelope, Minute, Position, Slot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -71,6 +71,8 @@ pub struct Cursor {
     ahead: Ahead,
     /// When a validator last named its prefix.
     told_at: Instant,
+    /// Whether the present read has reached its end, rather than being cut short.
+    has_ended: bool,
 }
 
 impl Reads {
@@ -87,10 +89,17 @@ impl Reads {
     /// application may end its read there. The cursor stays kept meanwhile, since it may be crowded.
     ///
     /// A validator that has not caught up refuses that, and yet serves its slots. So then the cursor is dropped.
+    /// It is also dropped unless its period is proven to be open still, since a prefix may end before a period does.
     pub async fn update_prefix(&self, select: &Select, limit: u64) {
         let is_meant = |cursor: &Cursor| {
             cursor.is_at(select) && cursor.overflows(limit) && !cursor.reader.is_period_over()
         };
+        if let Some(until) = select.until
+            && self.kept.lock().iter().any(|(it, _)| is_meant(it))
+            && !matches!(self.client.find_time(until).await, Ok(Reached::NotYet { .. }))
+        {
+            return self.kept.lock().retain(|(it, _)| !is_meant(it));
+        }
         let is_old = |(it, _): &(Cursor, usize)| is_meant(it) && it.told_at.elapsed() >= PREFIX_AGE;
         if select.current || !self.kept.lock().iter().any(is_old) {
             return;
@@ -117,7 +126,7 @@ impl Reads {
             return Cursor::new(&self.client, select, 0);
         };
         cursor.reader.resume(select.follow, select.current);
-        cursor.ahead.current = false;
+        (cursor.ahead.current, cursor.has_ended) = (false, false);
         Ok(cursor)
     }
 
@@ -150,6 +159,7 @@ impl Cursor {
             from,
             ahead,
             told_at,
+            has_ended: false,
             reader: client.entries(select),
         })
     }
@@ -165,6 +175,7 @@ impl Cursor {
         let Some(more) = self.reader.next().await.transpose()? else {
             // Whatever the validator claims to have, this is all that it gives.
             ahead.retrieved = ahead.retrieved.min(ahead.next);
+            self.has_ended = true;
             return Ok(false);
         };
         ahead.entries.extend(more.entries.into_iter().filter(|it| it.position >= self.from));
@@ -230,6 +241,10 @@ impl Cursor {
         if self.has_advanced() {
             // These slots exist, also if they came from a validator that had more than the last one.
             self.ahead.retrieved = self.ahead.retrieved.max(self.ahead.next);
+        }
+        if !(self.has_ended || self.ahead.current || self.reader.is_period_over()) {
+            // The last source may lag, and a page that was cut short must not look like the end.
+            self.ahead.retrieved = self.ahead.retrieved.max(self.reader.proven_length());
         }
         let entries = Vec::from_iter(self.ahead.entries.drain(..length));
         self.ahead.entries.shrink_to_fit();

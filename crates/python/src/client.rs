@@ -66,6 +66,10 @@ impl Client {
             return Err(PyValueError::new_err("give one address for each validator"));
         }
         cluster.addresses.iter_mut().zip(addresses).for_each(|(it, client)| it.client = client);
+        let proofs = proofs.map(ProofStore);
+        // A stored charter may have added one of the signers.
+        py.detach(|| proofs.as_ref().map(|it| it.load(&mut cluster)).transpose())
+            .map_err(exception)?;
         let signers = signers.map(|names| Signers::named(&cluster, &names, agree)).transpose();
         let signers = signers.map_err(|error| PyValueError::new_err(error.to_string()))?;
         let (jobs, tls_jobs) = TlsJobs::new();
@@ -79,7 +83,7 @@ impl Client {
         let timeout = Duration::try_from_secs_f64(timeout.min(LONGEST_SECONDS)).unwrap_or_default();
         let options = Options {
             home: ValidatorId(home),
-            proofs: proofs.map(ProofStore),
+            proofs,
             mirror,
             signers,
             retry_bytes: stream::BACKLOG_BYTES,

@@ -30,13 +30,7 @@ impl Patience {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.repeat(call, |error| {
-            matches!(
-                error,
-                Error::Unavailable { .. } | Error::Unserved(_) | Error::OtherEpoch { .. }
-            )
-        })
-        .await
+        self.repeat(call, Error::may_pass).await
     }
 
     /// Waits for a follower's next `page`, for as long as anybody answers a read of nothing. That tells an

@@ -4,7 +4,7 @@ from .client import Client
 from .cluster import Cluster
 from .entries import Counted
 from .envelopes import SignedPayment
-from .errors import Expired, LaterEpoch, Refused, UnknownPayer, Unproven
+from .errors import Expired, LaterEpoch, Refused, RetiredKeys, UnknownPayer, Unproven
 from .gateway import Gateway, Paid, Status
 from .proofs import Entry, Saved, verify, verify_payment
 from .statements import Statement, verify_statement
@@ -21,6 +21,7 @@ __all__ = [
     "Paid",
     "UnsignedPayment",
     "Refused",
+    "RetiredKeys",
     "Saved",
     "SignedPayment",
     "Statement",

@@ -2,10 +2,12 @@
 
 import json
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from hashlib import sha256
 from pathlib import Path
 from ssl import SSLContext
 from threading import Thread
+from warnings import warn
 
 from .cluster import Cluster
 from .entries import Counted
@@ -13,11 +15,13 @@ from .envelopes import MAX_TOPIC_BYTES, SignedPayment
 from .errors import Refused
 from .minutes import Time, in_rfc_3339, time_of
 from .native import open_client, running
-from .proofs import Entry, Saved, by_receipt
+from .proofs import Entry, Saved, by_receipt, minute_of, verified
+from .statements import Statement, verify_statement
 from .stream import stream, submit
 from .tls import serve
 from .trust import refuse_ports_that_can_pose, refuse_ports_that_can_sign
 from .unsigned import UnsignedPayment
+from .untrusted import Json, require
 
 
 class Client:
@@ -67,8 +71,11 @@ class Client:
                 )
             node = 0
         nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
-        if not nodes or not all(0 <= it < cluster.n for it in nodes):
+        most_seats = max([cluster.n, *(it.n for it in cluster.former_codes)])
+        if not nodes or not all(0 <= it < most_seats for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
+        if max(nodes) >= cluster.n:
+            warn(f"a charter has removed seat {max(nodes)}, so others are used", stacklevel=2)
         if isinstance(signers, str):
             raise TypeError(f"signers are a list: write signers=[{signers!r}]")
         if agree is not None and (signers is None or agree < 1):
@@ -135,6 +142,45 @@ class Client:
         with running(self._native.receipt(slot, index)) as answers:
             receipt = json.loads(next(answers))
         return by_receipt(self.cluster, receipt)
+
+    def renew(self, receipt: Json | str | bytes) -> Saved:
+        """The transaction of `receipt`, with a receipt by the present members' keys.
+
+        Raises `Unproven` if they prove anything else there, as they do if retired keys have forged it.
+        """
+        self.head()
+        old = verified(self.cluster.accepting_retired_keys(), receipt)
+        fresh = self.receipt(old.slot, old.index)
+        claimed, proven = ((it.data, it.kind, minute_of(it.receipt)) for it in (old, fresh))
+        require(claimed == proven, "the log has something else there, so the receipt is forged")
+        return fresh
+
+    def verify_statement(
+        self,
+        path: str | os.PathLike[str],
+        on_payment: Callable[[Counted], object] = lambda _: None,
+        *,
+        signers: Iterable[int] | None = None,
+        agree: int | None = None,
+    ) -> Statement:
+        """As `tidelog.verify_statement`, but it relies on no retired key: it reads the period again.
+
+        Only its return shows that the payments are true.
+        """
+        self.head()
+        stated, proven = sha256(), sha256()
+
+        def note(payment: Counted) -> None:
+            stated.update(repr((payment, payment.time)).encode())
+            on_payment(payment)
+
+        cluster = self.cluster.accepting_retired_keys()
+        it = verify_statement(cluster, path, note, signers=signers, agree=agree)
+        for payment in self.entries(topic=it.topic, since=it.since, until=it.until):
+            proven.update(repr((payment, payment.time)).encode())
+        is_true = stated.digest() == proven.digest()
+        require(is_true, "the log has other payments in that period, so the statement is forged")
+        return it
 
     def follow(self, slot: int = 0) -> Iterator[Entry]:
         """Yields the log as it is from `slot` on, whether it counts or not, and waits for more at the end.

@@ -2,7 +2,6 @@
 
 import tomllib
 from base64 import b64decode
-from codecs import BOM_UTF16_BE, BOM_UTF16_LE
 from dataclasses import dataclass, field, replace
 from os import PathLike
 from pathlib import Path
@@ -11,10 +10,20 @@ from typing import Any, NamedTuple, Protocol
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
-from .errors import LaterEpoch, UnknownPayer, Unproven
+from .errors import LaterEpoch, RetiredKeys, UnknownPayer, Unproven
 from .handovers import SIGNATURE_BYTES, LastBlock, parse_handover
 from .hashing import digest
-from .untrusted import Json, as_base64, as_hex, as_list, as_number, as_object, require, untrusted
+from .untrusted import (
+    Json,
+    as_base64,
+    as_hex,
+    as_list,
+    as_number,
+    as_object,
+    decode_text,
+    require,
+    untrusted,
+)
 
 FILE_VERSION = 2
 HANDOVER = 11
@@ -68,13 +77,12 @@ class Cluster:
     node_keys: dict[int, bytes] = field(default_factory=dict, repr=False, compare=False)
     mirrors: frozenset[int] = field(default=frozenset(), compare=False)
     agree: int = field(default=0, compare=False)
+    accepts_retired_keys: bool = field(default=False, compare=False)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
         """Reads a cluster file, and verifies the handover proofs in it."""
-        text = Path(path).read_bytes()
-        is_wide = text.startswith((BOM_UTF16_LE, BOM_UTF16_BE))
-        contents = tomllib.loads(decoded := text.decode("utf-16" if is_wide else "utf-8-sig"))
+        contents = tomllib.loads(decoded := decode_text(Path(path).read_bytes()))
         if contents.get("version") != FILE_VERSION:
             raise ValueError(f"{path} is not a cluster file of version {FILE_VERSION}")
         contents["rules"]["payers"] = contents.get("payer", [])
@@ -133,6 +141,10 @@ class Cluster:
     def without_retired_keys(self) -> "Cluster":
         """The same cluster, for which only receipts of the newest epoch hold."""
         return replace(self, retired={})
+
+    def accepting_retired_keys(self) -> "Cluster":
+        """The same cluster, for which a proof holds even if retired keys could have forged it."""
+        return replace(self, accepts_retired_keys=True)
 
     def in_epoch(self, epoch: int) -> "Cluster":
         """The cluster as it was in a known `epoch`."""
@@ -218,6 +230,13 @@ class Cluster:
         signers._check_signatures(
             signers.ack_messages(signers.statement(kind, *fields)), acks, signers.f + 1
         )
+        retired = {*signers.signing_keys} - {*self.signing_keys}
+        if len(retired) > signers.f and not self.accepts_retired_keys:
+            raise RetiredKeys(
+                f"enough keys of epoch {epoch} are retired to forge it: use `Client.renew` or "
+                "`Client.verify_statement`, or, if you have had it since before they were retired, "
+                "`Cluster.accepting_retired_keys`"
+            )
         return last
 
     def _check_signatures(self, messages: list[bytes], acks: list[Json], needed: int) -> None:

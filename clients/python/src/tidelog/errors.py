@@ -17,6 +17,10 @@ class LaterEpoch(Unproven):
     """A receipt names an epoch that the `Cluster` has no handover proof for."""
 
 
+class RetiredKeys(Unproven):
+    """A proof is of an epoch of which so many keys are retired that they could have forged it."""
+
+
 class UnknownPayer(Exception):
     """A payment is proven to come from an account that is newer than the cluster file."""
 

@@ -26,6 +26,7 @@ from .untrusted import (
     as_number,
     as_object,
     as_path,
+    decode_text,
     parse,
     require,
     untrusted,
@@ -96,7 +97,7 @@ class Run(NamedTuple):
 
 def verify(cluster: Cluster, receipt: Json | str | bytes) -> Entry:
     """What a receipt proves, be it parsed or still text. Raises `Unproven` if that is nothing."""
-    return _verified(cluster, receipt).entry
+    return verified(cluster, receipt).entry
 
 
 def verify_payment(
@@ -107,7 +108,7 @@ def verify_payment(
     One from before the cut-over has None for a payer, and may count at an earlier copy (rule E4).
     Raises `Unproven` also for a true receipt of a plain transaction or of a cancellation.
     """
-    saved = _verified(cluster, receipt)
+    saved = verified(cluster, receipt)
     match meaning(saved.kind, saved.data):
         case Envelope() as envelope:
             payment = signed_payment(cluster, saved.kind, envelope)
@@ -127,9 +128,17 @@ def signed_payment(cluster: Cluster, kind: int, envelope: Envelope) -> SignedPay
     )
 
 
-def _verified(cluster: Cluster, receipt: Json | str | bytes) -> Saved:
+def verified(cluster: Cluster, receipt: Json | str | bytes) -> Saved:
+    """The transaction of a receipt that holds, be that parsed or still text."""
     with untrusted():
-        return by_receipt(cluster, parse(receipt) if isinstance(receipt, str | bytes) else receipt)
+        parsed = parse(decode_text(receipt)) if isinstance(receipt, str | bytes) else receipt
+        return by_receipt(cluster, parsed)
+
+
+def minute_of(receipt: Json) -> int | None:
+    """The time that a verified receipt shows."""
+    [proof] = receipt["proof"].values()
+    return minute_in(proof["log"]["leaf"] if "log" in proof else proof["order"]["block"]) or None
 
 
 def by_receipt(cluster: Cluster, receipt: Any) -> Saved:

@@ -6,6 +6,7 @@ be worthless to its holder, and a liar could hand out such receipts on purpose.
 
 import json
 from base64 import b64decode, b64encode
+from codecs import BOM_UTF16_BE, BOM_UTF16_LE
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -37,6 +38,13 @@ def untrusted() -> Iterator[None]:
 def require(condition: bool, otherwise: str) -> None:
     if not condition:
         raise Unproven(harmless(otherwise))
+
+
+def decode_text(text: str | bytes) -> str:
+    """The contents of a file in UTF-8, or in UTF-16 with a byte order mark, without such a mark."""
+    if isinstance(text, str):
+        return text.removeprefix("\ufeff")
+    return text.decode("utf-16" if text.startswith((BOM_UTF16_LE, BOM_UTF16_BE)) else "utf-8-sig")
 
 
 def parse(text: str | bytes | bytearray) -> Any:

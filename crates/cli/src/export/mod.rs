@@ -25,13 +25,14 @@ use tidelog_daemon::log::STDERR;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_postgres::error::SqlState;
 
 use crate::access::{self, Access};
 use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
 use crate::state;
-use database::{Database, is_passing};
-use table::{Names, Rows, Source, Table};
+use database::{Database, is_passing, state_of};
+use table::{Incomplete, Names, Rows, Source, Table};
 use watch::{Patience, Watch};
 
 /// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
@@ -88,16 +89,16 @@ async fn connect_and_export(args: Args) -> Result<()> {
     let proofs = state::proofs(state.clone());
     let cluster = access.load_with(proofs.as_ref())?;
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
-    let options =
-        Options { failover: access.node.is_none(), memos, proofs, ..mirrors.options(&cluster)? };
+    let options = Options { failover: access.node.is_none(), memos, proofs, ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let table = Table { names: &names, source: &source };
     let mut export = Export {
-        client: access.client(&cluster, options, &[Right::Read], follow).await?,
+        client: mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?,
         table,
         unsigned,
         follow,
         rows: 0,
+        tables: Tables::Unseen,
     };
 
     let (mut has_connected, mut reported) = (false, String::new());
@@ -106,7 +107,6 @@ async fn connect_and_export(args: Args) -> Result<()> {
         let (passing, error) = match database.connect().await {
             Ok(mut session) => {
                 has_connected = true;
-                reported.clear();
                 if !given_up.is_empty() {
                     patience.require_signs_of_work(&session, &given_up).await?;
                 }
@@ -121,7 +121,10 @@ async fn connect_and_export(args: Args) -> Result<()> {
                     Ok(next) => break next,
                     Err(error) => {
                         given_up.extend((!follow).then_some(session.name));
-                        (is_passing(&error), error)
+                        if export.tables != Tables::Awaited {
+                            reported.clear();
+                        }
+                        (export.awaits_tables(&error) || is_passing(&error), error)
                     }
                 }
             }
@@ -156,16 +159,41 @@ struct Export<'a> {
     follow: bool,
     /// How many this process knows that it has written.
     rows: u64,
+    tables: Tables,
+}
+
+/// What this process knows of its tables. Once it has seen them it never creates them, since a restore may be
+/// about to bring them back without the rows that their owner has dealt with.
+#[derive(Clone, Copy, PartialEq)]
+enum Tables {
+    Unseen,
+    Seen,
+    Awaited,
 }
 
 impl Export<'_> {
+    /// Whether `error` is what a restore looks like: the tables come back first, then their rows, and then the rights.
+    fn awaits_tables(&mut self, error: &anyhow::Error) -> bool {
+        let is_awaited = match (self.tables, state_of(error)) {
+            (Tables::Unseen, _) => false,
+            (Tables::Awaited, Some(&SqlState::INSUFFICIENT_PRIVILEGE)) => true,
+            (_, state) => state == Some(&SqlState::UNDEFINED_TABLE) || error.is::<Incomplete>(),
+        };
+        if is_awaited {
+            self.tables = Tables::Awaited;
+        }
+        is_awaited
+    }
+
     /// Exports until the log ends or something fails, and returns the table's position.
     async fn over(
         &mut self,
         connection: &mut tokio_postgres::Client,
         watch: Watch<'_>,
     ) -> Result<Slot> {
-        let Range { start: first, end: from } = watch.over(self.table.open(connection)).await?;
+        let open = self.table.open(connection, self.tables == Tables::Unseen);
+        let Range { start: first, end: from } = watch.over(open).await?;
+        self.tables = Tables::Seen;
         // A table that has begun before the cut-over goes on across it.
         self.unsigned |= self.table.source.topic.is_none() || first < from;
         if self.follow {

@@ -4,6 +4,7 @@
 //! its owner has deleted. Every write keeps this true by itself: in one transaction it locks the position, copies
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
+use std::fmt;
 use std::ops::Range;
 use std::pin::pin;
 use std::str::FromStr;
@@ -99,14 +100,25 @@ struct Position {
     version: i32,
 }
 
+/// A table or the position is missing.
+#[derive(Debug)]
+pub struct Incomplete(String);
+
+impl fmt::Display for Incomplete {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.0)
+    }
+}
+
 pub struct Table<'a> {
     pub names: &'a Names,
     pub source: &'a Source,
 }
 
 impl Table<'_> {
-    /// Creates the tables if neither exists, or migrates those of an earlier release. Returns the slots that they hold.
-    pub async fn open(&self, client: &mut Client) -> Result<Range<Slot>> {
+    /// Creates the tables if neither exists and it `may_create` them, or migrates those of an earlier release.
+    /// Returns the slots that they hold.
+    pub async fn open(&self, client: &mut Client, may_create: bool) -> Result<Range<Slot>> {
         let Names { rows, position } = self.names;
         let transaction = client.transaction().await?;
         transaction.execute("SELECT pg_advisory_xact_lock($1)", &[&CREATION_LOCK]).await?;
@@ -114,15 +126,19 @@ impl Table<'_> {
         let exist = transaction.query_one(exist, &[rows, position]).await?;
         match (exist.try_get(0)?, exist.try_get(1)?) {
             (true, true) => {}
-            (false, false) => self.create(&transaction).await?,
-            (true, false) => bail!(
+            (false, false) if may_create => self.create(&transaction).await?,
+            (false, false) => bail!(Incomplete(format!(
+                "the tables {rows} and {position} have gone\n\
+                 remedy: restore them, or restart the exporter to export everything again"
+            ))),
+            (true, false) => bail!(Incomplete(format!(
                 "the table {rows} exists, but {position} does not, so it is unknown what it holds\n\
                  remedy: name another with --table, or drop it"
-            ),
-            (false, true) => bail!(
+            ))),
+            (false, true) => bail!(Incomplete(format!(
                 "the table {rows} is gone, but {position} is still there\n\
                  remedy: restore it, or drop that too to export everything again"
-            ),
+            ))),
         }
         // Waiting for another exporter's write must not hold up those of other tables.
         transaction.commit().await?;
@@ -267,9 +283,9 @@ impl Table<'_> {
         let (Names { rows, position }, source) = (self.names, self.source);
         let select = format!("SELECT * FROM {position} {lock}");
         let [row] = &client.query_typed(&select, &[]).await?[..] else {
-            bail!(
+            bail!(Incomplete(format!(
                 "{position} must have exactly one row\nremedy: restore it, or drop it and {rows}"
-            );
+            )));
         };
         let slot = |column: &str| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));
         let (cluster, topic): (&str, Option<&str>) =

@@ -58,7 +58,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let timeout = Duration::from_secs(args.timeout.into());
-    let (cluster, input) = (args.access.load()?, args.source.read()?);
+    let (cluster, input) = (args.access.load_undamaged().await?, args.source.read()?);
     let is_bulky = matches!(input, Input::Lines(_)) && args.receipt.is_some();
     let output = Output::new(&cluster, args.receipt, args.access.json)?;
     if args.terms.are_given() {

@@ -22,6 +22,7 @@ mod payees;
 mod payments;
 mod ports;
 mod read_errors;
+mod readers;
 mod receipt_texts;
 mod refusals;
 mod reloads;

@@ -1,7 +1,7 @@
 //! The router's inputs and outputs.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -12,7 +12,7 @@ use super::choice::Choice;
 use super::comparison;
 use super::loss_detection::{LossDetection, tend_streams};
 use super::parameters::{LONGEST_BAN, RETRY_BUDGET_BYTES, REVIEW_EVERY};
-use super::route::Stream;
+use super::route::{Route, Stream};
 use super::run::Run;
 use super::state::{Command, State};
 
@@ -43,6 +43,22 @@ impl Router {
     pub(crate) fn new(now: Instant, validators: Vec<ValidatorId>, retry_bytes: usize) -> Self {
         let (state, choice) = (State::new(now, validators), Choice::new(now));
         Self { state, choice, loss_detection: LossDetection::new(retry_bytes), next_review: now }
+    }
+
+    /// Whether it has a route to `validator`.
+    pub(crate) fn knows(&self, validator: ValidatorId) -> bool {
+        self.state.rank(validator).is_some()
+    }
+
+    /// The seat `validator` is new, or has a new holder, which is not blamed for what the former one did.
+    pub fn seated(&mut self, now: Instant, validator: ValidatorId) {
+        if let Some(route) = self.state.route(validator) {
+            route.ban_for(now, Duration::ZERO);
+            route.disbelieved_until = now;
+        } else {
+            self.state.validators.push(validator);
+            self.state.routes.push(Route::new(now));
+        }
     }
 
     /// Takes on transactions whose numbers are new. They are sent in no larger runs than this.

@@ -96,6 +96,15 @@ pub fn client(
     mirrors: [Conduct; 3],
     options: Options,
 ) -> (Client, Arc<AtomicUsize>) {
+    client_with_timeout(log, mirrors, Options { timeout: Duration::from_secs(600), ..options })
+}
+
+/// The same, with the timeout of `options`.
+pub fn client_with_timeout(
+    log: &Arc<SignedLog>,
+    mirrors: [Conduct; 3],
+    options: Options,
+) -> (Client, Arc<AtomicUsize>) {
     let serve = |(id, conduct): (u8, Conduct)| {
         let client = Script::Stream(Box::new(move |request| conduct(id, request))).serve();
         let Attester { id, name, key } = attester(id);
@@ -125,7 +134,6 @@ pub fn client(
     }));
     let mut addresses = vec![Script::NoReceipt(tonic::Code::Unavailable).serve(); 4];
     addresses[0] = home.serve();
-    let (mirror, timeout) = (Some("mirror-4".into()), Duration::from_secs(600));
-    let options = Options { mirrors, mirror, timeout, ..options };
+    let options = Options { mirrors, mirror: Some("mirror-4".into()), ..options };
     (Client::new(committee(2), addresses, options).unwrap(), fetched)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::Signer as _;
 use tidelog_api::{BarrierProof, FoundTime};
-use tidelog_client::{Client, Error, Options, Reached};
+use tidelog_client::{Client, Error, Options, Reached, Select};
 use tidelog_core::*;
 
 use crate::assert_false;
@@ -57,6 +57,29 @@ impl Log {
         let options = Options { failover: false, ..Options::default() };
         Client::new(self.committee.clone(), addresses, options).unwrap().find_time(minute(15)).await
     }
+}
+
+#[tokio::test]
+async fn a_follower_with_a_period_fails_once_every_source_has_lied() {
+    let addresses = vec![Script::Time(Box::default()).serve(); 4];
+    let client = Client::new(Log::new().committee, addresses, Options::default()).unwrap();
+    let select = Select { since: Some(minute(15)), follow: true, ..Select::default() };
+    let (mut reader, hang) = (client.entries(select), std::time::Duration::from_secs(60));
+    assert_false(tokio::time::timeout(hang, reader.next()).await.unwrap().unwrap(), "missing");
+}
+
+#[tokio::test]
+async fn a_follower_with_a_period_waits_for_the_only_validator_that_admits_it() {
+    let log = Log::new();
+    let refusing = |code, times: i32| {
+        Script::LateTime(code, times.into(), Box::new(log.proof(1, 2).into())).serve()
+    };
+    let mut addresses = vec![refusing(tonic::Code::Unauthenticated, i32::MAX); 4];
+    addresses[2] = refusing(tonic::Code::Unavailable, 3);
+    let client = Client::new(log.committee.clone(), addresses, Options::default()).unwrap();
+    let (from, until) = (Slot(3), Some(minute(15)));
+    let mut reader = client.entries(Select { from, until, follow: true, ..Select::default() });
+    assert_eq!(reader.next().await.unwrap().unwrap().retrieved, from);
 }
 
 #[tokio::test]

@@ -34,6 +34,8 @@ pub enum Script {
     Batch(Box<dyn Fn(BatchRequest) -> OrderedBatch + Send + Sync>),
     /// Answers `FindTime` in this way.
     Time(Box<tidelog_api::FoundTime>),
+    /// The same, after it has refused so many times with this code.
+    LateTime(tonic::Code, AtomicI32, Box<tidelog_api::FoundTime>),
     /// Gives this for any position.
     Receipt(Box<Receipt>),
     /// Refuses any receipt in this way.
@@ -152,8 +154,13 @@ impl Tidelog for Script {
         &self,
         _: Request<tidelog_api::TimeRequest>,
     ) -> Result<Response<tidelog_api::FoundTime>> {
-        let Self::Time(found) = self else { return Err(tonic::Status::unimplemented("")) };
-        Ok(Response::new((**found).clone()))
+        match self {
+            Self::LateTime(code, refusals, _) if refusals.fetch_sub(1, Relaxed) > 0 => {
+                Err(tonic::Status::new(*code, "not now"))
+            }
+            Self::Time(found) | Self::LateTime(.., found) => Ok(Response::new((**found).clone())),
+            _ => Err(tonic::Status::unimplemented("")),
+        }
     }
 
     async fn get_handovers(

@@ -160,12 +160,17 @@ impl ReadStream {
         std::mem::replace(&mut self.bill, self.permit.bill())
     }
 
+    /// Fails if the read has reached an end that its reader must not take for that of the log. A caller that
+    /// stops before [`Self::next`] has ended must ask this.
+    pub fn refuse_false_end(&mut self) -> Result<(), Rejection> {
+        let is_reached = self.end.is_some_and(|end| self.next >= end) && self.remaining > 0;
+        self.false_end.take_if(|_| is_reached).map_or(Ok(()), Err)
+    }
+
     async fn page(&mut self, wait: bool) -> Result<Option<(Page, Charge)>, Rejection> {
         let first = std::mem::take(&mut self.first);
         let ahead = self.next >= self.end.unwrap_or_else(|| retrieved(&self.services.log));
-        if let Some(refusal) = self.false_end.take_if(|_| ahead && self.remaining > 0) {
-            return Err(refusal);
-        }
+        self.refuse_false_end()?;
         let over = self.remaining == 0 || (ahead && (first || self.end.is_some()));
         let from = self.next;
         let filled = match self.topic.clone() {

@@ -5,6 +5,7 @@ mod hangs;
 mod load;
 mod payers;
 mod postgres;
+mod restores;
 mod settings;
 
 use std::fs::{self, File};

@@ -174,6 +174,7 @@ pub async fn read(
         let full = searched || bytes >= MOST_BYTES || answer.next - from >= MOST_SLOTS;
         next = if full { None } else { read_stream.next_if_room().await? };
     }
+    read_stream.refuse_false_end()?;
     let (mut head, json) = Json(answer).into_response().into_parts();
     let json = to_bytes(json, usize::MAX).await.map_err(|_| Rejection::away())?;
     head.headers.insert(CONTENT_LENGTH, json.len().into());

@@ -98,12 +98,12 @@ async fn a_founder_with_a_new_coin_starts_on_an_empty_disk_and_the_founding_file
 }
 
 #[tokio::test]
-async fn a_client_whose_home_seat_is_removed_starts_again_if_it_may_fail_over() {
+async fn a_client_whose_home_seat_is_removed_starts_again_at_another() {
     let mut cluster = Consortium::start().await;
     for n in [5, 4] {
         cluster.resize(n).await;
     }
     let client = |failover| Client::of(cluster.file.clone(), Options { failover, ..pinned(4) });
-    assert!(client(false).is_err());
+    assert_eq!(save(&client(false).unwrap(), &payments(101..102)).await.len(), 1);
     assert_eq!(save(&client(true).unwrap(), &payments(100..101)).await.len(), 1);
 }

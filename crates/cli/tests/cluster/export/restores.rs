@@ -1,0 +1,36 @@
+//! A database that is restored under a running exporter.
+
+use super::Exporter;
+use super::postgres::Postgres;
+use crate::harness::{Cluster, until};
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_for_its_tables_while_a_dump_is_restored() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let slot = |line: String| line.split('.').next().unwrap().parse().unwrap();
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    exporter.until_beyond(&postgres, "tidelog", slot(cluster.submit(0, "booked")));
+    postgres.query(
+        "LOCK tidelog_position; DELETE FROM tidelog; CREATE SCHEMA dump;
+         ALTER TABLE tidelog_position SET SCHEMA dump; ALTER TABLE tidelog SET SCHEMA dump;
+         SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tidelog export'",
+    );
+    let unbooked = slot(cluster.submit(0, "unbooked"));
+    let mut until_logged = |text| {
+        until(text, || {
+            exporter.assert_running();
+            assert_eq!(postgres.next_slot("tidelog"), None, "it has started over");
+            exporter.logged().contains(text)
+        });
+    };
+    until_logged("have gone");
+    postgres.query(
+        "CREATE TABLE tidelog (LIKE dump.tidelog); CREATE TABLE tidelog_position (LIKE dump.tidelog_position)",
+    );
+    until_logged("must have exactly one row");
+    postgres.query("INSERT INTO tidelog_position SELECT * FROM dump.tidelog_position");
+    exporter.until_beyond(&postgres, "tidelog", unbooked);
+    assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM tidelog"), "unbooked");
+}

@@ -1,0 +1,121 @@
+//! `verify` passes nothing that retired keys could have forged, unless the present members confirm it (rule H9).
+
+use std::fs;
+
+use tidelog_core::{Ack, Keyring, Proof, Receipt, Signer, StatementLine};
+use tidelog_node::config::{KeyFile, read_secret};
+
+use crate::clocks::{Clocked, at};
+use crate::gateway::harness::committee;
+use crate::harness::{Cluster, until};
+use crate::signing::{Writer, payment};
+
+/// Gives validators 0 and 1 new keys, one charter each, and returns their former ones.
+fn retire_two_keys(cluster: &Cluster, after_the_first: impl Fn()) -> [Keyring; 2] {
+    [0, 1].map(|node| {
+        let file: KeyFile = read_secret(&cluster.data(node).with_file_name("node.key")).unwrap();
+        let founders = committee(cluster);
+        let stolen = Keyring::new(founders.clone(), &file.secrets_in(&founders).unwrap()).unwrap();
+        cluster.ok(&["charter", "rotate", "--config", &cluster.config(node)]);
+        cluster.change_charter(&["--seat", &format!("{node}=node-{node}.member")]);
+        until("all have entered", || (0..4).all(|it| cluster.status(it)["epoch"] == node + 1));
+        cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]);
+        if node == 0 {
+            after_the_first();
+        }
+        stolen
+    })
+}
+
+/// The flags with which `verify` reaches no validator.
+fn offline(cluster: &Cluster) -> String {
+    format!("--via=http://127.0.0.1:{}", cluster.spare_port())
+}
+
+fn acks(keys: &[Keyring; 2], statement: &tidelog_core::Statement) -> Vec<Ack> {
+    keys.iter().map(|it| Ack { signer: it.id(), signature: it.sign(statement), epoch: 0 }).collect()
+}
+
+#[test]
+fn a_receipt_of_retired_keys_counts_only_once_the_present_members_confirm_it() {
+    let cluster = Cluster::running(4);
+    cluster.ok(&["submit", "pay bob", "--receipt", "pages.json"]);
+    cluster.ok(&["submit", "pay carol", "--compact", "--receipt", "compact.json"]);
+    let offline = &offline(&cluster);
+    let stolen = retire_two_keys(&cluster, || drop(cluster.ok(&["verify", "pages.json", offline])));
+    for file in ["pages.json", "compact.json"] {
+        cluster.ok(&["verify", file]);
+        assert!(cluster.refusal(&["verify", file, offline]).contains("--accept-retired-keys"));
+        cluster.ok(&["verify", file, offline, "--accept-retired-keys"]);
+    }
+
+    let mut backdated: Receipt =
+        serde_json::from_slice(&fs::read(cluster.path("pages.json")).unwrap()).unwrap();
+    let Proof::Pages { order, .. } = &mut backdated.proof else { panic!("another kind") };
+    order.block.minute = Some("2020-01-01".parse().unwrap());
+    order.acks = acks(&stolen, &order.block.statement());
+    fs::write(cluster.path("forged.json"), serde_json::to_vec(&backdated).unwrap()).unwrap();
+    cluster.ok(&["verify", "forged.json", "--accept-retired-keys"]);
+    for flag in ["--json", "--renew"] {
+        assert!(cluster.refusal(&["verify", "forged.json", flag]).contains("is forged"));
+    }
+}
+
+#[test]
+fn a_statement_of_retired_keys_counts_only_once_the_present_members_confirm_it() {
+    let cluster = Cluster::created(4);
+    let clocks = Clocked::start(&cluster);
+    clocks.reach(&cluster, "09:00");
+    Writer::new(&cluster, 0).extend(&[payment("one", "bob", "10")]);
+    clocks.reach(&cluster, "09:01");
+    let period = ["--topic", "bob", "--since", "2027-01-08", "--until", &at("09:01")];
+    let text = cluster.ok(&[&["statement", "--signers", "0"], &period[..]].concat());
+    fs::write(cluster.path("statement"), &text).unwrap();
+    let stolen = retire_two_keys(&cluster, || ());
+    let verify = ["verify", "statement", "--signers", "0"];
+    assert!(cluster.ok(&verify).contains("has 1 payment"));
+    let refusal = cluster.refusal(&[&verify[..], &[&offline(&cluster)]].concat());
+    assert!(refusal.contains("--accept-retired-keys"), "{refusal}");
+
+    // The thief moves every block of 09:00 into the day before, and so hides the payment.
+    let forge = |line| {
+        let mut line = serde_json::from_str(line).unwrap();
+        if let StatementLine::Attested { page, attestations, .. } = &mut line {
+            let mut parent = page.blocks[0].parent;
+            for block in &mut page.blocks {
+                if block.time() == at("09:00").parse().ok() {
+                    block.minute = Some("2027-01-07".parse().unwrap());
+                }
+                block.parent = parent;
+                parent = block.hash();
+                page.acks = acks(&stolen, &block.statement());
+                for (_, word) in attestations.iter_mut().flatten() {
+                    if word.end == block.end_slot() && block.first_slot < word.end {
+                        *word = tidelog_core::Attestation::sign(block, word.topics, |it| {
+                            stolen[0].sign(it)
+                        });
+                    }
+                }
+            }
+        }
+        serde_json::to_string(&line).unwrap() + "\n"
+    };
+    fs::write(cluster.path("statement"), String::from_iter(text.lines().map(forge))).unwrap();
+    assert!(
+        cluster.ok(&[&verify[..], &["--accept-retired-keys"]].concat()).contains("has 0 payments")
+    );
+    assert!(cluster.refusal(&verify).contains("is forged"));
+}
+
+#[test]
+fn verify_fetches_a_damaged_stored_proof_again_or_fails() {
+    let cluster = Cluster::running(4);
+    cluster.ok(&["submit", "old", "--receipt", "old.json"]);
+    cluster.change_charter(&[]);
+    let proof = cluster.path(&format!("state/handovers/{}-1", committee(&cluster).id()));
+    until("the proof is stored", || cluster.status(0)["epoch"] == 1 && proof.exists());
+    fs::write(proof, "damaged").unwrap();
+    let refusal = cluster.refusal(&["verify", "old.json", &offline(&cluster)]);
+    assert!(refusal.contains("the stored proof of epoch 1 is damaged"), "{refusal}");
+    assert!(cluster.ok(&["verify", "old.json"]).contains("whose keys are retired"));
+}
