@@ -34,25 +34,13 @@ pub struct Request {
     envelope: Envelope,
     key: KeyHash,
     content: ContentHash,
-    is_conditional: bool,
 }
 
 impl Request {
     /// Hashes `envelope`.
     pub fn new(envelope: Envelope) -> Self {
         let content = ContentHash(short_hash(envelope.bytes()));
-        Self { key: KeyHash::of(envelope.key()), content, envelope, is_conditional: false }
-    }
-
-    /// If `is_conditional`, it is withdrawn once another copy has paid something else under a key that was
-    /// pending before it (rule X9).
-    pub fn conditional(self, is_conditional: bool) -> Self {
-        Self { is_conditional, ..self }
-    }
-
-    /// See [`Self::conditional`].
-    pub fn is_conditional(&self) -> bool {
-        self.is_conditional
+        Self { key: KeyHash::of(envelope.key()), content, envelope }
     }
 
     /// Whether its key, whose record has `content`, has paid another envelope.

@@ -33,4 +33,7 @@ mod rules;
 pub use calls::{Action, Answer, CallId, Question};
 pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip};
 pub use payer::{Config, Output, Payer, Role};
-pub use rules::{Admission, Backlog, Outbox, Pending, Promise, Reach, Retention, Trust, WINDOW};
+pub use rules::{
+    Admission, Backlog, Lists, Outbox, Pending, Predecessors, Promise, Reach, Retention, Trust,
+    WINDOW,
+};

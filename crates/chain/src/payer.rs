@@ -10,7 +10,8 @@ use crate::calls::{Action, Answer, CallId, Question};
 use crate::data::{Link, Number, Request, Signing, Tip};
 use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned};
 use crate::rules::{
-    Admission, Backlog, Horizon, Outbox, Pending, Reach, Reader, Retention, Size, Writer,
+    Admission, Backlog, Horizon, Outbox, Pending, Predecessors, Reach, Reader, Retention, Size,
+    Writer,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -140,6 +141,11 @@ impl Payer {
         self.writer.take(now, request, absent_at)
     }
 
+    /// Has the key that it has just taken as `number` withdrawn if one of its `predecessors` fails (rule X9).
+    pub fn place_behind(&mut self, number: Number, predecessors: Predecessors) {
+        self.writer.place_behind(number, predecessors);
+    }
+
     /// Tells it how far back its history reaches once all output is stored, and for how many more bytes there is `room`.
     pub fn handle_folder(&mut self, now: Duration, reach: Reach, room: u64) {
         self.handle_timeout(now);
@@ -258,7 +264,7 @@ impl Payer {
 
         let own = [self.yields_until]
             .into_iter()
-            .chain(overdue.zip(self.deadline).map(|(at, it)| at + it));
+            .chain(overdue.zip(self.deadline).map(|(at, it)| at.saturating_add(it)));
         let all = own
             .chain(self.network.timeouts())
             .chain(self.polls.timeouts())

@@ -31,6 +31,8 @@ pub struct Metrics {
 /// Those of a gateway that pays. They are set at each scrape.
 #[derive(Clone)]
 pub struct Gauges {
+    pub can_pay: Gauge,
+    pub longest_wait_seconds: Gauge,
     pub halted: Gauge,
     pub full: Gauge,
     pub writer: Gauge,
@@ -116,6 +118,11 @@ impl Gauges {
             gauge
         };
         Self {
+            can_pay: gauge("can_pay", "1 while a new key would be taken and paid"),
+            longest_wait_seconds: gauge(
+                "longest_wait_seconds",
+                "For how long its oldest payment has been pending",
+            ),
             halted: gauge("halted", "1 while its disk fails"),
             full: gauge("full", "1 while its folder is full of keys that are too young to forget"),
             writer: gauge("writer", "1 while it is the one that writes its account's chain"),

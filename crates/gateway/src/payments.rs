@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use prometheus_client::metrics::gauge::Gauge;
 use tidelog_chain::{KeyHash, Request, Role};
 use tidelog_client::check_key;
-use tidelog_core::{Envelope, Position, Receipt};
+use tidelog_core::{Envelope, Position, Receipt, Slot};
 use tidelog_daemon::DiskWatch;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -22,8 +22,6 @@ use crate::request::{self, repeats};
 
 /// How long a single request waits for the chain to be read.
 const READ_WAIT: Duration = Duration::from_secs(5);
-/// A gateway is not ready once it has been reading another's batches for this long without catching up.
-const LONGEST_BEHIND: Duration = Duration::from_secs(10);
 
 /// The pause before an import that has failed goes on.
 const IMPORT_AGAIN: Duration = Duration::from_secs(5);
@@ -62,7 +60,7 @@ pub type Reply = Result<Outcome, Box<Refusal>>;
 /// For how long new keys wait to be taken.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wait {
-    /// For as long as the gateway is starting, or too much is pending.
+    /// For as long as the gateway is starting, or too much is pending. The caller sets a limit.
     ForRoom,
     /// Only for a start that ends soon.
     Briefly,
@@ -104,7 +102,7 @@ impl Payments {
         refusal.map_or(Ok(()), |error| Err(Refusal::Invalid(error.to_string())))
     }
 
-    /// Takes the new keys among `requests`, and answers the settled ones. Those of a `sequence` must be conditional.
+    /// Takes the new keys among `requests`, and answers the settled ones.
     pub async fn accept(
         &self,
         requests: Vec<Request>,
@@ -153,8 +151,19 @@ impl Payments {
             return Ok(Accepted::nothing());
         }
         let (since, requests) = (Instant::now(), Arc::new(requests));
-        let offered =
-            self.patiently(wait, || self.driver.offer(requests.clone(), sequence.cloned())).await;
+        let started = self.driver.condition().ok().filter(|it| it.role != Role::Starting);
+        let read_until = started.map_or(Slot(0), |it| it.next_slot);
+        let offer = || async {
+            // No clock shows how long a request has waited on a machine that was paused. If the history now begins
+            // beyond what had been read then, another gateway may have paid the key in between (rule X11).
+            if self.driver.condition().is_ok_and(|it| it.first_slot > read_until) {
+                return Err(Refusal::Interrupted(
+                    "the gateway has read the log while this request waited".into(),
+                ));
+            }
+            self.driver.offer(requests.clone(), sequence.cloned()).await
+        };
+        let offered = self.patiently(wait, offer).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
         let Offered { answers, taken, contested, settled } = offered.inspect_err(refuse_all)?;
         let (mut replies, mut failure) = (Vec::with_capacity(answers.len()), None);
@@ -225,7 +234,17 @@ impl Payments {
         }
     }
 
+    /// A gateway that is cut off calls no key pending, since it will never finish one.
     pub async fn status(&self, key: &str) -> Result<Status, Refusal> {
+        match (self.find(key).await?, self.driver.condition()) {
+            (Status::Pending, Ok(State { role: Role::CutOff, .. })) => {
+                Err(self.driver.why_dropped())
+            }
+            (status, _) => Ok(status),
+        }
+    }
+
+    async fn find(&self, key: &str) -> Result<Status, Refusal> {
         // Text outside the alphabet is never called unknown, since HTTP may have paid it trimmed.
         self.check_key(key)?;
         let Some(import) = &self.import else { return self.status_in_chain(key.as_bytes()).await };
@@ -302,13 +321,8 @@ impl Payments {
     pub fn readiness(&self) -> Result<(), Refusal> {
         self.disk.check().map_err(|hang| Refusal::Halted(hang.to_string()))?;
         let state = self.driver.condition().map_err(Refusal::Halted)?;
-        let behind = (state.behind >= LONGEST_BEHIND).then_some(Refusal::Behind(state.next_slot));
         let importing = self.import.as_ref().and_then(|import| import.readiness().err());
-        state
-            .obstacle()
-            .or(behind)
-            .or(importing)
-            .map_or(Ok(()), |why| Err(Refusal::NotReady(why.into())))
+        state.unreadiness().or(importing).map_or(Ok(()), |why| Err(Refusal::NotReady(why.into())))
     }
 
     /// Brings the gauges up to date.
@@ -317,7 +331,9 @@ impl Payments {
         let set = |gauge: &Gauge, value: u64| _ = gauge.set(value.try_into().unwrap_or(i64::MAX));
         set(&gauges.disk_wait_seconds, self.disk.longest_wait().as_secs());
         set(&gauges.halted, condition.is_err().into());
+        set(&gauges.can_pay, self.readiness().is_ok().into());
         let Ok(state) = condition else { return };
+        set(&gauges.longest_wait_seconds, state.longest_wait.as_secs());
         set(&gauges.full, state.usage.is_full.into());
         set(&gauges.writer, (state.role == Role::Writer).into());
         set(&gauges.cut_off, (state.role == Role::CutOff).into());

@@ -107,6 +107,11 @@ pub enum Refusal {
          gateway whose --payer-key the charter lists"
     )]
     StruckOff,
+    #[error(
+        "a payment has been pending for {0} s; see that the log moves, and that validators take this \
+         gateway's batches. The last trouble: {1}"
+    )]
+    Stuck(u64, String),
     #[error("this gateway cannot pay: {0}")]
     NotReady(Box<Self>),
     #[error("the folder is halted; try again later with the same key. The reason: {0}")]
@@ -152,6 +157,7 @@ impl Refusal {
             | Self::Yielding
             | Self::CutOff
             | Self::StruckOff
+            | Self::Stuck(..)
             | Self::NotReady(_)
             | Self::Halted(_)
             | Self::ReadFailed(_)

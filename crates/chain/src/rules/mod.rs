@@ -1,11 +1,13 @@
 //! What may be signed, and what is proven. A mistake here can pay a key twice.
 
+mod lists;
 mod pending;
 mod promise;
 mod reader;
 mod retention;
 mod writer;
 
+pub use lists::{Lists, Predecessors};
 pub use pending::{Backlog, Pending};
 pub use promise::Promise;
 pub(crate) use reader::Reader;

@@ -1,12 +1,13 @@
 //! The keys that have been taken and have no outcome yet, oldest first.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use ahash::HashMap;
 use tidelog_core::Slot;
 
+use super::lists::{Lists, Predecessors};
 use crate::data::{KeyHash, KeyRecord, Number, Request, Signing};
 
 /// About what a pending key takes in memory beside its envelope.
@@ -17,12 +18,32 @@ const OVERHEAD_BYTES: usize = 200;
 pub struct Backlog {
     /// Its pending keys, by rising number. None of them is in the index.
     pub requests: Vec<(Number, Request)>,
+    /// Which of them wait for others.
+    pub lists: Lists,
+    /// When those were taken that this process has taken itself.
+    pub taken_at: BTreeMap<Number, Duration>,
     /// No batch before this slot has one of them. The index must hold all that it knows of the later ones.
     pub absent_before: Slot,
     /// The number of the next new key.
     pub next_number: Number,
     /// What it had signed. Whatever does not extend the chain is passed over.
     pub signings: Vec<Signing>,
+}
+
+impl Backlog {
+    /// Withdraws the keys behind those that are `failed`: lost, or paid with other content.
+    pub fn withdraw_behind(&mut self, failed: BTreeSet<Number>) {
+        let withdrawn = self.lists.with_successors(failed);
+        self.requests.retain(|(number, _)| !withdrawn.contains(number));
+    }
+
+    /// Gives its keys the times that they had `before` a running process opened its folder again (rule X10). One
+    /// that had got its outcome there is about to get it again, and so counts as taken `now`.
+    pub fn keep_times(&mut self, before: &Pending, now: Duration) {
+        let time = |number| before.entry(number).map_or(Some(now), |it| it.taken_at);
+        self.taken_at =
+            self.requests.iter().filter_map(|(it, _)| Some((*it, time(*it)?))).collect();
+    }
 }
 
 /// The pending keys.
@@ -32,6 +53,7 @@ pub struct Pending {
     entries: VecDeque<Option<Entry>>,
     first: Number,
     numbers: HashMap<KeyHash, Number>,
+    lists: Lists,
     bytes: usize,
 }
 
@@ -43,13 +65,14 @@ struct Entry {
 }
 
 impl Pending {
-    pub(super) fn restore(requests: Vec<(Number, Request)>, next_number: Number) -> Self {
+    pub(super) fn restore(backlog: Backlog) -> Self {
+        let Backlog { requests, lists, taken_at, next_number, .. } = backlog;
         let first = requests.first().map_or(next_number, |(number, _)| *number);
-        let mut pending = Self { first, ..Self::default() };
+        let mut pending = Self { first, lists, ..Self::default() };
         for (number, request) in requests {
             if number >= pending.next_number() && pending.number_of(request.key()).is_none() {
                 pending.entries.resize((number - first) as usize, None);
-                pending.push(request, None);
+                pending.push(request, taken_at.get(&number).copied());
             }
         }
         pending.entries.resize((next_number.max(pending.next_number()) - first) as usize, None);
@@ -91,6 +114,16 @@ impl Pending {
         self.entry(number).map(|entry| &entry.request)
     }
 
+    /// Which of them wait for others.
+    pub fn lists(&self) -> &Lists {
+        &self.lists
+    }
+
+    /// No pending key has a lower number.
+    pub fn first_number(&self) -> Number {
+        self.first
+    }
+
     /// All their numbers. There is one range, unless another copy has settled some.
     pub fn ranges(&self) -> Vec<Range<Number>> {
         let all = self.first..self.next_number();
@@ -116,7 +149,7 @@ impl Pending {
     }
 
     /// When the oldest key from `number` on was taken. That is zero if it was before this start.
-    pub(crate) fn taken_at(&self, number: Number) -> Option<Duration> {
+    pub fn taken_at(&self, number: Number) -> Option<Duration> {
         let (number, _) = self.within(number..Number::MAX).next()?;
         Some(self.entry(number)?.taken_at.unwrap_or_default())
     }
@@ -130,7 +163,7 @@ impl Pending {
     ) -> Number {
         let is_overdue = |number: &Number| {
             let taken_at = self.entry(*number).and_then(|entry| entry.taken_at);
-            taken_at.is_none_or(|at| at + deadline <= now)
+            taken_at.is_none_or(|at| at.saturating_add(deadline) <= now)
         };
         let numbers = self.within(number..Number::MAX).map(|(number, _)| number);
         numbers.take_while(is_overdue).last().map_or(number, |last| last + 1)
@@ -144,16 +177,19 @@ impl Pending {
         number
     }
 
-    /// Takes out the conditional keys behind the first to which `records` give other content. No batch
+    pub(super) fn place_behind(&mut self, number: Number, predecessors: Predecessors) {
+        self.lists.insert(number, predecessors);
+    }
+
+    /// Takes out the keys to which `records` give other content, and all behind them in their lists. No batch
     /// that may still count must hold them.
     pub(super) fn withdraw_behind_conflict(&mut self, records: &[KeyRecord]) {
         let conflict = |record: &KeyRecord| {
             let number = self.number_of(record.key)?;
             self.get(number)?.differs_from(record.content).then_some(number)
         };
-        let Some(first) = records.iter().filter_map(conflict).min() else { return };
-        let behind = self.within(first..Number::MAX).filter(|(_, it)| it.is_conditional());
-        self.settle(Vec::from_iter(behind.map(|(_, it)| it.key())));
+        let failed = self.lists.with_successors(records.iter().filter_map(conflict).collect());
+        self.settle(Vec::from_iter(failed.into_iter().filter_map(|it| Some(self.get(it)?.key()))));
     }
 
     /// Takes out those of `keys` that are pending.
@@ -167,6 +203,7 @@ impl Pending {
         while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.first += 1;
         }
+        self.lists.forget_before(self.first);
     }
 
     fn entry(&self, number: Number) -> Option<&Entry> {

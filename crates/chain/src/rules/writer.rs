@@ -18,6 +18,7 @@ use tidelog_core::{
     Term, Thresholds, Verifier,
 };
 
+use super::lists::Predecessors;
 use super::pending::{Backlog, Pending};
 use super::promise::next_takeover;
 use super::reader::Proven;
@@ -74,10 +75,11 @@ impl Writer {
         cluster: Arc<dyn Verifier>,
         signer: PayerSigner,
         tip: Option<Tip>,
-        backlog: Backlog,
+        mut backlog: Backlog,
         now: Duration,
     ) -> Self {
-        let pending = Pending::restore(backlog.requests, backlog.next_number);
+        let signings = std::mem::take(&mut backlog.signings);
+        let pending = Pending::restore(backlog);
         let (unanswered, takeover) = Default::default();
         let mut writer = Self {
             cluster,
@@ -89,7 +91,7 @@ impl Writer {
             last_batch_at: now,
             is_struck_off: false,
         };
-        for signing in backlog.signings {
+        for signing in signings {
             writer.restore(signing);
         }
         writer
@@ -211,6 +213,10 @@ impl Writer {
             return Admission::Unchecked;
         }
         Admission::New(self.pending.push(request.clone(), Some(now)))
+    }
+
+    pub fn place_behind(&mut self, number: Number, predecessors: Predecessors) {
+        self.pending.place_behind(number, predecessors);
     }
 
     pub fn may_sign(&self) -> bool {

@@ -66,6 +66,8 @@ impl Copy {
             requests: numbers.map(|it| (it, pending.get(it).unwrap().clone())).collect(),
             absent_before: self.payer.tip().map_or(Slot(0), |it| it.next_slot),
             next_number: pending.next_number(),
+            lists: pending.lists().clone(),
+            taken_at: BTreeMap::new(),
             signings: self.signings.clone(),
         };
         self.config.seed = Digest::of(&self.config.seed.0);

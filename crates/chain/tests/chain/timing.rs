@@ -449,3 +449,10 @@ fn a_backlog_gets_past_a_proxy_that_ends_each_stream_after_so_many_bytes() {
         assert_eq!(world.log.envelopes().len(), 401);
     }
 }
+
+#[test]
+fn the_longest_deadline_is_never_missed() {
+    let mut world = World::new();
+    let copy = writer(&mut world, Config { deadline: Some(Duration::MAX), ..config(0) });
+    assert!(copy.is_saved("first"));
+}

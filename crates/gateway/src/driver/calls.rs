@@ -1,6 +1,7 @@
 //! Carries out the machine's [`Action`]s. Each call is a task, which verifies what its validator says.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidelog_chain::{Action, Answer, CallId, Question};
@@ -42,12 +43,18 @@ pub struct Calls {
     sender: mpsc::Sender<(CallId, News)>,
     news: mpsc::Receiver<(CallId, News)>,
     warned_at: Option<Instant>,
+    trouble: Option<Arc<str>>,
 }
 
 impl Calls {
     pub fn new(chains: Chains, runtime: runtime::Handle) -> Self {
         let (sender, news) = mpsc::channel(NEWS);
-        Self { chains, runtime, open: HashMap::new(), sender, news, warned_at: None }
+        Self { chains, runtime, open: HashMap::new(), sender, news, warned_at: None, trouble: None }
+    }
+
+    /// What has last gone wrong with its batches, unless one has been ordered since.
+    pub fn trouble(&self) -> Option<Arc<str>> {
+        self.trouble.clone()
     }
 
     pub fn act(&mut self, action: Action) {
@@ -95,13 +102,24 @@ impl Calls {
     }
 
     fn note(&mut self, (id, news): (CallId, News)) -> (CallId, News) {
-        let Some(validator) = self.open.get(&id).map(|it| it.validator) else { return (id, news) };
+        let Some(call) = self.open.get(&id) else { return (id, news) };
+        let validator = call.validator;
+        match &news {
+            News::Failure(error) if call.batches.is_some() => {
+                self.trouble = Some(error.to_string().into())
+            }
+            News::Event(CarryEvent::Dropped(_, why)) => {
+                self.trouble = Some(dropped(validator, why).into())
+            }
+            News::Event(CarryEvent::Ordered(..)) => self.trouble = None,
+            _ => {}
+        }
         match &news {
             News::Event(CarryEvent::Dropped(
                 _,
                 why @ (DropReason::Invalid | DropReason::TooLarge),
             )) => {
-                self.warn(format_args!("validator {validator} has dropped a batch: {why}"));
+                self.warn(dropped(validator, why));
             }
             News::Failure(error @ Error::FalseAnswer { .. }) => self.warn(error),
             // A gateway need not be on the access lists of others.
@@ -130,6 +148,10 @@ impl Calls {
             tracing::warn!("{trouble}");
         }
     }
+}
+
+fn dropped(validator: ValidatorId, why: &DropReason) -> String {
+    format!("validator {validator} has dropped a batch: {why}")
 }
 
 async fn carry(

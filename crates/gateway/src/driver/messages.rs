@@ -12,6 +12,11 @@ use crate::Refusal;
 use crate::folder::{Record, Usage};
 use crate::request::repeats;
 
+/// A gateway is not ready once it has been reading another's batches for this long without catching up.
+const LONGEST_BEHIND: Duration = Duration::from_secs(10);
+/// Nor once a payment has been pending for this long, which is just before its request over HTTP times out.
+const LONGEST_WAIT: Duration = Duration::from_secs(14);
+
 pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
 
 pub enum Message {
@@ -66,7 +71,7 @@ pub struct Settled {
     /// Its place among the requests.
     pub place: usize,
     pub fit: Fit,
-    /// `None` if the key was conditional, and has been withdrawn.
+    /// `None` if the key has been withdrawn.
     pub record: Option<Record>,
     /// What was pending, if another copy has paid something else under the key.
     pub other: Option<Box<Request>>,
@@ -75,7 +80,7 @@ pub struct Settled {
 /// The state after the last round, or why the folder is halted.
 pub type Condition = Result<State, String>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
     pub role: Role,
     /// Whether the newest charter lacks its key.
@@ -89,10 +94,16 @@ pub struct State {
     pub unanswered: usize,
     pub carrier: Option<ValidatorId>,
     pub tip: Option<Tip>,
+    /// The history has all keys from here on.
+    pub first_slot: Slot,
     /// The chain has been read up to here.
     pub next_slot: Slot,
     /// For how long it has known of batches that it has not read, or as an empty folder has known nothing.
     pub behind: Duration,
+    /// For how long the oldest pending key has waited in this process.
+    pub longest_wait: Duration,
+    /// What has last gone wrong with its batches, unless one has been ordered since.
+    pub trouble: Option<Arc<str>>,
 }
 
 impl State {
@@ -108,6 +119,19 @@ impl State {
             Role::Starting => Some(Refusal::Starting(self.next_slot)),
             _ => self.lacks_earlier_for.map(|it| Refusal::LacksEarlier(it.as_secs().div_ceil(60))),
         }
+    }
+
+    /// Why a new key would not be taken and paid now.
+    pub fn unreadiness(&self) -> Option<Refusal> {
+        let behind = (self.behind >= LONGEST_BEHIND).then_some(Refusal::Behind(self.next_slot));
+        self.obstacle().or(behind).or(self.stall()).or(self.is_busy().then_some(Refusal::Busy))
+    }
+
+    /// Says so if a key has waited for too long, whatever the cause.
+    pub fn stall(&self) -> Option<Refusal> {
+        let trouble = self.trouble.as_deref().unwrap_or("no validator has reported an error");
+        let is_stuck = self.longest_wait >= LONGEST_WAIT && self.role != Role::CutOff;
+        is_stuck.then(|| Refusal::Stuck(self.longest_wait.as_secs(), trouble.into()))
     }
 
     /// Why a new key is not taken now.

@@ -45,7 +45,7 @@ pub struct Handle {
 impl Handle {
     /// Opens the folder, which blocks, and starts the thread.
     pub fn start(setup: Setup) -> Result<Self, Error> {
-        let session = Session::open(&setup)?;
+        let session = Session::open(&setup, None)?;
         let (messages, inbox) = mpsc::channel(MESSAGES);
         let (report, condition) = watch::channel(Ok(session.state()));
         // It waits with this, whose one other thread makes the writes. Its calls run on the runtime of the port.
@@ -128,7 +128,7 @@ async fn run(
     mut inbox: mpsc::Receiver<Message>,
     report: &watch::Sender<Condition>,
 ) {
-    let mut opened = Ok(first);
+    let (mut opened, mut remains) = (Ok(first), None);
     loop {
         // The session outlives the report, so that those whom it drops are told why.
         let outcome = match &mut opened {
@@ -137,7 +137,7 @@ async fn run(
         };
         let Err(reason) = outcome else { return };
         let before = report.send_replace(Err(reason.clone()));
-        drop(opened);
+        remains = opened.map(Session::close).ok().or(remains);
         setup.metrics.halts.inc_by(before.is_ok().into());
         if before.err().as_ref() != Some(&reason) {
             tracing::error!(
@@ -149,6 +149,7 @@ async fn run(
         if tokio::time::timeout(REOPEN_AFTER, refuse).await.is_ok() {
             return;
         }
-        opened = Session::open(setup).map_err(|error| error.to_string());
+        opened = Session::open(setup, remains.as_ref()).map_err(|error| error.to_string());
+        remains.take_if(|_| opened.is_ok());
     }
 }

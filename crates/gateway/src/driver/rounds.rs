@@ -46,7 +46,7 @@ impl Rounds {
         let is_idle =
             writes.is_none() && actions.is_empty() && settled.is_empty() && releases.is_empty();
         match self.0.back_mut().filter(|_| is_idle) {
-            Some((_, last)) => last.state = *state,
+            Some((_, last)) => last.state = state.clone(),
             None => self.0.push_back((writes.map(|it| spawn_blocking(|| it.finish())), effects)),
         }
     }

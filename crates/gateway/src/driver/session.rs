@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidelog_chain::{
-    Admission, CallId, Config, KeyHash, Link, Output, Payer, Request, Role, Trust,
+    Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Trust,
 };
 use tidelog_client::{Chains, Client};
 use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId};
@@ -55,7 +55,7 @@ pub struct Session {
     resizes: usize,
     metrics: Metrics,
     pending_limit: u64,
-    /// The folder's clock at this instant.
+    /// The folder's clock at the instant at which this process first opened it.
     opened: (Duration, Instant),
     ticked_at: Duration,
     caught_up_at: Duration,
@@ -65,14 +65,23 @@ pub struct Session {
     has_shown_pending: bool,
 }
 
+/// What a session leaves to the next one of its process, so that a failure of the disk changes no deadline.
+pub struct Remains {
+    opened: (Duration, Instant),
+    pending: Pending,
+}
+
 impl Session {
-    pub fn open(setup: &Setup) -> Result<Self, Error> {
+    pub fn open(setup: &Setup, before: Option<&Remains>) -> Result<Self, Error> {
         let Setup { disk, config, import, client, chains, runtime, metrics, .. } = setup;
         let owner = Owner { cluster: config.cluster.cluster(), account: config.signer.account() };
         let trust =
             Trust { key: config.signer.number(), stolen_since: config.retention.stolen_since };
-        let (folder, backlog) = Folder::open(disk.clone(), owner, setup.disk_bytes, trust)?;
-        let (now, validators) = (folder.clock(), chains.candidates());
+        let (folder, mut backlog) = Folder::open(disk.clone(), owner, setup.disk_bytes, trust)?;
+        let (first_at, instant) = before.map_or((Duration::ZERO, Instant::now()), |it| it.opened);
+        let running = instant.elapsed();
+        let (now, validators) = (folder.clock().max(first_at + running), chains.candidates());
+        before.inspect(|it| backlog.keep_times(&it.pending, now));
         let home = validators[0];
         let cluster = client.cluster().charter().signers().clone();
         let mut config =
@@ -93,13 +102,17 @@ impl Session {
             home,
             metrics: metrics.clone(),
             pending_limit: setup.pending_bytes,
-            opened: (now, Instant::now()),
+            opened: (now - running, instant),
             ticked_at: now,
             caught_up_at: now,
             counted_moves: 0,
             releases: Vec::new(),
             has_shown_pending: false,
         })
+    }
+
+    pub fn close(self) -> Remains {
+        Remains { opened: self.opened, pending: self.payer.pending().clone() }
     }
 
     /// Returns when the disk fails, or there are no more callers.
@@ -157,7 +170,7 @@ impl Session {
     fn apply(&mut self, effects: Effects, report: &watch::Sender<Condition>) {
         let Effects { actions, settled, releases, state } = effects;
         actions.into_iter().for_each(|action| self.calls.act(action));
-        announce(report.send_replace(Ok(state)).ok(), state);
+        announce(report.send_replace(Ok(state.clone())).ok().as_ref(), &state);
         settled.answer();
         releases.into_iter().for_each(|release| release());
         if state.role == Role::CutOff {
@@ -239,6 +252,7 @@ impl Session {
         let absent_at = self.folder.tip().map_or(Digest::ZERO, |tip| tip.hash);
         let (mut answers, mut waiters, mut taken, mut contested) =
             (Vec::with_capacity(requests.len()), Vec::new(), 0, 0);
+        sequence.iter().for_each(|it| it.forget_settled(self.payer.pending()));
         for (place, request) in requests.iter().enumerate() {
             if self.payer.pending().number_of(request.key()).is_none() {
                 let answer = match (self.look_up(request.key())?, &obstacle) {
@@ -261,7 +275,10 @@ impl Session {
             let number = match self.payer.handle_request(now, request, absent_at) {
                 Admission::Pending(number) => number,
                 Admission::New(number) => {
-                    self.folder.take(request);
+                    let predecessors =
+                        sequence.as_ref().map(Sequence::take_predecessors).unwrap_or_default();
+                    self.payer.place_behind(number, predecessors.clone());
+                    self.folder.take(request, predecessors);
                     taken += 1;
                     number
                 }
@@ -269,6 +286,7 @@ impl Session {
                     unreachable!("each round leaves the folder at the machine's tip")
                 }
             };
+            sequence.iter().for_each(|it| it.push(number));
             let pending = self.payer.pending().get(number).expect("it is pending");
             let fit = Fit::of(request, pending);
             if fit == Fit::Other {
@@ -303,7 +321,7 @@ impl Session {
     /// Queues what the machine has to store, and behind that what it has to do.
     fn end_round(&mut self, is_first: bool) -> Result<(), Error> {
         self.follow_import();
-        let now = self.now();
+        let (now, were_pending) = (self.now(), self.payer.pending().len());
         self.payer.handle_timeout(now);
         let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
         while let Some(output) = self.payer.poll_output() {
@@ -330,11 +348,12 @@ impl Session {
             self.folder.sync_pending();
         }
         let mut settled = Waiting::default();
-        if let Some(are_own) = links_are_own {
+        // Keys can also be withdrawn with no new link.
+        if links_are_own.is_some() || self.payer.pending().len() < were_pending {
             settled = self.waiting.settle(
                 self.payer.pending(),
                 &self.folder,
-                are_own.then_some(records),
+                (links_are_own == Some(true)).then_some(records),
             )?;
         }
         if is_first || links_are_own.is_some() {
@@ -404,7 +423,8 @@ impl Session {
     }
 
     pub fn state(&self) -> State {
-        let pending = self.payer.pending();
+        let (now, pending) = (self.now(), self.payer.pending());
+        let waits_since = pending.taken_at(0).map_or(now, |at| at.max(self.opened.0));
         State {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
@@ -417,13 +437,16 @@ impl Session {
             carrier: self.payer.carrier(),
             tip: self.payer.tip().copied(),
             next_slot: self.payer.tip().map_or(Slot(0), |tip| tip.next_slot),
-            behind: self.now() - self.caught_up_at,
+            first_slot: self.payer.reach().first_slot,
+            behind: now - self.caught_up_at,
+            longest_wait: now.saturating_sub(waits_since),
+            trouble: self.calls.trouble(),
         }
     }
 }
 
-fn announce(before: Option<State>, state: State) {
-    let standing = |it: State| (it.role, it.usage.is_full, it.lacks_earlier_for.is_some());
+fn announce(before: Option<&State>, state: &State) {
+    let standing = |it: &State| (it.role, it.usage.is_full, it.lacks_earlier_for.is_some());
     if before.map(standing) != Some(standing(state)) {
         match (state.obstacle(), state.role) {
             (None, Role::Writer) => tracing::info!("this gateway writes its account's chain"),
@@ -433,6 +456,11 @@ fn announce(before: Option<State>, state: State) {
             }
             (Some(lasting), _) => tracing::error!("{lasting}"),
         }
+    }
+    match (before.and_then(State::stall), state.stall()) {
+        (None, Some(stall)) => tracing::warn!("{stall}"),
+        (Some(_), None) if state.role != Role::CutOff => tracing::info!("payments go on"),
+        _ => {}
     }
     if let Some(carrier) = state.carrier.filter(|it| before.and_then(|it| it.carrier) != Some(*it))
     {

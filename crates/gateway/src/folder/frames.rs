@@ -98,7 +98,8 @@ impl Files {
         else {
             return Ok(None);
         };
-        Ok(parse_body(&self.read(path, offset + HEAD_BYTES as u64, length)?, sum))
+        let body = self.read(path, offset + HEAD_BYTES as u64, length)?;
+        Ok(intact(&body, sum).and_then(|it| codec::decode(it).ok()))
     }
 
     /// The bytes of a whole file, to be [scanned](Scan).
@@ -144,8 +145,8 @@ fn parse_head(path: &str, offset: u64, bytes: &[u8]) -> Option<(usize, u32)> {
     is_intact.then(|| (u32::from_le_bytes(length) as usize, u32::from_le_bytes(sum)))
 }
 
-fn parse_body<T: DeserializeOwned>(body: &[u8], sum: u32) -> Option<T> {
-    (crc32fast::hash(body) == sum).then(|| codec::decode(body).ok())?
+fn intact(body: &[u8], sum: u32) -> Option<&[u8]> {
+    (crc32fast::hash(body) == sum).then_some(body)
 }
 
 /// Walks the records of a file.
@@ -163,11 +164,16 @@ impl Scan<'_> {
 
     /// The next record, which is `None` if it is damaged. The walk ends where not even a length can be read.
     pub fn next<T: DeserializeOwned>(&mut self) -> Option<Option<T>> {
+        self.next_with(|body| codec::decode(body).ok())
+    }
+
+    /// The same for a file with several kinds of record, which `decode` tells apart.
+    pub fn next_with<T>(&mut self, decode: impl FnOnce(&[u8]) -> Option<T>) -> Option<Option<T>> {
         let rest = &self.bytes[self.offset..];
         let (length, sum) = parse_head(self.path, self.offset(), rest)?;
         let body = rest.get(HEAD_BYTES..HEAD_BYTES + length)?;
         self.offset += HEAD_BYTES + length;
-        Some(parse_body(body, sum))
+        Some(intact(body, sum).and_then(decode))
     }
 }
 

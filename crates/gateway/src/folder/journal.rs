@@ -1,7 +1,8 @@
 //! `journal/`: the pending keys and the batches that were signed, so that a start can finish them.
 //!
 //! Each entry says which keys are pending after it. So the last one that can be read is enough, and any
-//! other is as good as an older backup. A damaged entry costs the keys that it took, which were not saved yet.
+//! other is as good as an older backup. A damaged entry costs the keys that it took, which were not saved yet,
+//! and those behind them in their lists.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -9,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{Backlog, Number, Request, Signing};
-use tidelog_core::{Envelope, Slot};
+use tidelog_chain::{Backlog, Number, Predecessors, Request, Signing};
+use tidelog_core::{Envelope, Slot, codec};
 
 use super::frames::{Appender, Files, numbered};
 use super::label::Owner;
@@ -34,10 +35,36 @@ struct Entry {
     owner: Owner,
     clock: Duration,
     progress: Progress,
-    /// The envelopes of the keys that were taken since the last entry, and whether each is conditional.
+    /// The envelopes of the keys that were taken since the last entry, and whether each has predecessors.
     /// They have the highest numbers.
     taken: Vec<(Bytes, bool)>,
     signings: Vec<Signing>,
+}
+
+/// The predecessors of the keys that the next entry takes. They have a record of their own, which 0.3.0 passes over.
+/// Without it, a key that has predecessors waits for all earlier keys, as it did there.
+#[derive(Serialize, Deserialize)]
+struct Order {
+    /// No entry begins with this, since its last bytes are no account.
+    mark: [[u8; 18]; 2],
+    /// Those of each key that has any.
+    predecessors: BTreeMap<Number, Predecessors>,
+}
+
+const ORDER_MARK: [[u8; 18]; 2] = [[0xff; 18]; 2];
+
+enum Record {
+    Order(Order),
+    Entry(Entry),
+}
+
+impl Record {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        match bytes.starts_with(ORDER_MARK.as_flattened()) {
+            true => codec::decode(bytes).ok().map(Self::Order),
+            false => codec::decode(bytes).ok().map(Self::Entry),
+        }
+    }
 }
 
 /// A file that is no longer written to.
@@ -57,7 +84,7 @@ pub struct Journal {
     open_number: u32,
     progress: Progress,
     clock: Duration,
-    taken: Vec<(Bytes, bool)>,
+    taken: Vec<(Bytes, Predecessors)>,
     signings: Vec<Signing>,
 }
 
@@ -71,10 +98,18 @@ impl Journal {
             let path = numbered(FOLDER, number);
             files.make_durable(&path)?;
             let (mut scan, mut has_bad_entry, mut has_entry) = (files.scan(&path)?, false, false);
-            while let Some(entry) = scan.next::<Entry>() {
-                let Some(entry) = entry else {
-                    has_bad_entry = true;
-                    continue;
+            let mut order = BTreeMap::new();
+            while let Some(record) = scan.next_with(Record::decode) {
+                let entry = match record {
+                    Some(Record::Entry(entry)) => entry,
+                    Some(Record::Order(next)) => {
+                        order = next.predecessors;
+                        continue;
+                    }
+                    None => {
+                        has_bad_entry = true;
+                        continue;
+                    }
                 };
                 if std::mem::take(&mut has_bad_entry) {
                     tracing::warn!(
@@ -87,7 +122,13 @@ impl Journal {
                 let first = progress.next_number - entry.taken.len() as u64;
                 // Numbers are used again if the entries that took them were lost.
                 drop(envelopes.split_off(&first));
-                envelopes.extend((first..).zip(entry.taken));
+                for (number, (envelope, waits)) in (first..).zip(entry.taken) {
+                    let all_earlier = || Vec::from_iter(waits.then_some(0..number));
+                    envelopes.insert(
+                        number,
+                        (envelope, order.remove(&number).unwrap_or_else(all_earlier)),
+                    );
+                }
                 envelopes = envelopes.split_off(&progress.first_pending());
                 signings.extend(entry.signings);
                 signings.retain(|it| it.numbers.end > progress.first_pending());
@@ -100,15 +141,20 @@ impl Journal {
             closed.push_back(Closed { number, bytes, next_number });
         }
         let pending = progress.pending.iter().flat_map(|it| envelopes.range(it.clone()));
-        let request = |(number, (bytes, is_conditional)): (&Number, &(Bytes, bool))| {
-            Some((
-                *number,
-                Request::new(Envelope::parse(bytes.clone())?).conditional(*is_conditional),
-            ))
+        let request = |(number, (bytes, _)): (&Number, &(Bytes, _))| {
+            Some((*number, Request::new(Envelope::parse(bytes.clone())?)))
         };
         let Progress { next_number, absent_before, .. } = progress;
         let requests = pending.filter_map(request).collect();
-        let backlog = Backlog { requests, absent_before, next_number, signings };
+        let mut backlog =
+            Backlog { requests, absent_before, next_number, signings, ..Backlog::default() };
+        let lost = (progress.first_pending()..next_number)
+            .filter(|it| !envelopes.contains_key(it))
+            .collect();
+        for (number, (_, predecessors)) in envelopes {
+            backlog.lists.insert(number, predecessors);
+        }
+        backlog.withdraw_behind(lost);
         let open_number = closed.back().map_or(0, |last| last.number.saturating_add(1));
         let (files, (open, taken, signings)) = (files.clone(), Default::default());
         let journal =
@@ -129,8 +175,8 @@ impl Journal {
         self.closed.iter().map(|it| it.bytes).chain(self.open.as_ref().map(Appender::size)).sum()
     }
 
-    pub fn take(&mut self, request: &Request) {
-        self.taken.push((request.envelope().bytes().clone(), request.is_conditional()));
+    pub fn take(&mut self, request: &Request, predecessors: Predecessors) {
+        self.taken.push((request.envelope().bytes().clone(), predecessors));
     }
 
     pub fn sign(&mut self, signing: Signing) {
@@ -163,8 +209,16 @@ impl Journal {
                 none.insert(Appender::open(&self.files, numbered(FOLDER, self.open_number), 0)?)
             }
         };
-        let (taken, signings) =
-            (std::mem::take(&mut self.taken), std::mem::take(&mut self.signings));
+        let first = progress.next_number - self.taken.len() as u64;
+        let (mut taken, mut predecessors) = (Vec::with_capacity(self.taken.len()), BTreeMap::new());
+        for (number, (envelope, own)) in (first..).zip(self.taken.drain(..)) {
+            taken.push((envelope, !own.is_empty()));
+            predecessors.extend((!own.is_empty()).then_some((number, own)));
+        }
+        if !predecessors.is_empty() {
+            open.push(&Order { mark: ORDER_MARK, predecessors });
+        }
+        let signings = std::mem::take(&mut self.signings);
         let entry = Entry { owner: self.owner, clock, progress, taken, signings };
         open.push(&entry);
         (self.progress, self.clock) = (entry.progress, clock);

@@ -25,12 +25,15 @@ mod label;
 mod run;
 mod write_queue;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use tidelog_chain::Retention;
-use tidelog_chain::{Backlog, KeyHash, Link, Pending, Reach, Request, Signing, Tip, Trust};
+use tidelog_chain::{
+    Backlog, KeyHash, Link, Pending, Predecessors, Reach, Request, Signing, Tip, Trust,
+};
 use tidelog_core::{Ack, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
 
@@ -180,14 +183,16 @@ impl Folder {
         let mut folder =
             Self { files, owner, disk_bytes, trust, journal, history, usage, taken_writes: 0 };
         // The history can be ahead of the journal, which then lacks the withdrawals too.
-        let mut has_conflict = false;
+        let mut conflicts = BTreeSet::new();
         for (number, request) in std::mem::take(&mut backlog.requests) {
             match folder.get(request.key())? {
-                Some(record) => has_conflict |= request.differs_from(record.content),
-                None if has_conflict && request.is_conditional() => {}
+                Some(record) => {
+                    conflicts.extend(request.differs_from(record.content).then_some(number))
+                }
                 None => backlog.requests.push((number, request)),
             }
         }
+        backlog.withdraw_behind(conflicts);
         folder.measure(folder.clock())?;
         Ok((folder, backlog))
     }
@@ -223,8 +228,8 @@ impl Folder {
     }
 
     /// Adds the key that has just become pending.
-    pub fn take(&mut self, request: &Request) {
-        self.journal.take(request);
+    pub fn take(&mut self, request: &Request, predecessors: Predecessors) {
+        self.journal.take(request, predecessors);
     }
 
     /// Adds a batch that has just been signed.

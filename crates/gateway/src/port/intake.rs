@@ -190,7 +190,7 @@ impl Drafter<'_> {
         if self.is_in_order && self.has_refused {
             return Err(Refusal::Skipped);
         }
-        Ok(draft.conditional(self.is_in_order))
+        Ok(draft)
     }
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{
-    Action, Admission, Answer, Config, KeyHash, Output, Payer, Question, Request, Retention, Role,
-    Trust,
+    Action, Admission, Answer, Config, KeyHash, Output, Payer, Predecessors, Question, Request,
+    Retention, Role, Trust,
 };
 use tidelog_core::{
     Account, Advice, Batch, CarryEvent, ChainPage, Committee, CountedBatch, Counting, Digest,
@@ -116,8 +116,10 @@ pub struct Gateway {
     pub folder: Folder,
     pub payer: Payer,
     pub now: Duration,
-    /// Whether the keys that it takes are conditional.
+    /// Whether the keys that it takes are a list.
     pub is_in_order: bool,
+    /// Those of the next key of that list.
+    pub predecessors: Predecessors,
     actions: VecDeque<Action>,
 }
 
@@ -139,7 +141,14 @@ impl Gateway {
             seed: Digest::of(&disk.changes().to_be_bytes()),
         };
         let payer = Payer::new(now, config, folder.tip().zip(folder.reach(now)), backlog);
-        let mut gateway = Self { folder, payer, now, is_in_order: false, actions: VecDeque::new() };
+        let mut gateway = Self {
+            folder,
+            payer,
+            now,
+            is_in_order: false,
+            predecessors: Vec::new(),
+            actions: VecDeque::new(),
+        };
         gateway.round().map(|()| gateway)
     }
 
@@ -147,12 +156,17 @@ impl Gateway {
     pub fn take(&mut self, keys: impl IntoIterator<Item = u32>, bytes: usize) -> Result<(), Error> {
         for key in keys {
             let envelope = Envelope::payment(key.to_string().as_bytes(), ["t"], &vec![7; bytes]);
-            let request = Request::new(envelope.unwrap()).conditional(self.is_in_order);
+            let request = Request::new(envelope.unwrap());
             let tip = self.folder.tip().unwrap();
             if self.folder.get(hash(key))?.is_none()
-                && let Admission::New(_) = self.payer.handle_request(self.now, &request, tip.hash)
+                && let Admission::New(number) =
+                    self.payer.handle_request(self.now, &request, tip.hash)
             {
-                self.folder.take(&request);
+                let own = Vec::from_iter(self.is_in_order.then_some(number..number + 1));
+                let mut predecessors = std::mem::replace(&mut self.predecessors, own);
+                predecessors.retain(|_| self.is_in_order);
+                self.payer.place_behind(number, predecessors.clone());
+                self.folder.take(&request, predecessors);
             }
         }
         self.round()?;

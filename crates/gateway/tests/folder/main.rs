@@ -4,4 +4,5 @@ mod ages;
 mod damage;
 mod faults;
 mod fixture;
+mod lists;
 mod room;

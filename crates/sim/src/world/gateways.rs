@@ -144,6 +144,8 @@ impl World {
         let backlog = Backlog {
             signings: it.signings.clone(),
             next_number: pending.next_number(),
+            lists: pending.lists().clone(),
+            taken_at: BTreeMap::new(),
             requests: pending.ranges().into_iter().flatten().filter_map(request).collect(),
             absent_before: it.tip.unwrap_or(Tip::FIRST).next_slot,
         };

@@ -5,8 +5,9 @@ use futures::{StreamExt, stream};
 use tidelog_gateway::api::{Payment, SubmitRequest};
 use tokio::time::timeout;
 
+use super::grpc::payment;
 use super::harness::*;
-use crate::harness::TIMEOUT;
+use crate::harness::{Cluster, TIMEOUT};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_ends_when_a_starting_or_busy_gateway_cannot_take_its_request() {
@@ -37,4 +38,23 @@ async fn a_stream_ends_when_a_starting_or_busy_gateway_cannot_take_its_request()
     busy.pay("later 1", "", "10").await;
     starting.pay("later 2", "", "10").await;
     assert!(counted(&cluster, 0).await.keys().eq(["later 1", "later 2", "pending 1", "pending 2"]));
+}
+
+/// With no hours to keep, a few batches stand for the day for which a machine may be paused.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_has_waited_for_a_start_is_not_taken_if_the_history_begins_after_it() {
+    let (mut cluster, flags) = (Cluster::running(4), ["--keep-hours", "0", "--via"]);
+    cluster.kill(0);
+    let (_gateway, app) = start(&cluster, &[&flags[..], &["1"]].concat());
+    let (_empty, empty) = start_in(&cluster, "empty", 1, &[&flags[..], &["0"]].concat());
+    for key in 0..40 {
+        app.pay(&key.to_string(), "?topic=to%2010", "10").await;
+    }
+    let request = SubmitRequest { payments: vec![payment("0", "10")] };
+    let mut responses = empty.grpc().submit(stream::iter([request])).await.unwrap().into_inner();
+    assert_eq!(send(empty.get("/v1/transactions/0")).await.0, 503);
+    cluster.start(0);
+    assert_eq!(responses.message().await.unwrap_err().code(), tonic::Code::Unavailable);
+    empty.pay("new", "", "10").await;
+    assert_eq!(counted(&cluster, 1).await.len(), 41);
 }

@@ -1,0 +1,60 @@
+//! A key of a list is paid only after its own predecessors, and is withdrawn only for their sake.
+
+use std::sync::Arc;
+
+use tidelog_store::MemoryDisk;
+
+use crate::fixture::*;
+
+/// A gateway at which these `lists` are pending.
+fn with_lists(disk: &Arc<MemoryDisk>, log: &mut Log, lists: &[&[u32]]) -> Gateway {
+    let mut gateway = Gateway::open(disk, SMALL).unwrap();
+    gateway.finish(log).unwrap();
+    gateway.is_in_order = true;
+    for list in lists {
+        gateway.predecessors.clear();
+        list.iter().for_each(|key| gateway.take([*key], 100).unwrap());
+    }
+    gateway
+}
+
+#[test]
+fn a_conflict_withdraws_all_behind_it_in_its_list_and_nothing_of_another() {
+    for changes in 0.. {
+        let (disk, mut log) = (memory(changes), Log::new());
+        let mut gateway = with_lists(&disk, &mut log, &[&[0], &[10, 11, 12], &[20, 21, 22]]);
+        let mut rival = Gateway::open(&memory(0), SMALL).unwrap();
+        // The direct predecessor of 12 is settled as the list has it, before the first place is lost.
+        for (key, bytes) in [(11, 100), (0, 99), (10, 99)] {
+            rival.pay(&mut log, key..key + 1, bytes).unwrap();
+        }
+
+        disk.cut_power_after(changes);
+        let has_lasted = gateway.finish(&mut log).is_ok();
+        drop(gateway);
+        disk.power_cut();
+        Gateway::open(&disk, SMALL).unwrap().finish(&mut log).unwrap();
+        let paid = Vec::from_iter(log.positions.into_keys());
+        assert_eq!(paid, [0, 10, 11, 20, 21, 22], "after {changes}");
+        if has_lasted {
+            break;
+        }
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_the_journal_leaves_a_gap_in_a_list() {
+    let (whole, mut log, list) = (memory(0), Log::new(), [0, 1, 2, 3]);
+    drop(with_lists(&whole, &mut log, &[&list]));
+    let (path, size) = whole.files().into_iter().find(|it| it.0.starts_with("journal")).unwrap();
+    let mut shortest = list.len();
+    for byte in (0..size).step_by(7) {
+        let (disk, mut log) = (Arc::new(whole.snapshot()), log.clone());
+        disk.flip_bit(&path, 8 * byte);
+        Gateway::open(&disk, SMALL).unwrap().finish(&mut log).unwrap();
+        let paid = Vec::from_iter(log.positions.into_keys());
+        assert!(list.starts_with(&paid), "{paid:?} after damage at byte {byte}");
+        shortest = shortest.min(paid.len());
+    }
+    assert_eq!(shortest, 0, "the first place was never hit");
+}
