@@ -7,7 +7,7 @@ tests:
       - { series: 'tidelog_gateway_halted{instance="well"}', values: 0x30 }
       - { series: 'tidelog_gateway_halts_total{instance="well"}', values: 0x15 1x14 }
       - { series: 'tidelog_gateway_halts_total{instance="restarted"}', values: 0x14 1x1 0x13 }
-      - { series: 'tidelog_gateway_pending{instance="well"}', values: 500x30 }
+      - { series: 'tidelog_gateway_longest_wait_seconds{instance="well"}', values: 2x30 }
       - { series: 'tidelog_gateway_settled_total{instance="well", outcome="saved"}', values: 0+100x30 }
       - { series: 'tidelog_gateway_settled_total{instance="well", outcome="cancelled"}', values: 7x30 }
       - { series: 'tidelog_gateway_payments_total{instance="well", outcome="accepted"}', values: 0+100x30 }
@@ -34,8 +34,7 @@ tests:
       - { series: 'tidelog_gateway_behind_seconds{instance="behind"}', values: 0+30x30 }
       - { series: 'tidelog_gateway_takeovers_total{instance="contested"}', values: 0+2x30 }
       - { series: 'tidelog_gateway_full{instance="full"}', values: 1x30 }
-      - { series: 'tidelog_gateway_pending{instance="stuck"}', values: 500x30 }
-      - { series: 'tidelog_gateway_settled_total{instance="stuck", outcome="saved"}', values: 100x30 }
+      - { series: 'tidelog_gateway_longest_wait_seconds{instance="stuck"}', values: 0+30x30 }
       - { series: 'tidelog_gateway_payments_total{instance="busy", outcome="refused"}', values: 0+1x30 }
       - { series: 'tidelog_gateway_disk_bytes{instance="small"}', values: 80x30 }
       - { series: 'tidelog_gateway_disk_limit_bytes{instance="small"}', values: 100x30 }
@@ -140,3 +139,22 @@ tests:
             exp_annotations:
               summary: "Nobody takes the log of bad"
               description: "It works on, and its warnings are lost. See to whatever collects its output."
+
+  - name: one scrape a minute is enough, a single refusal pages nobody, and each alert ends with its cause
+    interval: 61s
+    input_series:
+      - { series: 'tidelog_gateway_longest_wait_seconds{instance="stuck"}', values: 0+61x14 0x9 }
+      - { series: 'tidelog_gateway_can_pay{instance="unready"}', values: 0x14 1x9 }
+      - { series: 'tidelog_gateway_payments_total{instance="busy", outcome="refused"}', values: 0+1x14 14x9 }
+      - { series: 'tidelog_gateway_can_pay{instance="once"}', values: 1x3 0 1x19 }
+      - { series: 'tidelog_gateway_payments_total{instance="once", outcome="refused"}', values: 0x3 1x20 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[20m]))
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="GatewayStuck", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="GatewayCannotPay", instance="unready"}', value: 1 }
+          - { labels: '{alertname="GatewayRefuses", instance="busy"}', value: 1 }
+      - expr: ALERTS
+        eval_time: 20m
+        exp_samples: []

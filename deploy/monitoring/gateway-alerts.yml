@@ -1,5 +1,6 @@
 # Prometheus alert rules for gateways that are scraped as the job "tidelog-gateway".
 # "page" means that the firm cannot pay. A "ticket" can wait a day.
+# Every range holds two samples at a scrape interval of a minute, which is the default.
 groups:
   - name: tidelog-gateway
     rules:
@@ -57,7 +58,7 @@ groups:
           description: It can never pay again with its own key. Restart it with the spare as --payer-key. If your firm has not used a spare, and its log names no charter, that key is stolen too.
 
       - alert: GatewayLacksAttestations
-        expr: tidelog_gateway_waiting_for_signers == 1 or increase(tidelog_gateway_unattested_reads_total[2m]) > 0
+        expr: tidelog_gateway_waiting_for_signers == 1 or increase(tidelog_gateway_unattested_reads_total[2m30s]) > 0
         for: 3m
         labels: { severity: page }
         annotations:
@@ -101,16 +102,25 @@ groups:
           description: Restart it with a higher --disk-mb, or with fewer --keep-hours and --lower-keep-hours.
 
       - alert: GatewayStuck
-        expr: tidelog_gateway_pending > 0 and sum without (outcome) (rate(tidelog_gateway_settled_total[1m])) == 0
-        for: 1m
+        expr: tidelog_gateway_longest_wait_seconds > 60
+        for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} pending payments, and gets no outcome for any"
-          description: No validator serves it, the log has stopped, or it cannot read what another gateway has paid. Its own log and `tidelog status` say which.
+          summary: "A payment has been pending at {{ $labels.instance }} for {{ $value }} s"
+          description: No validator serves it, the log has stopped, or it cannot read what another gateway has paid. Its `/readyz` and `tidelog status` say which.
+
+      - alert: GatewayCannotPay
+        # Whatever the cause, and also while no application asks.
+        expr: tidelog_gateway_can_pay == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} would not pay a new key"
+          description: Its `/readyz` says why.
 
       - alert: GatewayRefuses
-        expr: rate(tidelog_gateway_payments_total{outcome="refused"}[1m]) > 0
-        for: 5m
+        expr: rate(tidelog_gateway_payments_total{outcome="refused"}[2m30s]) > 0
+        for: 6m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} keeps refusing new payments"
