@@ -8,10 +8,11 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Cluster, Digest, FileError, Hasher, Mirror, MirrorTable, Mirrors, Node, read_text, read_toml,
+    Cluster, Digest, FileError, Hasher, Mirror, MirrorTable, Mirrors, Node, NodeId, read_text,
+    read_toml,
 };
 use tidelog_node::config::MirrorKey;
-use tidelog_node::found::{cannot_write, create_mirror, write_file};
+use tidelog_node::found::{cannot_write, create_mirror, replace_file, write_file};
 use toml_edit::{Array, DocumentMut, value};
 
 use crate::roster::Application;
@@ -19,6 +20,8 @@ use crate::signatures::{is_signed, sign};
 
 /// Sets the signature of a `.mirror` file apart from all else that its key signs.
 const NAMESPACE: &[u8] = b"tidelog/ceremony/1/mirror";
+/// The highest id that a mirror's operator may choose. Charters count on from there, and need room to.
+pub(crate) const HIGHEST_CHOSEN_ID: NodeId = NodeId(u16::MAX / 2);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,7 +80,7 @@ pub fn change_mirrors(cluster_file: &Path, change: &MirrorChange) -> Result<Mirr
     let added = change.add.iter().map(|path| load(path)).collect::<Result<_, _>>()?;
     let (text, after) = changed(cluster_file, added, change)?;
     if after != before {
-        write_file(cluster_file, text)?;
+        replace_file(cluster_file, text)?;
     }
     Ok(after)
 }
@@ -127,6 +130,13 @@ fn changed(
             .iter()
             .any(|it| (it.node.id, it.signing_key) == (mirror.node.id, mirror.signing_key))
         {
+            if mirror.node.id > HIGHEST_CHOSEN_ID {
+                let problem =
+                    format!("the id {} would leave too few for later nodes", mirror.node.id);
+                let remedy =
+                    format!("enrol the mirror with an --id of at most {HIGHEST_CHOSEN_ID}");
+                return Err(FileError::new(path, problem, remedy));
+            }
             list.push(mirror);
         }
     }

@@ -122,5 +122,12 @@ pub(crate) fn load(path: &Path) -> Result<(String, Vec<Vec<NumberedKey>>), FileE
         let problem = "it is not signed by its own keys, or was changed or renamed since";
         return Err(FileError::new(path, problem, ASK_AGAIN));
     }
+    // A payer could otherwise use up its numbers, and so keep its keys from being replaced.
+    if !accounts
+        .iter()
+        .all(|keys| (0..=u16::MAX).zip(keys).all(|(number, key)| key.number.0 == number))
+    {
+        return Err(FileError::new(path, "its keys are not numbered 0, 1, 2 and so on", ASK_AGAIN));
+    }
     Ok((name, accounts))
 }

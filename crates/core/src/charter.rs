@@ -59,7 +59,7 @@ pub struct Terms {
     pub first_leader: ValidatorId,
     /// The first slot that validators must keep. It is 0 in every protocol so far.
     pub keep_from: Slot,
-    /// Settings of later protocols. It is empty in every protocol so far.
+    /// Settings of later protocols. It is empty up to protocol 3, and has [`Self::expelled`] in protocol 4.
     #[serde(with = "blob")]
     pub extension: Bytes,
 }
@@ -194,7 +194,7 @@ impl Charter {
     /// The terms of a next epoch in which nothing changes, from which to draft.
     pub fn draft_next(&self) -> Terms {
         let epoch = self.terms.epoch.saturating_add(1);
-        Terms { epoch, previous: self.hash, ..self.terms.clone() }
+        Terms { epoch, previous: self.hash, extension: Bytes::new(), ..self.terms.clone() }
     }
 
     /// The validators of its epoch, with the quotas of `local`. It fails if this release does not speak
@@ -202,6 +202,10 @@ impl Charter {
     pub fn committee(&self, local: &Rules) -> Result<Committee, CommitteeError> {
         self.signers.under(self.terms.rules(local))
     }
+}
+
+fn extension_of(expelled: &BTreeSet<NodeId>) -> Bytes {
+    if expelled.is_empty() { Bytes::new() } else { codec::encode(expelled) }
 }
 
 fn check_size(bytes: &[u8], most: usize) -> Result<(), CharterError> {
@@ -218,6 +222,20 @@ impl Terms {
         validators.chain(self.mirrors.iter().map(|it| (&it.node, &it.signing_key)))
     }
 
+    /// The former validators that may hand nothing on from this epoch on, whatever later charters say (rule H14).
+    pub fn expelled(&self) -> BTreeSet<NodeId> {
+        let listed = codec::decode(&self.extension).ok();
+        listed.filter(|_| self.protocol >= Protocol::EXPELLING).unwrap_or_default()
+    }
+
+    /// Expels these `nodes`, and raises the protocol if that takes it.
+    pub fn expel(&mut self, nodes: &BTreeSet<NodeId>) {
+        self.extension = extension_of(nodes);
+        if !nodes.is_empty() {
+            self.protocol = self.protocol.max(Protocol::EXPELLING);
+        }
+    }
+
     /// All that the committee does not check.
     fn check(&self) -> Result<(), CharterError> {
         let require = |holds: bool, field, expected| match holds {
@@ -228,7 +246,15 @@ impl Terms {
         require(self.first_leader.index() < self.seats.len(), "first_leader", "a seat")?;
         if self.protocol <= *Protocol::KNOWN.end() {
             require(self.keep_from == Slot(0), "keep_from", "0 in this protocol")?;
-            require(self.extension.is_empty(), "extension", "empty in this protocol")?;
+            let expelled = self.expelled();
+            let has_left =
+                |id: &NodeId| *id <= self.last_node && self.nodes().all(|it| it.0.id != *id);
+            let holds = self.extension == extension_of(&expelled) && expelled.iter().all(has_left);
+            require(
+                holds,
+                "extension",
+                "empty, or from protocol 4 on a list of nodes that have left",
+            )?;
         }
         let shares = BTreeSet::from_iter(self.seats.iter().map(|it| usize::from(it.coin_share)));
         let are_all_held = shares.into_iter().eq(0..self.seats.len());

@@ -44,8 +44,7 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     })
 }
 
-/// Reads a TOML file that holds no secret: an error quotes the line at fault. `if_missing` is the
-/// remedy when it cannot be read at all.
+/// Reads a TOML file. `if_missing` is the remedy when it cannot be read at all.
 pub fn read_toml<T: DeserializeOwned>(path: &Path, if_missing: &str) -> Result<T, FileError> {
     parse_toml(path, &require_text(path, if_missing)?)
 }
@@ -55,8 +54,19 @@ pub(crate) fn require_text(path: &Path, if_missing: &str) -> Result<String, File
         .map_err(|error| FileError::new(path, format!("cannot read it: {error}"), if_missing))
 }
 
+/// An error names the line and the key, and quotes no text of the file: that may hold secrets, or be named by mistake.
 pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
-    toml::from_str(text).map_err(|error| {
-        FileError::new(path, error, "correct that line; docs/operations.md describes every key")
+    toml::from_str(text).map_err(|mut error| {
+        let before = error.span().and_then(|it| text.get(..it.start)).unwrap_or_default();
+        let line = before.split('\n').count();
+        let column = before.chars().rev().take_while(|it| *it != '\n').count() + 1;
+        error.set_input(None);
+        let mut message = error.to_string().replace('\n', " ");
+        // Serde puts a string of the wrong type in double quotes.
+        if let Some((first, last)) = message.find("string \"").zip(message.rfind('"')) {
+            message.replace_range(first..=last, "string");
+        }
+        let problem = format!("line {line}, column {column}: {message}");
+        FileError::new(path, problem, "correct that line; docs/operations.md describes every key")
     })
 }

@@ -46,6 +46,33 @@ pub struct NumberedKey {
     pub public: PayerPublicKey,
 }
 
+impl NumberedKey {
+    /// A key whose secret nobody knows, as everybody can check: the first in a row of hashes that is a point. It
+    /// stands in for a highest key that is struck off (rule H1).
+    pub fn void(account: Account, number: KeyNumber) -> Self {
+        let hash = |attempt: u64| {
+            let hasher = Hasher::new(b"tidelog/void-key/").number(account.0).number(number.0);
+            hasher.number(attempt).finish().0
+        };
+        let is_key =
+            |bytes: &[u8; 32]| VerifyingKey::from_bytes(bytes).is_ok_and(|it| !it.is_weak());
+        let public = (0..).map(hash).find(is_key).expect("every other hash is a point");
+        Self { number, public: PayerPublicKey(public) }
+    }
+}
+
+impl Payer {
+    /// Whether it has a key that has not been struck off.
+    pub fn can_pay(&self) -> bool {
+        self.keys.iter().any(|key| *key != NumberedKey::void(self.account, key.number))
+    }
+
+    /// The number of its last key.
+    pub fn highest_number(&self) -> KeyNumber {
+        self.keys.last().map(|key| key.number).unwrap_or_default()
+    }
+}
+
 /// Why a list of payers is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PayersError {

@@ -4,7 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Account, Charter, KeyNumber, NodeId, Payer, Terms, Thresholds, ValidatorId, Verifier};
+use crate::{
+    Account, Charter, KeyNumber, NodeId, NumberedKey, Payer, Protocol, Terms, Thresholds,
+    ValidatorId, Verifier,
+};
 
 /// Why a charter cannot follow another.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -150,15 +153,21 @@ fn check_seats(old: &Terms, new: &Terms) -> Result<(), SuccessionError> {
 }
 
 /// An account's highest number never falls, so a key with a number above it has one above all that the
-/// account ever had.
+/// account ever had. Nothing is above the last number, so the key that signs nothing may take that one over.
 fn check_payer(before: &Payer, new: &Terms) -> Result<(), SuccessionError> {
     let after = new.payers.iter().find(|it| it.account == before.account);
     let after = after.filter(|it| it.name == before.name);
     let after = after.ok_or(SuccessionError::Account(before.account))?;
-    let highest = |payer: &Payer| payer.keys.last().map(|it| it.number).unwrap_or_default();
+    let highest = before.highest_number();
+    let is_last_void = |key: &NumberedKey| {
+        new.protocol >= Protocol::EXPELLING
+            && *key == NumberedKey::void(before.account, KeyNumber(u16::MAX))
+    };
     let mut added = after.keys.iter().filter(|key| !before.keys.contains(key));
-    match highest(after) >= highest(before) && added.all(|key| key.number > highest(before)) {
+    match after.highest_number() >= highest
+        && added.all(|key| key.number > highest || is_last_void(key))
+    {
         true => Ok(()),
-        false => Err(SuccessionError::KeyNumber(before.account, highest(before))),
+        false => Err(SuccessionError::KeyNumber(before.account, highest)),
     }
 }

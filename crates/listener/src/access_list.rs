@@ -82,7 +82,9 @@ impl<R: Role> AccessList<R> {
             recognised,
         };
         let list = Self { connections, state: Mutex::new(state) };
-        list.apply(access).map(|()| Arc::new(list))
+        list.check_room_for(access.clients.len())?;
+        list.apply(access);
+        Ok(Arc::new(list))
     }
 
     /// Changes everything at once, or nothing if it fails.
@@ -94,27 +96,33 @@ impl<R: Role> AccessList<R> {
         let new = access.tls.as_ref().filter(|new| Some(&new.certificate) != in_use.as_ref());
         match new.and_then(Tls::certificate_problem) {
             Some(problem) => Err(Error::Certificate(problem)),
-            None => self.apply(access),
+            None => self.check_room_for(access.clients.len()).map(|()| self.apply(access)),
         }
     }
 
-    /// Changes the clients alone.
-    pub fn set_clients(&self, clients: Vec<Entry<R>>) -> Result<(), Error> {
-        self.apply(Access { tls: self.tls(), clients })
+    /// Fails unless it has enough connections for so many `clients`.
+    pub fn check_room_for(&self, clients: usize) -> Result<(), Error> {
+        Shares::check(self.state.lock().limit, clients)
+    }
+
+    /// Changes the clients alone. If they are too many, each has fewer connections.
+    pub fn set_clients(&self, clients: Vec<Entry<R>>) {
+        self.apply(Access { tls: self.tls(), clients });
     }
 
     /// Holds no more than so many `connections` from now on, nor more than it was made with. If that fails, nothing changes.
     pub fn set_limit(&self, connections: usize) -> Result<(), Error> {
         let (mut state, limit) = (self.state.lock(), connections.min(self.connections));
-        let shares = Shares::new(limit, state.clients.len())?;
+        Shares::check(limit, state.clients.len())?;
+        let shares = Shares::new(limit, state.clients.len());
         state.limit = limit;
         state.share_out(shares);
         Ok(())
     }
 
-    fn apply(&self, Access { tls, clients }: Access<R>) -> Result<(), Error> {
+    fn apply(&self, Access { tls, clients }: Access<R>) {
         let mut state = self.state.lock();
-        let shares = Shares::new(state.limit, clients.len())?;
+        let shares = Shares::new(state.limit, clients.len());
         let mut leaving = std::mem::take(&mut state.clients);
         for entry in clients {
             let credential = entry.credential;
@@ -126,7 +134,6 @@ impl<R: Role> AccessList<R> {
         state.recognised.extract_if(revoked).for_each(|(_, it)| it.connection.close());
         state.tls = tls;
         state.share_out(shares);
-        Ok(())
     }
 
     /// Why clients would reject the port's certificate at this moment.

@@ -35,16 +35,23 @@ pub struct Shares {
 }
 
 impl Shares {
-    pub fn new(connections: usize, clients: usize) -> Result<Self, Error> {
-        let strangers = connections / STRANGERS_PART;
-        // One is kept free, so that a new connection can be accepted before another is evicted.
-        let known = connections.saturating_sub(connections / UNRECOGNISED_PART + 1);
-        let per_client = known / clients.max(1);
-        if per_client < LEAST_PER_CLIENT {
-            let most = known / LEAST_PER_CLIENT;
-            return Err(Error::Crowded { listed: clients, connections, most });
+    /// Refuses more `clients` than so many `connections` are enough for.
+    pub fn check(connections: usize, clients: usize) -> Result<(), Error> {
+        let most = Self::of_clients(connections) / LEAST_PER_CLIENT;
+        match clients.max(1) <= most {
+            true => Ok(()),
+            false => Err(Error::Crowded { listed: clients, connections, most }),
         }
-        Ok(Self { strangers, per_client })
+    }
+
+    pub fn new(connections: usize, clients: usize) -> Self {
+        let per_client = (Self::of_clients(connections) / clients.max(1)).max(1);
+        Self { strangers: connections / STRANGERS_PART, per_client }
+    }
+
+    /// One is kept free, so that a new connection can be accepted before another is evicted.
+    fn of_clients(connections: usize) -> usize {
+        connections.saturating_sub(connections / UNRECOGNISED_PART + 1)
     }
 
     /// The share of a client that may have `requests` open.

@@ -105,7 +105,7 @@ async fn cost(opening: &[u8], rounds: &[Vec<u8>]) -> usize {
         requests: Some(u32::MAX),
         ..ClientEntry::default()
     };
-    let config = PortConfig { clients: vec![client], ..PortConfig::default() };
+    let config = PortConfig { clients: Some(vec![client]), ..PortConfig::default() };
     let (status, overview) = (Arc::new(Default::default), Arc::new(Default::default));
     let address = ([127, 0, 0, 1], 0).into();
     let access =

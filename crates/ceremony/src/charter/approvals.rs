@@ -134,18 +134,24 @@ pub fn inherit(proposal: &Proposal, node: &NodeFiles, paths: &[PathBuf]) -> Resu
         return Ok(());
     }
     let key = DecryptionKey::OfSigner(secrets.signing);
-    let share_in = |path: &PathBuf| {
-        let Approval { charter, coin_share, .. } = Approval::load(path).ok()?;
+    let share_in = |Approval { charter, coin_share, .. }| {
         let coin = coin_share?.decrypt(&key, &charter.0)?.try_into().ok()?;
         Keyring::new(next.signers().clone(), &SecretKeys { coin, ..secrets.clone() }).ok()?;
         Some(coin).filter(|coin| *coin != SecretKeys::NO_COIN)
     };
-    let share = approval_files(paths)?.iter().find_map(share_in).ok_or_else(|| {
-        node.refuse(
+    let (files, mut unreadable) = (approval_files(paths)?, None);
+    let mut approvals = files
+        .iter()
+        .filter_map(|path| Approval::load(path).map_err(|it| unreadable = Some(it)).ok());
+    // The share may be in the file that cannot be read.
+    let share = approvals.find_map(share_in).ok_or_else(|| {
+        unreadable.unwrap_or_else(|| {
+            node.refuse(
             "none of those approvals holds a share of the coin for these keys",
             "get the approval of the seat's former holder. If that has no share to give, make a \
              new coin with `tidelog found deal --charter`",
         )
+        })
     })?;
     KeyFile::add_coin_share(&node.key_file, share)
 }

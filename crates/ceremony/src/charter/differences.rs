@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
-use tidelog_core::{Addresses, Digest, Mirrors, Node, Operator, Payers, Protocol, Seat, Terms};
+use tidelog_core::{
+    Addresses, Digest, Mirrors, Node, NumberedKey, Operator, Payers, Protocol, Seat, Terms,
+};
 
-use super::payer_changes::void_key;
 use super::proposal::Proposal;
 
 /// A line for each change that `proposal` makes.
@@ -51,8 +52,51 @@ pub fn differences(proposal: &Proposal) -> Vec<String> {
     lines.field("`leader_views`", old.leader_views, *leader_views);
     lines.field("`keep_from`", old.keep_from, *keep_from);
     lines.field("The hash of the coin's key", Digest::of(&old.coin_key), Digest::of(coin_key));
-    lines.field("The hash of `extension`", Digest::of(&old.extension), Digest::of(extension));
+    lines.0.extend(expelled(proposal).iter().map(|Node { id, operator, .. }| {
+        format!(
+            "{} (node {id}) is expelled: the members will take nothing more from its key.",
+            operator.name
+        )
+    }));
+    if !Protocol::KNOWN.contains(protocol) {
+        lines.field("The hash of `extension`", Digest::of(&old.extension), Digest::of(extension));
+    }
     lines.0
+}
+
+/// The validators that `proposal` expels, as they were last listed.
+fn expelled(proposal: &Proposal) -> Vec<Node> {
+    let charters = proposal.cluster.charters();
+    let holders = || charters.iter().rev().flat_map(|it| &it.terms().seats).map(|it| &it.node);
+    let ids = proposal.next.terms().expelled().into_iter();
+    ids.filter_map(|id| holders().find(|it| it.id == id).cloned()).collect()
+}
+
+/// What becomes of the validators that leave.
+fn leavers(proposal: &Proposal) -> Vec<String> {
+    let (next, mut lines) = (proposal.next.terms(), Vec::new());
+    for Seat { node, .. } in &proposal.present.terms().seats {
+        if next.nodes().all(|it| it.0.id != node.id) && !next.expelled().contains(&node.id) {
+            lines.push(format!(
+                "{0} may still hand on what it has accepted, so its key can put a limited amount of plain bytes in \
+                 the log. If it is not trusted or that key is stolen, draft again with `--expel {0}`.",
+                node.operator.name
+            ));
+        }
+    }
+    for Node { operator: Operator { name, .. }, .. } in expelled(proposal) {
+        lines.push(format!(
+            "Transactions that {name} has accepted and not saved are dropped, so their clients must send them again."
+        ));
+        if let Some(payer) = next.payers.iter().find(|it| it.name == name && it.can_pay()) {
+            lines.push(format!(
+                "{name} remains a payer, and so keeps its access to client ports. To end that, draft again with \
+                 `--strike-key {}=all`.",
+                payer.account
+            ));
+        }
+    }
+    lines
 }
 
 #[derive(Default)]
@@ -119,7 +163,7 @@ impl Lines {
                 struck.map(|key| format!("{who} loses key {}: {}", key.number, key.public)),
             );
             for key in payer.keys.iter().filter(|key| !before.contains(key)) {
-                self.0.push(match *key == void_key(payer.account, key.number) {
+                self.0.push(match *key == NumberedKey::void(payer.account, key.number) {
                     true => format!("{who} gains key {}, with which nobody can sign.", key.number),
                     false => format!("{who} gains key {}: {}", key.number, key.public),
                 });
@@ -156,6 +200,7 @@ pub fn cautions(proposal: &Proposal) -> Vec<String> {
             ));
         }
     }
+    lines.extend(leavers(proposal));
     if proposal.next_thresholds() != proposal.thresholds() {
         lines.push(format!(
             "Every seat must then restore a chunk of each earlier batch. Until all have, those batches \
@@ -181,7 +226,7 @@ pub fn cautions(proposal: &Proposal) -> Vec<String> {
     if terms.protocol > proposal.present.terms().protocol {
         let version = terms.protocol.0;
         lines.push(match Protocol::KNOWN.contains(&terms.protocol) {
-            true => format!("Nobody can then go back to a release without protocol {version}."),
+            true => format!("Nobody can then go back to a release without protocol {version}. Mirrors, gateways and other clients that lack it stop, so upgrade them first."),
             false => {
                 format!("This release does not speak protocol {version}, and cannot approve it.")
             }

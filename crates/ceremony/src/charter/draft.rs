@@ -1,15 +1,17 @@
 //! Making the next charter from the present one and a list of changes (rule H1).
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use tidelog_core::{
-    Charter, Cluster, FileError, Mirror, Mirrors, Node, NodeId, Protocol, Seat, Terms, ValidatorId,
-    deal_coin,
+    Charter, Cluster, FileError, KeyNumber, Mirror, Mirrors, Node, NodeId, Payer, Payers, Protocol,
+    Seat, Terms, ValidatorId, deal_coin,
 };
 
 use super::candidates::Candidate;
 use super::payer_changes::PayerChange;
 use super::proposal::Proposal;
+use crate::mirrors::HIGHEST_CHOSEN_ID;
 
 const CORRECT: &str = "correct the options of `tidelog charter draft`";
 
@@ -22,6 +24,8 @@ pub struct Change {
     pub add_seats: Vec<PathBuf>,
     /// Seats to remove, which must be the last.
     pub remove_seats: Vec<ValidatorId>,
+    /// The names of validators that leave or have left, and may hand nothing on (rule H14).
+    pub expel: Vec<String>,
     /// A key for the coin of another number of seats, with its shares in their order. Without it, such a charter has
     /// one of which nobody has a share, and which the ceremony replaces.
     pub coin_key: Option<bytes::Bytes>,
@@ -35,6 +39,8 @@ pub struct Change {
     pub peers: Vec<(String, String)>,
     /// Likewise with a new `client`.
     pub clients: Vec<(String, String)>,
+    /// Likewise with a new `contact`.
+    pub contacts: Vec<(String, String)>,
     /// The changes to payers.
     pub payers: PayerChange,
     /// The new version of the protocol.
@@ -55,7 +61,7 @@ pub fn draft(
     }
     // No charter's `last_node` need cover a mirror of epoch 0 that no charter has listed.
     let ids = cluster.mirrors.iter().map(|it| it.node.id).chain(cluster.former_mirrors.clone());
-    let last_id = ids.fold(terms.last_node, NodeId::max);
+    let last_id = ids.filter(|id| *id <= HIGHEST_CHOSEN_ID).fold(terms.last_node, NodeId::max);
     let mirrors = terms.mirrors.iter().cloned().collect();
     let mut draft = Draft { cluster_file, terms, mirrors, last_id };
     draft.remove_seats(change)?;
@@ -67,6 +73,9 @@ pub fn draft(
     }
     for (name, client) in &change.clients {
         draft.node_to_move(name)?.addresses.client.clone_from(client);
+    }
+    for (name, contact) in &change.contacts {
+        draft.node_to_move(name)?.operator.contact.clone_from(contact);
     }
 
     let Draft { mut terms, mirrors, .. } = draft;
@@ -82,6 +91,10 @@ pub fn draft(
     let agree = change.agree.unwrap_or(terms.mirrors.agree().unwrap_or(0) as u8);
     terms.mirrors = Mirrors::new(mirrors, agree).map_err(|error| refuse(&error))?;
     terms.payers = change.payers.apply(&terms.payers, cluster_file)?;
+    terms.expel(&expelled(cluster, &terms, &change.expel, cluster_file)?);
+    if terms.payers.iter().any(|it| strikes_last_number(it, &present.terms().payers)) {
+        terms.protocol = terms.protocol.max(Protocol::EXPELLING);
+    }
     terms.protocol = change.protocol.unwrap_or(terms.protocol);
     terms.last_node = terms.nodes().map(|(node, _)| node.id).fold(terms.last_node, NodeId::max);
     // A seat that changes or moves may not be up when the epoch begins.
@@ -91,6 +104,32 @@ pub fn draft(
     let next = Charter::new(terms).map_err(|error| refuse(&error))?;
     Proposal::new(cluster.clone(), next)
         .map_err(|problem| FileError::new(cluster_file, problem, CORRECT))
+}
+
+/// Every validator that has had one of these `names`, and that the `next` charter does not list.
+fn expelled(
+    cluster: &Cluster,
+    next: &Terms,
+    names: &[String],
+    cluster_file: &Path,
+) -> Result<BTreeSet<NodeId>, FileError> {
+    let charters = cluster.charters();
+    let holders = charters.iter().flat_map(|it| &it.terms().seats).map(|it| &it.node);
+    let former = holders.filter(|node| next.nodes().all(|it| it.0.id != node.id));
+    let named = Vec::from_iter(former.filter(|node| names.contains(&node.operator.name)));
+    match names.iter().find(|name| named.iter().all(|it| it.operator.name != **name)) {
+        None => Ok(named.iter().map(|it| it.id).collect()),
+        Some(name) => Err(FileError::new(
+            cluster_file,
+            format!("no validator called {name:?} leaves or has left"),
+            "check the name, and take its seat away with --seat or --remove-seat",
+        )),
+    }
+}
+
+fn strikes_last_number(payer: &Payer, before: &Payers) -> bool {
+    let last = before.key(payer.account, KeyNumber(u16::MAX));
+    last.is_some_and(|last| payer.keys.iter().all(|key| key.public != last))
 }
 
 struct Draft<'a> {
@@ -110,7 +149,7 @@ impl Draft<'_> {
                 "give a newcomer a leaver's seat, with --seat",
             );
         }
-        for seat in std::collections::BTreeSet::from_iter(&change.remove_seats).into_iter().rev() {
+        for seat in BTreeSet::from_iter(&change.remove_seats).into_iter().rev() {
             let last = self.terms.seats.len() - 1;
             if seat.index() != last {
                 return refuse(
@@ -204,9 +243,10 @@ impl Draft<'_> {
     /// told from the drafter's own way to a node ([`Cluster::locate`]).
     fn node_to_move(&mut self, name: &str) -> Result<&mut Node, FileError> {
         if self.terms.epoch == 1 {
-            let problem = "until the first handover, addresses are settings of this file";
+            let problem =
+                "until the first handover, addresses and contacts are settings of this file";
             let remedy = "have everybody edit it and reload, or first pass a charter without \
-                          --peer and --client";
+                          --peer, --client and --contact";
             return Err(FileError::new(self.cluster_file, problem, remedy));
         }
         let validators = self.terms.seats.iter_mut().map(|it| &mut it.node);

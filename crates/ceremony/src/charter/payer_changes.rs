@@ -2,10 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use ed25519_dalek::VerifyingKey;
-use tidelog_core::{
-    Account, FileError, Hasher, KeyNumber, NumberedKey, Payer, PayerPublicKey, Payers,
-};
+use tidelog_core::{Account, FileError, KeyNumber, NumberedKey, Payer, Payers};
 
 use crate::payers::load;
 
@@ -69,38 +66,25 @@ fn replace_keys(payer: &mut Payer, path: &Path) -> Result<(), FileError> {
         let remedy = format!("make one with `tidelog found payer {}`", payer.name);
         return Err(FileError::new(path, problem, remedy));
     };
-    let former = payer.keys.len();
-    for key in keys {
-        payer.keys.push(NumberedKey { number: next_number(payer), ..*key });
+    let numbers = (payer.highest_number().0..=u16::MAX).skip(1).map(KeyNumber);
+    payer.keys = numbers.zip(keys).map(|(number, key)| NumberedKey { number, ..*key }).collect();
+    if payer.keys.len() < keys.len() {
+        let problem = format!("account {} has too few key numbers left", payer.account);
+        let remedy = "strike off all its keys, and give this file to --add-payer";
+        return Err(FileError::new(path, problem, remedy));
     }
-    payer.keys.drain(..former);
     Ok(())
 }
 
-/// An account's highest number may not fall, so a [`void_key`] takes the place of a highest key.
+/// An account's highest number may not fall, so a [void key](NumberedKey::void) takes the place of a highest key.
 fn strike(payer: &mut Payer, number: Option<KeyNumber>) -> Result<(), String> {
     if let Some(number) = number.filter(|number| payer.keys.iter().all(|it| it.number != *number)) {
         return Err(format!("account {} has no key {number}", payer.account));
     }
-    let next = next_number(payer);
+    let highest = payer.highest_number();
     payer.keys.retain(|key| number.is_some_and(|number| number != key.number));
-    if next_number(payer) < next {
-        payer.keys.push(void_key(payer.account, next));
+    if number.is_none_or(|number| number == highest) {
+        payer.keys.push(NumberedKey::void(payer.account, KeyNumber(highest.0.saturating_add(1))));
     }
     Ok(())
-}
-
-fn next_number(payer: &Payer) -> KeyNumber {
-    KeyNumber(payer.keys.last().map_or(0, |key| key.number.0.saturating_add(1)))
-}
-
-/// A key whose secret nobody knows, as every approver can check: the first in a row of hashes that is a point.
-pub(super) fn void_key(account: Account, number: KeyNumber) -> NumberedKey {
-    let hash = |attempt: u64| {
-        let hasher = Hasher::new(b"tidelog/void-key/").number(account.0).number(number.0);
-        hasher.number(attempt).finish().0
-    };
-    let is_key = |bytes: &[u8; 32]| VerifyingKey::from_bytes(bytes).is_ok_and(|it| !it.is_weak());
-    let public = (0..).map(hash).find(is_key).expect("every other hash is a point");
-    NumberedKey { number, public: PayerPublicKey(public) }
 }

@@ -7,10 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Charter, Cluster, FileError, Mirrors, Node, Seat, Thresholds, ValidatorId, Verifier,
+    Charter, Cluster, FileError, Mirrors, Node, Payers, Seat, Thresholds, ValidatorId, Verifier,
 };
 use tidelog_node::found::{Armored, CharterFile};
 
+use crate::mirrors::HIGHEST_CHOSEN_ID;
 use crate::roster::Application;
 
 /// A charter that may follow, or has followed, an epoch of a cluster.
@@ -44,8 +45,12 @@ impl Proposal {
         earlier.truncate(usize::try_from(next.terms().epoch).unwrap_or(usize::MAX));
         let present = earlier.pop().expect("a checked charter's epoch is above 0");
         let proposal = Self { cluster, present, next };
-        proposal.is_in_force()?;
-        proposal.check(&earlier).map_err(|why| format!("the charter is refused: {why}"))?;
+        let is_in_force = proposal.is_in_force()?;
+        let refused = |why| format!("the charter is refused: {why}");
+        proposal.check(&earlier).map_err(refused)?;
+        if !is_in_force {
+            proposal.check_numbers().map_err(refused)?;
+        }
         Ok(proposal)
     }
 
@@ -129,6 +134,32 @@ impl Proposal {
                 |name: &&String| **name != new.name && name.eq_ignore_ascii_case(&new.name);
             if let Some(twin) = payers.iter().map(|it| &it.name).find(is_twin) {
                 return Err(format!("payees could take the payer {} for {twin}", new.name));
+            }
+        }
+        Ok(())
+    }
+
+    /// Node ids and key numbers never fall, so a leap in either could leave none for later charters.
+    fn check_numbers(&self) -> Result<(), String> {
+        let (old, new) = (self.present.terms(), self.next.terms());
+        let added = new.nodes().filter(|it| it.0.id > old.last_node).count() as u16;
+        let highest = old.last_node.max(HIGHEST_CHOSEN_ID).0.saturating_add(added);
+        if let Some((Node { id, operator, .. }, _)) = new.nodes().find(|it| it.0.id.0 > highest) {
+            return Err(format!(
+                "{} has the id {id}, which would leave too few for later nodes; take it off, and enrol it anew",
+                operator.name
+            ));
+        }
+        for payer in new.payers.iter() {
+            let before = old.payers.iter().find(|it| it.account == payer.account);
+            let (from, to) =
+                (before.map_or(0, |it| it.highest_number().0), payer.highest_number().0);
+            // One charter can replace all keys, and strike off the new ones too.
+            if usize::from(to - from) > 2 * Payers::MAX_KEYS {
+                return Err(format!(
+                    "the key numbers of account {} leap from {from} to {to}",
+                    payer.account
+                ));
             }
         }
         Ok(())

@@ -25,7 +25,7 @@ use super::encryption::{self, Encrypted};
 use super::exchange::{Contribution, Exchange};
 use super::roster::{Application, Enrolled, Roster, SECRETS_FILE, Secrets};
 use tidelog_node::config::{Listen, NodeFile, read_secret};
-use tidelog_node::found::{NODE_FILE, create_validator, write_file};
+use tidelog_node::found::{NODE_FILE, cannot_write, create_validator, write_file};
 
 /// The dealings that this member approved, kept so that a dealer cannot take one back.
 const APPROVED_FILE: &str = "founding.approved";
@@ -185,7 +185,8 @@ impl Founder {
         let file = NodeFile { cluster: "cluster.toml".into(), ..NodeFile::new(self.listen()) };
         let secrets = self.secrets.with_coin(coin);
         // The members may have agreed on changes in a finished folder's cluster file.
-        if !self.folder.join(NODE_FILE).exists() {
+        let config = self.folder.join(NODE_FILE);
+        if !config.try_exists().map_err(|error| cannot_write(&config, error))? {
             write_file(&self.folder.join(&file.cluster), cluster.to_toml())?;
         }
         let config = create_validator(&self.folder, &file, &cluster.committee, id, &secrets)?;

@@ -4,3 +4,4 @@ mod coin;
 mod consortium;
 mod drafts;
 mod files;
+mod revocations;

@@ -20,6 +20,9 @@ pub struct Args {
     /// Remove this seat, which must be among the last. That takes a new coin
     #[arg(long, value_name = "SEAT")]
     remove_seat: Vec<u16>,
+    /// Take nothing more from this validator, which leaves or has left: not even what it has accepted. That takes protocol 4
+    #[arg(long, value_name = "NAME")]
+    expel: Vec<String>,
     /// Add the mirror of this .member file
     #[arg(long, value_name = "FILE")]
     add_mirror: Vec<PathBuf>,
@@ -35,6 +38,9 @@ pub struct Args {
     /// Give a node a new address for its clients
     #[arg(long, value_name = "NAME=URL", value_parser = pair::<String, String>)]
     client: Vec<(String, String)>,
+    /// Say whom to call about a node
+    #[arg(long, value_name = "NAME=TEXT", value_parser = pair::<String, String>)]
+    contact: Vec<(String, String)>,
     /// Add the accounts of this .payer file, which `tidelog found payer` writes
     #[arg(long, value_name = "FILE")]
     add_payer: Vec<PathBuf>,
@@ -57,12 +63,14 @@ impl From<Args> for Change {
             seats: args.seat.into_iter().map(|(seat, file)| (ValidatorId(seat), file)).collect(),
             add_seats: args.add_seat,
             remove_seats: args.remove_seat.into_iter().map(ValidatorId).collect(),
+            expel: args.expel,
             coin_key: None,
             add_mirrors: args.add_mirror,
             remove_mirrors: args.remove_mirror,
             agree: args.agree,
             peers: args.peer,
             clients: args.client,
+            contacts: args.contact,
             payers: PayerChange {
                 add: args.add_payer,
                 replace: args.payer_keys,

@@ -58,7 +58,7 @@ pub fn warning(proposal: &Proposal, overview: Result<Overview>) -> Option<String
         Ok(overview) => overview,
         Err(error) => return Some(format!("the validators' health is unknown: {error:#}")),
     };
-    let faults = Vec::from_iter(proposal.seats().filter_map(|(seat, old, new)| {
+    let mut faults = Vec::from_iter(proposal.seats().filter_map(|(seat, old, new)| {
         let why = match overview.node(old.node.id.0.into()).and_then(|it| it.fresh_status()) {
             _ if old.keys != new.keys => "changes",
             None => "is not heard from",
@@ -66,7 +66,15 @@ pub fn warning(proposal: &Proposal, overview: Result<Overview>) -> Option<String
         };
         Some(format!("\n  seat {seat} ({}) {why}", old.node.operator.name))
     }));
-    let f = proposal.thresholds().f.min(proposal.next_thresholds().f);
+    // Today's seats must end this epoch, and together with the added ones begin the next.
+    let mut f = proposal.thresholds().f.min(proposal.next_thresholds().f);
+    if faults.len() <= f {
+        let added = proposal.added_seats();
+        faults.extend(
+            added.map(|(seat, it)| format!("\n  seat {seat} ({}) is added", it.node.operator.name)),
+        );
+        f = proposal.next_thresholds().f;
+    }
     (faults.len() > f).then(|| {
         format!(
             "under this charter {} seats would count as faulty, and the log bears only f = {f}:{}\n\

@@ -77,9 +77,8 @@ fn with_all_rights(credential: Credential) -> Entry<Rights> {
 fn listed(path: &Path, credentials: &mut Credentials) -> Result<Vec<Entry<Rights>>, FileError> {
     let list: List = read_toml(path, HOW_TO_LIST)
         .map_err(|error| FileError::new(path, error.problem, HOW_TO_LIST))?;
-    // A file that is just being written must not shut everybody out.
     if list.application.is_empty() {
-        return Err(FileError::new(path, "it lists no application", HOW_TO_LIST));
+        tracing::warn!("{} lists no application, and so admits nobody", path.display());
     }
     let entry = |Application { name, token_sha256, certificate_sha256, rights, requests }| {
         let wrong = |problem, remedy| {

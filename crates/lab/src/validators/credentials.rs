@@ -64,7 +64,11 @@ impl<'a> Authority<'a> {
         let traffic = Traffic::new(self.scenario);
         let clients = traffic.sources().iter().map(|source| self.entry(Some(source)));
         let clients = clients.chain([Ok(lab)]).collect::<anyhow::Result<_>>()?;
-        Ok(PortConfig { certificate: Some(certificate_path), key: Some(key_path), clients })
+        Ok(PortConfig {
+            certificate: Some(certificate_path),
+            key: Some(key_path),
+            clients: Some(clients),
+        })
     }
 
     fn entry(&self, client: Option<&Source>) -> anyhow::Result<ClientEntry> {

@@ -10,7 +10,7 @@ use tidelog_core::{
     PayersError, Verifier, read_text,
 };
 
-use super::folder::{cannot_write, write_file};
+use super::folder::{cannot_write, replace_file};
 use crate::config::write_secret;
 
 /// The key that a payer's gateways use until it is lost or stolen.
@@ -116,5 +116,5 @@ pub fn add_payers(cluster_file: &Path, payers: &Payers) -> Result<(), FileError>
     let text = read_text(cluster_file).map_err(|error| cannot_write(cluster_file, error))?;
     let addition = toml::to_string(&Addition { payer: payers })
         .map_err(|error| cannot_write(cluster_file, error))?;
-    write_file(cluster_file, format!("{text}\n{addition}"))
+    replace_file(cluster_file, format!("{text}\n{addition}"))
 }

@@ -41,6 +41,8 @@ pub struct Admission {
 struct Sources {
     config: PortConfig,
     members: Members,
+    /// Whether it admits everybody. No reload makes it so, or revoking the last client would.
+    is_open: bool,
 }
 
 impl Admission {
@@ -51,62 +53,88 @@ impl Admission {
         connections: usize,
         members: Members,
     ) -> Result<Self, PortError> {
-        let (tls, clients) =
-            (tls_of(config, quota)?, clients(config, quota, |it| members.admit(it)));
-        let sources = Mutex::new(Sources { config: config.clone(), members });
-        Ok(Self { list: AccessList::new(Access { tls, clients }, connections)?, quota, sources })
+        let tls = tls_of(config, quota)?;
+        // There must be room for every entry, since a charter may admit those that wait for their members.
+        let list =
+            AccessList::new(Access { tls, clients: listed(config, quota, |_| true) }, connections)?;
+        let sources = Sources { config: config.clone(), members, is_open: !config.is_locked() };
+        list.set_clients(sources.clients(config, quota));
+        Ok(Self { list, quota, sources: Mutex::new(sources) })
     }
 
     pub(super) fn reload(&self, config: &PortConfig) -> Result<(), PortError> {
         let tls = tls_of(config, self.quota)?;
+        self.list.check_room_for(config.clients.as_ref().map_or(0, Vec::len))?;
         let mut sources = self.sources.lock();
-        let clients = clients(config, self.quota, |it| sources.members.admit(it));
-        self.list.replace(Access { tls, clients })?;
+        self.list.replace(Access { tls, clients: sources.clients(config, self.quota) })?;
         sources.config = config.clone();
+        sources.is_open &= !config.is_locked();
         Ok(())
     }
 
-    /// This reads no file, so that a broken one cannot keep a former member's clients in.
-    pub(super) fn set_members(&self, members: Members) -> Result<(), PortError> {
+    /// Admits only listed clients from now on, even if its settings have no list.
+    pub(crate) fn lock(&self) {
         let mut sources = self.sources.lock();
-        let clients = clients(&sources.config, self.quota, |it| members.admit(it));
+        if std::mem::take(&mut sources.is_open) {
+            self.list.set_clients(sources.clients(&sources.config, self.quota));
+        }
+    }
+
+    /// This cannot fail, so that nothing keeps a former member's clients in.
+    pub(super) fn set_members(&self, members: Members) {
+        let mut sources = self.sources.lock();
         sources.members = members;
-        Ok(self.list.set_clients(clients)?)
+        self.list.set_clients(sources.clients(&sources.config, self.quota));
+    }
+}
+
+impl Sources {
+    /// Whom it admits under `config`.
+    fn clients(&self, config: &PortConfig, quota: Quota) -> Vec<Entry<Client>> {
+        if self.is_open && !config.is_locked() {
+            let anybody = ClientEntry {
+                name: "anonymous".into(),
+                rights: vec![Right::Submit, Right::Read],
+                requests: Some(OPEN_REQUESTS),
+                ..ClientEntry::default()
+            };
+            return vec![entry(anybody, Credential::None, OPEN_SHARES)];
+        }
+        let admitted = listed(config, quota, |it| self.members.admit(it));
+        if admitted.is_empty() {
+            tracing::warn!("its client port admits nobody: list `[[port.clients]]`, and reload it");
+        }
+        admitted
     }
 }
 
 /// Reads the certificate and the key, if the port has them.
 fn tls_of(config: &PortConfig, quota: Quota) -> Result<Option<Tls>, PortError> {
     let files = config.certificate.as_ref().zip(config.key.as_ref());
-    files.map(|(chain, key)| load_tls(chain, key, &clients(config, quota, |_| true))).transpose()
+    files.map(|(chain, key)| load_tls(chain, key, &listed(config, quota, |_| true))).transpose()
 }
 
-fn clients(
+fn listed(
     config: &PortConfig,
     quota: Quota,
     admits: impl Fn(&ClientEntry) -> bool,
 ) -> Vec<Entry<Client>> {
-    let entry = |client: ClientEntry, credential, shares| Entry {
-        name: client.name.clone(),
-        credential,
-        requests: client.requests.unwrap_or(REQUESTS) as usize,
-        role: Client::new(client, shares),
-    };
-    let listed = config.clients.iter().filter(|client| admits(client)).filter_map(|client| {
+    let admitted = config.clients.iter().flatten().filter(|client| admits(client));
+    let entries = admitted.filter_map(|client| {
         let token = client.token_sha256.map(Credential::Token);
         let credential = token.or(client.certificate_sha256.map(Credential::Certificate))?;
         Some(entry(client.with_default_rates(quota), credential, 1))
     });
-    let anybody = config.clients.is_empty().then(|| {
-        let client = ClientEntry {
-            name: "anonymous".into(),
-            rights: vec![Right::Submit, Right::Read],
-            requests: Some(OPEN_REQUESTS),
-            ..ClientEntry::default()
-        };
-        entry(client, Credential::None, OPEN_SHARES)
-    });
-    listed.chain(anybody).collect()
+    entries.collect()
+}
+
+fn entry(client: ClientEntry, credential: Credential, shares: usize) -> Entry<Client> {
+    Entry {
+        name: client.name.clone(),
+        credential,
+        requests: client.requests.unwrap_or(REQUESTS) as usize,
+        role: Client::new(client, shares),
+    }
 }
 
 fn load_tls(chain: &Path, key: &Path, clients: &[Entry<Client>]) -> Result<Tls, PortError> {

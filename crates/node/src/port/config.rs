@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Quota};
 use tidelog_listener::Credentials;
 
-/// TLS and the list of clients. Without them, the port is open to all and must be on loopback.
+/// TLS and the list of clients. Without both, the port must be on loopback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct PortConfig {
@@ -15,9 +15,8 @@ pub struct PortConfig {
     pub certificate: Option<PathBuf>,
     /// Its private key, in PEM.
     pub key: Option<PathBuf>,
-    /// Who may use the port. If anybody is listed, nobody else may.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub clients: Vec<ClientEntry>,
+    /// Who may use the port. Without a list, one on loopback is open unless it has ever had a list.
+    pub clients: Option<Vec<ClientEntry>>,
 }
 
 /// One `[[port.clients]]` entry. Its limits are for all of that client's connections together.
@@ -73,6 +72,11 @@ pub enum Right {
 }
 
 impl PortConfig {
+    /// Whether it admits only the listed clients, of which there may be none.
+    pub(crate) fn is_locked(&self) -> bool {
+        self.clients.is_some()
+    }
+
     /// Makes relative paths start at `folder`.
     pub(crate) fn anchor(&mut self, folder: &Path) {
         for path in self.certificate.iter_mut().chain(&mut self.key) {
@@ -88,7 +92,7 @@ impl PortConfig {
             let problem = "only one of `port.certificate` and `port.key` is given";
             return wrong(problem.into(), "give both, or neither");
         }
-        if !address.ip().is_loopback() && (!tls || self.clients.is_empty()) {
+        if !address.ip().is_loopback() && !tls {
             return wrong(
                 format!("`listen.clients` is {address}, which others can reach, and is not locked"),
                 "set `port.certificate` and `port.key` and list `[[port.clients]]`, or listen on \
@@ -97,7 +101,7 @@ impl PortConfig {
         }
         let mut credentials =
             Credentials::new((!tls).then_some("set `port.certificate` and `port.key`"));
-        for client in &self.clients {
+        for client in self.clients.iter().flatten() {
             let about = |what: &str| format!("`port.clients` entry \"{}\" {what}", client.name);
             if let Err(bad) = credentials.add(client.token_sha256, client.certificate_sha256) {
                 return wrong(about(bad.problem), bad.remedy);

@@ -23,9 +23,11 @@ impl Members {
     pub(crate) fn of(charters: &[Arc<Charter>], coming: Option<&Charter>, me: NodeId) -> Self {
         let newest = charters.last().expect("the founding charter is one").terms();
         let stay = BTreeSet::from_iter(newest.nodes().map(|(node, _)| node.id).chain([me]));
-        let payers = newest.payers.iter().filter(|it| !it.keys.is_empty());
-        let mut members =
-            Self { present: payers.map(|it| it.name.clone()).collect(), former: BTreeSet::new() };
+        let mut members = Self::default();
+        for payer in newest.payers.iter() {
+            let names = if payer.can_pay() { &mut members.present } else { &mut members.former };
+            names.insert(payer.name.clone());
+        }
         let own = coming.into_iter().flat_map(|it| it.terms().nodes()).filter(|it| it.0.id == me);
         for (node, _) in charters.iter().flat_map(|it| it.terms().nodes()).chain(own) {
             let names =
@@ -36,7 +38,7 @@ impl Members {
     }
 
     /// An entry that names its member is admitted only while that is one. Any other is, unless it has the name
-    /// of a node that has left.
+    /// of a node that has left, or of a payer that is struck off.
     pub(super) fn admit(&self, client: &ClientEntry) -> bool {
         let is_admitted = match &client.member {
             Some(member) => self.present.contains(member),

@@ -79,6 +79,9 @@ impl Port {
         overview: OverviewSource,
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Result<Self, PortError> {
+        if !address.ip().is_loopback() {
+            access.lock();
+        }
         let (quota, access) = (access.quota, Arc::new(access));
         let listener = Listener::open(address, access.list.clone())?;
         let shared = Arc::new(Shared {
@@ -112,7 +115,8 @@ impl Port {
 
     /// Shuts out the clients of all but these `members`, and closes their connections.
     pub(crate) fn set_members(&self, members: Members) -> Result<(), PortError> {
-        self.access.set_members(members)
+        self.access.set_members(members);
+        Ok(())
     }
 
     /// Takes from the clients the open files that a mesh of so many `nodes` needs.

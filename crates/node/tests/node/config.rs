@@ -77,7 +77,12 @@ fn each_mistake_is_refused_with_its_file_and_its_key() {
     let mistakes = [
         ("node/node.toml", "data =", "date =", "unknown field `date`"),
         ("node/node.toml", "\"node.key\"", "\"lost.key\"", "`key` names"),
-        ("node/node.toml", "127.0.0.1:7502", "7502", "peers = "),
+        (
+            "node/node.toml",
+            "127.0.0.1:7502",
+            "7502",
+            "column 9: invalid socket address syntax in `listen.peers`",
+        ),
         ("node/node.toml", "7502", "7402", "`listen.peers`"),
         ("node/node.toml", "127.0.0.1:7502", "0.0.0.0:7402", "`listen.peers`"),
         ("node/node.toml", "7502", "0", "`listen.peers` has port 0"),
@@ -214,4 +219,26 @@ fn a_broken_key_file_is_not_quoted() {
     let folder = Folder::new().edit("node/node.key", "signing = \"", "signing = hush\"");
     let refusal = folder.refusal();
     assert!(refusal.path.ends_with("node.key") && !refusal.to_string().contains("hush"));
+}
+
+#[test]
+fn no_refusal_quotes_a_secret() {
+    let bucket = |rest: &str| {
+        Folder::new().edit(
+            "node/node.toml",
+            "[archive]",
+            &format!("[archive]\nbucket = 's3://logs'\n{rest}"),
+        )
+    };
+    for slip in [
+        "options = { region = 'a' secret_access_key = 'hunter2' }",
+        "options = 'secret_access_key=hunter2'",
+    ] {
+        let refusal = bucket(slip).refusal().to_string();
+        assert!(refusal.contains("column") && !refusal.contains("hunter2"), "{refusal}");
+    }
+    let config = bucket("options.endpoint = 'https://me:hunter2@127.0.0.1'").load().unwrap();
+    let disk = std::sync::Arc::new(tidelog_store::MemoryDisk::new(0));
+    let refusal = config.archive(disk).err().expect("errors would quote that URL").to_string();
+    assert!(refusal.contains("password") && !refusal.contains("hunter2"), "{refusal}");
 }

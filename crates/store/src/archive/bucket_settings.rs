@@ -92,6 +92,11 @@ pub(super) fn builder<'a>(
 fn check_endpoint(builder: &AmazonS3Builder) -> io::Result<()> {
     let setting = |key| builder.get_config_value(&key);
     let endpoint = setting(Key::S3Endpoint).or(setting(Key::Endpoint));
+    // Every failed request would quote it.
+    if endpoint.as_ref().is_some_and(|it| it.contains('@')) {
+        let remedy = "give the options access_key_id and secret_access_key instead";
+        return Err(io::Error::other(format!("its endpoint has a user or a password: {remedy}")));
+    }
     let allows_http = setting(Key::Client(ClientConfigKey::AllowHttp));
     if endpoint.is_some_and(|it| it.starts_with("http://"))
         && allows_http.as_deref() == Some("false")

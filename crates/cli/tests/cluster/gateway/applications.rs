@@ -109,7 +109,6 @@ async fn a_bad_list_is_refused_with_its_cause_and_a_reload_keeps_the_old_one() {
     list(&cluster, &[application("old", &["monitor"])]);
     let (gateway, app) = start_with(&cluster, 0, &LIST);
     for (text, cause) in [
-        (String::new(), "lists no application"),
         (new.repeat(2), "credential of an earlier one"),
         (new.clone() + &application("", &["pay"]), "empty credential"),
         (new.clone() + "requests = 0", "may have 0"),
@@ -175,4 +174,18 @@ async fn a_reload_changes_both_sides_certificates_and_the_token_together_or_not_
     write("tls.pem", &pem(&new));
     assert!(reload(&cluster, &gateway).contains("reloaded"));
     assert_eq!(statuses(&new.cert).await, [401, 200, 200]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_application_can_be_revoked_and_a_restart_admits_nobody_either() {
+    let cluster = Cluster::created(4);
+    list(&cluster, &[application("last", &["monitor"])]);
+    let (gateway, app) = start_with(&cluster, 0, &LIST);
+    assert_eq!(scrape(&app, "last").await.0, 200);
+    list(&cluster, &[]);
+    reload(&cluster, &gateway);
+    assert_eq!(scrape(&App::at(app.address), "last").await.0, 401);
+    drop(gateway);
+    let (_gateway, app) = start_with(&cluster, 0, &LIST);
+    assert_eq!(scrape(&app, "last").await.0, 401);
 }

@@ -104,10 +104,18 @@ async fn livez() -> &'static str {
 }
 
 /// Whether this validator is voting, making progress and taking submissions, or this mirror keeps up
-/// with the log. Needs no credentials.
+/// with the log. Needs no credentials, but says only to a client why it is not.
 #[utoipa::path(get, path = "/readyz", responses((status = 200, description = "It is.", body = String), Failure))]
-async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Rejection> {
-    shared.readiness().map(|()| "ready\n")
+async fn readyz(
+    State(shared): State<Arc<Shared>>,
+    request: Parts,
+) -> Result<&'static str, Rejection> {
+    shared.readiness().map(|()| "ready\n").map_err(|why| match Permit::of(&request.extensions) {
+        Ok(_) => why,
+        Err(_) => {
+            Rejection::Unavailable("this node is not ready, and tells its clients why".into())
+        }
+    })
 }
 
 /// Metrics for Prometheus.

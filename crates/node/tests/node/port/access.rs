@@ -45,7 +45,11 @@ impl Locked {
         ];
         let certificate = write("port.pem", port.cert.pem());
         let key = write("port.key", port.signing_key.serialize_pem());
-        let cluster = Cluster::start_at(address, PortConfig { certificate, key, clients }, None);
+        let cluster = Cluster::start_at(
+            address,
+            PortConfig { certificate, key, clients: Some(clients) },
+            None,
+        );
         let locked = Self { cluster, port_pem: port.cert.pem(), gateway, _files: files };
         let teller = locked.with_token("teller");
         eventually(async || teller.status(ValidatorId(0)).await.ok()).await;

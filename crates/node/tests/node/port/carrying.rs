@@ -46,7 +46,7 @@ impl Paying {
             tidelog_core::Payer { account: ACCOUNT, name: "acme".into(), keys: keys.public() };
         let (payers, protocol) = (Payers::new([payer]).unwrap(), Protocol::UNSIGNED);
         let rules = Rules { payers, protocol, ..Rules::for_size(4) };
-        let first_client = port.clients.first().map(|it| it.name.clone());
+        let first_client = port.clients.iter().flatten().next().map(|it| it.name.clone());
         let cluster = Cluster::start_with(rules, own_address(), port, None);
         let credentials = Credentials { token: first_client, ..Credentials::default() };
         let client = cluster.client(Options { credentials, ..pinned(0) });

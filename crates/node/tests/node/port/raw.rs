@@ -25,7 +25,7 @@ pub fn client(name: &str) -> ClientEntry {
 }
 
 pub fn listing(clients: impl IntoIterator<Item = ClientEntry>) -> PortConfig {
-    PortConfig { clients: clients.into_iter().collect(), ..PortConfig::default() }
+    PortConfig { clients: Some(clients.into_iter().collect()), ..PortConfig::default() }
 }
 
 /// A port of 64 connections, which answers probes and `/v1/status`.

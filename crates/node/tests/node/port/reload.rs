@@ -104,7 +104,7 @@ async fn a_new_certificate_is_used_at_once_and_a_bad_configuration_changes_nothi
     port.reload(&config).unwrap();
     assert!(!serves(&port, &trusts_old).await && serves(&port, &trusts_new).await);
 
-    let with = |clients: Vec<_>| PortConfig { clients, ..config.clone() };
+    let with = |clients: Vec<_>| PortConfig { clients: Some(clients), ..config.clone() };
     let unset = ClientEntry { token_sha256: Some(Digest::of(b"")), ..client("other") };
     let mistakes = [
         (
@@ -138,5 +138,28 @@ async fn a_new_certificate_that_clients_would_reject_is_refused() {
         let refusal = port.reload(&config).unwrap_err().to_string();
         assert!(refusal.contains(named), "{refusal}");
         assert!(serves(&port, &trusts_old).await);
+    }
+}
+
+#[tokio::test]
+async fn revoking_the_last_client_opens_the_port_to_nobody() {
+    for emptied in [PortConfig::default(), listing([])] {
+        let port = small_port(&listing([client("last")])).await.unwrap();
+        port.reload(&emptied).unwrap();
+        assert_eq!(Caller::new(port.address(), "last").await.get("/v1/status").await, 401);
+    }
+}
+
+#[tokio::test]
+async fn entries_that_wait_for_their_member_need_room_too() {
+    let waiting = |number: u8| ClientEntry {
+        member: Some("newcomer".into()),
+        token_sha256: Some(Digest::of(&[number; 32])),
+        ..client("waiting")
+    };
+    let crowded = listing((0..14).map(waiting));
+    let port = small_port(&listing([client("first")])).await.unwrap();
+    for refusal in [small_port(&crowded).await.err(), port.reload(&crowded).err()] {
+        assert!(refusal.unwrap().to_string().contains("has 14 entries"));
     }
 }

@@ -1,0 +1,93 @@
+//! Expulsions, and the numbers with which a member could try to block later charters.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use tidelog_ceremony::charter::{Change, PayerChange, Proposal, cautions, differences};
+use tidelog_ceremony::{MirrorChange, change_mirrors, enrol_mirror};
+use tidelog_core::{Charter, KeyNumber, Node, NodeId, Payers, Protocol, Terms};
+
+use crate::consortium::{Consortium, assert_refused};
+
+fn expel(name: &str, change: Change) -> Change {
+    Change { expel: vec![name.into()], ..change }
+}
+
+#[test]
+fn a_charter_says_whether_a_leaver_is_expelled_and_can_expel_it_later() {
+    let firms = Consortium::new();
+    assert_refused(firms.draft(&expel("node-3", Change::default())), "leaves or has left");
+    let replacement = firms.newcomer(3, "bank");
+    let expulsion = firms.draft(&expel("node-3", replacement.clone())).unwrap();
+    assert!(differences(&expulsion).concat().contains("node-3 (node 3) is expelled"));
+    assert_eq!(expulsion.next.terms().protocol, Protocol::EXPELLING);
+    assert_refused(firms.bend(|it| it.protocol = Protocol::TIMED), "`extension`");
+    assert_refused(firms.bend(|it| it.expel(&[NodeId(0)].into())), "`extension`");
+
+    let farewell = firms.draft(&replacement).unwrap();
+    assert!(cautions(&farewell).concat().contains("node-3 may still hand on"));
+    firms.begin(&farewell);
+    let later = firms.draft(&expel("node-3", Change::default())).unwrap();
+    assert_eq!(later.next.terms().expelled(), [NodeId(3)].into());
+    firms.begin(&later);
+    assert_eq!(differences(&firms.draft(&Change::default()).unwrap()), [""; 0]);
+}
+
+fn give_account_1_the_last_number(terms: &mut Terms) {
+    let mut payers = Vec::from(terms.payers.clone());
+    payers[1].keys[1].number = KeyNumber(u16::MAX);
+    terms.payers = Payers::new(payers).unwrap();
+}
+
+#[test]
+fn a_key_with_the_last_number_is_refused_and_one_that_is_in_force_can_be_struck_off() {
+    let firms = Consortium::new();
+    let unchanged = firms.draft(&Change::default()).unwrap();
+    assert_refused(firms.bend(give_account_1_the_last_number), "leap from 1 to 65535");
+
+    // The commands of 0.3.0 took such a charter.
+    let mut terms = unchanged.next.terms().clone();
+    give_account_1_the_last_number(&mut terms);
+    firms.begin(&Proposal { next: Charter::new(terms).unwrap(), ..unchanged });
+    let payers = PayerChange { strike: vec![("1".into(), None)], ..PayerChange::default() };
+    firms.begin(&firms.draft(&Change { payers, ..Change::default() }).unwrap());
+    assert_eq!(
+        Vec::from_iter(firms.cluster().payers().iter().map(|it| it.can_pay())),
+        [true, false]
+    );
+}
+
+#[test]
+fn no_mirror_can_use_up_the_ids_of_later_nodes() {
+    let firms = Consortium::new();
+    let file = firms.path("cluster.toml");
+    let mut node = Node { id: NodeId(u16::MAX), ..firms.cluster().validators().remove(0) };
+    (node.operator.name, node.addresses.peer) = ("greedy".into(), "greedy:7500".into());
+    node.addresses.client = "https://greedy:7400".into();
+    assert_refused(
+        enrol_mirror(&firms.path("greedy"), &firms.path(""), &file, node),
+        "at most 32767",
+    );
+
+    // 0.3.0 could list one.
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("id = 5\n", "id = 65535\n"))
+        .unwrap();
+    assert_refused(firms.draft(&Change::default()), "mirror-5 has the id 65535");
+    let change = Change {
+        remove_mirrors: vec!["mirror-5".into()],
+        agree: Some(1),
+        ..firms.newcomer(3, "bank")
+    };
+    assert_eq!(firms.draft(&change).unwrap().next.terms().last_node, NodeId(5));
+}
+
+#[test]
+fn a_change_of_mirrors_keeps_the_mode_of_the_cluster_file_and_a_link_to_it() {
+    let firms = Consortium::new();
+    let (file, link) = (firms.path("cluster.toml"), firms.path("link.toml"));
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o604)).unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    change_mirrors(&link, &MirrorChange { agree: Some(1), ..MirrorChange::default() }).unwrap();
+    assert_eq!(firms.cluster().mirrors.agree(), Some(1));
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o604);
+}
