@@ -1,6 +1,7 @@
 //! Blocks (rule F9): what agreement adds to the log, with no byte of any batch in it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::mark::slot_leaf;
 use crate::merkle::{self, Tree};
 use crate::{
-    Accounts, Ack, BlockNumber, Clocks, Counting, Digest, Fences, Hasher, Header, Mark, Minute,
-    ProofError, Slot, SlotKind, Statement, Thresholds, Tip, Verifier, verify_acks,
+    Accounts, Ack, BatchId, BlockNumber, Clocks, Counting, Digest, Fences, Hasher, Header, Mark,
+    Minute, ProofError, Slot, SlotKind, Statement, Thresholds, Tip, ValidatorId, Verifier,
+    verify_acks,
 };
 
 /// What an order ack signs the hash of.
@@ -177,6 +179,24 @@ impl FullBlock {
     /// Its slots, each with its header.
     pub fn slots(&self) -> impl Iterator<Item = (Slot, &Header)> {
         (0..).map(|offset| self.block.first_slot.plus(offset)).zip(&self.headers)
+    }
+
+    /// The only block after `searched` and up to `last` that can order the batch `id` of `lane`: the first whose
+    /// tip reaches it, or else the last. It is `None` if `block` lacks one that the binary search needs.
+    pub fn first_to_reach(
+        (lane, id): (ValidatorId, BatchId),
+        (searched, last): (BlockNumber, BlockNumber),
+        block: impl Fn(BlockNumber) -> Option<Arc<Self>>,
+    ) -> Option<Arc<Self>> {
+        let (mut low, mut high) = (searched.0.checked_add(1)?, last.0);
+        while low < high {
+            let middle = low.midpoint(high);
+            match block(BlockNumber(middle))?.tip(lane).id() >= id {
+                true => high = middle,
+                false => low = middle + 1,
+            }
+        }
+        block(BlockNumber(low))
     }
 
     /// The header at `slot`, if that is one of its own.

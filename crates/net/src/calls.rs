@@ -51,7 +51,7 @@ pub struct Call {
     pub key: [u8; 32],
     /// What it asks.
     pub question: Bytes,
-    /// Takes the answer.
+    /// Takes the answer. It closes when the caller hangs up.
     pub answer: oneshot::Sender<Bytes>,
 }
 
@@ -207,7 +207,11 @@ impl Calls {
             let (answer, answered) = oneshot::channel();
             _ = arrive.send(Call { key, question, answer }).await;
             let answer = async {
-                write(&mut stream, &answered.await.map_err(io::Error::other)?).await?;
+                let answer = tokio::select! {
+                    answer = answered => answer.map_err(io::Error::other)?,
+                    _ = stream.read_u8() => return Err(ErrorKind::ConnectionAborted.into()),
+                };
+                write(&mut stream, &answer).await?;
                 stream.shutdown().await
             };
             timeout(CALL_TIME, answer).await?

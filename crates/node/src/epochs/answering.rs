@@ -1,13 +1,13 @@
 //! Who is told what in a call (rules H14, H15 and M9).
 //!
-//! A former key gets the proofs up to the one that retired it, whether its shares are still needed, and the slots of the
-//! pieces that it has handed on. It learns nothing else.
+//! A former key gets the proofs up to the one that retired it, whether its shares are still needed, which of its own batches
+//! were ordered, and the slots of the pieces that it has handed on. It learns nothing else.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Chunk, Digest, Slot, ValidatorId, codec};
+use tidelog_core::{BlockNumber, Chunk, Digest, FullBlock, Slot, Tip, ValidatorId, codec};
 use tidelog_net::Call;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -38,7 +38,9 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on:
         tokio::spawn(async move {
             let caller = known.listing_of(&key)?.clone();
             let decided = if let Request::Save(piece) = request {
-                let slot = taking_on.save(&known, &caller, piece).await?;
+                let is_wanted = || !answer.is_closed() && epochs.known().may_hand_on(&caller);
+                let slot =
+                    taking_on.save(&known, board.log_stores()?, &caller, piece, is_wanted).await?;
                 Answer::Saved { slot, chunks: epochs.known().cluster.sizes().at(slot).n }
             } else {
                 spawn_blocking(move || decide(&epochs, &board, &known, &caller, request))
@@ -92,6 +94,25 @@ fn decide(
             let (_, header) = block.slots().find(|it| it.0 == slot && it.1.part.is_none())?;
             (Contents::of_slot(header, store.sizes().at(slot)) == contents)
                 .then_some(Answer::Confirmed)
+        }
+        Request::Ordered(batches) => {
+            let blocks = board.log_stores().filter(|_| known.may_hand_on(caller))?.store().blocks();
+            let was_ordered = |(batch, searched): (Tip, BlockNumber)| {
+                // The end of an epoch voids all that it has not ordered (rule H6).
+                let Some(last) = known.last_blocks(caller).find(|it| *it > searched) else {
+                    return Some(false);
+                };
+                let block = |number| blocks.get(number).ok()?;
+                let block =
+                    FullBlock::first_to_reach((caller.seat?, batch.id()), (searched, last), block)?;
+                Some(
+                    block
+                        .headers
+                        .iter()
+                        .any(|it| Some(it.lane) == caller.seat && it.tip() == batch),
+                )
+            };
+            batches.into_iter().map(was_ordered).collect::<Option<_>>().map(Answer::Ordered)
         }
         Request::Save(_) | Request::Confirm(..) => None,
         Request::Shares(slots, bytes) => {

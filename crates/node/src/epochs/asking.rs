@@ -45,9 +45,10 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
                 let known = epochs.known();
                 if let Some(word) = word
                     && releases.entry(known.epoch()).or_default().hear(word, known.cluster.thresholds().f)
-                    && board.has_nothing_left_over(known.epoch())
+                    && !is_handing_on(&epochs, &known, &board)
                 {
-                    epochs.is_released.store(true, Relaxed);
+                    let epochs = epochs.clone();
+                    _ = spawn_blocking(move || epochs.release()).await;
                     tracing::info!("its shares are restored, so this validator may be switched off");
                 }
             }
@@ -55,11 +56,19 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
     }
 }
 
+fn is_handing_on(epochs: &Epochs, known: &Known, board: &StatusBoard) -> bool {
+    known.role == Role::Leaver
+        && !known.is_expelled(epochs.config.me.node)
+        && !board.has_nothing_left_over(known.epoch())
+}
+
 fn worth_calling<'a>(epochs: &Epochs, known: &'a Known, board: &StatusBoard) -> Vec<&'a Listing> {
     let quiet = board.time_at_work_without_a_block().filter(|_| known.role == Role::Member);
     // A call would displace one in which it hands on.
-    let is_handing_on = known.role == Role::Leaver && !board.has_nothing_left_over(known.epoch());
-    if known.role == Role::Keyless || is_handing_on || quiet.is_some_and(|time| time < QUIET) {
+    if known.role == Role::Keyless
+        || is_handing_on(epochs, known, board)
+        || quiet.is_some_and(|time| time < QUIET)
+    {
         return Vec::new();
     }
     // Until it is at work, it may not be reading what its connections bring.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Charter, Chunk, Digest, Handover, Slot, ValidatorId, codec};
+use tidelog_core::{BlockNumber, Charter, Chunk, Digest, Handover, Slot, Tip, ValidatorId, codec};
 use tidelog_net::CALL_TIME;
 
 use super::known::Listing;
@@ -23,6 +23,8 @@ pub(super) const MOST_SHARE_BYTES: u32 = 4 << 20;
 const LAST_CHUNK_BYTES: usize = tidelog_core::MAX_BATCH_BYTES;
 const PROOF_BYTES: usize = 256 << 10;
 const SHORT_ANSWER_BYTES: usize = 64;
+/// As many as a short answer has room for.
+pub(super) const MOST_BATCHES: usize = 60;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
@@ -35,6 +37,10 @@ pub(super) enum Request {
     Save(Bytes),
     /// Is that piece of mine in this slot?
     Confirm(Slot, Contents),
+    /// Were these batches of my lane ordered before I left? Each is in no block up to the one that comes with it.
+    Ordered(
+        #[serde(deserialize_with = "codec::at_most::<MOST_BATCHES, _, _>")] Vec<(Tip, BlockNumber)>,
+    ),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +66,8 @@ pub(super) enum Answer {
     Saved { slot: Slot, chunks: usize },
     /// It is in the slot that you name.
     Confirmed,
+    /// Whether each of those batches was.
+    Ordered(Vec<bool>),
 }
 
 /// Calls the address of `callee` with the key `own`. Returns the answer, and the key of whoever gave it.
@@ -85,7 +93,7 @@ pub(super) async fn call_without_limit(
             Charter::most_bytes(epochs.known().cluster.thresholds().most_seats_next()) + PROOF_BYTES
         }
         Request::Shares(_, bytes) => *bytes as usize + LAST_CHUNK_BYTES,
-        Request::Save(_) | Request::Confirm(..) => SHORT_ANSWER_BYTES,
+        Request::Save(_) | Request::Confirm(..) | Request::Ordered(_) => SHORT_ANSWER_BYTES,
     };
     let (key, answer) =
         epochs.mesh.calls().ask(own, expected, address, &codec::encode(request), largest).await?;

@@ -1,15 +1,16 @@
 //! A leaver has members save what it has accepted, and could not get ordered (rule H14).
 //!
-//! It gives each piece to one member, which names a slot. That may be a lie, so f + 1 must confirm what the slot holds.
+//! It may have missed the last blocks, so it first asks which batches those hold. Of the others, it gives each piece
+//! to one member, which names a slot. That may be a lie, so f + 1 must confirm what the slot holds.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
-use tidelog_core::{Batch, Digest, Thresholds, ValidatorSet};
+use tidelog_core::{Batch, Digest, Thresholds};
 use tidelog_protocol::Input;
 use tidelog_store::Store;
 use tokio::sync::mpsc;
@@ -62,8 +63,11 @@ pub(crate) async fn hand_on(
             sleep(pause).await;
         }
     };
+    let mut known = epochs.watch_known();
     tokio::select! {
+        biased;
         () = inputs.closed() => {}
+        _ = known.wait_for(|known| known.is_expelled(epochs.config.me.node)) => {}
         () = work => {}
     }
 }
@@ -79,7 +83,7 @@ async fn read(store: Arc<Store>, root: Digest) -> Result<Vec<Batch>, Failure> {
 }
 
 /// Each piece comes with the root of its batch, which the orderer forgets with its last piece. The leaver stays with
-/// a member until that fails it. A piece that fails goes last, so all get into the log even if too few can confirm any.
+/// a member until that fails it. A piece that fails goes last, so that it holds up no other.
 async fn save_all(
     epochs: &Epochs,
     mut pieces: VecDeque<(Digest, Batch)>,
@@ -113,24 +117,45 @@ async fn save(epochs: &Epochs, member: &Listing, piece: Batch) -> Option<()> {
     let (_, Answer::Saved { slot, chunks }) = answer.ok()? else { return None };
     let code = Thresholds::SIZES.contains(&chunks).then(|| Thresholds::of(chunks))?;
     let contents = spawn_blocking(move || Contents::of_piece(&piece, me, code)).await.ok()?;
-
-    let mut confirmations = FuturesUnordered::new();
-    for member in known.validators() {
-        confirmations.push(async move {
-            loop {
-                sleep(PAUSE).await;
-                let request = Request::Confirm(slot, contents);
-                if let Ok((key, Answer::Confirmed)) =
-                    call(epochs, &known.own_key, member, &request).await
-                {
-                    return known.validators().find(|it| *it.key.as_bytes() == key)?.seat;
-                }
-            }
-        });
-    }
-    let mut confirmed = ValidatorSet::default();
-    while confirmed.len() <= known.cluster.thresholds().f {
-        confirmed.extend(confirmations.next().await?);
-    }
+    let is_confirmed = |answer| matches!(answer, Answer::Confirmed).then_some(());
+    ask_all(epochs, &Request::Confirm(slot, contents), is_confirmed).await;
     Some(())
+}
+
+/// Repeats `request` until f + 1 members of one charter have given answers that `read` the same.
+async fn ask_all<T: Clone + Ord>(
+    epochs: &Epochs,
+    request: &Request,
+    read: fn(Answer) -> Option<T>,
+) -> T {
+    let mut changes = epochs.watch_known();
+    loop {
+        let known = &changes.borrow_and_update().clone();
+        let mut answers = FuturesUnordered::new();
+        for member in known.validators() {
+            answers.push(async move {
+                loop {
+                    sleep(PAUSE).await;
+                    if let Ok((key, answer)) = call(epochs, &known.own_key, member, request).await
+                        && key == *member.key.as_bytes()
+                        && let Some(answer) = read(answer)
+                    {
+                        return answer;
+                    }
+                }
+            });
+        }
+        let mut counts = BTreeMap::<T, usize>::new();
+        loop {
+            let answer = tokio::select! {
+                Some(answer) = answers.next() => answer,
+                _ = changes.changed() => break,
+            };
+            let count = counts.entry(answer.clone()).or_default();
+            *count += 1;
+            if *count > known.cluster.thresholds().f {
+                return answer;
+            }
+        }
+    }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use tidelog_core::{
-    Charter, Cluster, Mirrors, Node, NodeId, Protocol, SecretKeys, ValidatorId, Verifier,
+    BlockNumber, Charter, Cluster, Mirrors, Node, NodeId, Protocol, SecretKeys, ValidatorId,
+    Verifier,
 };
 use tidelog_net::Roster;
 
@@ -101,12 +102,23 @@ impl Known {
         later.find(|it| it.terms().seats.len() <= seat.index()).map(|it| it.terms().epoch)
     }
 
-    /// Whether `listing` is of the key with which a validator lost its seat. One that was replaced before is not.
-    pub fn is_leaver(&self, listing: &Listing) -> bool {
+    /// Whether `listing` is of the key with which a validator lost its seat, and no charter has expelled that (rule H14).
+    pub fn may_hand_on(&self, listing: &Listing) -> bool {
         let last = self.listings.iter().rfind(|it| it.node.id == listing.node.id);
-        last.is_some_and(|it| {
-            it.key == listing.key && it.seat.is_some() && it.last_epoch < self.epoch()
-        })
+        !self.is_expelled(listing.node.id)
+            && last.is_some_and(|it| {
+                it.key == listing.key && it.seat.is_some() && it.last_epoch < self.epoch()
+            })
+    }
+
+    pub fn is_expelled(&self, node: NodeId) -> bool {
+        self.charters.iter().any(|it| it.terms().expelled().contains(&node))
+    }
+
+    /// The last blocks of the epochs up to the last that lists `listing`, as far as they have ended.
+    pub fn last_blocks(&self, listing: &Listing) -> impl Iterator<Item = BlockNumber> {
+        let handovers = self.cluster.handovers().iter().take(listing.last_epoch as usize + 1);
+        handovers.map(|it| it.proof.block.number)
     }
 
     /// Whether `seat` still has the key that it had in `epoch`.

@@ -19,6 +19,7 @@ mod inheriting;
 mod keys;
 mod known;
 mod piece;
+mod piece_search;
 mod taking_on;
 mod tasks;
 mod tracker;

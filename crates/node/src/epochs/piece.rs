@@ -50,7 +50,7 @@ pub(super) fn nonce(leaver: NodeId) -> Digest {
 }
 
 /// All that decides what readers find in a slot, and whose piece that is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Contents {
     chunks: usize,
     length: u32,

@@ -10,16 +10,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Batch, Digest, Quota, Slot, Verifier, codec};
+use tidelog_core::{Batch, Digest, NodeId, Quota, Slot, Verifier, codec};
 use tidelog_net::RateLimiter;
 use tidelog_store::durable;
 use tokio::task::spawn_blocking;
 
 use super::known::{Known, Listing};
 use super::piece;
+use super::piece_search::PieceSearch;
 use crate::Config;
 use crate::port::Port;
+use crate::reading::LogStores;
 
 /// All leavers together get this part of each of the lane's rates, and no more bytes than a thin link has to spare.
 const PART_OF_LANE: f64 = 0.1;
@@ -30,6 +33,7 @@ pub(super) struct TakingOn {
     config: Arc<Config>,
     port: Arc<Port>,
     lane: RateLimiter,
+    searches: Mutex<BTreeMap<NodeId, PieceSearch>>,
 }
 
 /// What this member has saved for one leaver. It is a file in the data folder, so that no restart renews the limit.
@@ -42,13 +46,23 @@ struct Taken {
 
 impl TakingOn {
     pub fn new(config: Arc<Config>, port: Arc<Port>) -> Self {
-        Self { config, port, lane: RateLimiter::new(Duration::ZERO) }
+        Self { config, port, lane: RateLimiter::new(Duration::ZERO), searches: Mutex::default() }
     }
 
     /// The slot of the piece with these `bytes`, once it has one. This must run to its end before it is called again
     /// for the same `caller`. So a crash can leave at most one piece uncharged.
-    pub async fn save(&self, known: &Known, caller: &Listing, bytes: Bytes) -> Option<Slot> {
-        let leaver = known.is_leaver(caller).then_some(caller.node.id)?;
+    ///
+    /// It seals the piece only if the log, as of now, lacks it, and it still `is_wanted`. A leaver that has given up
+    /// waiting has turned to another member.
+    pub async fn save(
+        &self,
+        known: &Known,
+        stores: &LogStores,
+        caller: &Listing,
+        bytes: Bytes,
+        is_wanted: impl Fn() -> bool,
+    ) -> Option<Slot> {
+        let leaver = known.may_hand_on(caller).then_some(caller.node.id)?;
         let quota = self.config.cluster.committee.rules().quota(self.config.me.seat()?);
         let path = self.config.data().join(format!("leaver-{}", leaver.0));
         let parse = move || Some((Digest::of(&bytes), Batch::parse(bytes)?));
@@ -62,7 +76,21 @@ impl TakingOn {
             return None;
         }
         self.lane.spend(time_for(&piece, quota)).await;
-        let slot = self.port.order(piece.clone(), piece::nonce(leaver)).await?;
+        let (left_at, now) = (known.last_blocks(caller).last()?, self.port.barrier().await?);
+        let search = self.searches.lock().remove(&leaver);
+        let mut search = search.unwrap_or_else(|| PieceSearch::new(leaver, left_at));
+        let (stores, sought) = (stores.clone(), piece.clone());
+        let find = move || {
+            let store = stores.store();
+            (search.advance(store, now).map(|()| search.slot_of(store, &sought)), search)
+        };
+        let (found, search) = spawn_blocking(find).await.ok()?;
+        self.searches.lock().insert(leaver, search);
+        let slot = match found? {
+            Some(slot) => slot,
+            None if is_wanted() => self.port.order(piece.clone(), piece::nonce(leaver)).await?,
+            None => return None,
+        };
         tracing::info!(%leaver, %slot, "saved {} transactions for a leaver", piece.count());
         taken.slots.insert(hash, slot);
         taken.write(path).await.map(|()| slot)

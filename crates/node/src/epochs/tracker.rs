@@ -11,11 +11,15 @@ use tidelog_core::{
 };
 use tidelog_net::{Inboxes, Mesh, UnusableKey};
 use tidelog_protocol::Summary;
+use tidelog_store::durable;
 use tokio::sync::watch;
 
 use super::keys::HeldKeys;
 use super::known::{Known, Role};
 use crate::{Config, Error, peers};
+
+/// An empty file in a leaver's data folder. The members may get keys that it does not know, and could not release it again.
+const RELEASED: &str = "may-be-switched-off";
 
 pub(crate) struct Epochs {
     /// What the node was started with.
@@ -45,7 +49,7 @@ impl Epochs {
             known: watch::Sender::new(known.clone()),
             changing: Mutex::default(),
             durable: watch::Sender::new(Epoch::founding(&*keys)),
-            is_released: config.me.is_mirror().into(),
+            is_released: (config.me.is_mirror() || config.data().join(RELEASED).exists()).into(),
             keys,
         };
         epochs.tell_mesh(&known)?;
@@ -115,6 +119,16 @@ impl Epochs {
         });
     }
 
+    /// Notes that nobody needs this leaver any more. It waits for the disk.
+    pub(super) fn release(&self) {
+        if let Err(error) = durable::write_file(&self.config.data().join(RELEASED), &[], 0o666) {
+            tracing::warn!(
+                "cannot record that it may be switched off, so a restart asks again: {error}"
+            );
+        }
+        self.is_released.store(true, Relaxed);
+    }
+
     /// Takes up the cluster file as it is now.
     pub fn reload(&self, mut file: Cluster) {
         self.change(|cluster| {
@@ -169,6 +183,10 @@ impl Epochs {
         let (membership, detail) = self.membership(known);
         status.set_membership(membership);
         match summary.map_or(0, |it| it.left_over.len()) {
+            count @ 1.. if known.is_expelled(self.config.me.node) => Some(format!(
+                "{}; it is expelled, so its clients must send again what it accepted in {count} batches and gave no receipt for",
+                detail.unwrap_or_default()
+            )),
             count @ 1.. if known.role == Role::Leaver => Some(format!(
                 "it has left, but must keep running until a member has saved {count} batches that it accepted. If \
                  this lasts, let it reach the members' peer ports, run `tidelog charter update` on its cluster file, and \
@@ -217,7 +235,8 @@ impl Epochs {
             }
             Role::Leaver => (
                 Membership::Leaving,
-                "it has left, but must keep running until its shares are restored"
+                "it has left, but must keep running until its shares are restored. If the members' keys or addresses have \
+                 changed since, run `tidelog charter update` on its cluster file, and reload it"
                     .into(),
             ),
         };

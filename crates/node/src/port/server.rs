@@ -156,6 +156,11 @@ impl Port {
         }
     }
 
+    /// A slot after all that was ordered before this call, unless the lane refuses a barrier or the orderer stops.
+    pub(crate) async fn barrier(&self) -> Option<Slot> {
+        Some(self.shared.services_with_lane().ok()?.submissions.barrier(&[]).await.ok()?.slot)
+    }
+
     /// Has the lane seal `batch` as it is, with this `nonce`. Returns its slot, unless it is refused or the orderer stops.
     pub(crate) async fn order(&self, batch: Batch, nonce: Digest) -> Option<Slot> {
         self.shared.services_with_lane().ok()?.submissions.order(batch, nonce).await

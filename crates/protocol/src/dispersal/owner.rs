@@ -7,6 +7,8 @@
 //! Of a payer's signed batch it keeps only the header (rule X6). The bytes are its gateway's to send again,
 //! so such a batch is dropped if it is void, and a restart ends its generation unless it is ordered by then.
 //! A handover voids a batch of every stream, so after one it seals them again from memory (rule H6).
+//!
+//! Nor is a leaver's piece ever sealed or dispersed a second time, since the leaver may have turned to another member (rule H14).
 
 use std::collections::BTreeMap;
 
@@ -23,7 +25,7 @@ use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
 use crate::context::Context;
-use crate::step::{Event, Refusal, Storage, Unreadable, Write};
+use crate::step::{Event, Refusal, Storage, Ticket, Unreadable, Write};
 use crate::wire::{Key, Record, SignedHeader};
 
 pub(crate) struct Owner {
@@ -55,6 +57,8 @@ enum Origin {
     Own { batch: Batch, barrier: Option<Barrier> },
     /// A payer has. After a restart nobody waits for it.
     Carried(Option<Sending>),
+    /// A leaver has, and keeps it until it is ordered. A restart forgets it.
+    HandedOn(Ticket),
 }
 
 impl Origin {
@@ -269,6 +273,7 @@ impl Owner {
             Some(Origin::Carried(Some(Sending { stream, digest, .. }))) => {
                 cx.emit(Event::Carried(stream, CarryNews::Ordered(digest, slot)))
             }
+            Some(Origin::HandedOn(ticket)) => cx.emit(Event::BarrierPassed { ticket, slot }),
             Some(Origin::Carried(None)) | None => {}
         }
         true
@@ -328,7 +333,7 @@ impl Owner {
         }
     }
 
-    /// Drops the signed batches that are void, with all that waits behind them. Sealing one again could
+    /// Drops the void batches of payers and leavers, with all that waits behind them. Sealing one again could
     /// block the lane, since it cannot be split.
     pub fn drop_void_carried(&mut self, cx: &mut Context) {
         self.drop_carried(cx, |cx, it| !it.is_carried_over(cx));
@@ -342,6 +347,8 @@ impl Owner {
             if let Origin::Carried(Some(Sending { stream, digest, .. })) = sealed.origin {
                 cx.emit(Event::Carried(stream, CarryNews::Dropped(digest, DropReason::Void)));
                 self.carried.drop_rest(cx, stream);
+            } else if let Origin::HandedOn(ticket) = sealed.origin {
+                cx.emit(Event::Refused { ticket, why: Refusal::Recovering });
             }
         }
     }
@@ -357,13 +364,13 @@ impl Owner {
         }
     }
 
-    /// The roots of the accepted batches that it has not seen ordered, oldest first.
-    pub fn accepted(&self) -> impl Iterator<Item = Digest> {
-        let own = self.unordered.values().filter(|it| it.is_own()).map(|it| it.signed.header);
-        own.filter(|it| it.length > 0).map(|it| it.root)
+    /// The accepted batches that it has not seen ordered, oldest first, each with a block up to which it is not.
+    pub fn accepted(&self) -> impl Iterator<Item = (Header, BlockNumber)> {
+        let own = self.unordered.values().filter(|it| it.is_own() && it.signed.header.length > 0);
+        own.map(|it| (it.signed.header, it.searched))
     }
 
-    /// Forgets the accepted batch with this `root`, whose transactions another lane has saved (rule H14).
+    /// Forgets the accepted batch with this `root`, whose transactions are in the log (rule H14).
     pub fn forget(&mut self, cx: &mut Context, root: Digest) {
         let saved = |_: &_, it: &mut Sealed| it.is_own() && it.signed.header.root == root;
         self.unordered.extract_if(.., saved).for_each(|(id, _)| cx.delete(Key::OwnBatch(id)));
@@ -443,6 +450,20 @@ impl Owner {
         let void = self.first_void().copied();
         let least = void.map_or(self.pending.least_bytes(), |header| header.length as usize);
         let (parent, room) = self.room(cx).filter(|(_, room)| least <= *room)?;
+        if void.is_none()
+            && let Some((batch, Barrier { ticket, nonce })) = self.pending.take_whole()
+        {
+            let encoding = Encoding::of(cx.thresholds(), batch.bytes());
+            let header = Header::after(&parent, &batch, encoding.commitment(), nonce);
+            self.seal(
+                cx,
+                head,
+                header,
+                (batch.bytes().clone(), encoding),
+                Origin::HandedOn(ticket),
+            );
+            return Some(Launch::Sealed(header));
+        }
         let contents = match void.and_then(|header| self.unordered.remove(&header.id())) {
             Some(Sealed { signed, origin: Origin::Own { batch, barrier }, .. }) => {
                 cx.delete(Key::OwnBatch(signed.header.id()));
@@ -461,7 +482,7 @@ impl Owner {
             cx.write(Write::OwnBatch(header, batch.bytes().clone()));
         }
         if let Some(former) = void.map(|it| it.root).filter(|it| *it != header.root) {
-            if self.accepted().all(|root| root != former) {
+            if self.accepted().all(|(header, _)| header.root != former) {
                 cx.write(Write::ForgetOwnBatch(former));
             }
             cx.emit(Event::Recoded { former, root: header.root, batch: batch.clone() });
@@ -592,7 +613,11 @@ impl Owner {
     ) {
         assert!(header.id() > self.launched, "an owner signs one header for each height (rule L1)");
         let (signed, searched) = (SignedHeader::new(header, &*cx.signer), head.block.number);
-        cx.promise(&Record::OwnBatch(signed, searched));
+        cx.promise(&match origin {
+            // A restart knows nothing of this header, and so must find no tip to extend.
+            Origin::HandedOn(_) => Record::Generation(self.generation.next()),
+            Origin::Own { .. } | Origin::Carried(_) => Record::OwnBatch(signed, searched),
+        });
         self.disperser.launch(cx, signed, bytes, Some(encoding));
         self.unordered.insert(header.id(), Sealed { signed, origin, searched, passed: None });
         self.tip = Some(header.tip());

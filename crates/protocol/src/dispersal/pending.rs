@@ -164,12 +164,14 @@ impl PendingQueue {
         whole.or(self.submissions.front().map(|first| first.bytes)).unwrap_or(0)
     }
 
+    /// Takes a leaver's batch, which goes before all submissions.
+    pub(super) fn take_whole(&mut self) -> Option<(Batch, Barrier)> {
+        self.whole.take()
+    }
+
     /// Takes the oldest submissions up to `limit` bytes, and the oldest one in any case. Each session's
     /// go together (rule P8), in the place of its first.
     pub(super) fn take(&mut self, limit: usize) -> Contents {
-        if let Some((batch, barrier)) = self.whole.take() {
-            return Contents { batch, tickets: Vec::new(), barrier: Some(barrier) };
-        }
         let mut room = limit.max(self.least_bytes());
         let (mut taken, mut firsts) = (Vec::new(), BTreeMap::new());
         while self.least_bytes() <= room

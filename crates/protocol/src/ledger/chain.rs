@@ -300,15 +300,8 @@ impl Ledger {
         id: BatchId,
         searched: BlockNumber,
     ) -> Option<OrderProof> {
-        let (mut low, mut high) = (searched.0.checked_add(1)?, self.number().0);
-        while low < high {
-            let middle = low.midpoint(high);
-            match self.block(BlockNumber(middle))?.tip(lane).id() >= id {
-                true => high = middle,
-                false => low = middle + 1,
-            }
-        }
-        let block = self.block(BlockNumber(low))?;
+        let block =
+            FullBlock::first_to_reach((lane, id), (searched, self.number()), |it| self.block(it))?;
         let (slot, _) = block.slots().find(|(_, it)| (it.lane, it.id()) == (lane, id))?;
         let signature = cx.signer.sign(&block.block.statement());
         block.prove(slot, vec![Ack { signer: cx.me(), signature, epoch: cx.verifier.epoch() }])

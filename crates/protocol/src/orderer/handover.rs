@@ -94,7 +94,11 @@ impl Orderer {
     }
 
     pub(super) fn left_over(&self) -> Vec<Digest> {
-        if self.has_seat() { Vec::new() } else { self.owner.accepted().collect() }
+        if self.has_seat() {
+            Vec::new()
+        } else {
+            self.owner.accepted().map(|it| it.0.root).collect()
+        }
     }
 
     /// Enters the next epoch if that is proven. All of this is in one step, and so in one commit.

@@ -300,3 +300,19 @@ fn a_lowered_quota_ends_the_generation_only_if_the_lane_is_beyond_it() {
         assert_eq!(solo.summary().generation > before, ends, "{batches} {allowed_bytes}");
     }
 }
+
+#[test]
+fn a_leavers_piece_is_never_offered_again_after_a_restart_and_its_height_is_not_reused() {
+    let (mut solo, own) = owner();
+    solo.order(&[opening(0, 1), own]);
+    let (batch, nonce) = (tidelog_core::Batch::of(["a leaver's"]).unwrap(), Digest([7; 32]));
+    solo.input(Input::TakeOn { ticket: Ticket(2), batch, nonce });
+    let piece = solo.wait(Duration::from_secs(1)).offered()[0];
+    assert_eq!((piece.nonce, piece.parent_tip()), (nonce, own.tip()));
+
+    let mut offered = solo.restart().offered();
+    offered.extend(solo.submit(3, &[b"pay bob 20"]).offered());
+    offered.extend(solo.wait(Duration::from_secs(1)).offered());
+    assert!(offered.iter().any(|it| it.count == 1));
+    assert!(offered.iter().all(|it| it.generation > piece.generation && it.root != piece.root));
+}

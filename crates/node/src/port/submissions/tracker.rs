@@ -6,6 +6,7 @@
 //! Acks on a new batch come by themselves. The tracker never asks for any: it hands what is older to
 //! its session, which asks in its client's turn and stops when that client has gone.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -219,8 +220,12 @@ impl Tracker {
 
     /// Sends each session one notice for all that it has in the batch.
     pub fn saved(&mut self, order: Arc<OrderProof>) {
-        let Some(awaited) = self.awaited.remove(&order.header.root) else { return };
-        for (mailbox, places) in by_session(awaited.claims) {
+        let Entry::Occupied(awaited) = self.awaited.entry(order.header.root) else { return };
+        // A leaver's piece in this lane can have the same root.
+        if awaited.get().ordered.is_none_or(|(slot, _)| slot != order.slot) {
+            return;
+        }
+        for (mailbox, places) in by_session(awaited.remove().claims) {
             let settled = Settled::new(order.clone(), places, &self.metrics.save_seconds);
             mailbox.post(Notice::Settled(settled));
         }

@@ -16,7 +16,7 @@ use super::consortium::Consortium;
 use crate::cluster::{eventually, payments, read};
 
 /// Sends `transactions` once, and hangs up as soon as all are accepted, which may be in several batches.
-async fn have_accepted(address: &str, transactions: Vec<Bytes>) -> Option<()> {
+pub async fn have_accepted(address: &str, transactions: Vec<Bytes>) -> Option<()> {
     let mut port = TidelogClient::connect(format!("http://{address}")).await.ok()?;
     let mut left = transactions.len() as u32;
     let request = SubmitRequest { transactions, ..SubmitRequest::default() };
@@ -31,14 +31,16 @@ async fn have_accepted(address: &str, transactions: Vec<Bytes>) -> Option<()> {
     Some(())
 }
 
-/// The numbers of two questions of a call, and of their answers.
+/// The numbers of three questions of a call, and of their answers.
 const SAVE: u8 = 2;
 const CONFIRM: u8 = 3;
+const ORDERED: u8 = 4;
 const SAVED: u8 = 3;
 const CONFIRMED: u8 = 4;
+const VERDICTS: u8 = 5;
 
 /// Validator 3 accepts `sent` while it is alone, and is down while it is replaced.
-async fn leave_with(sent: &[Bytes]) -> Consortium {
+pub async fn leave_with(sent: &[Bytes]) -> Consortium {
     let mut cluster = Consortium::start().await;
     let (newcomer, terms) = cluster.enrol(3);
     cluster.save_at(3).await;
@@ -74,22 +76,35 @@ async fn a_leaver_keeps_what_only_a_liar_calls_saved() {
     let mut cluster = leave_with(&sent).await;
     cluster.update_cluster_file();
     [0, 1, 2, 4].into_iter().for_each(|node| cluster.nodes.stop(node));
-    let liar = cluster.stand_in(0, 3).await;
+    let (liar, honest) = (cluster.stand_in(0, 3).await, cluster.stand_in(1, 3).await);
     cluster.nodes.run(3);
     loop {
-        let call = liar.calls().next().await;
-        match call.question[0] {
-            SAVE => _ = call.answer.send(codec::encode(&(SAVED, Slot(1), 4u8))),
-            CONFIRM => break drop(call.answer.send(codec::encode(&CONFIRMED))),
+        let (call, lies) = tokio::select! {
+            call = liar.calls().next() => (call, true),
+            call = honest.calls().next() => (call, false),
+        };
+        match call.question[..] {
+            [ORDERED, count, ..] => {
+                _ = call.answer.send(codec::encode(&(VERDICTS, vec![false; count.into()])))
+            }
+            [SAVE, ..] if lies => _ = call.answer.send(codec::encode(&(SAVED, Slot(1), 4u8))),
+            [CONFIRM, ..] if lies => break drop(call.answer.send(codec::encode(&CONFIRMED))),
             _ => {}
         }
     }
     // A leaver that believed this would forget its batch meanwhile.
     tokio::time::sleep(Duration::from_millis(500)).await;
     cluster.nodes.stop(3);
-    drop(liar);
+    drop((liar, honest));
+    until_port_is_free(&cluster, 1).await;
     [1, 2, 4].into_iter().for_each(|node| cluster.nodes.run(node));
     assert_handed_on(cluster, &sent).await;
+}
+
+/// A stand-in closes the peer port of `node` a moment after it is dropped.
+async fn until_port_is_free(cluster: &Consortium, node: usize) {
+    let address = &cluster.file.addresses[node].peer;
+    eventually(async || std::net::TcpListener::bind(address).ok()).await;
 }
 
 /// What validator 0 answers to `key`, unless it hangs up.
@@ -153,4 +168,32 @@ async fn only_a_leavers_last_key_hands_on_within_a_lasting_limit_and_it_learns_o
     for header in [own, guess, Header { nonce: own.nonce, ..guess }] {
         assert_eq!(confirm(other, header).await, None);
     }
+}
+
+#[tokio::test]
+async fn an_expelled_key_writes_nothing_more_whatever_later_charters_say() {
+    let sent = payments(1000..1001);
+    let mut cluster = leave_with(&sent).await;
+    let (key, mesh) = (cluster.newest_key(3), cluster.stand_in(3, 3).await);
+    let save = async |cluster: &Consortium, text: &str| {
+        ask(cluster, &mesh, &key, (SAVE, Batch::of([text])?.bytes())).await
+    };
+    eventually(async || save(&cluster, "before").await).await;
+
+    let mut terms = cluster.draft();
+    terms.expel(&[NodeId(3)].into());
+    cluster.pass(terms).await;
+    cluster.pass(cluster.draft()).await;
+    cluster.save_at(0).await;
+    assert_eq!(save(&cluster, "after").await, None);
+
+    drop(mesh);
+    until_port_is_free(&cluster, 3).await;
+    cluster.update_cluster_file();
+    cluster.nodes.run(3);
+    cluster
+        .wait_for(3, |it| {
+            it.membership() == Membership::Left && it.detail.contains("it is expelled")
+        })
+        .await;
 }

@@ -4,6 +4,7 @@ mod absences;
 mod accusations;
 mod consortium;
 mod handing_on;
+mod handing_on_once;
 mod keys;
 mod port;
 mod resizes;
