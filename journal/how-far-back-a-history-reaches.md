@@ -44,6 +44,7 @@ The wait ends when the chain's first batch is as old as the retention. The write
 - A standby with a longer retention than its writer takes over once, and the writer then refuses new keys for 5 to 10 s. Every folder that is too short for the new promise is read again, and says 503 meanwhile.
 - Another gateway's batches of 0.3.0 are taken to promise 24 hours. An account with fewer upgrades its writer first, or ends up with 24.
 - For a day after an upgrade from before 0.3.0, only the upgraded folder and its copies take new keys.
+- A spare does not take an earlier key's word that those keys have expired. On an empty folder of such an account it waits for the retention, or for `--stolen-since` or `--forget-earlier-keys`.
 - An idle gateway writes its label every 10 s, and a busy one once for each segment.
 
 ## What cannot be known

@@ -71,27 +71,29 @@ impl Receipts {
 
     async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
         let reading = turn(&self.reading).await;
-        if let (Some(order), Some(batch)) = self.read(record, reading.clone()).await? {
-            return self.code(order, batch, reading).await;
+        // Bytes that give no pages may be another batch's, which has taken the place of a lost one.
+        if let (Some(order), Some(batch)) = self.read(record, reading.clone()).await?
+            && let coded = self.code(order, batch, reading.clone()).await?
+            && coded.pages.is_some()
+        {
+            return Ok(coded);
         }
         // A request that needs the log waits with no batch in hand, and holds up none that the folder can answer.
         drop(reading);
         let (fetching, slot) = (turn(&self.fetching).await, record.position.slot);
-        let (order, batch) = match self.read(record, fetching.clone()).await? {
-            (Some(order), Some(batch)) => (order, batch),
-            (None, Some(batch)) => {
-                (self.with_kept_acks(record, self.chains.fetch_order(slot).await?).await?, batch)
-            }
-            (stored, None) => {
-                let fetched = self.chains.fetch_batch(slot).await?;
-                let order = match stored {
-                    Some(order) => order,
-                    None => self.with_kept_acks(record, fetched.order).await?,
-                };
-                (order, fetched.batch.unwrap_or_default())
-            }
+        let (stored, batch) = self.read(record, fetching.clone()).await?;
+        let order = match stored {
+            Some(order) => order,
+            None => self.with_kept_acks(record, self.chains.fetch_order(slot).await?).await?,
         };
-        self.code(order, batch, fetching).await
+        if let Some(batch) = batch
+            && let coded = self.code(order.clone(), batch, fetching.clone()).await?
+            && coded.pages.is_some()
+        {
+            return Ok(coded);
+        }
+        let fetched = self.chains.fetch_batch(slot).await?;
+        self.code(order, fetched.batch.unwrap_or_default(), fetching).await
     }
 
     /// What the folder has of a key: its order proof with the acks of the first answer, and its batch.

@@ -16,7 +16,8 @@ pub struct Questions {
     /// Oldest first, each with the time at which it was sent.
     open: Vec<(CallId, Question, Duration)>,
     source: Option<ValidatorId>,
-    patience: Patience,
+    /// For proofs and for batches. A quick proof says nothing about how long a batch takes on a thin link.
+    patience: [Patience; 2],
     /// It grows with each answer, and begins again after a failure, since a thin link may be the cause.
     width: usize,
     rival: Option<Rival>,
@@ -38,7 +39,7 @@ impl Questions {
         Self {
             open: Vec::new(),
             source: None,
-            patience: Patience::new(ANSWER_PATIENCE),
+            patience: [ANSWER_PATIENCE; 2].map(Patience::new),
             width: 2,
             rival: None,
             rival_at: Duration::ZERO,
@@ -59,10 +60,10 @@ impl Questions {
     /// Gives up on a source that is late, and says whether it has. With nobody else to ask, that would only begin a
     /// download anew. A connection that is dead fails by itself.
     pub fn expire(&mut self, now: Duration, network: &mut Network) -> bool {
-        let is_late =
-            network.len() > 1 && self.oldest().is_some_and(|at| at + self.patience.get() <= now);
+        let is_late = network.len() > 1 && self.late_at().is_some_and(|at| at <= now);
         if is_late {
-            self.patience.grow(self.patience.get());
+            let patience = &mut self.patience[kind(self.open[0].1)];
+            patience.grow(patience.get());
             self.change_source(now, network);
         }
         is_late
@@ -102,8 +103,8 @@ impl Questions {
     }
 
     pub fn answered(&mut self, now: Duration, network: &mut Network, call: CallId) {
-        for (.., sent_at) in self.open.extract_if(.., |(id, ..)| *id == call) {
-            self.patience.answered(now - sent_at);
+        for (_, question, sent_at) in self.open.extract_if(.., |(id, ..)| *id == call) {
+            self.patience[kind(question)].answered(now - sent_at);
             self.width = (self.width + 1).min(MOST_FETCHES);
             self.source.inspect(|it| network.has_served(*it));
         }
@@ -138,6 +139,12 @@ impl Questions {
         self.open.first().map(|(.., sent_at)| *sent_at)
     }
 
+    fn late_at(&self) -> Option<Duration> {
+        self.open
+            .first()
+            .map(|(_, question, sent_at)| *sent_at + self.patience[kind(*question)].get())
+    }
+
     fn next_rival_at(&self) -> Option<Duration> {
         self.oldest()
             .filter(|_| self.rival.is_none())
@@ -146,6 +153,11 @@ impl Questions {
 
     /// The times at which something may become due. Past ones are among them.
     pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
-        self.oldest().map(|at| at + self.patience.get()).into_iter().chain(self.next_rival_at())
+        self.late_at().into_iter().chain(self.next_rival_at())
     }
+}
+
+/// Which patience applies to `question`.
+fn kind(question: Question) -> usize {
+    matches!(question, Question::Batch(_)).into()
 }

@@ -122,7 +122,7 @@ impl Reader {
         counted.header.length > 0 && self.horizon.allows(counted.slot, age.get())
     }
 
-    /// The batch after `tip`, if it is proven and its transactions are known. Another copy's needs room.
+    /// The batch after `tip`, if it is proven and its transactions are known. Another copy's keys need room.
     pub fn next(
         &mut self,
         tip: &Tip,
@@ -131,7 +131,8 @@ impl Reader {
     ) -> Option<Proven> {
         let first = self.proven.first_entry()?;
         let Proven { counted, batch, .. } = first.get();
-        if counted.before != tip.hash || !((has_room && batch.is_some()) || is_own(counted)) {
+        let fits = has_room || counted.header.length == 0;
+        if counted.before != tip.hash || !((fits && batch.is_some()) || is_own(counted)) {
             return None;
         }
         self.listed.pop_front_if(|it| it.counted.before == tip.hash);

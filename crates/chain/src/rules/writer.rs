@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Batch, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, PayerSigner, SignedBatch,
-    Term, Thresholds, Verifier,
+    Batch, Commitment, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, PayerSigner,
+    SignedBatch, Term, Thresholds, Verifier,
 };
 
 use super::lists::Predecessors;
@@ -105,8 +105,11 @@ impl Writer {
         }
         let batch = self.batch_of(numbers.clone(), cancels_below);
         let signed = SignedBatch { header, bytes: batch.bytes().clone() };
-        if signed.check(&Counting::of(&*self.cluster)).is_ok() {
-            self.remember(signed, batch, numbers, cancels_below);
+        // It may have counted under an earlier charter, which had its key and its number of seats.
+        let is_code = |it: &Thresholds| Commitment::of(*it, batch.bytes()) == header.commitment();
+        let code = self.cluster.sizes().all().find(is_code);
+        if let Some(code) = code {
+            self.remember(signed, batch, code, numbers, cancels_below);
         }
     }
 
@@ -245,7 +248,7 @@ impl Writer {
         let signed = self.signer.sign(&counting, term.counter, self.end()?, elapsed, &batch);
         let signing = Signing { header: signed.header, numbers: numbers.clone(), cancels_below };
         self.last_batch_at = now;
-        self.remember(signed, batch, numbers, cancels_below);
+        self.remember(signed, batch, self.cluster.thresholds(), numbers, cancels_below);
         Some(signing)
     }
 
@@ -317,10 +320,12 @@ impl Writer {
         &mut self,
         signed: SignedBatch,
         batch: Batch,
+        code: Thresholds,
         numbers: Range<Number>,
         cancels_below: Number,
     ) {
-        let (counting, header) = (Counting::of(&*self.cluster), signed.header);
+        let (counting, header) =
+            (Counting { thresholds: code, ..Counting::of(&*self.cluster) }, signed.header);
         let digest = header.digest(&counting);
         let after = header.chain_after(&counting, &header.part.previous);
         self.unanswered.push_back(Unanswered {
@@ -329,7 +334,7 @@ impl Writer {
             numbers,
             cancels_below,
             batch,
-            code: counting.thresholds,
+            code,
             after,
         });
     }

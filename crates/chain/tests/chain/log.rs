@@ -14,12 +14,14 @@ fn secret(number: u8) -> PayerKey {
     PayerKey { secret: [number + 1; 32] }
 }
 
-pub static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
+pub static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| cluster_with_keys(0..3));
+
+pub fn cluster_with_keys(numbers: std::ops::Range<u8>) -> Arc<Committee> {
     let key = |it: u8| NumberedKey { number: KeyNumber(it.into()), public: secret(it).public() };
-    let payer = Payer { account: ACCOUNT, name: "acme".into(), keys: (0..3).map(key).collect() };
+    let payer = Payer { account: ACCOUNT, name: "acme".into(), keys: numbers.map(key).collect() };
     let rules = Rules { payers: Payers::new([payer]).unwrap(), ..Rules::for_size(4) };
     Arc::new(deal(4, rules, &mut ChaCha8Rng::seed_from_u64(0)).unwrap().0)
-});
+}
 
 pub fn counting() -> Counting<'static> {
     Counting::of(&**CLUSTER)

@@ -16,13 +16,17 @@ use crate::harness::{Cluster, Process};
 const RELEASES: [&str; 2] = ["77a5a8b", "190bdfcc"];
 const OUTBOX: &str = ".tidelog/dev-gateway";
 
-/// The files of `release`, on this test's ports and with the payers that `dev` gives such a cluster.
-pub fn unpacked(release: &str) -> Cluster {
-    let cluster = Cluster::empty(4);
-    let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+fn unpack(cluster: &Cluster, archive: &str) {
+    let archive = format!("{}/tests/releases/{archive}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
     tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(cluster.path(""));
     assert!(tar.status().unwrap().success());
+}
+
+/// The files of `release`, on this test's ports and with the payers that `dev` gives such a cluster.
+pub fn unpacked(release: &str) -> Cluster {
+    let cluster = Cluster::empty(4);
+    unpack(&cluster, release);
     let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
     // The new ports may overlap the old, so they are written with a mark that goes at the end.
     let mut names = vec![".tidelog/cluster.toml".to_owned()];

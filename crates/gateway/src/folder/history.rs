@@ -230,11 +230,7 @@ impl History {
         link: Link,
         segment_bytes: u64,
     ) -> Result<Vec<Entry>, Error> {
-        self.ages.clock = self.time(now);
-        let is_full = self.links.size() + self.batches.size() >= segment_bytes;
-        if is_full || self.index.open_keys() >= SEGMENT_KEYS {
-            self.roll()?;
-        }
+        self.close_if_full(now, segment_bytes)?;
         let Link { proof, batch, keys, age, tip } = link;
         let answered_by = self.ages.clock.saturating_sub(millis(age)).max(self.end.answered_by);
         self.end = End { tip, answered_by };
@@ -253,6 +249,17 @@ impl History {
     pub fn sync(&mut self) {
         self.batches.sync();
         self.links.sync();
+    }
+
+    /// Begins another segment if the open one has `segment_bytes`, and says whether it has.
+    pub fn close_if_full(&mut self, now: Duration, segment_bytes: u64) -> Result<bool, Error> {
+        self.ages.clock = self.time(now);
+        let is_full = self.links.size() + self.batches.size() >= segment_bytes
+            || self.index.open_keys() >= SEGMENT_KEYS;
+        if is_full {
+            self.roll()?;
+        }
+        Ok(is_full)
     }
 
     fn roll(&mut self) -> Result<(), Error> {

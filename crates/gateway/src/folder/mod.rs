@@ -296,6 +296,7 @@ impl Folder {
     /// `least_age` goes before anything younger. No younger key goes, and none at all without a `least_age`.
     pub fn make_room(&mut self, now: Duration, least_age: Option<Duration>) -> Result<(), Error> {
         self.measure(now)?;
+        let oversized = self.segment_bytes().max(self.usage.budget / MARGIN);
         while let Some(history) = self.history.as_mut().filter(|_| self.usage.is_full) {
             let keep = least_age.unwrap_or(Duration::MAX);
             if history.drop_batches(now, keep)? {
@@ -304,7 +305,10 @@ impl Folder {
                 self.journal.sync();
                 self.files.flush()?;
                 history.forget_oldest(now)?;
-            } else if !history.drop_batches(now, Duration::ZERO)? {
+            } else if !history.drop_batches(now, Duration::ZERO)?
+// The open segment may date from a larger budget.
+&& !history.close_if_full(now, oversized)?
+            {
                 break;
             }
             self.measure(now)?;

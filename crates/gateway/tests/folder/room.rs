@@ -102,3 +102,16 @@ fn a_disk_that_is_smaller_than_the_limit_is_never_filled() {
     assert!(fill(&mut gateway, &disk, &mut log, SMALL.disk_bytes) > 25_000);
     gateway.check(&log).unwrap();
 }
+
+#[test]
+fn a_limit_that_is_lowered_below_the_open_segment_leaves_room_for_new_keys() {
+    let (disk, mut log) = (memory(0), Log::new());
+    let roomy = Limits { disk_bytes: 1 << 30, ..SMALL };
+    Gateway::open(&disk, roomy).unwrap().pay(&mut log, 0..60, 100_000).unwrap();
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    // The settled part of the journal goes with its next entry.
+    gateway.now += Duration::from_mins(1);
+    gateway.round().unwrap();
+    assert!(!gateway.folder.usage().is_full && bytes(&disk) <= SMALL.disk_bytes);
+    gateway.check(&log).unwrap();
+}

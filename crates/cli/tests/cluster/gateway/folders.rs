@@ -95,6 +95,23 @@ async fn a_key_whose_batch_was_dropped_for_room_gets_the_same_answer_from_the_lo
     assert_eq!(insist(app.post("first", "", "11")).await.0, 422);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_in_the_place_of_a_lost_one_changes_no_receipt() {
+    let mut cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    let first = app.pay("1", "", "10").await;
+    drop(gateway);
+    fs::remove_dir_all(cluster.path("outbox/batches")).unwrap();
+    // New acks would now differ from the first ones.
+    let signer = &first["receipt"]["proof"]["pages"]["order"]["acks"][0]["signer"];
+    let signer = signer.as_u64().unwrap() as usize;
+    (0..4).for_each(|node| cluster.kill(node));
+    (0..4).filter(|node| *node != signer).for_each(|node| cluster.start(node));
+    let (_gateway, app) = start(&cluster, &[]);
+    app.pay("2", "", "10").await;
+    assert_eq!(app.pay("1", "", "10").await, first);
+}
+
 /// Pays tiny payments until the gateway takes no more.
 async fn fill(app: &App) {
     for round in 0.. {

@@ -4,7 +4,9 @@ use std::fs;
 
 use serde_json::Value;
 
-use super::{OUTBOX, counted, each_once, earlier_answers, emptied, pay, unpacked, upgraded};
+use super::{
+    OUTBOX, counted, each_once, earlier_answers, emptied, pay, unpack, unpacked, upgraded,
+};
 use crate::gateway::harness::{App, copy_folder, insist, logged, position, send, start_in};
 use crate::harness::{TIMEOUT, until};
 
@@ -124,4 +126,21 @@ async fn a_receipt_that_the_outbox_lacked_is_fetched_once() {
     (0..4).for_each(|node| cluster.kill(node));
     let (_gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
     assert_eq!(send(app.post("in-the-log", "?topic=bob", "pay in-the-log")).await, (200, answer));
+}
+
+#[tokio::test]
+async fn gateway_folders_of_ec3b636a_open_whole_also_in_the_middle_of_an_import() {
+    let mut cluster = unpacked("190bdfcc");
+    unpack(&cluster, "ec3b636a-gateways");
+    let (imported, app) = start_in(&cluster, "imported", 0, &[]);
+    let signed: Value =
+        serde_json::from_slice(&fs::read(cluster.path("signed.json")).unwrap()).unwrap();
+    assert_eq!(pay(&app, "signed").await, signed);
+    assert_eq!(pay(&app, "settled").await, earlier_answers(&cluster)["settled"]);
+    drop(imported);
+
+    cluster.start_all();
+    let (_gateway, _) = start_in(&cluster, "importing", 0, &[]);
+    until("it has imported", || logged(&cluster).contains("is imported"));
+    assert_eq!(counted(&cluster), each_once(&cluster));
 }
