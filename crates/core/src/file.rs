@@ -5,8 +5,9 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::de::DeserializeOwned;
+
+use crate::decoded_text::decode_text;
 
 /// Something is wrong with a file, and a person must put it right.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,12 +27,6 @@ impl FileError {
         let problem = problem.to_string().trim_end().to_owned();
         Self { path: path.to_owned(), problem, remedy: remedy.to_string() }
     }
-}
-
-/// The text of `bytes` as UTF-8, without a byte order mark. If that mark says UTF-16, as Windows
-/// writes it, the text is converted. Without one, the bytes pass unchanged, and so do line endings.
-pub fn decode_text(bytes: impl Read) -> impl Read {
-    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)
 }
 
 /// Reads a whole file of text, in any form that [`decode_text`] knows. An error quotes none of it.

@@ -57,7 +57,11 @@ fn a_retry_with_fewer_topics_describes_the_payment_that_counts() {
 fn no_line_of_a_file_is_paid_if_some_of_it_cannot_be_decoded() {
     let cluster = Cluster::running(4);
     let _gateway = start(&cluster, &[]);
-    let files = [b"pay alice 10\npay \xe9 5".to_vec()];
+    let wide = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let start = wide("\u{feff}pay alice 10\r\npay carol 10");
+    let (cut, half_a_pair) =
+        ([&start[..], b"0"].concat(), [start, vec![0x42, 0xd8], wide("\n")].concat());
+    let files = [cut, half_a_pair, b"pay alice 10\npay \xe9 5".to_vec()];
     for file in files {
         fs::write(cluster.path("day"), file).unwrap();
         let refusal = cluster.refusal(&["submit", "--lines=day", "--key=day", "--timeout=120"]);
