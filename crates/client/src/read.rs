@@ -6,15 +6,19 @@
 //!
 //! A current read ends at its barrier, unless it follows. A liar could keep a plain read going for as long as the
 //! log grows, so one that lasts gets a barrier too.
+//!
+//! No payer has signed what the slots before the cut-over list, so a read by topic that rests on attestations
+//! downloads those whole (rule X15).
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_api::ReadRequest;
-use tidelog_core::{NodeId, Position, Slot, ValidatorId};
+use tidelog_core::{Meaning, NodeId, Position, Slot, SlotKind, ValidatorId};
 use tokio::time::{Instant, timeout};
 
+use crate::page::Match;
 use crate::page_stream::{PageStream, Served};
 use crate::race::Race;
 use crate::recent_head::fresh_head;
@@ -94,6 +98,8 @@ pub struct Reader {
     race: Option<Race<'static, Served>>,
     /// Likewise, and unless the read rests on attestations.
     vetting: Option<Arc<Vetting>>,
+    /// Whether such a read is before the cut-over.
+    reads_whole: bool,
     /// The epoch in which those two were started.
     epoch: u64,
     /// How they have failed, until it is known whether a handover was the cause.
@@ -120,6 +126,7 @@ impl Reader {
             repeats: read.mark_repeats.map(Repeats::new),
             race: None,
             vetting: None,
+            reads_whole: false,
             epoch: validators.epochs.newest(),
             failure: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
@@ -195,17 +202,25 @@ impl Reader {
                 None => self.race.insert(Race::new(validators, &self.plan())),
             };
             let ask = |source, stub| {
-                let (vetting, keeps_evidence) = (self.vetting.clone(), self.scope.keeps_evidence);
+                let vetting = self.vetting.clone().filter(|_| !self.reads_whole);
+                let keeps_evidence = self.scope.keeps_evidence;
                 PageStream::open(validators, source, stub, request.clone(), vetting, keeps_evidence)
             };
             // The end may become known while a liar holds the read.
             let Ok(answer) = timeout(END_CHECK, race.next(ask)).await else { continue };
-            let Some((source, Served { page, from, barrier })) = answer? else {
+            let Some((source, Served { mut page, from, barrier })) = answer? else {
                 // A source that lags does not end a read for which another has proven more.
                 let Some(end) = self.proven_end() else { return Ok(None) };
                 (self.scope.until, self.race, self.doubted) = (Some(end), None, None);
                 continue;
             };
+            // A statement covers only slots with a time, and none before the cut-over has one.
+            let is_hearsay = self.vetting.is_some() && !self.reads_whole && page.is_before_cut_over;
+            if is_hearsay && !self.scope.keeps_evidence {
+                (self.reads_whole, self.race, self.scope.first) =
+                    (true, None, Some(page.validator));
+                continue;
+            }
             if page.next > from {
                 race.advance(source, page.next, page.retrieved);
                 if self.read.verify {
@@ -213,6 +228,16 @@ impl Reader {
                 }
             }
             let is_doubted = !race.is_oldest(source) && !self.read.follow && barrier.is_none();
+            if let Some(topic) = self.scope.topic.as_ref().filter(|_| self.reads_whole) {
+                if page
+                    .slots
+                    .iter()
+                    .any(|it| matches!(it.kind, SlotKind::Plain | SlotKind::Counted(_)))
+                {
+                    (self.reads_whole, self.race) = (false, None);
+                }
+                narrow(&mut page, topic);
+            }
             let earliest = self.barrier.into_iter().chain(barrier).min();
             let has_new_barrier = std::mem::replace(&mut self.barrier, earliest) != earliest;
             if page.next > self.next || has_new_barrier || !(self.has_given_page || is_doubted) {
@@ -272,7 +297,7 @@ impl Reader {
             proofs: self.read.verify,
             // One barrier is enough for a follower, however many sources it asks later.
             current: self.read.current && !(self.read.follow && self.barrier.is_some()),
-            topic: self.scope.topic.clone(),
+            topic: self.scope.topic.clone().filter(|_| !self.reads_whole),
             until: self.scope.until.unwrap_or_default().0,
             ..ReadRequest::default()
         }
@@ -305,5 +330,23 @@ impl Reader {
         };
         let current = page.current || self.barrier.is_some();
         Page { next: self.next.max(start.slot), retrieved, current, ..page }
+    }
+}
+
+/// Turns a page of whole slots into one with what they list under `topic` (rule E5).
+fn narrow(page: &mut Page, topic: &[u8]) {
+    for content in std::mem::take(&mut page.slots) {
+        for (position, bytes) in content.entries() {
+            let is_listed = match Meaning::of(content.kind, bytes) {
+                Some(Meaning::Unsigned(payment)) => payment.listed_under().any(|it| it == topic),
+                Some(Meaning::Payment(_, payment)) => payment.listed_under().any(|it| it == topic),
+                _ => false,
+            };
+            if is_listed {
+                // A slice would keep the whole batch in memory.
+                let transaction = Bytes::copy_from_slice(bytes);
+                page.matches.push(Match { position, transaction, kind: content.kind });
+            }
+        }
     }
 }

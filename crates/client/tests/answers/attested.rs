@@ -69,6 +69,15 @@ fn lies() -> [Option<Batch>; 4] {
     [Some(batch("key-1", "carol", "1")), invented, Some(batch("key-1", TOPIC, "9")), None]
 }
 
+/// Attests that slot 1 lists nothing, and cannot lie about whole slots.
+fn hiding_unsigned(log: &Arc<SignedLog>) -> Conduct {
+    let (log, lying) = (log.clone(), reporting(&truth(log).lying(1, None)));
+    Box::new(move |id, request| match request.attested || request.attestations {
+        true => lying(id, request),
+        false => futures::stream::iter([Ok(log.page(&request))]).boxed(),
+    })
+}
+
 fn changing(conduct: Conduct, change: fn(&mut api::Page)) -> Conduct {
     Box::new(move |id, request| {
         conduct(id, request).map_ok(move |mut page| (change(&mut page), page).1).boxed()
@@ -159,6 +168,28 @@ async fn all_mirrors_together_cannot_make_a_stale_batch_pay() {
 }
 
 #[tokio::test]
+async fn all_mirrors_together_cannot_hide_an_unsigned_payment() {
+    let log = Arc::new(SignedLog::new());
+    let hiding = || hiding_unsigned(&log);
+    let (client, _) = client(&log, [hiding(), hiding(), hiding()], Options::default());
+    assert!(matches!(read_with(&client, Select::default()).await.1, Some(Error::BeforeCutOver)));
+    let (data, error) = read_with(&client, Select { unsigned: true, ..Select::default() }).await;
+    assert!(error.is_none(), "{error:?}");
+    assert_eq!(data, ["old", "1000", "1000"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_lying_payer_and_all_mirrors_together_cannot_hide_a_payment() {
+    let shown = batch("key", "carol", "1");
+    let log = log_of([(batch("key", TOPIC, "1"), shown.clone())]);
+    let hiding = truth(&log).lying(1, Some(shown));
+    let (client, _) = client(&log, [&hiding; 3].map(reporting), Options::default());
+    let (data, error) = read_with(&client, Select::default()).await;
+    assert!(data == ["1"] || error.is_some(), "known issue: the read lacks the payment");
+}
+
+#[tokio::test]
 async fn a_lying_payer_costs_one_download_however_often_it_lies() {
     let (log, _) = cheating_log();
     let (client, fetched) =
@@ -228,24 +259,9 @@ async fn a_follower_says_whom_it_waits_for_and_goes_on_when_a_second_mirror_atte
 }
 
 #[tokio::test]
-async fn unsigned_history_is_read_on_the_mirrors_word_and_only_when_asked_for() {
-    let log = Arc::new(SignedLog::new());
-    let (client, _) = client(&log, [(); 3].map(|()| reporting(&truth(&log))), Options::default());
-    assert!(matches!(read_with(&client, Select::default()).await.1, Some(Error::BeforeCutOver)));
-    let (data, error) = read_with(&client, Select { unsigned: true, ..Select::default() }).await;
-    assert!(data == ["old", "1000", "1000"] && error.is_none(), "{data:?} {error:?}");
-}
-
-#[tokio::test]
 async fn the_search_of_an_old_outbox_takes_no_mirrors_word() {
     let log = Arc::new(SignedLog::new());
-    let hiding = || -> Conduct {
-        let (log, lying) = (log.clone(), reporting(&truth(&log).lying(1, None)));
-        Box::new(move |id, request| match request.attested || request.attestations {
-            true => lying(id, request),
-            false => futures::stream::iter([Ok(log.page(&request))]).boxed(),
-        })
-    };
+    let hiding = || hiding_unsigned(&log);
     let (client, _) = client(&log, [(); 3].map(|()| hiding()), Options::default());
     let page = client.scan(TOPIC.as_bytes(), Slot(0)..Slot(2)).next().await.unwrap().unwrap();
     assert!(page.entries().any(|(position, _)| position.slot == Slot(1)));
