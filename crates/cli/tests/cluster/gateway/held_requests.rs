@@ -47,14 +47,19 @@ async fn a_request_that_has_waited_for_a_start_is_not_taken_if_the_history_begin
     cluster.kill(0);
     let (_gateway, app) = start(&cluster, &[&flags[..], &["1"]].concat());
     let (_empty, empty) = start_in(&cluster, "empty", 1, &[&flags[..], &["0"]].concat());
-    for key in 0..40 {
+    let first = position(&app.pay("0", "?topic=to%2010", "10").await);
+    for key in 1..40 {
         app.pay(&key.to_string(), "?topic=to%2010", "10").await;
     }
     let request = SubmitRequest { payments: vec![payment("0", "10")] };
     let mut responses = empty.grpc().submit(stream::iter([request])).await.unwrap().into_inner();
     assert_eq!(send(empty.get("/v1/transactions/0")).await.0, 503);
     cluster.start(0);
-    assert_eq!(responses.message().await.unwrap_err().code(), tonic::Code::Unavailable);
+    match responses.message().await {
+        Err(refusal) => assert_eq!(refusal.code(), tonic::Code::Unavailable),
+        // If its validator is still catching up, the history begins with the chain and has the key.
+        Ok(response) => assert_eq!(response.unwrap().outcomes[0].slot, first.slot.0),
+    }
     empty.pay("new", "", "10").await;
     assert_eq!(counted(&cluster, 1).await.len(), 41);
 }
