@@ -7,7 +7,7 @@ An independent test of the clients ran it with the founding file and no stored p
 The command chose compact receipts by its cluster file, and validators that only vote have none.
 
 ## Fix
-It asks for the newest charter first, and takes compact receipts only if that has no `agree`. A charter that sets `agree` in the middle of a run is not covered.
+Unless `--compact` is given, it goes on with page receipts once a validator refuses compact ones. We first had it ask for the newest charter at its start, but that missed a charter that comes during the run.
 
 ## Test
 `lines_get_receipts_from_the_founding_file_after_a_charter_has_set_agree`

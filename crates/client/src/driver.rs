@@ -58,6 +58,8 @@ pub struct Driver {
     denied_by: BTreeSet<ValidatorId>,
     /// Those that have refused its kind of receipt since anything was last saved.
     refused_by: BTreeSet<ValidatorId>,
+    /// Whether it asks for page receipts, though compact ones were wanted.
+    has_fallen_back: bool,
     /// Those that have not lied.
     hopeful: BTreeSet<ValidatorId>,
     /// See [`Saves::dead_end`](crate::Saves::dead_end).
@@ -97,6 +99,7 @@ impl Driver {
             tasks: JoinSet::new(),
             denied_by: BTreeSet::new(),
             refused_by: BTreeSet::new(),
+            has_fallen_back: false,
             sent: RangeSet::new(),
             resent: RangeSet::new(),
             in_doubt: RangeSet::new(),
@@ -217,8 +220,8 @@ impl Driver {
 
     fn wish(&self) -> ReceiptWish {
         let kind = match self.validators.options.receipts {
-            Receipts::Pages => ReceiptKind::Pages,
-            Receipts::Compact => ReceiptKind::Compact,
+            Receipts::Compact if !self.has_fallen_back => ReceiptKind::Compact,
+            Receipts::Compact | Receipts::Pages => ReceiptKind::Pages,
         };
         ReceiptWish { kind: kind.into() }
     }
@@ -253,7 +256,11 @@ impl Driver {
             News::Ended(error) => {
                 self.streams.remove(&validator).inspect(|stream| stream.task.abort());
                 self.router.broken(now, validator);
-                if matches!(error, Error::Refused { .. }) {
+                let may_fall_back =
+                    self.validators.options.falls_back_to_pages && !self.has_fallen_back;
+                if matches!(error, Error::Refused { .. }) && may_fall_back {
+                    self.has_fallen_back = true;
+                } else if matches!(error, Error::Refused { .. }) {
                     self.refused_by.insert(validator);
                     if self.refused_by.len() >= self.validators.tries() {
                         return Err(error);

@@ -56,6 +56,11 @@ pub struct Options {
     pub signers: Option<Signers>,
     /// Which receipts to ask for.
     pub receipts: Receipts,
+    /// Whether a pipeline goes on with page receipts once a validator refuses compact ones (rule U6).
+    // Gains submissions that outlast a charter which sets `agree`. Off because a page receipt shows other
+    // transactions. Turn it on where receipts are compact only to save room. See
+    // journal/bug-compact-receipts-after-agree.md.
+    pub falls_back_to_pages: bool,
     /// Token and certificates.
     pub credentials: Credentials,
     /// How long [`Client::submit`](crate::Client::submit) may wait. [`Client::receipt`](crate::Client::receipt) and a read that does not follow
@@ -94,6 +99,7 @@ impl Default for Options {
             mirror: None,
             signers: None,
             receipts: Receipts::default(),
+            falls_back_to_pages: false,
             credentials: Credentials::default(),
             timeout: Duration::from_secs(30),
             pipeline_bytes: 64 << 20,

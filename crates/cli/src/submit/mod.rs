@@ -14,16 +14,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidelog_client::{Options, Receipts, Right};
-use tidelog_core::Cluster;
 
 pub use self::input::open;
 use self::input::{Input, Source};
 use self::output::Output;
 use self::payments::{Payer, Terms};
 use crate::access::Access;
-
-/// How long the newest charter is waited for, which only serves to choose smaller receipts.
-const CHARTER_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,27 +55,21 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let timeout = Duration::from_secs(args.timeout.into());
     let (cluster, input) = (args.access.load_undamaged().await?, args.source.read()?);
+    // A file of page receipts would repeat some 10 KB of its batch for every transaction in it.
+    // But where validators only vote, there are no others (rule U6).
     let is_bulky = matches!(input, Input::Lines(_)) && args.receipt.is_some();
+    let compact = args.compact || (is_bulky && cluster.present_mirrors().agree().is_none());
     let output = Output::new(&cluster, args.receipt, args.access.json)?;
     if args.terms.are_given() {
         return Payer::new(args.terms, cluster, timeout)?.pay(input, output).await;
     }
-    let connect = async |cluster: &Cluster, receipts| {
-        let options =
-            Options { failover: !args.no_failover, receipts, timeout, ..Options::default() };
-        args.access.client(cluster, options, &[Right::Submit], false).await
+    let options = Options {
+        failover: !args.no_failover,
+        receipts: if compact { Receipts::Compact } else { Receipts::Pages },
+        falls_back_to_pages: !args.compact,
+        timeout,
+        ..Options::default()
     };
-    let receipts = if args.compact { Receipts::Compact } else { Receipts::Pages };
-    let mut client = connect(&cluster, receipts).await?;
-    // A file of page receipts would repeat some 10 KB of its batch for every transaction in it. But where
-    // validators only vote there are no others (rule U6), and only the newest charter says whether they do.
-    if is_bulky
-        && !args.compact
-        && let Ok(Ok(newest)) =
-            tokio::time::timeout(timeout.min(CHARTER_WAIT), client.update()).await
-        && newest.present_mirrors().agree().is_none()
-    {
-        client = connect(&newest, Receipts::Compact).await?;
-    }
+    let client = args.access.client(&cluster, options, &[Right::Submit], false).await?;
     plain::submit(&cluster, &client, timeout, input, output).await
 }

@@ -1,6 +1,8 @@
 //! Charters add and remove mirrors, and mirrors follow the validators into each epoch.
 
 use std::fs;
+use std::io::Write;
+use std::process::Stdio;
 
 use super::{json, log_at, slot_of};
 use crate::harness::{Cluster, Process, get, until};
@@ -153,12 +155,20 @@ fn a_mirror_that_another_draft_gives_another_id_says_so_and_then_starts_with_tha
 fn lines_get_receipts_from_the_founding_file_after_a_charter_has_set_agree() {
     let cluster = Cluster::running(4);
     fs::copy(cluster.path(".tidelog/cluster.toml"), cluster.path("founding.toml")).unwrap();
+    let submit = ["submit", "--cluster=founding.toml", "--lines=-", "--timeout=120"];
+    let mut feed = cluster.command(&[&submit[..], &["--receipt=during", "--no-failover"]].concat());
+    let mut feed = Process(feed.stdin(Stdio::piped()).spawn().unwrap());
+    let receipts =
+        |name| fs::read_to_string(cluster.path(name)).unwrap_or_default().lines().count();
+    feed.0.stdin.as_ref().unwrap().write_all(b"before\n").unwrap();
+    until("the first line has its receipt", || receipts("during") == 1);
     enrol(&cluster);
     pass(&cluster);
     let _mirror = start(&cluster, &[]);
     until("validators only vote", || (0..4).all(|node| cluster.get(node, "/v1/log").0 == 421));
     let _ = fs::remove_dir_all(cluster.path("state"));
-    let submit = ["submit", "--cluster=founding.toml", "--lines=-", "--receipt=r", "--timeout=120"];
-    cluster.piped(&submit, b"a\nb\n");
-    assert_eq!(fs::read_to_string(cluster.path("r")).unwrap().lines().count(), 2);
+    cluster.piped(&[&submit[..], &["--receipt=after"]].concat(), b"a\nb\n");
+    feed.0.stdin.take().unwrap().write_all(b"later\n").unwrap();
+    assert!(feed.0.wait().unwrap().success());
+    assert_eq!(["during", "after"].map(receipts), [2, 2]);
 }
