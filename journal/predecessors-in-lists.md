@@ -19,4 +19,4 @@ One function withdraws all behind a failed key, for a conflict in a batch, a con
 A key of a list takes about 100 more bytes of memory, and 10 in the journal. Both are estimates. Other keys take nothing more.
 
 The predecessors are a record of their own before each entry, whose format is unchanged. So journals of 0.3.0 open as they are, and their flagged keys wait for all earlier ones, as do those whose record is damaged.
-By its code, 0.3.0 opens a new journal with all its keys, and warns of damage at the records that it does not know.
+0.3.0 opens a new journal with all its keys, as a run on real processes showed in both directions. By its code it warns of damage at the records that it does not know.
