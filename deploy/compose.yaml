@@ -17,6 +17,9 @@ services:
       - type: bind
         source: /var/lib/tidelog
         target: /var/lib/tidelog
+      - type: bind # holds `witness.folder`: leave it out if the bucket is the witness
+        source: /mnt/tidelog-witness
+        target: /mnt/tidelog-witness
     restart: unless-stopped
     stop_grace_period: 10s
     ulimits:

@@ -17,7 +17,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from promises.harness.credentials import bearer, certify, listed_client
-from promises.harness.disks import mount
+from promises.harness.disks import copy, mount
 from promises.harness.processes import Processes, run, until
 from promises.wire import CERTIFICATES, call, get
 
@@ -191,6 +191,18 @@ class World(Processes):
 
     def data(self, node: int) -> Path:
         return self.config(node).with_name("data")
+
+    def back_up(self, node: int):
+        """Copies its data folder, and the default witness that shares its disk."""
+        for folder in self._disk(node):
+            copy(folder, self.root / f"backup-{node}-{folder.name}")
+
+    def put_back(self, node: int):
+        for folder in self._disk(node):
+            copy(self.root / f"backup-{node}-{folder.name}", folder)
+
+    def _disk(self, node: int) -> list[Path]:
+        return [it for it in (self.data(node), self.data(node).with_name("witness")) if it.exists()]
 
     def chunk_bytes(self, node: int) -> int:
         return sum(it.stat().st_size for it in (self.data(node) / "chunks").iterdir())

@@ -116,7 +116,7 @@ def witness(world):
         if not world.settle("an old disk", "G10 N38"):
             break
 
-    # If a witness that is lost or old began a recovery, all four would wait for each other.
+    # A witness that is lost or old vouches for nothing, so all four wait for their operators.
     backup = world.root / "old-witness"
     copy(folder, backup)
     for harm in [] if world.calm else [partial(copy, backup), empty]:
@@ -124,6 +124,12 @@ def witness(world):
         world.fault("kill all, and harm their witness")
         world.kill(*NODES)
         harm(folder)
+        world.start(*NODES)
+        for node in NODES:
+            world.wait("N38", "a wait beside a lost witness", partial(recovers, node), 30)
+        world.kill(*NODES)
+        for node in NODES:
+            world.command("node", "--config", world.config(node), "--moved")
         world.start(*NODES)
         world.settle("harm to every witness", "N38")
     clients.finish(world)

@@ -88,14 +88,13 @@ def wipe(world, node):
 
 
 def put_back(world, node):
-    backup = world.root / f"backup-{node}"
     with world.paused(node):
         time.sleep(0.2)
-        copy(world.data(node), backup)
+        world.back_up(node)
     time.sleep(5)
     world.kill(node)
     world.spoil(node)
-    copy(backup, world.data(node))
+    world.put_back(node)
 
 
 def restore_by_runbook(world, node):

@@ -106,12 +106,12 @@ def disk_of_the_last_epoch(world, node):
     changes = charters.rotate(world, node) if world.random.random() < 0.5 else []
     with world.paused(node):
         time.sleep(0.2)
-        copy(world.data(node), backup := world.root / f"backup-{node}")
+        world.back_up(node)
     Charter(world, *changes).approve().submit()
     time.sleep(world.random.uniform(0, 2))
     world.kill(node)
     world.spoil(node)
-    copy(backup, world.data(node))
+    world.put_back(node)
     world.command("node", "--config", world.config(node), "--moved")
     world.start(node)
     conclude(world, "N53")

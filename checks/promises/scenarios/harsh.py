@@ -13,7 +13,7 @@ from pathlib import Path
 
 from promises.harness import clients, payers
 from promises.harness.credentials import bearer, listed_client
-from promises.harness.disks import copy, empty, fill, free
+from promises.harness.disks import empty, fill, free
 from promises.harness.processes import until
 from promises.harness.world import HEALS_WITHIN, PEER_PORT, PORT
 from promises.scenarios.faults import flip_bits
@@ -82,19 +82,19 @@ def back_up(world, nodes):
     with world.paused(*nodes):
         time.sleep(0.2)
         for node in nodes:
-            copy(world.data(node), world.root / f"backup-{node}")
+            world.back_up(node)
     goes_on(world, seconds=3)
     return nodes
 
 
 def pass_off_backup(world, node):
     """It is called a folder that was only moved, so that only peers can expose it."""
-    copy(world.root / f"backup-{node}", world.data(node))
+    world.put_back(node)
     world.command("node", "--config", world.config(node), "--moved")
 
 
 def _restore_by_runbook(world, node):
-    copy(world.root / f"backup-{node}", world.data(node))
+    world.put_back(node)
     (world.data(node) / "safety/journal").unlink()
 
 

@@ -3,7 +3,6 @@
 import json
 import os
 
-from promises.harness.disks import copy
 from promises.harness.world import NODES, World
 
 
@@ -22,7 +21,7 @@ def retired_keys(world: World) -> None:
     command("updated", "submit", "old", "--receipt", "old.json")
     world.kill(*NODES)
     for node in NODES:
-        copy(world.data(node), world.root / f"stolen-{node}")
+        world.back_up(node)
     world.start(*NODES)
     world.settle("the theft")
     (world.root / "next.charter").write_text(command("operator", "charter", "draft")[1])
@@ -35,7 +34,7 @@ def retired_keys(world: World) -> None:
     world.kill(*NODES)
     for node in NODES:
         world.spoil(node)
-        copy(world.root / f"stolen-{node}", world.data(node))
+        world.put_back(node)
         command("thief", "node", "--config", world.config(node), "--moved")
     world.start(*NODES)
     world.settle("the thief's start")

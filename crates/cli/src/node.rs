@@ -22,9 +22,9 @@ pub struct Args {
     // of logs. Its gain was not measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
-    /// Note that the data folder, which was copied, is the newest and no backup, and exit
-    // Gains a move without a recovery, which needs n − f others. Off because only the operator knows that the
-    // copy is the newest. Give it once after a stopped validator's folder was copied. See journal/the-witness.md.
+    /// Vouch that the data folder is the newest and no backup, though it was copied or its witness is lost, and exit
+    // Gains a start without a recovery, which needs n − f others. Off because only the operator knows that the
+    // folder is the newest. Give it once, while the validator is stopped. See journal/the-witness.md.
     #[arg(long)]
     moved: bool,
     #[command(flatten)]

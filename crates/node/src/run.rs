@@ -34,7 +34,7 @@ use crate::port::{Admission, Backend, Members, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
-use crate::witnessing::Witnessing;
+use crate::witnessing::{self, Witnessing};
 use crate::{Config, Error, Hooks, archive_size, observer, vote_only, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
@@ -176,6 +176,7 @@ async fn serve(
         disk = wrap(disk);
     }
     config.check_no_archive_is_left_behind(disk.clone())?;
+    witnessing::check(config).await?;
     let (epochs, inboxes) =
         Epochs::start(config, hooks.wire_versions.unwrap_or(tidelog_net::WIRE_VERSIONS))?;
     let (mesh, committee) = (epochs.mesh.clone(), &config.cluster.committee);
@@ -440,19 +441,21 @@ impl LongLived<'_> {
             ordered: on_ordered,
             is_cut_over,
             quota_use: board.quota_use.clone(),
-            stamps: self.witnessing.stamps.clone(),
         };
-        let testimony = self.witnessing.testimony.clone();
-        ordering::begin(orderer, Environment { store, board, peers, clients, testimony, outlet })
+        let (testimony, witness) =
+            (self.witnessing.testimony.clone(), self.witnessing.keeper.clone());
+        let environment = Environment { store, board, peers, clients, testimony, witness, outlet };
+        ordering::begin(orderer, environment)
     }
 
-    /// Waits until the disk works again. What peers send meanwhile is dropped: the next incarnation asks
+    /// Waits until the disk and the witness work again. What peers send meanwhile is dropped: the next incarnation asks
     /// for what it needs, as after any restart.
     async fn reopen(&self, failure: impl Display, inbox: &mut Inbound) -> Result<Found, Error> {
         self.board.halt(&failure);
         let store = self.store.clone();
         let reopen = async {
             tokio::time::sleep(RETRY).await;
+            self.witnessing.works().await;
             retry_on_disk(&self.board, move || store.reopen(), |_| true).await
         };
         tokio::pin!(reopen);

@@ -29,14 +29,15 @@ const REMEMBERED: Duration = Duration::from_secs(3600);
 /// The whole log is often full for a moment, and a slow archive often makes room for a moment.
 const STEADY_SAMPLES: u32 = 4;
 const NO_ROOM: &str = "its download waits until more of its whole log is archived";
-const AWAITS_WITNESS: &str = "it waits for its witness: mend that, or if this disk is certainly its \
-                              newest, start it once with `witness.wait = false`";
+const AWAITS_WITNESS: &str = "it waits for its witness: mend that. If only a bucket beside its folder is \
+                              away, and this disk is its newest, start it once with `witness.wait = false`";
 const AWAITS_TIME: &str = "its clients wait for this new cluster to agree on the time: start the \
                            validators that do not run yet";
 const LACKS_GENESIS: &str = "if this cluster has never run, its data folder lacks the genesis record: \
                              stop it, and replace that folder's content with the founding's `data`";
-const IS_COPY: &str = "its data folder is a copy: if that is the newest and no backup, stop it, run \
-                       `tidelog node --config FILE --moved`, and start it again";
+const UNVOUCHED: &str = "its data folder is a copy, or its witness has lost its note: mount the witness, or \
+                         if the folder is the newest and no backup, stop it, run \
+                         `tidelog node --config FILE --moved`, and start it again";
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReloadOutcome {
@@ -498,7 +499,7 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
     if summary.awaits_witness {
         details.push(AWAITS_WITNESS.into());
     } else if summary.is_only_a_copy {
-        details.push(IS_COPY.into());
+        details.push(UNVOUCHED.into());
     } else if summary.state == (VotingState::Recovering { horizon: None }) && status.block == 0 {
         details.push(LACKS_GENESIS.into());
     } else if summary.awaits_first_time {

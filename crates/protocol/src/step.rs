@@ -151,15 +151,16 @@ pub enum Input {
     },
 }
 
-/// What is known of the validator's witness: a place off its disk that keeps its newest stamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Testimony {
-    /// It has none, or is not to wait for it. An answer may still follow.
-    Waived,
-    /// The witness was read, and had this stamp. One that is forged counts as none.
-    Read(Option<WitnessStamp>),
-    /// It has none, and a name in its data folder held this stamp. That cannot vouch for a copy of the folder.
-    Trail(Option<WitnessStamp>),
+/// What the validator's witness says, which is a place off its disk that keeps its newest stamp (rule X18).
+/// The default has nothing against any disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Testimony {
+    /// All that were found there and in its trailing notes. One that the disk lacks shows that it is old.
+    pub stamps: Vec<WitnessStamp>,
+    /// Whether the witness lacks a stamp that the disk knows it to have had, and so vouches for nothing.
+    pub is_lost: bool,
+    /// The newest stamp in a place that is not copied together with the validator's folder (rule X19).
+    pub for_a_copy: Option<WitnessStamp>,
 }
 
 /// What one poll asks of the world. Steps take effect in the order in which they were made.
@@ -182,7 +183,8 @@ pub struct Step {
     pub to_feeds: Vec<(ValidatorId, FeedRequest)>,
     /// To announce together with `after_sync`.
     pub events: Vec<Event>,
-    /// To give the witness once `writes` are durable, in place of any earlier one.
+    /// To give the witness once `writes` are durable. Neither this step's `after_sync` nor a later one's may leave
+    /// before the witness has it, or a later stamp (rule X18).
     pub stamp: Option<WitnessStamp>,
     /// How long its votes on batches may wait, so that they share a sync with later steps. If they do, further offers
     /// and certificates may wait with them.
@@ -382,8 +384,8 @@ pub struct Summary {
     pub disk_was_old: u64,
     /// Whether it takes no part until its witness has been read (rule X18).
     pub awaits_witness: bool,
-    /// Whether nothing is against its folder but that it is a copy, which the operator's word can
-    /// clear (rule X19).
+    /// Whether nothing is against its folder but that it is a copy or its witness is lost, which the operator's
+    /// word can clear (rules X18 and X19).
     pub is_only_a_copy: bool,
     /// Its newest block.
     pub block: BlockNumber,

@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use tidelog_core::{Chunk, Digest, FullBlock, Header, Sizes, Slot};
 
+use crate::safety::journal::Witnessed;
+
 /// The writes of any number of steps, for [`Store::commit`](crate::Store::commit).
 ///
 /// Records and own batches change all together or not at all, and only once the chunks and blocks
@@ -17,6 +19,8 @@ pub struct Commit {
     pub(crate) own: Vec<(Digest, OwnChange)>,
     pub(crate) chunk_losses: u64,
     pub(crate) binds: bool,
+    /// What the journal is to say of its witness from now on.
+    pub(crate) witnessed: Option<Option<Witnessed>>,
     pub(crate) sizes: Option<Sizes>,
 }
 
@@ -79,9 +83,15 @@ impl Commit {
         self.binds = true;
     }
 
+    /// Has the journal expect nothing of its witness, as if it had never had one (rule X18).
+    pub fn forget_witness(&mut self) {
+        self.witnessed = Some(None);
+    }
+
     /// Whether there is nothing to write.
     pub fn is_empty(&self) -> bool {
-        let Self { records, chunks, blocks, own, chunk_losses: _, binds, sizes } = self;
+        let Self { records, chunks, blocks, own, chunk_losses: _, witnessed: _, binds, sizes } =
+            self;
         records.is_empty()
             && chunks.is_empty()
             && blocks.is_empty()

@@ -47,6 +47,9 @@ pub enum Error {
     #[error("the archive cannot {action} {name}: {cause}")]
     Archive { action: &'static str, name: String, cause: io::Error },
 
+    #[error("it cannot write to its witness: {0}")]
+    Witness(io::Error),
+
     #[error("the entry for slot {0} does not belong at that place in the whole log")]
     Misplaced(Slot),
 

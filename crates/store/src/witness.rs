@@ -1,19 +1,30 @@
-//! A place off the disk that keeps one small value: the validator's newest stamp (rule X18).
+//! A place off the disk that keeps the validator's newest stamp, as a *note* (rule X18).
 //!
-//! Others may be able to write there, so the value is followed by a MAC under the archive key. They can
-//! still delete it or put back an older one, which the validator must take for no news.
+//! Others may be able to write there, so a note has a MAC under the archive key. They can still delete it or put
+//! back an older one. The journal therefore says which witness it has, and how far that had come.
+//!
+//! A write fails unless the note is the one that this process last saw. That shows a witness which was emptied or
+//! unmounted, and stops a process that was resumed from a snapshot of its memory. In a folder the note is the name
+//! of an empty file, since a rename cannot be torn, and fails if the old name is gone.
 
 use std::{
-    fs, io,
+    fmt::Display,
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    str::FromStr,
     sync::Arc,
 };
 
+use bytes::Bytes;
 use hmac::Mac as _;
 use serde::{Serialize, de::DeserializeOwned};
-use tidelog_core::codec;
+use tidelog_core::{Digest, codec};
 
-use crate::{Archive, ArchiveKey, Owner, disk::if_present, durable};
+use crate::{
+    Archive, ArchiveKey, Commit, Owner, Store, disk::if_present, safety::journal::Witnessed,
+};
 
 const MAC_BYTES: usize = 32;
 
@@ -25,60 +36,176 @@ pub struct Witness {
     key: ArchiveKey,
 }
 
+/// Each has the notes that were last read or written there.
 enum Place {
-    Archive(Arc<dyn Archive>),
-    Folder(PathBuf),
+    Archive(Arc<dyn Archive>, Option<Bytes>),
+    Folder(PathBuf, Option<Seen>),
+}
+
+/// A folder stays open, so that votes go on while the process is out of descriptors.
+struct Seen {
+    opened: File,
+    notes: Vec<PathBuf>,
 }
 
 impl Witness {
     /// A witness in an `archive`, which must not be on the validator's disk.
     pub fn in_archive(archive: Arc<dyn Archive>, owner: Owner, key: ArchiveKey) -> Self {
-        Self::new(Place::Archive(archive), owner, key)
+        Self::new(Place::Archive(archive, None), owner, key)
     }
 
     /// A witness in a `folder`. That is never created, since it may be missing for want of a mount.
     pub fn in_folder(folder: PathBuf, owner: Owner, key: ArchiveKey) -> Self {
-        Self::new(Place::Folder(folder), owner, key)
+        Self::new(Place::Folder(folder, None), owner, key)
     }
 
     fn new(place: Place, Owner { cluster, node }: Owner, key: ArchiveKey) -> Self {
         Self { place, name: format!("witness-{node}.{cluster}"), key }
     }
 
-    /// The stamp that it keeps, unless that is missing, damaged or forged.
-    pub fn read<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
-        let found = match &self.place {
-            Place::Archive(archive) => archive.get(&self.name)?.map(Vec::from),
-            Place::Folder(folder) => if_present(fs::read(self.file_in(folder)?))?,
-        };
-        let Some(found) = found else { return Ok(None) };
-        let stamp = found
-            .split_last_chunk::<MAC_BYTES>()
-            .filter(|(stamp, mac)| self.key.mac_of_stamp(stamp).verify_slice(*mac).is_ok())
-            .and_then(|(stamp, _)| codec::decode(stamp).ok());
-        if stamp.is_none() {
-            tracing::warn!(
-                name = self.name,
-                "the witness's stamp is damaged or forged, and is ignored"
-            );
-        }
-        Ok(stamp)
-    }
-
-    /// Replaces the stamp, durably.
-    pub fn write(&self, stamp: &impl Serialize) -> io::Result<()> {
-        let stamp = codec::encode(stamp);
-        let bytes = [&stamp[..], &self.key.mac_of_stamp(&stamp).finalize().into_bytes()].concat();
+    /// Its folder, unless it is in an archive.
+    pub fn folder(&self) -> Option<&Path> {
         match &self.place {
-            Place::Archive(archive) => archive.put(&self.name, bytes.into()),
-            Place::Folder(folder) => durable::write_file(&self.file_in(folder)?, &bytes, 0o666),
+            Place::Archive(..) => None,
+            Place::Folder(folder, _) => Some(folder),
         }
     }
 
-    fn file_in(&self, folder: &Path) -> io::Result<PathBuf> {
-        let unusable =
-            |cause| io::Error::other(format!("cannot open {}: {cause}", folder.display()));
-        fs::metadata(folder).map_err(unusable)?;
-        Ok(folder.join(&self.name))
+    /// The stamps of all its notes that are neither damaged nor forged. A folder has several if a backup was
+    /// copied into it.
+    pub fn read<T: Serialize + DeserializeOwned + FromStr>(&mut self) -> io::Result<Vec<T>> {
+        match &self.place {
+            Place::Archive(archive, _) => {
+                let note = archive.get(&self.name)?;
+                let stamp = note.as_ref().and_then(|it| self.decode(it));
+                self.place = Place::Archive(archive.clone(), note);
+                Ok(Vec::from_iter(stamp))
+            }
+            Place::Folder(folder, _) => {
+                let opened = File::open(folder).map_err(|cause| naming(folder, cause))?;
+                let notes = self.notes_in::<T>(folder).map_err(|cause| naming(folder, cause))?;
+                let (notes, stamps) = notes.into_iter().unzip();
+                self.place = Place::Folder(folder.clone(), Some(Seen { opened, notes }));
+                Ok(stamps)
+            }
+        }
+    }
+
+    /// Puts `stamp` in the place of what was last read or written, durably. After an error, read it again.
+    pub fn write<T>(&mut self, stamp: &T) -> io::Result<()>
+    where
+        T: Serialize + DeserializeOwned + Display + FromStr,
+    {
+        match &self.place {
+            Place::Archive(archive, old) => {
+                let note = Bytes::from([&codec::encode(stamp)[..], &self.mac(stamp).0].concat());
+                if !archive.replace(&self.name, old.as_ref(), note.clone())? {
+                    return Err(changed());
+                }
+                self.place = Place::Archive(archive.clone(), Some(note));
+                Ok(())
+            }
+            Place::Folder(folder, seen) => {
+                let note = folder.join(format!("{}.{stamp}.{}", self.name, self.mac(stamp)));
+                let seen = seen.as_ref().ok_or_else(changed)?;
+                self.replace::<T>(folder, seen, &note).map_err(|cause| naming(folder, cause))?;
+                if let Place::Folder(_, Some(seen)) = &mut self.place {
+                    seen.notes = vec![note];
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Deletes the notes that were read in a folder, so that they vouch for no backup once another witness has taken over.
+    pub fn retire(&self) -> io::Result<()> {
+        let Place::Folder(folder, Some(Seen { opened, notes })) = &self.place else {
+            return Ok(());
+        };
+        let deleted = notes.iter().try_for_each(fs::remove_file);
+        deleted.and_then(|()| opened.sync_all()).map_err(|it| naming(folder, it))
+    }
+
+    /// Has `commit` tell the journal that this is its witness, and has a stamp with this `counter`.
+    pub fn enter_into(&self, commit: &mut Commit, counter: u64) {
+        let folder = self.folder().map(|it| it.to_string_lossy().into_owned());
+        commit.witnessed = Some(Some(Witnessed { folder, counter }));
+    }
+
+    /// Whether the journal of `store` names this witness.
+    pub fn is_that_of(&self, store: &Store) -> bool {
+        let folder = self.folder().map(Path::to_string_lossy);
+        store.safety.witnessed().is_some_and(|it| it.folder.as_deref() == folder.as_deref())
+    }
+
+    fn replace<T>(&self, folder: &Path, seen: &Seen, new: &Path) -> io::Result<()>
+    where
+        T: Serialize + DeserializeOwned + FromStr,
+    {
+        let (Seen { opened, notes: old }, identity) =
+            (seen, |it: fs::Metadata| (it.dev(), it.ino()));
+        if identity(opened.metadata()?) != identity(fs::metadata(folder)?) {
+            return Err(changed());
+        }
+        match old.first() {
+            Some(first) => if_present(fs::rename(first, new))?.ok_or_else(changed)?,
+            None if self.notes_in::<T>(folder)?.is_empty() => drop(File::create_new(new)?),
+            None => return Err(changed()),
+        }
+        opened.sync_all()?;
+        old.iter().skip(1).filter(|it| *it != new).try_for_each(fs::remove_file)
+    }
+
+    fn notes_in<T>(&self, folder: &Path) -> io::Result<Vec<(PathBuf, T)>>
+    where
+        T: Serialize + DeserializeOwned + FromStr,
+    {
+        let mut notes = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let (path, name) = entry.map(|it| (it.path(), it.file_name()))?;
+            let stamp = match name.to_str().and_then(|it| it.strip_prefix(&self.name)) {
+                // Release 0.3.0 stored its note as the content of a file.
+                Some("") => self.decode(&fs::read(&path)?),
+                rest => rest.and_then(|it| self.parse(it)),
+            };
+            notes.extend(stamp.map(|it| (path, it)));
+        }
+        Ok(notes)
+    }
+
+    fn decode<T: DeserializeOwned>(&self, note: &[u8]) -> Option<T> {
+        let (stamp, mac) = note.split_last_chunk::<MAC_BYTES>()?;
+        self.key.mac_of_stamp(stamp).verify_slice(mac).ok()?;
+        codec::decode(stamp).ok()
+    }
+
+    fn parse<T: Serialize + FromStr>(&self, suffix: &str) -> Option<T> {
+        let (stamp, mac) = suffix.strip_prefix('.')?.split_once('.')?;
+        stamp.parse().ok().filter(|stamp| self.mac(stamp).to_string() == mac)
+    }
+
+    fn mac(&self, stamp: &impl Serialize) -> Digest {
+        Digest(self.key.mac_of_stamp(&codec::encode(stamp)).finalize().into_bytes().into())
+    }
+}
+
+fn changed() -> io::Error {
+    io::Error::other("its note is not the one that this process left there")
+}
+
+fn naming(folder: &Path, cause: io::Error) -> io::Error {
+    io::Error::new(cause.kind(), format!("{}: {cause}", folder.display()))
+}
+
+impl Store {
+    /// The least counter that its witness must show. There is none if the disk has never had a witness, or its
+    /// operator has [vouched](Commit::forget_witness) for it since.
+    pub fn witnessed_counter(&self) -> Option<u64> {
+        self.safety.witnessed().map(|it| it.counter)
+    }
+
+    /// The folder of that witness, unless it is a bucket.
+    pub fn witness_folder(&self) -> Option<PathBuf> {
+        self.safety.witnessed()?.folder.map(PathBuf::from)
     }
 }

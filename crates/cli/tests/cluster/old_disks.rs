@@ -1,4 +1,7 @@
-//! Data folders that are put back or moved, with and without a witness (rules X18 and X19).
+//! Validators' folders that are put back or moved (rules X18 and X19). The default witness lies in such a
+//! folder, and so goes back with it.
+
+mod witnesses;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -30,6 +33,19 @@ fn replace(folder: &Path, with: &Path) {
     fs::rename(with, folder).unwrap();
 }
 
+/// The folder that holds the configuration of `node`, its data and its default witness.
+fn folder(cluster: &Cluster, node: usize) -> PathBuf {
+    cluster.data(node).parent().unwrap().to_owned()
+}
+
+fn give_bucket(cluster: &Cluster, endpoint: &str) {
+    let archive = format!(
+        "[archive]\nbucket = 's3://logs/3'\noptions = {{ endpoint = '{endpoint}', allow_http = 'true', \
+         access_key_id = 'test', secret_access_key = 'test' }}"
+    );
+    cluster.edit(&config(3), "[archive]", &archive);
+}
+
 /// Four validators that vote. With `has_witnesses`, those share the folder `witnesses`.
 fn running(has_witnesses: bool) -> Cluster {
     let mut cluster = Cluster::created(4);
@@ -56,9 +72,14 @@ fn pay_and_stop(cluster: &mut Cluster, text: &str) -> Vec<String> {
 /// Backs up a stopped validator. A start replaces its journal, so a link keeps the old file unchanged.
 fn back_up(cluster: &Cluster, node: usize, how: Restore) -> PathBuf {
     let (data, backup) = (cluster.data(node), cluster.path(&format!("backup-{node}")));
-    cp("-a", &data, &backup);
+    // A process that was just told to pause may still be renaming a file.
+    until("the folder is copied", || {
+        fs::remove_dir_all(&backup).ok();
+        let mut copy = Command::new("cp");
+        copy.arg("-a").args([&folder(cluster, node), &backup]).status().unwrap().success()
+    });
     if how == Restore::InPlace {
-        cp("-lf", &data.join("safety/journal"), &backup.join("safety/journal"));
+        cp("-lf", &data.join("safety/journal"), &backup.join("data/safety/journal"));
     }
     backup
 }
@@ -73,7 +94,7 @@ fn one_is_put_back(has_witnesses: bool, how: Restore) {
     let backup = back_up(&cluster, 3, how);
     cluster.start_all();
     log.extend(pay_and_stop(&mut cluster, "after"));
-    replace(&cluster.data(3), &backup);
+    replace(&folder(&cluster, 3), &backup);
 
     cluster.start(3);
     match (has_witnesses, how) {
@@ -113,8 +134,8 @@ fn all_are_put_back(has_witnesses: bool, how: Restore) {
     cluster.start_all();
     log.extend(pay_and_stop(&mut cluster, "after"));
     for (node, backup) in backups.iter().enumerate() {
-        fs::rename(cluster.data(node), cluster.path(&format!("newest-{node}"))).unwrap();
-        fs::rename(backup, cluster.data(node)).unwrap();
+        fs::rename(folder(&cluster, node), cluster.path(&format!("newest-{node}"))).unwrap();
+        fs::rename(backup, folder(&cluster, node)).unwrap();
         cluster.start(node);
     }
     ALL.into_iter().for_each(|node| until_recovering(&cluster, node));
@@ -124,7 +145,7 @@ fn all_are_put_back(has_witnesses: bool, how: Restore) {
     // The old disks have spoilt nothing for the newest, nor at the witnesses.
     stop_all(&mut cluster);
     for node in ALL {
-        replace(&cluster.data(node), &cluster.path(&format!("newest-{node}")));
+        replace(&folder(&cluster, node), &cluster.path(&format!("newest-{node}")));
     }
     cluster.start_all();
     log.push(cluster.submit(0, "goes on"));
@@ -149,7 +170,8 @@ fn backups_that_are_copied_over_the_files_are_exposed_with_no_witness_and_no_pee
     let backup = back_up(&cluster, 3, Restore::ByCp);
     cluster.signal(3, Signal::CONT);
     pay_and_stop(&mut cluster, "after");
-    cp("-a", &backup.join("."), &cluster.data(3));
+    cp("-a", &backup.join("data/."), &cluster.data(3));
+    replace(&folder(&cluster, 3).join("witness"), &backup.join("witness"));
     cluster.start(3);
     until_recovering(&cluster, 3);
     until("it finds out", || cluster.has_metric(3, "tidelog_disk_was_old 1"));
@@ -186,18 +208,13 @@ fn kills_and_changed_times_and_modes_of_all_files_begin_no_recovery() {
 #[test]
 fn a_bucket_is_a_witness_by_default() {
     let (mut cluster, objects) = (Cluster::created(4), Objects::default());
-    let archive = format!(
-        "[archive]\nbucket = 's3://logs/3'\noptions = {{ endpoint = '{}', allow_http = 'true', \
-         access_key_id = 'test', secret_access_key = 'test' }}",
-        serve(move |request| objects.serve(request))
-    );
-    cluster.edit(&config(3), "[archive]", &archive);
+    give_bucket(&cluster, &serve(move |request| objects.serve(request)));
     cluster.start_all();
     pay_and_stop(&mut cluster, "before");
     let backup = back_up(&cluster, 3, Restore::InPlace);
     cluster.start_all();
     pay_and_stop(&mut cluster, "after");
-    replace(&cluster.data(3), &backup);
+    replace(&folder(&cluster, 3), &backup);
     cluster.start(3);
     until("it finds out with no peer", || cluster.status(3)["disk_was_old"] == true);
 }
@@ -210,7 +227,7 @@ fn assert_goes_on_without_a_recovery(cluster: &mut Cluster, mut log: Vec<String>
 }
 
 #[test]
-fn when_all_witnesses_are_put_back_nobody_recovers() {
+fn when_all_witnesses_are_put_back_nobody_votes_until_the_operators_vouch() {
     let mut cluster = running(true);
     let mut log = pay_and_stop(&mut cluster, "before");
     cp("-a", &cluster.path("witnesses"), &cluster.path("backup"));
@@ -218,12 +235,12 @@ fn when_all_witnesses_are_put_back_nobody_recovers() {
     cluster.start_all();
     log.extend(pay_and_stop(&mut cluster, "after"));
     replace(&cluster.path("witnesses"), &cluster.path("backup"));
-    assert_goes_on_without_a_recovery(&mut cluster, log);
+    assert_waits_for_the_operators(&mut cluster, log);
 }
 
 fn move_all(cluster: &Cluster) {
     for node in ALL {
-        replace(&cluster.data(node), &back_up(cluster, node, Restore::ByCp));
+        replace(&folder(cluster, node), &back_up(cluster, node, Restore::ByCp));
     }
 }
 
@@ -232,17 +249,21 @@ fn folders_that_were_all_moved_name_the_flag_and_go_on_after_it() {
     let mut cluster = running(false);
     let log = pay_and_stop(&mut cluster, "before");
     move_all(&cluster);
+    assert_waits_for_the_operators(&mut cluster, log);
+}
+
+fn assert_waits_for_the_operators(cluster: &mut Cluster, log: Vec<String>) {
     ALL.into_iter().for_each(|node| cluster.start(node));
     for node in ALL {
-        until_recovering(&cluster, node);
+        until_recovering(cluster, node);
         assert!(cluster.detail(node).contains("tidelog node --config FILE --moved"));
     }
     assert!(
         cluster.refusal(&["node", "--config", &config(0), "--moved"]).contains("another process")
     );
-    stop_all(&mut cluster);
+    stop_all(cluster);
     ALL.into_iter().for_each(|node| cluster.say_moved(node));
-    assert_goes_on_without_a_recovery(&mut cluster, log);
+    assert_goes_on_without_a_recovery(cluster, log);
 }
 
 #[test]
@@ -254,17 +275,18 @@ fn folders_that_were_moved_after_a_clean_stop_need_no_flag_if_they_have_witnesse
 }
 
 #[test]
-fn a_start_waits_for_its_witness_and_serves_meanwhile_but_a_later_outage_only_raises_the_alarm() {
+fn a_start_waits_for_its_witness_and_serves_meanwhile_and_a_later_outage_halts_the_validator() {
     let mut cluster = running(true);
     let (witnesses, away) = (cluster.path("witnesses"), cluster.path("unmounted"));
-    let mut log = vec![cluster.submit(3, "before")];
+    let log = [cluster.submit(3, "before")];
     caught_up_log(&cluster, 3);
     until("all have written", || fs::read_dir(&witnesses).unwrap().count() >= 4);
     fs::rename(&witnesses, &away).unwrap();
-    log.push(cluster.submit(3, "during the outage"));
-    until("it says so", || cluster.detail(3).contains("cannot write to its witness"));
-    assert!(cluster.has_metric(3, "tidelog_alarm 1"));
-    assert_eq!(caught_up_log(&cluster, 3), log);
+    until("it says so", || {
+        cluster.refusal(&["submit", "waits", "--node", "3", "--no-failover", "--timeout", "1"]);
+        cluster.detail(3).contains("cannot write to its witness")
+    });
+    assert!(cluster.has_metric(3, "tidelog_state{state=\"halted\"} 1"));
 
     cluster.kill(3);
     cluster.start(3);
@@ -283,10 +305,11 @@ fn a_start_waits_for_its_witness_and_serves_meanwhile_but_a_later_outage_only_ra
 fn a_witness_that_hangs_raises_the_alarm() {
     let mut cluster = running(true);
     pay_and_stop(&mut cluster, "before");
-    // Nobody writes to these pipes, so a read of one never returns.
+    // Nobody writes to these pipes, so a read of one never returns. They have the names of notes with a content.
     for note in fs::read_dir(cluster.path("witnesses")).unwrap().collect::<Vec<_>>() {
         let note = note.unwrap().path();
         fs::remove_file(&note).unwrap();
+        let note = note.with_extension("").with_extension("");
         assert!(Command::new("mkfifo").arg(note).status().unwrap().success());
     }
     ALL.into_iter().for_each(|node| cluster.start(node));
@@ -318,14 +341,20 @@ impl Drop for DeadMount {
 
 #[test]
 #[ignore = "needs root and mount, for a mount that hangs"]
-fn a_validator_that_does_not_wait_votes_though_the_mount_of_its_witness_hangs() {
-    let mut cluster = Cluster::created(4);
-    fs::create_dir(cluster.path("mount")).unwrap();
-    let _dead = DeadMount::at(cluster.path("mount"));
-    let table = "[witness]\nfolder = '../../mount/witnesses'\nwait = false\n[limits]";
-    cluster.edit(&config(3), "[limits]", table);
-    cluster.start_all();
-    until("it says so", || cluster.detail(3).contains("cannot read its witness"));
+fn a_validator_whose_witness_is_on_a_dead_mount_says_so_stops_and_can_be_given_another() {
+    let mut cluster = running(true);
+    pay_and_stop(&mut cluster, "before");
+    fs::rename(cluster.path("witnesses"), cluster.path("rescued")).unwrap();
+    fs::create_dir(cluster.path("witnesses")).unwrap();
+    fs::create_dir(cluster.path("new")).unwrap();
+    let _dead = DeadMount::at(cluster.path("witnesses"));
+    (0..3).for_each(|node| cluster.edit(&config(node), "witnesses", "rescued"));
+    ALL.into_iter().for_each(|node| cluster.start(node));
+    until("it says so", || cluster.detail(3).contains("cannot use its witness"));
+    assert!(cluster.terminate(3).success());
+    cluster.edit(&config(3), "witnesses", "new");
+    cluster.start(3);
+    cluster.until_voting(3);
     pay_and_stop(&mut cluster, "goes on");
 }
 

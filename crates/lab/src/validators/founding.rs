@@ -115,6 +115,7 @@ fn node_file(scenario: &Scenario, node: Node, links: &Links) -> NodeFile {
     if scenario.membership.is_mirror(node) {
         return file;
     }
+    file.witness.same_disk = (!file.listen.peers.ip().is_loopback()).then_some(true);
     let limits = scenario.limits;
     file.limits.chunk_store_mb = limits.chunk_store_mb.unwrap_or(file.limits.chunk_store_mb);
     file.limits.whole_log_mb = limits.whole_log_mb.or(file.limits.whole_log_mb);

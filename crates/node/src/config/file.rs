@@ -118,18 +118,25 @@ pub struct Archive {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Witness {
-    /// A folder that is not restored together with the data folder. Without it, the witness is the
-    /// archive's bucket, if there is one.
+    /// A folder on another file system, which is not restored together with the data folder. Without it, the
+    /// witness is the archive's bucket, unless `same_disk` holds.
     pub folder: Option<PathBuf>,
-    /// Whether a start waits until the witness has been read.
-    // Turning it off gains a start while the witness is out of reach. It is on because a disk that was put
-    // back in place could then vote at once. Turn it off for one start, on a disk that you know to be the
-    // newest. See journal/the-witness.md.
+    /// Whether the witness may share the data folder's file system. It is then the folder `witness` beside this
+    /// file, unless another is named. By default that holds for a cluster on loopback.
+    // Gains a rehearsal on several machines with no set-up. Off there because a snapshot of that file system
+    // puts back the witness too, and the log can fork. Turn it on only for a log that nobody relies on, as the
+    // lab does. See journal/an-exact-witness.md.
+    pub same_disk: Option<bool>,
+    /// Whether a start waits for the note in the bucket, if the witness is a folder. Beside a named folder it
+    /// waits for 10 s at most.
+    // Turning it off gains a start at once while the bucket is out of reach. It is on because only the bucket
+    // exposes a disk that was put back together with that folder. Turn it off for one start, on a disk that you
+    // know to be the newest. See journal/an-exact-witness.md.
     pub wait: bool,
 }
 
 impl Default for Witness {
     fn default() -> Self {
-        Self { folder: None, wait: true }
+        Self { folder: None, same_disk: None, wait: true }
     }
 }

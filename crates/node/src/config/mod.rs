@@ -12,6 +12,7 @@ mod secret;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -40,6 +41,7 @@ pub struct Config {
     pub(crate) me: Identity,
     /// What a mirror's operator has given as `--from`.
     pub(crate) from: Option<Slot>,
+    is_on_loopback: bool,
 }
 
 impl Config {
@@ -96,11 +98,15 @@ impl Config {
 
         let mut cluster = Cluster::load(&file.cluster)?;
         catch_up(&file, &mut cluster)?;
+        // `[dial]` may lead from loopback to other machines, or to tunnels on loopback.
+        let is_listed_on_loopback = is_on_loopback(&cluster);
         redirect(&mut cluster, &file, path)?;
+        let is_on_loopback = is_listed_on_loopback && is_on_loopback(&cluster);
         let me = Identity::load(&file.key, &cluster, coming.as_ref(), path)?;
         check::addresses(&cluster, me.node)
             .map_err(|(problem, remedy)| FileError::new(&file.cluster, problem, remedy))?;
-        let config = Self { path: path.to_owned(), file, cluster, coming, me, from: None };
+        let config =
+            Self { path: path.to_owned(), file, cluster, coming, me, from: None, is_on_loopback };
         let check =
             if config.me.is_mirror() { check::mirror_settings } else { check::validator_settings };
         check(&config.file).map_err(|(problem, remedy)| config.refuse(problem, &remedy))?;
@@ -185,6 +191,16 @@ impl Config {
     pub(crate) fn is_vote_only_in(&self, cluster: &Cluster) -> bool {
         !self.me.is_mirror()
             && self.file.vote_only.unwrap_or(cluster.present_mirrors().agree().is_some())
+    }
+
+    /// Whether its witness may share the data folder's file system (rule X18).
+    pub(crate) fn is_witness_local(&self) -> bool {
+        self.file.witness.same_disk.unwrap_or(self.is_on_loopback)
+    }
+
+    /// The path of `name` in the folder that holds `node.toml`.
+    pub(crate) fn beside(&self, name: &str) -> PathBuf {
+        self.path.with_file_name(name)
     }
 
     /// The cluster, with each peer at the address that this validator dials.
@@ -293,6 +309,16 @@ impl Config {
     pub(crate) fn refuse(&self, problem: impl Display, remedy: &str) -> FileError {
         FileError::new(&self.path, problem, remedy)
     }
+}
+
+/// Whether most validators are on this machine. One is not enough, since an operator may list its own so.
+fn is_on_loopback(cluster: &Cluster) -> bool {
+    let is_local = |peer: &str| {
+        peer.starts_with("localhost:")
+            || peer.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
+    };
+    let all = cluster.validators();
+    2 * all.iter().filter(|it| is_local(&it.addresses.peer)).count() > all.len()
 }
 
 fn anchor(file: &mut NodeFile, folder: &Path) {

@@ -1,4 +1,4 @@
-//! The `commit` thread: makes steps durable in groups, and then releases them in order.
+//! The `commit` thread: makes steps durable in groups, has the witness cover each group, and then releases it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,12 +6,14 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
 
+use tidelog_protocol::wire::WitnessStamp;
 use tidelog_protocol::{Step, Write};
 use tidelog_store::{Commit, Error, Store};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{Outlet, stage};
 use crate::status::StatusBoard;
+use crate::witnessing::Keeper;
 
 /// The most that may wait for the disk. Beyond it ordering stops taking input, so that a slow disk
 /// slows peers and clients down and does not fill the memory.
@@ -43,9 +45,14 @@ pub(super) struct Committer {
 pub(super) struct Failed;
 
 impl Committer {
-    pub fn start(store: Arc<Store>, outlet: Outlet, board: Arc<StatusBoard>) -> io::Result<Self> {
+    pub fn start(
+        store: Arc<Store>,
+        witness: Option<Arc<Keeper>>,
+        outlet: Outlet,
+        board: Arc<StatusBoard>,
+    ) -> io::Result<Self> {
         let (steps, waiting) = mpsc::unbounded_channel();
-        let writer = Writer { store, outlet: outlet.clone(), board, waiting };
+        let writer = Writer { store, witness, outlet: outlet.clone(), board, waiting };
         let thread = thread::Builder::new().name("commit".into()).spawn(move || writer.run())?;
         let room = Arc::new(Semaphore::new(WAITING_BYTES as usize));
         Ok(Self { steps, room, held: Vec::new(), held_until: None, outlet, thread })
@@ -120,6 +127,7 @@ fn weight(steps: &[Step]) -> u32 {
 
 struct Writer {
     store: Arc<Store>,
+    witness: Option<Arc<Keeper>>,
     outlet: Outlet,
     board: Arc<StatusBoard>,
     waiting: mpsc::UnboundedReceiver<Waiting>,
@@ -135,7 +143,8 @@ impl Writer {
             let chunks = Vec::from_iter(steps.iter().flat_map(Step::stored_chunks));
             let writes = steps.iter_mut().flat_map(|step| mem::take(&mut step.writes));
             writes.for_each(|write| stage(&mut commit, write));
-            if let Err(error) = self.commit(&commit) {
+            let stamp = steps.iter().rev().find_map(|step| step.stamp);
+            if let Err(error) = self.commit_and_cover(commit, stamp) {
                 self.waiting.close();
                 return Err(error);
             }
@@ -146,11 +155,24 @@ impl Writer {
         Ok(())
     }
 
+    fn commit_and_cover(
+        &self,
+        mut commit: Commit,
+        stamp: Option<WitnessStamp>,
+    ) -> Result<(), Error> {
+        let _timed = self.board.time_commit();
+        let Some((witness, stamp)) = self.witness.as_ref().zip(stamp) else {
+            return self.commit(&commit);
+        };
+        witness.stage(&mut commit);
+        self.commit(&commit)?;
+        witness.cover(&self.store, stamp)
+    }
+
     fn commit(&self, commit: &Commit) -> Result<(), Error> {
         if commit.is_empty() {
             return Ok(());
         }
-        let _timed = self.board.time_commit();
         let mut outcome = self.store.commit(commit);
         if let Err(full @ Error::ChunksFull { .. }) = &outcome {
             self.board.halt(full);

@@ -22,6 +22,7 @@ use super::trace;
 use crate::epochs::{Epochs, Known};
 use crate::reading::Inlet;
 use crate::status::StatusBoard;
+use crate::witnessing::Keeper;
 
 /// The longest that inputs are taken without a poll, so that a flood cannot hold back the answers.
 const LONGEST_WITHOUT_POLL: Duration = Duration::from_millis(10);
@@ -35,6 +36,7 @@ pub(crate) struct Environment {
     pub peers: Inbound,
     pub clients: mpsc::Receiver<Input>,
     pub testimony: watch::Receiver<Option<Testimony>>,
+    pub witness: Option<Arc<Keeper>>,
     pub outlet: Outlet,
 }
 
@@ -50,7 +52,7 @@ pub(crate) fn begin(
     orderer: Box<dyn Ordering>,
     environment: Environment,
 ) -> io::Result<Incarnation> {
-    let Environment { store, board, peers, clients, testimony, outlet } = environment;
+    let Environment { store, board, peers, clients, testimony, witness, outlet } = environment;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let mut driver = Driver {
         epoch: orderer.summary().epoch,
@@ -60,7 +62,7 @@ pub(crate) fn begin(
         mesh: outlet.mesh.clone(),
         epochs: outlet.epochs.clone(),
         known: outlet.epochs.watch_known(),
-        committer: Committer::start(store, outlet, board.clone())?,
+        committer: Committer::start(store, witness, outlet, board.clone())?,
         board,
         peers,
         clients,
@@ -121,7 +123,6 @@ struct Driver {
 
 impl Driver {
     async fn run(&mut self) -> Result<Infallible, Failed> {
-        // The witness is read once in a process, and each incarnation judges what it said.
         self.hear_witness();
         loop {
             self.missed_handover().into_iter().for_each(|it| self.handle(Input::Handover(it)));
@@ -185,7 +186,7 @@ impl Driver {
     }
 
     fn hear_witness(&mut self) {
-        let testimony = *self.testimony.borrow_and_update();
+        let testimony = self.testimony.borrow_and_update().clone();
         testimony.into_iter().for_each(|it| self.handle(Input::Witness(it)));
     }
 

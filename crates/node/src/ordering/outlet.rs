@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use tidelog_core::Slot;
 use tidelog_net::{Channel, Mesh, Outbox, Urgency};
-use tidelog_protocol::wire::{Message, WitnessStamp};
+use tidelog_protocol::wire::Message;
 use tidelog_protocol::{Event, Outgoing, Step};
 use tokio::sync::{mpsc, watch};
 
@@ -25,8 +25,6 @@ pub(crate) struct Outlet {
     pub port: mpsc::UnboundedSender<Event>,
     /// Tells the port how many slots are ordered.
     pub ordered: watch::Sender<Slot>,
-    /// Has the witness's thread write this stamp next.
-    pub stamps: watch::Sender<Option<WitnessStamp>>,
     /// Tells it that unsigned payments have ceased to count (rule X17).
     pub is_cut_over: Arc<AtomicBool>,
 }
@@ -42,17 +40,14 @@ impl Outlet {
     }
 
     /// Sends the messages and events of `steps` that had to wait for the sync. Their writes, and
-    /// all earlier ones, must be durable.
+    /// all earlier ones, must be durable, and the witness must have their stamps.
     pub(super) fn release(&self, steps: impl IntoIterator<Item = Step>) {
         let mut outbox = self.mesh.outbox();
-        for Step { epoch, entered, after_sync, to_mirrors, events, stamp, .. } in steps {
+        for Step { epoch, entered, after_sync, to_mirrors, events, .. } in steps {
             if let Some(entered) = entered {
                 self.quota_use.enter(&*entered.verifier);
                 self.reading.epoch(entered.clone());
                 self.epochs.on_durable(entered);
-            }
-            if stamp.is_some() {
-                self.stamps.send_replace(stamp);
             }
             after_sync.into_iter().for_each(|outgoing| post(&mut outbox, epoch, outgoing));
             for (mirror, answer) in to_mirrors {

@@ -18,8 +18,8 @@ pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
     store.commit(&commit)
 }
 
-/// Takes the operator's word that a stopped validator's folder is its newest, though it was copied
-/// (rule X19). Returns whether it has any records for that to matter. No other recovery ends by it.
+/// Takes the operator's word that a stopped validator's folder is its newest, though it was copied or its witness
+/// is lost (rules X18 and X19). Returns whether it has any records for that to matter. No other recovery ends by it.
 pub fn note_moved(
     disk: Arc<dyn Disk>,
     archive: Arc<dyn Archive>,
@@ -28,6 +28,7 @@ pub fn note_moved(
     let (store, found) = Store::open(disk, archive, settings)?;
     let mut commit = Commit::default();
     commit.bind();
+    commit.forget_witness();
     store.commit(&commit)?;
     Ok(matches!(found, Found::Intact(_)))
 }

@@ -93,11 +93,6 @@ impl Counter {
         self.unsaved = true;
     }
 
-    /// Has the next step make a new stamp, even if it promises nothing.
-    pub fn renew(&mut self) {
-        self.unsaved = true;
-    }
-
     pub fn leap(&mut self, cx: &mut Context) {
         self.write_off(cx, self.current.last.saturating_add(LEAP));
     }

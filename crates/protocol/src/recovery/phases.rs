@@ -49,8 +49,8 @@ struct Inquiry {
     answered: ValidatorSet,
     block: BlockNumber,
     generation: Generation,
-    /// The horizon on the disk, if it asks only because the folder is a copy. The disk then does not
-    /// say that it recovers: more than f folders may have been moved at once, and must have a way back.
+    /// The horizon on the disk, if it asks only because nothing vouches for that. The disk then does not say
+    /// that it recovers: more than f folders may be moved or witnesses lost at once, and there must be a way back.
     stored_horizon: Option<BlockNumber>,
 }
 
@@ -126,9 +126,9 @@ impl Recovery {
         self.testimony.is_none()
     }
 
-    /// Whether it would go on from its disk, were that not a copy.
-    pub fn is_only_a_copy(&self) -> bool {
-        self.is_copy && self.stored_horizon().is_some() && !self.is_vouched_for()
+    /// Whether it would go on from its disk, if only something vouched for that.
+    pub fn is_unvouched(&self) -> bool {
+        self.stored_horizon().is_some() && !self.awaits_witness() && !self.is_vouched_for()
     }
 
     /// The horizon on the disk, until it either takes part or has recorded that it recovers.
@@ -140,10 +140,12 @@ impl Recovery {
         }
     }
 
-    /// Whether the witness has the disk's last stamp. An earlier one says nothing for a copy, since
-    /// the witness may have been out of reach from then on.
+    /// Whether the witness is sound. For a copy it must also have the disk's very last stamp.
     fn is_vouched_for(&self) -> bool {
-        matches!(self.testimony, Some(Testimony::Read(Some(stamp))) if self.counter.ended_with(stamp))
+        self.testimony.as_ref().is_some_and(|it| {
+            let has_last = || it.for_a_copy.is_some_and(|stamp| self.counter.ended_with(stamp));
+            !it.is_lost && (!self.is_copy || has_last())
+        })
     }
 
     pub fn state(&self, head: BlockNumber) -> VotingState {
@@ -275,17 +277,17 @@ impl Recovery {
         }
     }
 
-    /// Judges the witness's stamp like a peer's. One that is missing or old begins no recovery, or
-    /// one restored bucket service would make more than f recover at once (rule X18).
+    /// Judges the stamps like a peer's. A later testimony takes the place of this one, since a witness that seems
+    /// lost may only be waiting for its mount (rule X18).
     pub fn on_witness(&mut self, cx: &mut Context, head: BlockNumber, testimony: Testimony) {
+        let stamps = testimony.stamps.clone();
         if self.testimony.replace(testimony).is_none() {
             self.ask_for_newest(cx, &cx.env.everyone());
         }
-        if let Testimony::Read(stamp) | Testimony::Trail(stamp) = testimony {
-            if let Some(stamp) = stamp.filter(|stamp| self.counter.is_ahead(*stamp)) {
+        for stamp in stamps {
+            if self.counter.is_ahead(stamp) {
                 self.on_forgotten_stamp(cx, head, stamp);
             }
-            self.counter.renew();
         }
         if let Some(horizon) = self.stored_horizon().filter(|_| self.is_vouched_for()) {
             self.phase = Phase::Checking(horizon);
@@ -412,10 +414,11 @@ impl Recovery {
             && self.lost_head.is_none()
             && !self.awaits_witness()
         {
-            if self.is_only_a_copy() {
+            if self.is_unvouched() {
+                let why = if self.is_copy { "its folder is a copy" } else { "its witness is lost" };
                 tracing::warn!(
-                    "this validator is recovering from its peers: its folder is a copy. If it was only \
-                     moved, `tidelog node --config FILE --moved` spares it that"
+                    "this validator is recovering from its peers: {why}. If the disk is its newest, \
+                     `tidelog node --config FILE --moved` spares it that"
                 );
                 self.inquire(cx, Some(horizon));
             } else {
@@ -464,14 +467,12 @@ impl Recovery {
     }
 
     /// Adds to a step the stamps that it must carry and store (rule K2). Returns a new stamp for the
-    /// witness, but only once the one that it replaces has been judged.
+    /// witness. It has no horizon before the one that this replaces has been judged.
     pub fn close_step(&mut self, cx: &mut Context, head: BlockNumber) -> Option<WitnessStamp> {
         self.peer_stamps.save(cx);
         // This stamp replaces those from before a loss, when its head may have been higher than
         // now, though never within W of the horizon.
         let head = head.max(self.horizon()?.minus(cx.env.window()));
-        self.counter
-            .stamp(cx, head)
-            .filter(|_| self.testimony.is_some_and(|it| it != Testimony::Waived))
+        self.counter.stamp(cx, head)
     }
 }

@@ -1,5 +1,9 @@
 //! What validators send each other about restarts.
 
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 use tidelog_core::{BlockNumber, Mac, Thresholds};
 
@@ -51,6 +55,23 @@ pub struct WitnessStamp {
 impl From<Stamp> for WitnessStamp {
     fn from(Stamp { incarnation, counter, block, .. }: Stamp) -> Self {
         Self { incarnation, counter, block }
+    }
+}
+
+/// The form that it has in the name of a file.
+impl fmt::Display for WitnessStamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.counter, self.block, self.incarnation)
+    }
+}
+
+impl FromStr for WitnessStamp {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let mut numbers = text.splitn(3, '-');
+        let mut next = || numbers.next().unwrap_or_default().parse();
+        Ok(Self { counter: next()?, block: BlockNumber(next()?), incarnation: next()? })
     }
 }
 

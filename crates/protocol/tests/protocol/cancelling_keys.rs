@@ -36,7 +36,7 @@ fn key(limbs: [u64; 4]) -> SecretKey {
 fn start(setup: &Setup, disk: &Disk, now: Duration) -> Orderer {
     let records = disk.contents().records.clone().into_values();
     let mut orderer = Orderer::new(setup, now, records, Box::new(disk.clone())).unwrap();
-    orderer.handle(now, Input::Witness(Testimony::Waived));
+    orderer.handle(now, Input::Witness(Testimony::default()));
     orderer
 }
 

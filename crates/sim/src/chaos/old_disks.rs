@@ -74,7 +74,7 @@ fn strike(
     unannounced: &mut BTreeSet<u16>,
 ) -> &'static str {
     let (cluster, rng) = (&mut *nemesis.cluster, &mut *nemesis.rng);
-    match kind {
+    let name = match kind {
         // Such a copy may recover, and then counts among the f. So it needs a cluster without liars.
         0 if cluster.world.shape.liars.is_empty() => {
             cluster.move_folder(id).start(id);
@@ -106,7 +106,14 @@ fn strike(
             }
             "witness-damage"
         }
+    };
+    // A lost witness vouches for nothing, which leaves the disk in the same doubt as a copy.
+    if kind >= 5 && cluster.world.shape.liars.is_empty() {
+        unannounced.insert(id);
+    } else if kind >= 5 {
+        announce_move(cluster, id);
     }
+    name
 }
 
 /// Backs up some honest validators while they run: as new files, or as snapshots if there are witnesses.
@@ -121,19 +128,28 @@ pub(super) fn back_up(cluster: &Cluster, rng: &mut ChaCha8Rng) -> Vec<(u16, Memo
     chosen.map(back_up).collect()
 }
 
-/// Puts the `backups` back. Each witness must have had a later stamp. Some are then away for a while.
+/// Puts back the `backups`, or beside witnesses often others of a moment ago. Some witnesses are then away for a while.
 pub(super) fn put_back(
     nemesis: &mut Nemesis,
-    backups: Vec<(u16, MemoryDisk)>,
+    mut backups: Vec<(u16, MemoryDisk)>,
     pass_a_moment: impl Fn(&mut Nemesis),
 ) {
     let has_witnesses = nemesis.cluster.world.shape.has_witnesses;
+    if has_witnesses && nemesis.rng.random() {
+        (0..30).for_each(|_| pass_a_moment(nemesis));
+        backups = back_up(nemesis.cluster, nemesis.rng);
+        for (id, _) in &backups {
+            nemesis.cluster.set_witness_reachable(*id, nemesis.rng.random_ratio(3, 4));
+        }
+        (0..one_of(nemesis.rng, [0, 1, 3, 10])).for_each(|_| pass_a_moment(nemesis));
+    }
     let mut away = Vec::new();
     for (id, backup) in backups {
         tracing::info!(at = ?nemesis.cluster.now(), "the disk of validator {id} is put back");
-        if has_witnesses && nemesis.rng.random_ratio(1, 3) {
-            nemesis.cluster.set_witness_reachable(id, false);
-            away.push(id);
+        if has_witnesses {
+            let is_away = nemesis.rng.random_ratio(1, 3);
+            nemesis.cluster.set_witness_reachable(id, !is_away);
+            away.extend(is_away.then_some(id));
         }
         nemesis.cluster.roll_back(id, backup).start(id);
         nemesis.count("put-back");

@@ -30,12 +30,6 @@ impl Cluster {
         self
     }
 
-    /// Has a validator's later starts go ahead without waiting for its witness.
-    pub fn waive_witness(&mut self, of: u16) -> &mut Self {
-        self.off_disk(of).is_awaited = false;
-        self
-    }
-
     /// Kills a validator, and copies its folder to another disk. Nothing is lost by that.
     pub fn move_folder(&mut self, id: u16) -> &mut Self {
         let host = self.kill(id).host_mut(id);

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_core::{Epoch, Keychain, Signer, Slot, ValidatorId};
+use tidelog_node::Gate;
 use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval;
-use tidelog_protocol::wire::WitnessStamp;
 use tidelog_protocol::{
     Input, Ordering, Retriever, Retrieving, Setup, Step, Summary, Testimony, VotingState,
 };
@@ -71,10 +71,10 @@ pub(super) struct Process {
     /// `None` between a failed commit and the reopening.
     pub orderer: Option<Box<dyn Ordering>>,
     pub orderer_alarm: Alarm,
-    /// What its witness has said, if it has been read or is not waited for.
+    /// What its witness has said, if it has been read or there is none.
     pub testimony: Option<Testimony>,
-    /// The newest stamp that is durable on its disk, and not yet at its witness.
-    pub stamp: Option<WitnessStamp>,
+    /// Its witness while that works, and the bucket that was read.
+    pub gate: Option<(Gate, Arc<MemoryDisk>)>,
     /// The steps that wait for the disk. While there are any, a sync is scheduled.
     pub unsynced: Vec<Step>,
     pub retriever: Box<dyn Retrieving>,
@@ -173,7 +173,6 @@ impl World {
             Err(error) => return self.retry_disk(host, &error),
         };
         let next_slot = store.log().len();
-        let is_waived = self.hosts[host].off_disk.as_ref().is_none_or(|it| !it.is_awaited);
         let retriever = Retriever::new(self.keys.verifier.clone(), signer.clone(), next_slot);
         self.hosts[host].process = Some(Process {
             stores: LogStores::new(store.clone()).with_vote_only(*vote_only),
@@ -186,8 +185,8 @@ impl World {
             started: self.now,
             orderer: None,
             orderer_alarm: Alarm::default(),
-            testimony: is_waived.then_some(Testimony::Waived),
-            stamp: None,
+            testimony: self.hosts[host].off_disk.is_none().then(Testimony::default),
+            gate: None,
             unsynced: Vec::new(),
             retriever_alarm: Alarm::default(),
             next_slot,
@@ -269,7 +268,7 @@ impl World {
             !has_given_up || *harmed || misbehaviour.is_some(),
             "validator {id} gives up a disk that was never harmed"
         );
-        process.testimony.into_iter().for_each(|it| orderer.handle(now, Input::Witness(it)));
+        process.testimony.iter().for_each(|it| orderer.handle(now, Input::Witness(it.clone())));
         orderer.handle(now, Input::Clock(self.audit.clocks.shown_at(host)));
         // Damage that struck while it ran takes effect now, with all that it has written since.
         if holding.writes_to_damaged_files {

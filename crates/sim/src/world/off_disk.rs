@@ -1,13 +1,14 @@
-//! A host's witness (rule X18): a bucket that outlives its disk, and is visited once a second.
+//! A host's witness (rule X18): a bucket that outlives its disk, behind the real [`Gate`].
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::ValidatorId;
-use tidelog_protocol::{Input, Testimony};
-use tidelog_store::{FolderArchive, MemoryDisk, Witness};
+use tidelog_node::Gate;
+use tidelog_protocol::Input;
+use tidelog_store::{Commit, Error, FolderArchive, MemoryDisk, Witness};
 
-use super::host::Host;
+use super::host::{Host, Process};
 use super::{Turn, World};
 use crate::Shape;
 use crate::network::HostId;
@@ -19,19 +20,32 @@ const READ_TIME: Duration = Duration::from_millis(100);
 pub(crate) struct OffDisk {
     pub bucket: Arc<MemoryDisk>,
     pub is_reachable: bool,
-    /// The setting `witness.wait` of the next start.
-    pub is_awaited: bool,
 }
 
 impl OffDisk {
     pub fn new(shape: &Shape) -> Self {
-        Self { bucket: Arc::new(MemoryDisk::new(shape.seed)), is_reachable: true, is_awaited: true }
+        Self { bucket: Arc::new(MemoryDisk::new(shape.seed)), is_reachable: true }
     }
 
-    fn witness(&self, shape: &Shape, id: ValidatorId) -> Option<Witness> {
-        let archive = Arc::new(FolderArchive::new(self.bucket.clone()));
-        let (owner, key) = (shape.settings(id).owner(), Shape::archive_key(id));
-        self.is_reachable.then(|| Witness::in_archive(archive, owner, key))
+    /// Makes the steps that `process` has staged in `commit` durable, and covers their stamps. As with a
+    /// folder, that fails if the witness is no longer the one that was read.
+    pub(super) fn commit(&self, process: &mut Process, mut commit: Commit) -> Result<(), Error> {
+        let Process { store, gate, unsynced, testimony, .. } = process;
+        let Some(stamp) = unsynced.iter().rev().find_map(|step| step.stamp) else {
+            return store.commit(&commit);
+        };
+        gate.iter().for_each(|(gate, _)| gate.stage(&mut commit));
+        store.commit(&commit)?;
+        match gate {
+            Some((gate, read)) if self.is_reachable && Arc::ptr_eq(read, &self.bucket) => {
+                testimony.iter_mut().for_each(|it| it.is_lost = false);
+                gate.cover(store, stamp)
+            }
+            _ => {
+                (*gate, *testimony) = (None, None);
+                Err(Error::Witness(io::ErrorKind::NotFound.into()))
+            }
+        }
     }
 }
 
@@ -43,21 +57,23 @@ impl World {
         }
     }
 
-    /// Reads the witness if this process has not yet, and otherwise writes the newest stamp.
+    /// Reads the witness, if this process has not since its start or its last failure to write there.
     pub(super) fn visit_witness(&mut self, host: HostId) {
         self.give_turn(self.now + INTERVAL, host, Turn::Witness);
-        let Host { id, off_disk: Some(off_disk), process: Some(process), .. } =
-            &mut self.hosts[host]
+        let Host {
+            id,
+            off_disk: Some(OffDisk { bucket, is_reachable: true }),
+            process: Some(process @ Process { gate: None, .. }),
+            ..
+        } = &mut self.hosts[host]
         else {
             return;
         };
-        let Some(witness) = off_disk.witness(&self.shape, *id) else { return };
-        if let Some(stamp) = process.stamp.take() {
-            witness.write(&stamp).expect("the bucket takes writes");
-        } else if !matches!(process.testimony, Some(Testimony::Read(_))) {
-            let testimony = Testimony::Read(witness.read().expect("the bucket can be read"));
-            process.testimony = Some(testimony);
-            self.tell_orderer(host, Input::Witness(testimony));
-        }
+        let archive = Arc::new(FolderArchive::new(bucket.clone()));
+        let (owner, key) = (self.shape.settings(*id).owner(), Shape::archive_key(*id));
+        let mut gate = Gate::new(Witness::in_archive(archive, owner, key));
+        let testimony = gate.consult(&process.store).expect("the bucket can be read");
+        (process.gate, process.testimony) = (Some((gate, bucket.clone())), Some(testimony.clone()));
+        self.tell_orderer(host, Input::Witness(testimony));
     }
 }

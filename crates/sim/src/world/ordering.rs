@@ -74,8 +74,8 @@ impl World {
         }
     }
 
-    /// A roll-back that no answering peer can show counts as one of the f, so what the validator
-    /// signed before it no longer binds it. One that is noticed excuses nothing in agreement.
+    /// With no witness, a roll-back that no answering peer can show counts as one of the f, so what the
+    /// validator signed before it no longer binds it. No other excuses anything in agreement.
     fn see_if_it_noticed(&mut self, host: HostId) {
         let host = &mut self.hosts[host];
         match host.summary().map(|summary| summary.state) {
@@ -83,6 +83,7 @@ impl World {
             Some(VotingState::Recovering { horizon: None }) => {
                 host.rolled_back = host.process.as_ref().is_some_and(|it| !it.unsynced.is_empty());
             }
+            Some(_) if host.off_disk.is_some() => host.rolled_back = false,
             Some(_) => {
                 tracing::info!("its roll-back has gone unnoticed");
                 (host.witness, host.rolled_back) = Default::default();
@@ -106,12 +107,16 @@ impl World {
     }
 
     pub(super) fn sync(&mut self, host: HostId, attempt: u32) {
-        let Some(process) = &mut self.hosts[host].process else { return };
+        let Host { process: Some(process), off_disk, .. } = &mut self.hosts[host] else { return };
         let mut commit = Commit::default();
         for step in &process.unsynced {
             step.writes.iter().for_each(|write| stage(&mut commit, write.clone()));
         }
-        match process.store.commit(&commit) {
+        let outcome = match off_disk {
+            Some(witness) => witness.commit(process, commit),
+            None => process.store.commit(&commit),
+        };
+        match outcome {
             Ok(()) => {
                 for step in mem::take(&mut process.unsynced) {
                     self.release(host, step);
@@ -132,9 +137,6 @@ impl World {
     }
 
     fn release(&mut self, host: HostId, step: Step) {
-        if let Some(process) = &mut self.hosts[host].process {
-            process.stamp = step.stamp.or(process.stamp);
-        }
         if let Host { id, misbehaviour: None, .. } = self.hosts[host] {
             self.note_chunks(host, &step.writes);
             for event in &step.events {

@@ -3,6 +3,7 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidelog_core::BlockNumber;
 use tidelog_protocol::VotingState;
 use tidelog_protocol::wire::RecoveryMessage;
 use tidelog_sim::{Cluster, Shape};
@@ -22,7 +23,7 @@ fn four(has_witnesses: bool) -> Shape {
     Shape { has_witnesses, ..Shape::of(4) }
 }
 
-/// Saves a transaction, and gives the witnesses time to hear of it.
+/// Saves a transaction, and lets the cluster come to rest.
 fn pay(cluster: &mut Cluster, at: u16) {
     let request = cluster.submit_any(at, 100);
     cluster.run_until("a receipt", |cluster| cluster.is_saved(request)).run_for(3 * SECOND);
@@ -49,7 +50,7 @@ fn put_back_unseen_by_peers(has_witnesses: bool, back_up: Backup) -> Cluster {
         cluster.roll_back(id, backup);
     }
     if has_witnesses {
-        cluster.replace_witness(liar, MemoryDisk::new(0));
+        cluster.replace_witness(liar, MemoryDisk::new(0)).say_moved(liar);
     }
     cluster.kill(peer).run_for(SECOND).start(liar).start(absent).start(restored);
     cluster.submit(absent, "pay bob 10");
@@ -66,11 +67,37 @@ fn a_copy_or_a_witness_keeps_an_old_disk_from_voting_though_no_peer_exposes_it()
     }
 }
 
-/// No protocol can avoid this. It shows that the story above would fork the log without its protections.
+/// No protocol can avoid this, which is also what a witness that is put back with its disk comes to.
+/// It shows that the story above would fork the log without its protections.
 #[test]
 #[should_panic(expected = "is both")]
 fn a_snapshot_of_the_device_with_no_witness_counts_as_one_more_liar() {
     put_back_unseen_by_peers(false, IN_PLACE);
+}
+
+/// The backup is from any instant of a payment, and the disk is put back the moment that there is a receipt.
+#[test]
+fn an_old_disk_that_nobody_can_expose_does_not_fork_the_log_beside_f_liars() {
+    let (liar, peer, absent, restored) = (0, 1, 2, 3);
+    let mut exposed = 0;
+    for instant in 0.. {
+        let mut cluster = Cluster::of(four(true).with_liar(liar));
+        let liars_backup = IN_PLACE(cluster.run_for(SECOND / 2).disk(liar));
+        let first = cluster.kill(absent).submit(peer, "pay alice 10");
+        if cluster.run_for(instant * SECOND / 500).is_saved(first) {
+            return assert!(exposed > 5, "only {exposed} of {instant} backups were old");
+        }
+        let backup = IN_PLACE(cluster.disk(restored));
+        cluster.run_until("a receipt", |cluster| cluster.is_saved(first)).kill(peer);
+
+        // The liar pretends that nothing has happened, and the only honest peer that knows better is down.
+        cluster.roll_back(restored, backup).roll_back(liar, liars_backup);
+        cluster.replace_witness(liar, MemoryDisk::new(0)).say_moved(liar);
+        cluster.run_for(SECOND).start(liar).start(absent).start(restored);
+        cluster.submit(absent, "pay bob 10");
+        // The simulator panics at a fork.
+        exposed += cluster.run_for(60 * SECOND).summary(restored).disk_was_old;
+    }
 }
 
 #[test]
@@ -109,12 +136,15 @@ fn when_all_disks_are_put_back_nobody_votes_until_the_newest_return() {
 }
 
 #[test]
-fn witnesses_that_are_old_empty_or_forged_start_no_recovery() {
+fn witnesses_that_are_all_old_empty_or_forged_vouch_for_nothing_until_the_operators_do() {
     let mut cluster = Cluster::of(four(true));
     let old = ALL.map(|id| cluster.run_for(SECOND).witness(id).snapshot());
     pay(&mut cluster, 0);
     let restart_all = |cluster: &mut Cluster| {
         ALL.into_iter().for_each(|id| _ = cluster.kill(id));
+        start_all(cluster);
+        assert_eq!(states(cluster), [ASKING; 4]);
+        ALL.into_iter().for_each(|id| _ = cluster.say_moved(id));
         start_all(cluster);
         assert_eq!(states(cluster), [VotingState::Voting; 4]);
         pay(cluster, 0);
@@ -146,9 +176,28 @@ fn witnesses_that_are_old_empty_or_forged_start_no_recovery() {
 }
 
 #[test]
-fn a_start_waits_for_its_witness_and_a_running_validator_does_not() {
+fn one_validator_whose_witness_is_lost_recovers_unaided() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::of(four(true));
+        pay(&mut cluster, 3);
+        cluster.replace_witness(3, MemoryDisk::new(0));
+        if restarts {
+            cluster.restart(3);
+        }
+        pay(&mut cluster, 0);
+        cluster.run_until("the cue", |it| it.is_restored(3));
+        assert_ne!(cluster.summary(3).restore_block, Some(BlockNumber(0)), "it has not recovered");
+        pay(cluster.kill(2).restart(3), 3);
+    }
+}
+
+#[test]
+fn a_validator_waits_for_its_witness_while_it_runs_and_at_a_start() {
     let mut cluster = Cluster::of(four(true));
-    pay(cluster.set_witness_reachable(3, false).kill(2), 3);
+    let request = cluster.set_witness_reachable(3, false).kill(2).submit_any(0, 100);
+    assert!(!cluster.run_for(30 * SECOND).is_saved(request));
+    cluster.set_witness_reachable(3, true).run_until("a receipt", |it| it.is_saved(request));
+    cluster.set_witness_reachable(3, false);
 
     let summary = cluster.start(2).restart(3).run_for(10 * SECOND).summary(3);
     assert_eq!((summary.state, summary.awaits_witness), (VotingState::Checking, true));
@@ -156,21 +205,6 @@ fn a_start_waits_for_its_witness_and_a_running_validator_does_not() {
     assert_eq!((summary.state, summary.awaits_witness), (ASKING, true));
     cluster.set_witness_reachable(3, true).run_until("the cue", |it| it.is_restored(3));
     pay(cluster.kill(2), 3);
-}
-
-#[test]
-fn a_witness_that_was_not_waited_for_is_judged_before_it_is_overwritten() {
-    let mut cluster = Cluster::of(four(true));
-    let backups = ALL.map(|id| IN_PLACE(cluster.disk(id)));
-    pay(&mut cluster, 0);
-    for (id, backup) in ALL.into_iter().zip(backups) {
-        cluster.roll_back(id, backup).set_witness_reachable(id, false).waive_witness(id);
-    }
-    start_all(&mut cluster);
-    assert_eq!(states(&cluster), [VotingState::Voting; 4]);
-    // It would otherwise recover from three old disks, which is the risk of not waiting.
-    cluster.kill(0).set_witness_reachable(3, true).run_for(2 * SECOND);
-    assert_eq!(cluster.summary(3).state, ASKING);
 }
 
 #[test]
@@ -206,37 +240,32 @@ fn the_operators_word_ends_no_other_recovery() {
 
 #[test]
 fn a_copy_votes_at_once_if_its_witness_has_its_last_stamp() {
-    for is_waived in [false, true] {
-        let mut cluster = Cluster::of(four(true));
-        pay(&mut cluster, 0);
-        for id in ALL {
-            cluster.move_folder(id).set_witness_reachable(id, false);
-            if is_waived {
-                cluster.waive_witness(id);
-            }
-        }
-        start_all(&mut cluster);
-        // Otherwise the last to read its witness could learn a horizon from the first three.
-        cluster.hold(|it| matches!(it.recovery(), Some(RecoveryMessage::Newest(..))));
-        ALL.into_iter().for_each(|id| _ = cluster.set_witness_reachable(id, true));
-        assert_eq!(states(cluster.run_for(2 * SECOND)), [VotingState::Voting; 4]);
-        pay(cluster.release(), 0);
-    }
+    let mut cluster = Cluster::of(four(true));
+    pay(&mut cluster, 0);
+    ALL.into_iter().for_each(|id| _ = cluster.move_folder(id).set_witness_reachable(id, false));
+    start_all(&mut cluster);
+    // Otherwise the last to read its witness could learn a horizon from the first three.
+    cluster.hold(|it| matches!(it.recovery(), Some(RecoveryMessage::Newest(..))));
+    ALL.into_iter().for_each(|id| _ = cluster.set_witness_reachable(id, true));
+    assert_eq!(states(cluster.run_for(2 * SECOND)), [VotingState::Voting; 4]);
+    pay(cluster.release(), 0);
 }
 
 #[test]
-fn a_witness_does_not_vouch_for_a_copy_that_was_made_during_its_outage() {
-    let mut cluster = Cluster::of(four(true));
-    pay(&mut cluster, 0);
-    ALL.into_iter().for_each(|id| _ = cluster.set_witness_reachable(id, false));
-    pay(&mut cluster, 0);
-    let backups = ALL.map(|id| BY_CP(cluster.disk(id)));
-    pay(&mut cluster, 0);
-    for (id, backup) in ALL.into_iter().zip(backups) {
-        cluster.roll_back(id, backup).set_witness_reachable(id, true);
+fn backups_from_an_outage_of_the_witnesses_lack_nothing_that_has_left() {
+    for (back_up, state) in [(BY_CP, ASKING), (IN_PLACE, VotingState::Voting)] {
+        let mut cluster = Cluster::of(four(true));
+        pay(&mut cluster, 0);
+        ALL.into_iter().for_each(|id| _ = cluster.set_witness_reachable(id, false));
+        let requests = ALL.map(|id| cluster.submit_any(id, 100));
+        let backups = ALL.map(|id| back_up(cluster.run_for(SECOND).disk(id)));
+        assert!(!requests.iter().any(|it| cluster.run_for(10 * SECOND).is_saved(*it)));
+        for (id, backup) in ALL.into_iter().zip(backups) {
+            cluster.roll_back(id, backup).set_witness_reachable(id, true);
+        }
+        start_all(&mut cluster);
+        assert_eq!(states(&cluster), [state; 4]);
     }
-    start_all(&mut cluster);
-    assert_eq!(states(&cluster), [ASKING; 4]);
 }
 
 /// A recovery of more than f would end the cluster, so this fails on any that has no cause.

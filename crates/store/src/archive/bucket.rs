@@ -12,11 +12,12 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutResult,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
 };
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use super::{
@@ -37,6 +38,8 @@ pub struct BucketArchive {
     /// That limit would count the whole of an upload as silence, so this client has none.
     uploads: Arc<dyn ObjectStore>,
     patience: Patience,
+    /// What was last put by [`Archive::replace`], and the version that the server gave it.
+    replaced: Mutex<Option<(Bytes, PutResult)>>,
     /// Whether the operator has set `timeout`, which then takes the place of the limits here.
     has_timeout: bool,
     /// A runtime of its own, so that callers need none. It is `None` only while this is dropped.
@@ -90,7 +93,8 @@ impl BucketArchive {
         let mut runtime = Builder::new_multi_thread();
         let runtime = runtime.worker_threads(1).thread_name("archive").enable_all().build()?;
         let patience = Patience::default();
-        Ok(Self { requests, uploads, patience, has_timeout, runtime: Some(runtime) })
+        let replaced = Mutex::default();
+        Ok(Self { requests, uploads, patience, replaced, has_timeout, runtime: Some(runtime) })
     }
 
     /// Waits for a `call` up to its `limit`. The outer error is that it took too long.
@@ -131,7 +135,7 @@ impl BucketArchive {
         name: &str,
         bytes: Bytes,
         mode: PutMode,
-    ) -> io::Result<object_store::Result<()>> {
+    ) -> io::Result<object_store::Result<PutResult>> {
         let (bucket, path, sent) = (self.uploads.clone(), Path::from(name), bytes.clone());
         let (size, began) = (bytes.len(), Instant::now());
         let outcome = self.wait(self.patience.limit(size), async move {
@@ -144,7 +148,7 @@ impl BucketArchive {
         {
             return Err(not_the_bucket("the put was answered, but the object does not come back"));
         }
-        Ok(outcome?.map(drop))
+        outcome
     }
 }
 
@@ -161,7 +165,23 @@ fn with_root_cause(error: object_store::Error) -> io::Error {
 
 impl Archive for BucketArchive {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.upload(name, bytes, PutMode::Overwrite)?.map_err(with_root_cause)
+        self.upload(name, bytes, PutMode::Overwrite)?.map(drop).map_err(with_root_cause)
+    }
+
+    /// It takes one conditional put if the server has those and `old` was put by this. Otherwise it reads first.
+    fn replace(&self, name: &str, old: Option<&Bytes>, new: Bytes) -> io::Result<bool> {
+        let known = self.replaced.lock().take().filter(|(bytes, _)| Some(bytes) == old);
+        let update = |(_, version): (_, PutResult)| {
+            self.upload(name, new.clone(), PutMode::Update(version.into()))
+        };
+        let answer = match known.map(update).transpose()? {
+            Some(Err(object_store::Error::Precondition { .. })) => return Ok(false),
+            Some(answer) if !answer.as_ref().is_err_and(is_not_implemented) => answer,
+            _ if self.get(name)?.as_ref() != old => return Ok(false),
+            _ => self.upload(name, new.clone(), PutMode::Overwrite)?,
+        };
+        *self.replaced.lock() = Some((new, answer.map_err(with_root_cause)?));
+        Ok(true)
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {
@@ -174,7 +194,7 @@ impl Archive for BucketArchive {
                 Some(_) => Ok(()),
                 None => self.put(name, bytes),
             },
-            outcome => outcome.map_err(with_root_cause),
+            outcome => outcome.map(drop).map_err(with_root_cause),
         }
     }
 

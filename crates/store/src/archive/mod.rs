@@ -29,6 +29,14 @@ pub trait Archive: Send + Sync {
     /// Like [`Self::put`], but an object that is there already stays as it is.
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()>;
 
+    /// Like [`Self::put`], if the object is still the `old` one. Returns whether it was.
+    fn replace(&self, name: &str, old: Option<&Bytes>, new: Bytes) -> io::Result<bool> {
+        if self.get(name)?.as_ref() != old {
+            return Ok(false);
+        }
+        self.put(name, new).map(|()| true)
+    }
+
     /// An object, or `None` if the archive itself says that it has none of this name.
     fn get(&self, name: &str) -> io::Result<Option<Bytes>>;
 

@@ -52,6 +52,15 @@ pub(crate) enum Binding {
     Copied,
 }
 
+/// The witness that a journal's stamps go to (rule X18).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Witnessed {
+    /// `None` for the bucket.
+    pub folder: Option<String>,
+    /// The witness has had a stamp with this counter.
+    pub counter: u64,
+}
+
 /// Where an own batch lies, and its slot once it has one.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Kept {
@@ -80,6 +89,9 @@ pub(crate) struct State {
     /// This follows the footprint in the first group, together with the file's identity.
     #[serde(skip)]
     pub binding: Binding,
+    /// This ends each group, where earlier releases pass over it.
+    #[serde(skip)]
+    pub witnessed: Option<Witnessed>,
 }
 
 /// The first group of a journal is its whole state. The others are lists of these.
@@ -107,11 +119,28 @@ fn binding(scan: &Scan) -> Option<(Binding, FileId)> {
     Some((binding, file))
 }
 
+/// What ends a group that begins with a `T`. Earlier releases wrote nothing there.
+fn witnessed<T: DeserializeOwned>(copies: &[Frame]) -> Option<Witnessed> {
+    copies.iter().find_map(Frame::value).and_then(|(_, witnessed): (T, _)| witnessed)
+}
+
 impl State {
     pub fn new(owner: Owner, loss: Option<Loss>) -> Self {
         let (was_opened, newest_block, log_length, records, own, chunks, binding) =
             Default::default();
-        Self { owner, was_opened, loss, newest_block, log_length, records, own, chunks, binding }
+        let witnessed = None;
+        Self {
+            owner,
+            was_opened,
+            loss,
+            newest_block,
+            log_length,
+            records,
+            own,
+            chunks,
+            binding,
+            witnessed,
+        }
     }
 
     /// Reads the journal, and changes nothing.
@@ -139,7 +168,7 @@ impl State {
 
     /// Bytes that are equal for equal states.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self, &self.chunks, self.binding)).into()
+        codec::encode(&(self, &self.chunks, self.binding, &self.witnessed)).into()
     }
 
     /// The own batches that have no slot yet.
@@ -150,15 +179,18 @@ impl State {
 
     fn replay(scan: &Scan) -> Option<Self> {
         let mut groups = scan.frames.chunks(2);
-        let (state, chunks) = group(groups.next()?)?;
+        let first = groups.next()?;
+        let (state, chunks) = group(first)?;
         let binding = binding(scan).map(|(binding, _)| binding).unwrap_or_default();
         let mut state = Self { chunks, binding, ..state };
+        state.witnessed = witnessed::<(Self, Footprint, Binding, FileId)>(first);
         for copies in groups {
             match group(copies) {
                 Some((changes, grown)) => state.apply(changes, grown),
                 None if scan.was_synced(&copies[0]) => return None,
                 None => break,
             }
+            state.witnessed = witnessed::<(Vec<Change>, Footprint)>(copies);
         }
         (!scan.is_cut_short()).then_some(state)
     }
@@ -194,7 +226,8 @@ impl Journal {
     pub fn rewrite(files: &Files, state: &State, segment_bytes: u64) -> Result<Self> {
         // The draft keeps its identity when it takes the journal's name.
         files.truncate(&draft_for(PATH), 0)?;
-        let first_group = (state, &state.chunks, state.binding, files.identity(&draft_for(PATH))?);
+        let file = files.identity(&draft_for(PATH))?;
+        let first_group = (state, &state.chunks, state.binding, file, &state.witnessed);
         let mut draft = Draft::new(PATH);
         draft.push(&first_group);
         draft.push(&first_group);
@@ -203,9 +236,14 @@ impl Journal {
     }
 
     /// Makes the changes durable, all or none.
-    pub fn append(&mut self, changes: &[Change], grown: &Footprint) -> Result<()> {
-        self.segment.push(&(changes, grown));
-        self.segment.push(&(changes, grown));
+    pub fn append(
+        &mut self,
+        changes: &[Change],
+        grown: &Footprint,
+        witnessed: &Option<Witnessed>,
+    ) -> Result<()> {
+        self.segment.push(&(changes, grown, witnessed));
+        self.segment.push(&(changes, grown, witnessed));
         self.segment.sync()
     }
 

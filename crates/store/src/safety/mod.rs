@@ -24,7 +24,7 @@ use tidelog_core::{BlockNumber, Digest, Slot};
 
 use self::{
     copies::Copies,
-    journal::{Binding, Change, Journal, Kept, Loss, State},
+    journal::{Binding, Change, Journal, Kept, Loss, State, Witnessed},
 };
 use crate::{
     Commit, Error, Result, Settings,
@@ -205,6 +205,10 @@ impl Safety {
         self.state.read().binding == Binding::Copied
     }
 
+    pub fn witnessed(&self) -> Option<Witnessed> {
+        self.state.read().witnessed.clone()
+    }
+
     /// The newest block that a commit has made durable.
     pub fn newest_block(&self) -> BlockNumber {
         self.state.read().newest_block
@@ -257,7 +261,8 @@ impl Safety {
         if !changes.is_empty() && log_length > self.state.read().log_length {
             changes.push(Change::LogLength(log_length));
         }
-        let changed = self.change(writing, changes);
+        let witnessed = commit.witnessed.clone().unwrap_or_else(|| self.witnessed());
+        let changed = self.append(writing, changes, witnessed);
         self.note_unordered(commit);
         changed?;
         if writing.own.manifest.last > last_before {
@@ -279,13 +284,25 @@ impl Safety {
     }
 
     fn change(&self, writing: &mut Writing, changes: Vec<Change>) -> Result<()> {
-        if changes.is_empty() {
+        self.append(writing, changes, self.witnessed())
+    }
+
+    fn append(
+        &self,
+        writing: &mut Writing,
+        changes: Vec<Change>,
+        witnessed: Option<Witnessed>,
+    ) -> Result<()> {
+        // Another witness is worth a sync of its own, and a higher counter is not.
+        let place = |it: Witnessed| it.folder;
+        if changes.is_empty() && witnessed.clone().map(place) == self.witnessed().map(place) {
             return Ok(());
         }
         let newest = self.state.read().chunks.sizes.last_key_value().map(|(it, size)| (*it, *size));
         let mut grown = self.chunks.footprint(newest.map_or(0, |(segment, _)| segment));
         grown.retain(|segment, size| newest != Some((segment, size)));
-        writing.journal.append(&changes, &grown)?;
+        writing.journal.append(&changes, &grown, &witnessed)?;
+        self.state.write().witnessed = witnessed;
         self.state.write().apply(changes, grown);
         if writing.journal.is_overgrown() {
             let first = self.chunks.segments().start;

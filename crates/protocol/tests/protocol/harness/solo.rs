@@ -27,7 +27,7 @@ pub struct Solo {
 fn start(setup: &Setup, now: Duration, disk: &Disk) -> Result<Orderer, Unreadable> {
     let records = disk.contents().records.clone().into_values();
     let mut orderer = Orderer::new(setup, now, records, Box::new(disk.clone()))?;
-    orderer.handle(now, Input::Witness(Testimony::Waived));
+    orderer.handle(now, Input::Witness(Testimony::default()));
     Ok(orderer)
 }
 

@@ -1,4 +1,4 @@
-//! What a validator without a witness has instead: its newest stamp as a name in its data folder (rule X18).
+//! The trail: a validator's newest stamp as a name in its data folder (rule X18).
 //!
 //! A backup that is copied over the folder replaces what files hold, and leaves newer names where they are.
 
@@ -6,7 +6,7 @@ use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use tidelog_core::{BlockNumber, Digest};
+use tidelog_core::Digest;
 use tidelog_protocol::wire::WitnessStamp;
 
 const FOLDER: &str = "trail";
@@ -22,10 +22,6 @@ impl Trail {
         Self { folder: data.join(FOLDER), suffix: format!(".{cluster}") }
     }
 
-    pub fn newest(&self) -> io::Result<Option<WitnessStamp>> {
-        Ok(self.stamps()?.into_iter().max_by_key(|it| it.counter))
-    }
-
     /// Leaves `stamp` as the only name. This needs no sync, since an older name or none does no harm.
     pub fn write(&self, stamp: WitnessStamp) -> io::Result<()> {
         let mut earlier = self.stamps()?;
@@ -39,22 +35,19 @@ impl Trail {
         fs::rename(self.path(kept), self.path(stamp))
     }
 
-    fn path(&self, WitnessStamp { incarnation, counter, block }: WitnessStamp) -> PathBuf {
-        self.folder.join(format!("{counter}-{block}-{incarnation}{}", self.suffix))
+    fn path(&self, stamp: WitnessStamp) -> PathBuf {
+        self.folder.join(format!("{stamp}{}", self.suffix))
     }
 
-    fn stamps(&self) -> io::Result<Vec<WitnessStamp>> {
+    pub fn stamps(&self) -> io::Result<Vec<WitnessStamp>> {
         let entries = match fs::read_dir(&self.folder) {
             Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(Vec::new()),
             entries => entries?,
         };
         let parse = |entry: fs::DirEntry| {
             let name = entry.file_name().into_string().ok()?;
-            let mut numbers = name.strip_suffix(&self.suffix)?.split('-');
-            let mut next = || numbers.next()?.parse().ok();
-            let (counter, block, incarnation) = (next()?, BlockNumber(next()?), next()?);
-            Some(WitnessStamp { incarnation, counter, block })
-                .filter(|it| self.path(*it) == entry.path())
+            let stamp = name.strip_suffix(&self.suffix)?.parse().ok();
+            stamp.filter(|it| self.path(*it) == entry.path())
         };
         entries.filter_map(|entry| entry.map(parse).transpose()).collect()
     }

@@ -1,0 +1,190 @@
+//! Where a witness may be, and witnesses that are away, lost or changed (rule X18).
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use rustix::process::Signal;
+
+use super::{
+    ALL, Restore, assert_goes_on_without_a_recovery, back_up, cp, folder, give_bucket,
+    pay_and_stop, running, until_recovering,
+};
+use crate::harness::{Cluster, until};
+use crate::s3_server::{Objects, serve};
+use crate::storage::{caught_up_log, config};
+
+/// Replaces the `[witness]` table of `node`.
+fn configure(cluster: &Cluster, node: usize, table: &str) {
+    let text = fs::read_to_string(cluster.path(&config(node))).unwrap();
+    let rest = text.split("[witness]").next().unwrap();
+    fs::write(cluster.path(&config(node)), format!("{rest}[witness]\n{table}\n")).unwrap();
+}
+
+fn until_exposed(cluster: &Cluster, node: usize) {
+    until("it finds out", || cluster.status(node)["disk_was_old"] == true);
+}
+
+/// Backs up the running validator 3, which then votes for one more transaction. All are killed, and the backup
+/// is copied over its data folder.
+fn put_back_the_last_instant(cluster: &mut Cluster) {
+    cluster.submit(3, "before");
+    cluster.signal(3, Signal::STOP);
+    let backup = back_up(cluster, 3, Restore::ByCp);
+    cluster.signal(3, Signal::CONT);
+    cluster.submit(3, "after");
+    ALL.into_iter().for_each(|node| cluster.kill(node));
+    cp("-a", &backup.join("data/."), &cluster.data(3));
+    fs::remove_dir_all(cluster.data(3).join("trail")).ok();
+}
+
+#[test]
+fn a_backup_from_the_last_instant_is_exposed_with_default_settings_and_no_peer() {
+    let mut cluster = running(false);
+    put_back_the_last_instant(&mut cluster);
+    cluster.start(3);
+    until_exposed(&cluster, 3);
+}
+
+#[test]
+fn a_witness_that_is_added_after_a_restore_does_not_hide_it() {
+    let mut cluster = running(false);
+    put_back_the_last_instant(&mut cluster);
+    fs::create_dir(cluster.path("new")).unwrap();
+    configure(&cluster, 3, "folder = '../../new'");
+    cluster.start(3);
+    until_exposed(&cluster, 3);
+}
+
+#[test]
+fn all_witnesses_can_be_changed_at_once_and_the_former_keep_no_note() {
+    let mut cluster = running(false);
+    let mut log = pay_and_stop(&mut cluster, "before");
+    for name in ["first", "second"] {
+        fs::create_dir(cluster.path(name)).unwrap();
+        ALL.into_iter().for_each(|it| configure(&cluster, it, &format!("folder = '../../{name}'")));
+        cluster.start_all();
+        log.extend(pay_and_stop(&mut cluster, name));
+    }
+    assert_eq!(fs::read_dir(cluster.path("first")).unwrap().count(), 0);
+    assert_goes_on_without_a_recovery(&mut cluster, log);
+}
+
+#[test]
+fn witnesses_that_are_not_mounted_vouch_for_nothing_until_they_are() {
+    let mut cluster = running(true);
+    let mut log = pay_and_stop(&mut cluster, "before");
+    fs::rename(cluster.path("witnesses"), cluster.path("away")).unwrap();
+    fs::create_dir(cluster.path("witnesses")).unwrap();
+    for node in 0..3 {
+        cluster.start(node);
+    }
+    (0..3).for_each(|node| until_recovering(&cluster, node));
+    assert!(cluster.detail(0).contains("its witness has lost its note"));
+    fs::rename(cluster.path("away"), cluster.path("witnesses")).unwrap();
+    (0..3).for_each(|node| cluster.until_voting(node));
+    log.push(cluster.submit(0, "goes on"));
+    assert_eq!(cluster.log(0), log);
+}
+
+#[test]
+fn a_validator_whose_witness_is_emptied_while_it_runs_recovers_unaided() {
+    let mut cluster = running(false);
+    let mut log = vec![cluster.submit(3, "before")];
+    fs::rename(folder(&cluster, 3).join("witness"), cluster.path("lost")).unwrap();
+    log.push(cluster.submit(0, "after"));
+    until("it has recovered", || cluster.logged(3).contains("will vote again"));
+    cluster.until_voting(3);
+    cluster.kill(2);
+    log.push(cluster.submit(3, "needs its vote"));
+    assert_eq!(caught_up_log(&cluster, 3), log);
+}
+
+#[test]
+fn votes_wait_for_a_bucket_that_is_the_only_witness() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    let is_away = Arc::new(AtomicBool::new(false));
+    let has_no_route = is_away.clone();
+    let endpoint = serve(move |request| match has_no_route.load(SeqCst) {
+        true => request.answer(404, "404 page not found"),
+        false => objects.serve(request),
+    });
+    give_bucket(&cluster, &endpoint);
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    cluster.submit(3, "first");
+    is_away.store(true, SeqCst);
+    cluster.submit(0, "during the outage");
+    until("it counts as down", || cluster.status(3)["state"] == "halted");
+    is_away.store(false, SeqCst);
+    cluster.until_voting(3);
+
+    put_back_the_last_instant(&mut cluster);
+    is_away.store(true, SeqCst);
+    cluster.start(3);
+    until("it says so", || cluster.detail(3).contains("cannot use its witness"));
+    is_away.store(false, SeqCst);
+    until_exposed(&cluster, 3);
+    assert!(!folder(&cluster, 3).join("witness").exists());
+}
+
+#[test]
+fn a_validator_with_a_folder_starts_and_votes_while_its_bucket_is_away() {
+    let mut cluster = Cluster::created(4);
+    give_bucket(&cluster, &serve(|request| request.answer(503, "")));
+    fs::create_dir(cluster.path("witnesses")).unwrap();
+    configure(&cluster, 3, "folder = '../../witnesses'");
+    (1..4).for_each(|node| cluster.start(node));
+    cluster.until_voting(3);
+    let saved = cluster.submit(3, "needs its vote");
+    assert_eq!(cluster.log(1), [saved]);
+}
+
+/// A stopped process stands for the snapshot, and a twin on a copy of its folder for all that came after.
+#[test]
+fn a_process_that_is_resumed_from_an_earlier_moment_promises_nothing_more() {
+    let mut cluster = running(true);
+    cluster.submit(0, "before");
+    let snapshot = cluster.take_process(0).unwrap();
+    snapshot.signal(Signal::STOP);
+    fs::rename(back_up(&cluster, 0, Restore::ByCp), cluster.path(".tidelog/twin")).unwrap();
+    let (twin, spare) = (".tidelog/twin/node.toml", cluster.spare_port());
+    for (old, new) in [(cluster.client_port(0), spare), (cluster.peer_port(0), spare + 1)] {
+        cluster.edit(twin, &format!(":{old}"), &format!(":{new}"));
+    }
+    cluster.ok(&["node", "--config", twin, "--moved"]);
+    cluster.start_from(0, twin);
+    cluster.kill(3);
+    cluster.submit(1, "needs the twin's vote");
+    (0..3).for_each(|node| cluster.kill(node));
+
+    snapshot.signal(Signal::CONT);
+    until("it finds out with no peer", || {
+        cluster.refusal(&[
+            "submit",
+            "pay mallory",
+            "--node",
+            "0",
+            "--no-failover",
+            "--timeout",
+            "1",
+        ]);
+        cluster.status(0)["disk_was_old"] == true
+    });
+}
+
+#[test]
+fn a_validator_does_not_start_without_a_witness_that_is_apart_from_its_data() {
+    let cluster = Cluster::created(4);
+    let refusal = || cluster.refusal(&["node", "--config", &config(0)]);
+    fs::create_dir(cluster.data(0).join("notes")).unwrap();
+    std::os::unix::fs::symlink(cluster.data(0).join("notes"), cluster.path("link")).unwrap();
+    configure(&cluster, 0, "folder = '../../link'");
+    assert!(refusal().contains("is inside the data folder"));
+
+    cluster.edit(".tidelog/cluster.toml", "peer = \"127.0.0.1", "peer = \"validator.invalid");
+    configure(&cluster, 0, "");
+    assert!(refusal().contains("[witness]\nfolder = "));
+    configure(&cluster, 0, "folder = '..'");
+    assert!(refusal().contains("is on the data folder's file system"));
+}

@@ -1,0 +1,77 @@
+//! The witness that votes wait for, and what it says about a disk (rule X18).
+//!
+//! A stamp is durable on the disk before it goes to the witness, and at the witness before anything that it stands
+//! for leaves. So a disk that has the witness's stamp has all that the validator has ever promised.
+//!
+//! This knows no thread or clock, so the simulator runs it too.
+
+use std::io;
+
+use tidelog_protocol::Testimony;
+use tidelog_protocol::wire::WitnessStamp;
+use tidelog_store::{Commit, Error, Store, Witness};
+
+/// A witness, in the way of all that a validator sends.
+pub struct Gate {
+    witness: Witness,
+    /// The counter of the last stamp that was written since the witness was read.
+    covered: Option<u64>,
+}
+
+impl Gate {
+    /// It must be [consulted](Self::consult) before it covers anything, and again after any error.
+    pub fn new(witness: Witness) -> Self {
+        Self { witness, covered: None }
+    }
+
+    /// Reads the witness, and holds it against what the journal of `store` knows of it.
+    pub fn consult(&mut self, store: &Store) -> io::Result<Testimony> {
+        self.covered = None;
+        let stamps = self.witness.read()?;
+        let newest = newest(&stamps);
+        // A bucket also has a note while votes wait for a folder, and that one trails.
+        let is_exact = self.witness.folder().is_some() || self.witness.is_that_of(store);
+        let reaches = |counter| is_exact && newest.is_some_and(|it| it.counter >= counter);
+        let is_lost = !store.witnessed_counter().is_none_or(reaches);
+        Ok(Testimony { stamps, is_lost, for_a_copy: newest })
+    }
+
+    /// Whether the journal of `store` names this witness.
+    pub(super) fn is_that_of(&self, store: &Store) -> bool {
+        self.witness.is_that_of(store)
+    }
+
+    /// Takes the place of the `former` witness. The two had these `stamps`, and the former was not lost.
+    pub(super) fn take_over(
+        &mut self,
+        store: &Store,
+        former: &Self,
+        stamps: &[WitnessStamp],
+    ) -> Result<(), Error> {
+        newest(stamps).map_or(Ok(()), |stamp| self.cover(store, stamp))?;
+        if let Err(error) = former.witness.retire() {
+            tracing::warn!("cannot delete the note of its former witness, so do that: {error}");
+        }
+        Ok(())
+    }
+
+    /// Has `commit` tell the journal how far the witness has come.
+    pub fn stage(&self, commit: &mut Commit) {
+        self.covered.into_iter().for_each(|counter| self.witness.enter_into(commit, counter));
+    }
+
+    /// Writes a `stamp` that is durable in `store`. What it stands for may leave once this has succeeded.
+    pub fn cover(&mut self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
+        self.witness.write(&stamp).map_err(Error::Witness)?;
+        if self.covered.replace(stamp.counter).is_none() && !self.is_that_of(store) {
+            let mut commit = Commit::default();
+            self.stage(&mut commit);
+            store.commit(&commit)?;
+        }
+        Ok(())
+    }
+}
+
+fn newest(stamps: &[WitnessStamp]) -> Option<WitnessStamp> {
+    stamps.iter().copied().max_by_key(|it| it.counter)
+}

@@ -1,0 +1,184 @@
+//! A running validator's [`Gate`], which the commit thread writes to, and which is read while nothing vouches for the disk.
+
+use std::sync::{Arc, Weak, mpsc};
+use std::time::Duration;
+use std::{io, thread};
+
+use parking_lot::{Mutex, MutexGuard};
+use tidelog_protocol::Testimony;
+use tidelog_protocol::wire::WitnessStamp;
+use tidelog_store::{Commit, Error, Store};
+use tokio::sync::watch;
+
+use super::evidence::Evidence;
+use super::gate::Gate;
+use super::place::Folder;
+use crate::status::StatusBoard;
+
+/// A call to a mount whose server is gone never returns, so one counts as failed while it lasts longer.
+pub(super) const HANGS_AFTER: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Keeper {
+    state: Mutex<State>,
+    health: Mutex<Health>,
+    /// `None` for a bucket.
+    folder: Option<Folder>,
+    store: Weak<Store>,
+    evidence: Arc<Evidence>,
+    board: Arc<StatusBoard>,
+    /// The newest stamp that the witness covers.
+    pub(super) covered: watch::Sender<Option<WitnessStamp>>,
+}
+
+struct State {
+    gate: Gate,
+    /// The witness that the journal names, if the configuration names another.
+    former: Option<Gate>,
+    standing: Standing,
+}
+
+#[derive(PartialEq)]
+enum Standing {
+    /// It has not been read since the start or the last failure, or it was lost, and may yet be mounted.
+    Open,
+    Vouches,
+    Covers,
+}
+
+#[derive(Default)]
+struct Health {
+    /// How long the present call has lasted. It counts looks, so that a pause of the process is no hang.
+    waited: Option<Duration>,
+    /// Whether that call is a write, which the commit thread is in.
+    holds_up_votes: bool,
+    failure: Option<String>,
+}
+
+impl Keeper {
+    pub(super) fn new(
+        gate: Gate,
+        former: Option<Gate>,
+        folder: Option<Folder>,
+        store: &Arc<Store>,
+        evidence: Arc<Evidence>,
+        board: Arc<StatusBoard>,
+    ) -> Self {
+        let state = State { gate, former, standing: Standing::Open }.into();
+        let (health, covered) = Default::default();
+        Self { state, health, folder, store: Arc::downgrade(store), evidence, board, covered }
+    }
+
+    /// Reads the witness, unless there is no question left for it to answer.
+    pub(super) fn consult(&self) {
+        let (mut state, Some(store)) = (self.state.lock(), self.store.upgrade()) else { return };
+        if state.standing == Standing::Open
+            && let Ok(testimony) = self.watched(false, || self.read(&mut state, &store))
+        {
+            state.standing = if testimony.is_lost { Standing::Open } else { Standing::Vouches };
+            self.evidence.update(|it| it.witness = Some(testimony));
+        }
+    }
+
+    fn read(&self, state: &mut State, store: &Arc<Store>) -> io::Result<Testimony> {
+        match &self.folder {
+            Some(folder) => folder.fault()?.map_or(Ok(()), |it| Err(io::Error::other(it)))?,
+            // Nothing is written to an archive before it names its owner.
+            None => store.claim_archive().map_err(io::Error::other)?,
+        }
+        let mut testimony = state.gate.consult(store)?;
+        if testimony.is_lost
+            && let Some((former, said)) = state.former.take().and_then(|it| ask(it, store))
+        {
+            let former = state.former.insert(former);
+            if let Ok(Testimony { stamps, is_lost: false, .. }) = said {
+                let stamps = [testimony.stamps, stamps].concat();
+                state.gate.take_over(store, former, &stamps).map_err(io::Error::other)?;
+                testimony = state.gate.consult(store)?;
+            }
+        }
+        testimony.for_a_copy.take_if(|_| self.folder.as_ref().is_some_and(|it| !it.is_named));
+        Ok(testimony)
+    }
+
+    /// See [`Gate::stage`].
+    pub fn stage(&self, commit: &mut Commit) {
+        self.state.lock().gate.stage(commit);
+    }
+
+    /// See [`Gate::cover`]. After an error the next incarnation of ordering judges the witness anew, as a start does.
+    pub fn cover(&self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
+        let mut state = self.state.lock();
+        let outcome = self.watched(true, || state.gate.cover(store, stamp));
+        if outcome.is_err() {
+            state.standing = Standing::Open;
+            self.evidence.update(|it| it.witness = None);
+            return outcome;
+        }
+        if std::mem::replace(&mut state.standing, Standing::Covers) != Standing::Covers {
+            state.former = None;
+            self.evidence.update(|it| it.witness.iter_mut().for_each(|it| it.is_lost = false));
+        }
+        self.covered.send_replace(Some(stamp));
+        Ok(())
+    }
+
+    /// Whether the last call to the witness has failed.
+    pub(super) fn has_failed(&self) -> bool {
+        self.health.lock().failure.is_some()
+    }
+
+    fn watched<T, E: ToString>(
+        &self,
+        holds_up_votes: bool,
+        call: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut health = self.health.lock();
+        (health.waited, health.holds_up_votes) = (Some(Duration::ZERO), holds_up_votes);
+        let outcome = MutexGuard::unlocked(&mut health, call);
+        if holds_up_votes && health.hangs() && outcome.is_ok() {
+            self.board.resume();
+        }
+        *health = Health { failure: outcome.as_ref().err().map(E::to_string), ..Health::default() };
+        outcome
+    }
+
+    /// Has the status show whether the witness works, and logs each change, for as long as there is a `keeper`.
+    pub(super) async fn report(keeper: Weak<Self>) {
+        while keeper.upgrade().map(|it| it.look()).is_some() {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    fn look(&self) {
+        let mut health = self.health.lock();
+        health.waited = health.waited.map(|it| it + LOOK_EVERY);
+        let hang = health.hangs().then(|| format!("it has not answered for {HANGS_AFTER:?}"));
+        if let Some(hang) = hang.clone().filter(|_| health.holds_up_votes) {
+            self.board.halt(&Error::Witness(io::Error::other(hang)));
+        }
+        let failure = hang.or_else(|| health.failure.clone());
+        let warning = failure.is_some().then(|| "it cannot use its witness".into());
+        match (failure, self.board.set_warning("witness", warning)) {
+            (Some(why), false) => tracing::error!("cannot use the witness: {why}"),
+            (None, true) => tracing::info!("the witness answers again"),
+            _ => {}
+        }
+    }
+}
+
+impl Health {
+    fn hangs(&self) -> bool {
+        self.waited.is_some_and(|it| it > HANGS_AFTER)
+    }
+}
+
+/// Consults a `former` witness, and gives it up if it hangs, which may be just why it was replaced.
+fn ask(mut former: Gate, store: &Arc<Store>) -> Option<(Gate, io::Result<Testimony>)> {
+    let ((answer, answered), store) = (mpsc::channel(), store.clone());
+    thread::spawn(move || {
+        let said = former.consult(&store);
+        answer.send((former, said)).ok()
+    });
+    answered.recv_timeout(HANGS_AFTER).ok()
+}
