@@ -28,6 +28,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             ".tidelog.v1.Status.membership",
             "#[serde(serialize_with = \"crate::handovers::named\")]",
         )
+        .field_attribute(".tidelog.v1.Status.mirrors_signature", "#[serde(skip)]")
         .compile_fds(compiler.file_descriptor_set())?;
     Ok(())
 }

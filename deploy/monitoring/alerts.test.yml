@@ -103,7 +103,24 @@ tests:
           - exp_labels: { instance: bad, severity: page }
             exp_annotations:
               summary: "bad has no peer to spare"
-              description: "One more loss stops the log here. The status page shows who is unreachable."
+              description: "One more loss stops the log here. The status page shows who is unreachable or does not vote."
+
+  - name: a peer that is connected, but does not vote
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_peers{instance="bad"}', values: 3x5 }
+      - { series: 'tidelog_voters{instance="bad"}', values: 3x5 }
+      - { series: 'tidelog_quorum{instance="bad"}', values: 3x5 }
+      - { series: 'tidelog_voters{instance="good"}', values: 4x5 }
+      - { series: 'tidelog_quorum{instance="good"}', values: 3x5 }
+    alert_rule_test:
+      - alertname: TidelogQuorumAtRisk
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "bad has no peer to spare"
+              description: "One more loss stops the log here. The status page shows who is unreachable or does not vote."
 
   - name: a long start, but not a short recovery or a newcomer that waits for its epoch
     interval: 1m

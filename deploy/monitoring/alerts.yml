@@ -48,13 +48,13 @@ groups:
 
       - alert: TidelogQuorumAtRisk
         expr: >
-          tidelog_peers + 1 <= tidelog_quorum unless tidelog_mirror == 1
+          (tidelog_peers + 1 <= tidelog_quorum or tidelog_voters <= tidelog_quorum) unless tidelog_mirror == 1
           unless ignoring (state, membership) tidelog_membership{membership=~"newcomer|leaving|left"} == 1
         for: 2m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has no peer to spare"
-          description: One more loss stops the log here. The status page shows who is unreachable.
+          description: One more loss stops the log here. The status page shows who is unreachable or does not vote.
 
       - alert: TidelogNotVoting
         expr: >

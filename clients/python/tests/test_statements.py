@@ -56,6 +56,23 @@ def test_lines_end_and_are_blank_as_they_are_for_tidelog_verify(tmp_path: Path) 
         verify_statement(cluster, path)
 
 
+def test_a_payment_from_before_the_first_time_has_none(tmp_path: Path) -> None:
+    payments: list[Counted] = []
+    verify_statement(*files(tmp_path, "a cluster's first minute"), payments.append)
+    assert [it.time for it in payments] == [None, NINE]
+
+
+def test_odd_forms_that_tidelog_verify_refuses_are_refused(tmp_path: Path) -> None:
+    cluster, path = files(tmp_path, "two attested pages")
+    text, start = path.read_text(), '"attestations":[['
+    word = json.dumps([1 << 16, {"end": 1, "topics": "00" * 32, "signature": "00" * 64}])
+    escaped = text.replace('"statement"', '"st\\u0061tement"')
+    for odd in [escaped, " " * 64 + text, text.replace(start, f"{start}{word},", 1)]:
+        path.write_text(odd)
+        with pytest.raises(Unproven, match=r"does not begin|id is out of range"):
+            verify_statement(cluster, path)
+
+
 def test_a_verifier_can_choose_whose_attestations_count(tmp_path: Path) -> None:
     statement = files(tmp_path, "one mirror")
     assert verify_statement(*statement, signers=[4, 5], agree=1).payments == 0

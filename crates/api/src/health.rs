@@ -22,6 +22,11 @@ impl Status {
             && self.unrestored_slots == 0
     }
 
+    /// Whether it votes, also for new batches.
+    pub fn can_vote(&self) -> bool {
+        self.state() == State::Voting && !self.chunk_store_full
+    }
+
     /// Whether the log should have moved at this validator, and has not.
     pub fn is_stalled(&self) -> bool {
         self.stalled_ms >= STALL_MS

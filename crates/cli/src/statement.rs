@@ -121,7 +121,7 @@ pub async fn verify(
                 checker.cluster().payers().name(account).ok_or(Error::UnknownPayer(account))?;
             let transaction = envelope.bytes().clone();
             let origin = Origin::Payer { name: name.into(), account, envelope };
-            let entry = Entry { position, time: Some(time), transaction, origin };
+            let entry = Entry { position, time, transaction, origin };
             print_entry(&mut out, &entry, json, true)?;
             stated = add_to_digest(stated, &entry);
             count += 1;

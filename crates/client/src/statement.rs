@@ -2,14 +2,15 @@
 //!
 //! It is a read by topic that keeps its proofs. Each line passes the offline checker before it is given out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_api::{ReadRequest, present};
+use tidelog_api::{Overview, ReadRequest, StatusRequest, present};
 use tidelog_core::{
-    Ack, Block, Heading, Minute, Position, Slot, SlotProof, StatementChecker, StatementError,
-    StatementLine, codec,
+    Ack, Block, Cluster, Heading, Minute, Position, Signature, Slot, SlotProof, StatementChecker,
+    StatementError, StatementLine, Verifier, codec,
 };
 
 use crate::audit::Auditor;
@@ -18,6 +19,7 @@ use crate::error::Lie;
 use crate::members::numbered;
 use crate::race::first_answer;
 use crate::read::Scope;
+use crate::sources::Plan;
 use crate::validators::Validators;
 use crate::{Error, PeriodError, Read, Reader, period};
 
@@ -26,11 +28,14 @@ pub struct StatementWriter {
     validators: Validators,
     reader: Reader,
     checker: StatementChecker,
+    until: Minute,
     unsent: VecDeque<StatementLine>,
     /// How many handovers it has so far. It has them all, so that the founders' cluster file is enough to check it.
     handovers: usize,
     /// The blocks of the last attested page that has any, with their acks.
     chain: (Vec<Block>, Vec<Ack>),
+    /// Whether it needs no more proof of who the mirrors of epoch 0 are.
+    has_signers: bool,
     payments: u64,
 }
 
@@ -67,8 +72,10 @@ impl StatementWriter {
             )?,
             reader: Reader::new(validators.clone(), Read { from, ..Read::default() }, scope),
             unsent: [StatementLine::Statement(heading)].into(),
+            until,
             handovers: 0,
             chain: Default::default(),
+            has_signers: validators.options.signers.is_some(),
             payments: 0,
             validators,
         })
@@ -97,6 +104,11 @@ impl StatementWriter {
 
     async fn add_page(&mut self, mut line: StatementLine) -> Result<(), Error> {
         if let StatementLine::Attested { page, .. } = &mut line {
+            if !self.has_signers && page.acks.first().is_some_and(|it| it.epoch == 0) {
+                let list = mirror_list(&self.validators, self.until).await?;
+                self.add(list)?;
+                self.has_signers = true;
+            }
             if (&page.blocks, &page.acks) == (&self.chain.0, &self.chain.1) {
                 (page.blocks, page.acks) = Default::default();
             } else {
@@ -148,4 +160,36 @@ async fn whole_slot(validators: &Validators, slot: Slot) -> Result<SlotProof, Er
         verify().map_err(|lie: Lie| lie.by(source))
     };
     first_answer(validators, || validators.readers(None), ask).await
+}
+
+/// The founders' word, from `until` or later, on the mirrors of the cluster file. Every node hears it from them.
+async fn mirror_list(validators: &Validators, until: Minute) -> Result<StatementLine, Error> {
+    let cluster = &validators.epochs.members().cluster.clone();
+    let ask = |source, mut stub: Stub| async move {
+        let validator = numbered(source);
+        let overview = stub.get_overview(StatusRequest {}).await;
+        let overview = overview.map_err(|status| Error::from_status(validator, &status))?;
+        signed_mirrors(cluster, overview.get_ref(), until).ok_or_else(|| {
+            let reason = "too few validators confirm the mirrors and `agree` of this cluster file: get their \
+                          present file, or wait until all nodes are upgraded from 0.3.0";
+            Error::Unavailable { validator, reason: reason.into() }
+        })
+    };
+    // The signatures on a new minute take a few seconds to go round.
+    first_answer(validators, || Plan { retries: true, ..validators.readers(None) }, ask).await
+}
+
+/// The mirrors of `cluster`, if f + 1 founders in `overview` have signed them for one minute from `until` on.
+fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Minute) -> Option<StatementLine> {
+    let (founders, mut lists) = (&cluster.committee, BTreeMap::new());
+    founders.thresholds().validators().zip(&overview.members).find_map(|(signer, member)| {
+        let status = member.status.as_ref()?;
+        let minute = Minute::at(Duration::from_secs(status.log_time_s));
+        let signature = Signature(status.mirrors_signature[..].try_into().ok()?);
+        let list = lists.entry(minute).or_insert(cluster.mirrors.list_at(minute)?);
+        if minute >= until && founders.verify(signer, &list.statement(), &signature) {
+            list.acks.push(Ack { signer, signature, epoch: 0 });
+        }
+        (list.acks.len() > founders.thresholds().f).then(|| StatementLine::Mirrors(list.clone()))
+    })
 }

@@ -155,15 +155,22 @@ impl Cluster {
 
     /// A charter's `node`, at the addresses by which this copy reaches it.
     ///
-    /// An `[[address]]` table always holds. So does an address in the node's own table, which may differ
+    /// An `[[address]]` table always holds. So does an address or a contact in the node's own table, which may differ
     /// between copies, until a charter has another than the first charter had.
     pub fn locate(&self, node: &Node) -> Node {
         let mut located = node.clone();
+        let first =
+            self.lineage.charters.first().and_then(|it| listing(it, node.id)).unwrap_or(node);
+        let mirror = || Some(&self.mirrors.iter().find(|it| it.node.id == node.id)?.node.operator);
+        if let Some(own) = self.operators.get(usize::from(node.id.0)).or_else(mirror)
+            && node.operator.contact == first.operator.contact
+        {
+            located.operator.contact.clone_from(&own.contact);
+        }
         if let Some(addresses) = self.lineage.overrides.get(&node.id) {
             located.addresses.clone_from(addresses);
         } else if let Some(own) = self.own_table(node.id) {
-            let first = self.lineage.charters.first().and_then(|it| listing(it, node.id));
-            let first = &first.unwrap_or(node).addresses;
+            let first = &first.addresses;
             if node.addresses.peer == first.peer {
                 located.addresses.peer.clone_from(&own.peer);
             }

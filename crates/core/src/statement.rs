@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockNumber, Checkpoint, Digest, Hasher, Tip, ValidatorId, View};
+use crate::{BlockNumber, Checkpoint, Digest, Hasher, Minute, Tip, ValidatorId, View};
 
 /// One proposer's proposal in one view, as its votes name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,6 +75,13 @@ pub enum Statement {
         /// The charter's hash.
         charter: Digest,
     },
+    /// My cluster file lists these mirrors, and the log has reached this minute (rule X20).
+    Mirrors {
+        /// The hash of their ids and keys, and of `agree`.
+        list: Digest,
+        /// The time of my newest block.
+        minute: Minute,
+    },
 }
 
 impl Statement {
@@ -102,6 +109,7 @@ impl Statement {
             Self::Attest { block, topics } => kind(9).digest(block).digest(topics),
             Self::Approve { charter } => kind(10).digest(charter),
             Self::Handover { block, charter } => kind(11).digest(block).digest(charter),
+            Self::Mirrors { list, minute } => kind(12).digest(list).number(minute.number()),
         }
         .finish()
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::attestation::MirrorList;
 use crate::codec::{self, blob};
 use crate::{
     Account, Ack, Attestation, AttestedPage, AttestedStream, Block, Body, Charter, Checkpoint,
@@ -41,6 +42,8 @@ pub enum StatementLine {
     Statement(Heading),
     /// What has begun an epoch, as in a cluster file's `[[handover]]` table.
     Handover(#[serde(with = "blob")] Bytes),
+    /// Whose attestations count in epoch 0 from here on, in place of the mirrors of the verifier's cluster file.
+    Mirrors(MirrorList),
     /// A page that rests on a checkpoint (rule E7).
     Checkpointed {
         /// Its first slot. Pages of two sources may overlap.
@@ -89,6 +92,8 @@ pub enum StatementError {
     EarlyEnd,
     #[error("it rests on attestations, and the cluster does not say how many mirrors must agree")]
     NoSigners,
+    #[error("its list of mirrors is from before the end of its period")]
+    EarlyMirrors,
     #[error("too few of the signers attest to slot {0}")]
     Unattested(Slot),
     #[error("slot {0} lists other payments in it than their payer has signed")]
@@ -108,8 +113,8 @@ pub enum StatementError {
 pub struct StatedPayment {
     /// Where it is.
     pub position: Position,
-    /// The time of its block.
-    pub time: Minute,
+    /// The time of its block. A payment of a new cluster's first moments may have none.
+    pub time: Option<Minute>,
     /// Who pays.
     pub account: Account,
     /// The transaction.
@@ -124,6 +129,8 @@ pub struct StatementChecker {
     cluster: Cluster,
     charters: Vec<Arc<Charter>>,
     chosen: Option<Signers>,
+    /// The mirrors of epoch 0, if the statement has proven them.
+    proven_mirrors: Option<Signers>,
     heading: Heading,
     /// The slot after those that are proven.
     next: Option<Slot>,
@@ -131,7 +138,7 @@ pub struct StatementChecker {
     has_time: bool,
     is_complete: bool,
     /// The payments of a new cluster's first moments, which belong to its first minute.
-    untimed: Vec<(Position, Account, Envelope)>,
+    untimed: Vec<StatedPayment>,
     /// The blocks that were proven last, and the epoch of their acks.
     attested: (AttestedStream, u64),
     faulty: BTreeSet<(Account, KeyNumber)>,
@@ -155,6 +162,7 @@ impl StatementChecker {
             charters: cluster.charters(),
             cluster,
             chosen,
+            proven_mirrors: None,
             heading,
             next: None,
             has_time: false,
@@ -178,6 +186,7 @@ impl StatementChecker {
             _ if self.is_complete => return Err(StatementError::Misplaced),
             StatementLine::Statement(_) => return Err(StatementError::Misplaced),
             StatementLine::Handover(proof) => self.follow(&proof).map(|()| Vec::new()),
+            StatementLine::Mirrors(list) => self.take_mirrors(&list).map(|()| Vec::new()),
             StatementLine::Faulty { slot, proof } => {
                 self.convict(slot, *proof).map(|()| Vec::new())
             }
@@ -216,17 +225,12 @@ impl StatementChecker {
             if let Some(Meaning::Payment(account, envelope)) =
                 Meaning::of(kind, &listed.transaction)
             {
-                self.untimed.push((Position { slot, index: listed.index }, account, envelope));
+                let position = Position { slot, index: listed.index };
+                self.untimed.push(StatedPayment { position, time, account, envelope });
             }
         }
         let Some(time) = time else { return Ok(()) };
-        let paid = self.untimed.drain(..).filter(|_| (*since..*until).contains(&time));
-        found.extend(paid.map(|(position, account, envelope)| StatedPayment {
-            position,
-            time,
-            account,
-            envelope,
-        }));
+        found.extend(self.untimed.drain(..).filter(|_| (*since..*until).contains(&time)));
         self.has_time = true;
         self.is_complete |= time >= *until;
         Ok(())
@@ -238,6 +242,15 @@ impl StatementChecker {
             self.cluster.follow(Arc::new(handover))?;
             self.charters.push(self.cluster.charter());
         }
+        Ok(())
+    }
+
+    fn take_mirrors(&mut self, list: &MirrorList) -> Result<(), StatementError> {
+        verify_acks(&**self.rely_on(0)?.0.signers(), &list.statement(), &list.acks)?;
+        if list.minute < self.heading.until {
+            return Err(StatementError::EarlyMirrors);
+        }
+        self.proven_mirrors = Some(list.signers()?);
         Ok(())
     }
 
@@ -336,7 +349,8 @@ impl StatementChecker {
         let terms = charter.terms();
         let mirrors = if terms.epoch == 0 { &self.cluster.mirrors } else { &terms.mirrors };
         let Some(chosen) = &self.chosen else {
-            return Signers::listed(mirrors).ok_or(StatementError::NoSigners);
+            let proven = self.proven_mirrors.clone().filter(|_| terms.epoch == 0);
+            return proven.or_else(|| Signers::listed(mirrors)).ok_or(StatementError::NoSigners);
         };
         let nodes = Signers::candidates(charter, mirrors);
         let nodes = nodes.filter(|node| chosen.iter().any(|it| it.id == node.id));

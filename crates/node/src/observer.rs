@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidelog_api::{Member, Membership, Overview, State, Status};
+use tidelog_api::{Member, Membership, Overview, Status};
 
 use crate::status::StatusBoard;
 
@@ -114,8 +114,7 @@ impl Trouble {
 }
 
 fn no_quorum(Overview { members, quorum, .. }: &Overview) -> String {
-    let votes =
-        |member: &Member| member.fresh_status().is_some_and(|it| it.state() == State::Voting);
+    let votes = |member: &Member| member.fresh_status().is_some_and(Status::can_vote);
     let silent: Vec<_> =
         members.iter().filter(|it| it.fresh_status().is_none()).map(|it| &*it.name).collect();
     let (voting, n) = (members.iter().filter(|it| votes(it)).count(), members.len());
@@ -146,6 +145,8 @@ fn called(Member { id, name, contact, .. }: &Member) -> String {
 
 #[cfg(test)]
 mod tests {
+    use tidelog_api::State;
+
     use super::*;
 
     #[test]

@@ -2,15 +2,15 @@
 //!
 //! An operator has credentials for one validator only, and yet needs to see who is slow or away.
 //! So validators post the figures of their status to each other every few seconds. No answer depends on
-//! them: a liar can misreport only itself.
+//! them, but for one signature that its reader verifies (rule X20): a liar can misreport only itself.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
-use tidelog_api::{Member, State, Status};
+use tidelog_api::{Member, Status};
 use tidelog_core::{NodeId, Operator, ValidatorId};
-use tidelog_net::{Channel, Mesh};
+use tidelog_net::{Channel, MAX_BULLETIN_BYTES, Mesh};
 
 /// The heartbeat interval of the control channel, so that bulletins replace heartbeats and add no
 /// packets.
@@ -44,12 +44,27 @@ pub(crate) fn last_status(mesh: &Mesh, peer: ValidatorId) -> Option<Status> {
 pub(crate) fn says_it_abstains(mesh: &Mesh, peer: ValidatorId) -> bool {
     let bulletin = mesh.bulletin(peer).filter(|it| !it.is_outdated);
     let status = bulletin.and_then(|it| Status::decode(it.bytes).ok());
-    status.is_some_and(|it| it.state() != State::Voting)
+    status.is_some_and(|it| !it.can_vote())
 }
 
 /// The status as peers get it.
 pub(crate) fn bulletin(status: Status) -> Bytes {
-    figures(status).encode_to_vec().into()
+    let mut status = figures(status);
+    // The signature takes the place of long counters that no table shows of a peer.
+    if status.encoded_len() > MAX_BULLETIN_BYTES {
+        (
+            status.sent_bytes,
+            status.received_bytes,
+            status.bytes_read,
+            status.useful_download_bytes,
+        ) = Default::default();
+        (status.queue_limit_bytes, status.link_bytes_per_s, status.lane_height) =
+            Default::default();
+    }
+    if status.encoded_len() > MAX_BULLETIN_BYTES {
+        status.mirrors_signature.clear();
+    }
+    status.encode_to_vec().into()
 }
 
 /// Text, accusations, the free room and the figures by channel or lane are for a validator's own operator.

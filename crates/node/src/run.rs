@@ -26,8 +26,9 @@ use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
+use crate::config::proofs;
 use crate::epochs::{self, Epochs, Known};
-use crate::found::{CharterFile, redeem_mark, remove_mark};
+use crate::found::{CharterFile, bind_mark, redeem_mark, remove_mark};
 use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
 use crate::port::{Admission, Backend, Members, Port, connection_limit};
@@ -204,13 +205,19 @@ async fn serve(
     );
     tracing::info!(validator, mirror, cluster = %committee.id(), %peers_at, %clients_at, "starting");
 
+    let (its_config, its_disk, its_epochs) = (config.clone(), disk.clone(), epochs.clone());
+    let take_up_folder = move || {
+        // A full disk must not keep a newcomer from waiting, and its key file also guards the mark.
+        _ = bind_mark(its_config.data(), &*its_disk);
+        proofs::stored(&its_disk).map(|all| all.into_iter().for_each(|it| _ = its_epochs.learn(it)))
+    };
+    retry_on_disk(&board, take_up_folder, is_transient).await?;
     epochs::start(&epochs, &board, &port);
     epochs.listed().await?;
-    let (newcomer, its_disk, key) =
-        (config.clone(), disk.clone(), epochs.known().own_key.verifying_key());
-    let redeem = move || {
-        redeem_mark(newcomer.data(), its_disk.clone(), &newcomer.store_settings(), key.as_bytes())
-    };
+    let (settings, its_disk) = (config.store_settings(), disk.clone());
+    let key = epochs.known().own_key.verifying_key().to_bytes();
+    let unused_key = (!epochs.keys.have_been_in_force()).then_some(key);
+    let redeem = move || redeem_mark(its_disk.clone(), &settings, unused_key);
     if retry_on_disk(&board, redeem, is_transient).await? {
         let data = config.data().to_owned();
         spawn_blocking(move || remove_mark(&data)).await.map_err(|_| Error::Crashed)??;
@@ -224,6 +231,7 @@ async fn serve(
     let open = move || Store::open(disk.clone(), its_archive.clone(), opening.clone());
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
     let store = Arc::new(store);
+    regain_lost_proofs(config, &epochs, &board, &store).await?;
     let witnessing = running.witnessing.insert(Witnessing::start(
         config,
         bucket.clone(),
@@ -307,6 +315,35 @@ async fn serve(
     }
 }
 
+/// Waits until the node knows the epoch of its newest block again. With fewer proofs it would believe retired keys.
+async fn regain_lost_proofs(
+    config: &Config,
+    epochs: &Epochs,
+    board: &StatusBoard,
+    store: &Arc<Store>,
+) -> Result<(), Error> {
+    let its_store = store.clone();
+    let newest = retry_on_disk(board, move || its_store.blocks().newest(), is_transient).await?;
+    let Some(epoch) = newest.map(|it| it.epoch()).filter(|it| *it > epochs.known().epoch()) else {
+        return Ok(());
+    };
+    let warning = format!(
+        "it has lost the handovers up to epoch {epoch}, and waits for them: if this lasts, run `tidelog charter \
+         update` on its cluster file, and reload it"
+    );
+    tracing::warn!("{warning}");
+    board.set_warning("lost proofs", Some(warning));
+    _ = epochs.watch_known().wait_for(|known| known.epoch() >= epoch).await;
+    board.set_warning("lost proofs", None);
+    let (known, store) = (epochs.known(), store.clone());
+    let compare = move || known.first_contradiction(store.blocks());
+    let Some(forged) = retry_on_disk(board, compare, is_transient).await? else { return Ok(()) };
+    let problem =
+        format!("it was given a handover to epoch {forged} that its own blocks contradict");
+    let remedy = "retired keys have leaked: delete `handovers` in the data folder, and get a member's cluster file";
+    Err(config.refuse(problem, remedy).into())
+}
+
 /// What a validator's state machines are made from. A mirror has no such keys.
 fn setup(config: &Config, epochs: &Epochs) -> Option<Setup> {
     Some(Setup {
@@ -336,15 +373,19 @@ async fn open_port(
     let overview = Arc::new(move || watched.overview());
     let status = Arc::new(move || board.status());
     let members = members(config, known);
+    let was_locked = settings.record_lock(config.data());
     let bind = clients.spawn(async move {
         let access = Admission::new(&settings, quota, connections, members)?;
+        if was_locked {
+            access.lock();
+        }
         Port::bind(address, access, status, overview, tamper).await
     });
     Ok(bind.await.map_err(|_| Error::Crashed)??)
 }
 
 fn members(config: &Config, known: &Known) -> Members {
-    Members::of(&known.charters, config.coming.as_deref(), config.me.node)
+    Members::of(&known.cluster, config.coming.as_deref(), config.me.node)
 }
 
 /// The port goes by the newest proven charter, also while the node starts or is halted, and so enters no epoch.
@@ -355,9 +396,7 @@ async fn follow_members(
 ) {
     while changes.changed().await.is_ok() {
         let known = changes.borrow_and_update().clone();
-        if let Err(error) = port.set_members(members(&config, &known)) {
-            tracing::error!("the list of clients does not follow epoch {}: {error}", known.epoch());
-        }
+        port.set_members(members(&config, &known));
         if let Err(error) = port.leave_room_for(known.present().count()) {
             tracing::error!("epoch {} may take too many open files: {error}", known.epoch());
         }

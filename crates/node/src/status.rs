@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidelog_api::{ChannelTraffic, Member, Membership, Overview, State, Status};
-use tidelog_core::{Node, NodeId, Slot, Thresholds, ValidatorId};
+use tidelog_core::{BlockNumber, Header, Node, NodeId, Slot, Thresholds, ValidatorId};
 use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
@@ -87,6 +87,8 @@ struct Notes {
     disk_was_old: Option<Instant>,
     /// Whether it is a mirror that has yet to retrieve all that was saved before its start, or while it was out of touch.
     is_catching_up: bool,
+    /// The log's time and the signature in its last bulletin.
+    mirrors_signature: (u64, bytes::Bytes),
     up_bits_per_s: u64,
     down_bits_per_s: u64,
 }
@@ -111,6 +113,7 @@ impl StatusBoard {
             key_used_twice: false,
             disk_was_old: None,
             is_catching_up: me.is_mirror(),
+            mirrors_signature: Default::default(),
             up_bits_per_s: 0,
             down_bits_per_s: 0,
         };
@@ -154,8 +157,8 @@ impl StatusBoard {
         notes.summary.as_ref().is_some_and(|(it, _)| it.epoch == epoch && it.left_over.is_empty())
     }
 
-    /// The roots of the batches that it does hold so.
-    pub fn left_over(&self) -> Vec<tidelog_core::Digest> {
+    /// The batches that it does hold so.
+    pub fn left_over(&self) -> Vec<(Header, BlockNumber)> {
         self.notes.lock().summary.as_ref().map(|(it, _)| it.left_over.clone()).unwrap_or_default()
     }
 
@@ -285,7 +288,10 @@ impl StatusBoard {
     /// Tells its peers how it is doing, for ever.
     pub async fn publish(self: Arc<Self>) {
         loop {
-            self.mesh.post(overview::bulletin(self.status()));
+            let status = self.status();
+            let signature = self.epochs.sign_mirrors(&status).unwrap_or_default();
+            self.notes.lock().mirrors_signature = (status.log_time_s, signature.clone());
+            self.mesh.post(overview::bulletin(Status { mirrors_signature: signature, ..status }));
             tokio::time::sleep(overview::POST_EVERY).await;
         }
     }
@@ -431,6 +437,9 @@ impl StatusBoard {
             status.unrestored_slots = unrestored.max(is_in_first_pass.into());
             status.first_pass = is_in_first_pass && unrestored == 0;
         }
+        if notes.mirrors_signature.0 == status.log_time_s {
+            status.mirrors_signature = notes.mirrors_signature.1.clone();
+        }
         if halted.is_some() {
             status.set_state(State::Halted);
         }
@@ -535,7 +544,8 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
         details.push("it is searching its disk and archive for what it must restore".into());
     }
     details.extend(health.damaged_files.first().map(|file| format!("it has met damage in {file}")));
-    if !store.has_room_for_chunks() {
+    status.chunk_store_full = !store.has_room_for_chunks();
+    if status.chunk_store_full {
         details.push("its chunk store is too full to vote for new batches".into());
     }
 }

@@ -374,9 +374,9 @@ pub struct Summary {
     pub epoch: u64,
     /// That epoch's [origin](Epoch::origin).
     pub origin: Digest,
-    /// The roots of the batches that it has accepted, and cannot seal again for lack of a seat. A leaver's driver
-    /// submits them elsewhere, and its disk is needed until none is left (rule H14).
-    pub left_over: Vec<Digest>,
+    /// The batches that it has accepted, and cannot seal again for lack of a seat, each with a block up to which it is
+    /// not ordered. A leaver's driver submits them elsewhere, and its disk is needed until none is left (rule H14).
+    pub left_over: Vec<(Header, BlockNumber)>,
     /// Whether it votes.
     pub state: VotingState,
     /// How often since its start a peer or its witness has shown it a promise that its disk does not

@@ -57,6 +57,7 @@ mod store;
 mod survey;
 mod turns;
 mod unlisted;
+mod unopened;
 mod upgrade;
 mod witness;
 mod writer;

@@ -51,6 +51,11 @@ def block_part(
     return found, whole_branch(attested, block["slot_count"], as_path(part["topics_path"])).root
 
 
+def as_node(value: object) -> int:
+    require(as_number(value) < 1 << 16, "a node's id is out of range")
+    return as_number(value)
+
+
 def attesters(
     epoch: Cluster, keys: Mapping[int, bytes], block: Json, root: bytes, words: list[Json]
 ) -> int:
@@ -59,7 +64,7 @@ def attesters(
     for node, word in map(as_list, as_list(words)):
         as_number(as_object(word, ["end", "topics", "signature"])["end"])
         said = as_digest(word["topics"]), as_hex(word["signature"], SIGNATURE_BYTES)
-        first.setdefault(as_number(node), said)
+        first.setdefault(as_node(node), said)
     message = epoch.statement(ATTEST, block_hash(block), root)
     return sum(
         node in keys and topics == root and has_signed(keys[node], message, signature)

@@ -1,5 +1,6 @@
 """Checking a statement: all payments of one topic in one period (rule X20)."""
 
+import re
 from codecs import BOM_UTF16_BE, BOM_UTF16_LE
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -8,10 +9,11 @@ from io import TextIOWrapper
 from itertools import pairwise
 from os import PathLike
 
-from .attested import attesters, block_part
+from .attested import as_node, attesters, block_part
 from .cluster import Cluster
 from .entries import Counted, counted
 from .handovers import parse_handover
+from .hashing import digest
 from .kinds import COUNTED
 from .minutes import as_minute, minute_in, time_of
 from .order import block_hash, check_order_acks
@@ -31,6 +33,9 @@ from .untrusted import (
 )
 
 MAX_LINE_BYTES = 64 << 20
+# By these first bytes, `tidelog verify` tells a statement from a receipt.
+OPENING, OPENING_BYTES = re.compile(r'\s*\{\s*"statement"'), 64
+MIRRORS = 12
 
 
 @dataclass(frozen=True)
@@ -65,7 +70,10 @@ def verify_statement(
         raise ValueError("`agree` is how many of `signers` must attest: name them, and at least 1")
     with open(path, "rb") as file:
         is_wide = file.peek(2).startswith((BOM_UTF16_LE, BOM_UTF16_BE))
-        text = TextIOWrapper(file, "utf-16" if is_wide else "utf-8-sig", newline="\n")
+        encoding = "utf-16" if is_wide else "utf-8-sig"
+        opening = file.peek(OPENING_BYTES)[:OPENING_BYTES].decode(encoding, "ignore")
+        require(bool(OPENING.match(opening)), "it does not begin as a statement does")
+        text = TextIOWrapper(file, encoding, newline="\n")
         lines, count = _lines(text), 0
         with untrusted():
             heading = as_object(next(lines), ["statement"])["statement"]
@@ -98,6 +106,8 @@ class _Checker:
         # The blocks that were proven last, and the epoch of their acks.
         self._blocks, self._epoch = list[Json](), 0
         self._faulty = set[tuple[int, int]]()
+        # The keys of the mirrors of epoch 0 and how many must agree, if the statement proves them.
+        self._mirrors: tuple[dict[int, bytes], int] | None = None
 
     def payments(self, lines: Iterable[Json]) -> Iterator[Counted]:
         """Those of the period. The slots must run without a gap from one before it to one after it."""
@@ -119,9 +129,7 @@ class _Checker:
                         require(not has_time, f"slot {slot} has no time")
                         continue
                     if self.since <= held.minute < self.until:
-                        yield from counted(
-                            self.cluster, [it._replace(minute=held.minute) for it in untimed]
-                        )
+                        yield from counted(self.cluster, untimed)
                     untimed, has_time = [], True
                     is_complete |= held.minute >= self.until
         require(is_complete, "it ends before the period does")
@@ -136,13 +144,24 @@ class _Checker:
         if kind == "attested":
             first = as_number(as_object(body, ["first", "page", "attestations"])["first"])
             return enumerate(self._attested(first, body["page"], body["attestations"]), first)
-        if kind == "faulty":
+        if kind == "mirrors":
+            self._take_mirrors(as_object(body, ["keys", "agree", "minute", "acks"]))
+        elif kind == "faulty":
             self._convict(as_number(as_object(body, ["slot", "proof"])["slot"]), body["proof"])
         else:
             require(kind == "handover", "it has a line where none of that kind belongs")
             epoch = parse_handover(as_base64(body)).charter.epoch
             self.cluster = self.cluster.follow(f'[[handover]]\nepoch = {epoch}\nproof = "{body}"')
         return []
+
+    def _take_mirrors(self, listed: Json) -> None:
+        keys = [(as_node(node), as_digest(key)) for node, key in as_list(listed["keys"])]
+        agree, minute = as_number(listed["agree"]), as_minute(listed["minute"])
+        hashed = digest(b"tidelog/mirror-list/", agree, *(it for pair in keys for it in pair))
+        self.cluster.check_acks(listed["acks"], MIRRORS, hashed, minute)
+        require(self._rely_on(listed["acks"]) == 0, "the founders have not signed its mirrors")
+        require(minute >= self.until, "its list of mirrors is from before the end of its period")
+        self._mirrors = dict(keys), agree
 
     def _rely_on(self, acks: list[Json]) -> int:
         """Notes the epoch of `acks`, which are verified."""
@@ -163,8 +182,10 @@ class _Checker:
         epoch, found = self.cluster.in_epoch(self._epoch), list[Held]()
         ids = epoch.mirrors if self._signers is None else self._signers
         agree = epoch.agree if self._signers is None else self._agree or len(ids)
-        require(agree > 0, "it rests on attestations, and no mirrors are listed: name `signers`")
         keys = {node: key for node, key in epoch.node_keys.items() if node in ids}
+        if self._mirrors and self._epoch == 0 and self._signers is None:
+            keys, agree = self._mirrors
+        require(agree > 0, "it rests on attestations, and no mirrors are listed: name `signers`")
         for part, words in zip(as_list(page["parts"]), as_list(attestations), strict=True):
             slot = first + len(found)
             block = next((it for it in self._blocks if slot < _reach(it)[1]), {})

@@ -27,7 +27,7 @@ impl NodeFiles {
         let folder = config.parent().unwrap_or(Path::new(""));
         let (cluster_file, key_file) = (folder.join(&settings.cluster), folder.join(&settings.key));
         let mut cluster = Cluster::load(&cluster_file)?;
-        proofs::read(&folder.join(&settings.data), &mut cluster);
+        proofs::read(&folder.join(&settings.data), &mut cluster)?;
         if read_secret::<MirrorKey>(&key_file).is_ok() {
             let problem = "it is a mirror's, and only validators take this step";
             return Err(FileError::new(config, problem, "name a validator's node.toml"));

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Result, bail};
 use tidelog_ceremony::charter::Proposal;
-use tidelog_client::{Overview, State, Status};
+use tidelog_client::{Overview, Status};
 use tidelog_core::ValidatorId;
 use tidelog_node::config::NodeFile;
 
@@ -87,7 +87,7 @@ pub fn warning(proposal: &Proposal, overview: Result<Overview>) -> Option<String
 
 fn trouble(status: &Status, proposal: &Proposal) -> Option<&'static str> {
     let troubles = [
-        (status.state() != State::Voting || status.is_cut_off(), "does not vote"),
+        (!status.can_vote() || status.is_cut_off(), "does not vote"),
         (status.unrestored_slots > 0, "has not yet restored or checked its chunks"),
         (status.lacks_coin_share && !proposal.has_new_coin(), "has no share of the coin"),
         (
@@ -96,4 +96,46 @@ fn trouble(status: &Status, proposal: &Proposal) -> Option<&'static str> {
         ),
     ];
     troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_api::{Member, State};
+    use tidelog_core::{Addresses, Charter, Cluster, Rules};
+    use tidelog_node::found::Dealt;
+
+    use super::*;
+
+    fn cluster(n: usize) -> Cluster {
+        let at =
+            |id| Addresses { peer: format!("host-{id}:1"), client: format!("http://host-{id}:2") };
+        Dealt::new((0..n).map(at).collect(), Rules::for_size(n), [1; 32]).unwrap().cluster
+    }
+
+    /// The warning about adding a fifth seat, if validator 0 says this of itself and the others are well.
+    fn warning_beside(first: Option<Status>) -> Option<String> {
+        let (present, five) = (cluster(4).charter(), cluster(5).charter());
+        let mut terms = present.draft_next();
+        let mut seats = five.terms().seats.iter().cloned();
+        let keys = seats.find(|new| terms.seats.iter().all(|it| it.keys != new.keys)).unwrap().keys;
+        terms.seats.push(tidelog_core::Seat { keys, ..five.terms().seats[4].clone() });
+        (terms.coin_key, terms.last_node) = (five.terms().coin_key.clone(), five.terms().last_node);
+        let proposal =
+            Proposal { cluster: cluster(4), present, next: Charter::new(terms).unwrap() };
+        let member = |(id, status)| Member { id, connected: true, status, ..Member::default() };
+        let members = (0..).zip([first, well(), well(), well()]).map(member).collect();
+        warning(&proposal, Ok(Overview { members, ..Overview::default() }))
+    }
+
+    fn well() -> Option<Status> {
+        Some(Status { state: State::Voting.into(), newest_protocol: u32::MAX, ..Status::default() })
+    }
+
+    #[test]
+    fn an_added_seat_beside_one_that_is_dead_or_has_a_full_chunk_store_gets_a_warning() {
+        assert_eq!(warning_beside(well()), None);
+        assert!(warning_beside(None).unwrap().contains("seat 4 (node-4) is added"));
+        let full = well().map(|it| Status { chunk_store_full: true, ..it });
+        assert!(warning_beside(full).unwrap().contains("seat 0 (node-0) does not vote"));
+    }
 }

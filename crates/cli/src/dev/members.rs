@@ -57,7 +57,8 @@ impl Role {
 pub fn catch_up(dir: &Path, cluster: &mut Cluster) -> Result<()> {
     for folder in folders(dir)? {
         if let Ok(NodeFile { data, .. }) = read_toml(&folder.join(NODE_FILE), "") {
-            proofs::read(&folder.join(data), cluster);
+            // Any other folder may have them too.
+            _ = proofs::read(&folder.join(data), cluster);
         }
     }
     Ok(())

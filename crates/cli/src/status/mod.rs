@@ -156,7 +156,8 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
     Row {
         id,
         is_mirror: mirror.is_some(),
-        node: mirror.map_or_else(|| &charter.terms().seats[id.index()].node, |it| &it.node).clone(),
+        node: cluster
+            .locate(mirror.map_or_else(|| &charter.terms().seats[id.index()].node, |it| &it.node)),
         status,
         heard_by: None,
         quota_percent,

@@ -56,7 +56,7 @@ fn has_quorum(status: &Status) -> bool {
 }
 
 fn is_working(status: &Status) -> bool {
-    has_quorum(status) && status.state() == State::Voting
+    has_quorum(status) && status.can_vote()
 }
 
 fn require_in_rows(rows: &[Row], Thresholds { n, f, q, .. }: Thresholds) -> Result<()> {
@@ -77,7 +77,7 @@ fn require_in_rows(rows: &[Row], Thresholds { n, f, q, .. }: Thresholds) -> Resu
         );
         return Ok(());
     }
-    let voting = statuses.clone().filter(|it| it.state() == State::Voting).count();
+    let voting = statuses.clone().filter(|it| it.can_vote()).count();
     let working = statuses.clone().filter(|it| is_working(it)).count();
     // A recovery needs q others that vote, so waiting mends nothing.
     let remedy = if statuses.clone().filter(|it| it.state() == State::Recovering).count() > f {

@@ -26,6 +26,7 @@ mod readers;
 mod receipt_texts;
 mod refusals;
 mod reloads;
+mod revocations;
 mod runbooks;
 #[allow(dead_code, reason = "the store's tests use the rest")]
 #[path = "../../../store/tests/store/s3_server.rs"]

@@ -194,6 +194,20 @@ fn a_statement_rests_on_mirrors_and_has_the_payment_that_a_payer_tried_to_hide()
 }
 
 #[test]
+fn a_statement_from_before_the_first_charter_verifies_with_a_file_that_lacks_its_mirrors() {
+    let mut cluster = Cluster::created_with_mirrors(4, 2);
+    let clocks = Clocked::start(&cluster);
+    (4..6).for_each(|node| cluster.start(node));
+    a_day(&cluster, &clocks, |_| ());
+    (4..6).for_each(|node| cluster.until_ready(node));
+    statement(&cluster, "09:01", "17:00");
+    go_offline(&cluster);
+    let removals = ["--agree=0", "--remove=mirror-4", "--remove=mirror-5"];
+    cluster.ok(&[&["found", "set-mirrors", "offline.toml"], &removals[..]].concat());
+    assert_eq!(printed(&cluster, &VERIFY), ["0901 09:01", "1200 12:00"]);
+}
+
+#[test]
 fn a_log_without_time_is_refused_with_a_remedy_that_works() {
     let cluster = created_unsigned();
     let clocks = Clocked::start(&cluster);

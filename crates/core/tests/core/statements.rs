@@ -41,6 +41,15 @@ fn every_range_of_slots_proves_a_period_only_if_it_has_a_slot_on_either_side() {
     }
 }
 
+#[test]
+fn a_payment_from_before_the_first_time_has_none() {
+    let log = SignedLog::timed();
+    let StatementLine::Statement(heading) = log.heading(0..1) else { unreachable!() };
+    let mut checker = tidelog_core::StatementChecker::new(log.cluster(), None, heading).unwrap();
+    let payments = checker.take(log.checkpointed(0..7)).unwrap();
+    assert_eq!(Vec::from_iter(payments.iter().map(|it| it.time)), [None, Some(at(0))]);
+}
+
 /// Each line and cluster file is published once, and the cases name them by number.
 #[derive(Default, serde::Serialize)]
 struct Vectors {
@@ -171,8 +180,20 @@ fn with_mirrors(vectors: &mut Vectors) {
     let (late, cheated) = (log.heading(5..6), report.attested(13..20, &[4, 5]));
     case("a payer has signed a false root", &[&late, &cheated], Err(Disputed(Slot(18))));
     case("its batch proves that", &[&late, &whole(18), &cheated], Ok(&["at-5", "hidden"]));
+    let signed = |minute, signers| {
+        let mut list = log.cluster().mirrors.list_at(at(minute)).unwrap();
+        list.acks = log.acks(list.statement());
+        list.acks.truncate(signers);
+        StatementLine::Mirrors(list)
+    };
     cluster.mirrors = Mirrors::default();
     vectors.case(&cluster, "a cluster without mirrors", &[&head, &one, &two], Err(NoSigners));
+    let mut case =
+        |name, list, verdict| vectors.case(&cluster, name, &[&head, &list, &one, &two], verdict);
+    case("mirrors that the founders have signed", signed(4, 2), BOTH);
+    case("mirrors that may have been removed since", signed(3, 2), Err(EarlyMirrors));
+    let too_few = ProofError::TooFewAcks { held: 1, needed: 2 };
+    case("mirrors that one founder has signed", signed(4, 1), Err(Proof(too_few)));
 }
 
 /// Has the holders of `secrets` end the newest epoch of `cluster` with the block `last`.

@@ -19,7 +19,7 @@ pub struct KeyFile {
     present: SecretKeys,
     /// Whose the keys are, once they or the coin are not the founders'. An empty disk and an old cluster file cannot tell.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) holder: Option<Holder>,
+    pub(crate) holder: Option<Holder>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     next: Vec<SecretKeys>,
 }

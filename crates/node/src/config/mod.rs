@@ -47,10 +47,13 @@ pub struct Config {
 impl Config {
     /// Reads and checks the `node.toml` at `path`.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        Self::read(path, None, |file, cluster| {
-            proofs::read(&file.data, cluster);
+        // A start reads the proofs again until it can. So their error matters only if it cannot go on without them.
+        let mut proofs = Ok(());
+        let config = Self::read(path, None, |file, cluster| {
+            proofs = proofs::read(&file.data, cluster);
             Ok(())
-        })
+        });
+        config.map_err(|error| proofs.err().unwrap_or(error))
     }
 
     /// The same for a newcomer, which only the `coming` charter may list. That follows `handovers`.
@@ -61,7 +64,8 @@ impl Config {
     ) -> Result<Self, FileError> {
         let coming = Arc::new(coming);
         Self::read(path, Some(coming.clone()), |file, cluster| {
-            proofs::read(&file.data, cluster);
+            // The charter says who the node is, and the start reads the proofs again until it can.
+            _ = proofs::read(&file.data, cluster);
             let fits = proofs::follow(cluster, handovers).and_then(|()| {
                 let is_past = coming.terms().epoch <= cluster.epoch();
                 if is_past { Ok(()) } else { Ok(cluster.charter().check_successor(&coming)?) }

@@ -3,19 +3,43 @@
 //! It tells a start who the node and its peers are before any store is opened, and a command can read it beside the
 //! running node. Each proof is checked whenever it is read, and what is lost comes back from the journal or from peers.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use tidelog_core::{Cluster, Handover, HandoverError, codec};
-use tidelog_store::durable;
+use tidelog_core::{Cluster, FileError, Handover, HandoverError, codec};
+use tidelog_protocol::Orderer;
+use tidelog_store::{Disk, Store, durable};
 
 const FILE: &str = "handovers";
 
-/// Takes `cluster` as far as the copy in the folder `data` goes.
-pub fn read(data: &Path, cluster: &mut Cluster) {
-    let bytes = std::fs::read(data.join(FILE)).unwrap_or_default();
-    _ = follow(cluster, codec::decode(&bytes).unwrap_or_default());
+/// Takes `cluster` as far as the copy in the folder `data` goes. A missing or damaged one goes nowhere.
+pub fn read(data: &Path, cluster: &mut Cluster) -> Result<(), FileError> {
+    let path = data.join(FILE);
+    match std::fs::read(&path) {
+        Ok(bytes) => _ = follow(cluster, codec::decode(&bytes).unwrap_or_default()),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
+        Err(error) => {
+            let remedy = "try again, as a user who may read the data folder";
+            return Err(FileError::new(&path, format!("cannot read it: {error}"), remedy));
+        }
+    }
+    Ok(())
+}
+
+/// The proofs in the copy and in the journal on `disk`, by epoch and not yet checked.
+pub(crate) fn stored(disk: &Arc<dyn Disk>) -> tidelog_store::Result<Vec<Arc<Handover>>> {
+    let records = Store::peek_records(disk.clone())?;
+    let copy = match Store::peek_file(disk.clone(), FILE) {
+        // A validator's journal has every epoch that it has entered, so a copy on a bad sector is simply written again.
+        Err(_) if !records.is_empty() => None,
+        copy => copy?,
+    };
+    let mut proofs: Vec<Arc<Handover>> =
+        codec::decode(&copy.unwrap_or_default()).unwrap_or_default();
+    proofs.extend(Orderer::handovers_in(records));
+    proofs.sort_by_key(|it| it.ends());
+    Ok(proofs)
 }
 
 pub(crate) fn write(data: &Path, cluster: &Cluster) -> io::Result<()> {

@@ -10,14 +10,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
-use tidelog_core::{Batch, Digest, Thresholds};
+use tidelog_core::{Batch, BlockNumber, Digest, Header, Thresholds};
 use tidelog_protocol::Input;
 use tidelog_store::Store;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::calls::{Answer, Request, call, call_without_limit};
+use super::calls::{Answer, MOST_BATCHES, Request, call, call_without_limit};
 use super::known::{Listing, Role};
 use super::piece::{self, Contents};
 use super::tracker::Epochs;
@@ -44,7 +44,13 @@ pub(crate) async fn hand_on(
         let mut seen = BTreeSet::new();
         loop {
             let (mut pieces, mut pause) = (VecDeque::new(), PAUSE);
-            for root in board.left_over() {
+            let mut left_over = board.left_over();
+            left_over.retain(|(header, _)| !seen.contains(&header.root));
+            for root in ordered_among(&epochs, &left_over).await {
+                seen.insert(root);
+                _ = inputs.send(Input::HandedOn(root)).await;
+            }
+            for (Header { root, .. }, _) in left_over {
                 if seen.contains(&root) {
                     continue;
                 }
@@ -70,6 +76,21 @@ pub(crate) async fn hand_on(
         _ = known.wait_for(|known| known.is_expelled(epochs.config.me.node)) => {}
         () = work => {}
     }
+}
+
+/// The roots of those of `batches` that were ordered in the leaver's own lane.
+async fn ordered_among(epochs: &Epochs, batches: &[(Header, BlockNumber)]) -> Vec<Digest> {
+    let mut roots = Vec::new();
+    for batches in batches.chunks(MOST_BATCHES) {
+        let request = Request::Ordered(batches.iter().map(|it| (it.0.tip(), it.1)).collect());
+        let verdicts = ask_all(epochs, &request, |answer| match answer {
+            Answer::Ordered(verdicts) => Some(verdicts),
+            _ => None,
+        });
+        let ordered = batches.iter().zip(verdicts.await).filter(|(_, is_ordered)| *is_ordered);
+        roots.extend(ordered.map(|((header, _), _)| header.root));
+    }
+    roots
 }
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;

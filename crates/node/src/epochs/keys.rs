@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
@@ -10,6 +12,8 @@ use tidelog_core::{Charter, Keychain, OwnKeys, SecretKeys, Signer, Verifier};
 
 use crate::config::{Config, Holder, KeyFile, Secrets};
 
+const READ_AGAIN: Duration = Duration::from_millis(500);
+
 /// The key file as it was at the last change of epoch. An operator adds keys to it while the validator runs.
 pub(crate) struct HeldKeys {
     founding: Arc<Charter>,
@@ -17,6 +21,9 @@ pub(crate) struct HeldKeys {
     holder: Option<Holder>,
     /// What was last read, for when the file cannot be read or has become another node's.
     secrets: Mutex<Secrets>,
+    /// The newest epoch for which it has taken up the file.
+    epoch: AtomicU64,
+    is_unreadable: AtomicBool,
 }
 
 impl HeldKeys {
@@ -26,12 +33,50 @@ impl HeldKeys {
             path: config.file.key.clone(),
             holder: config.me.holder(),
             secrets: config.me.secrets.clone().into(),
+            epoch: config.cluster.epoch().into(),
+            is_unreadable: false.into(),
         }
     }
 
-    /// Reads the file again.
-    pub fn refresh(&self) {
-        let (Some(_), Ok(fresh)) = (self.holder, KeyFile::read(&self.path)) else { return };
+    /// Reads the file again, once for each new `charter`. If that fails, and the charter may call for secrets that it
+    /// does not hold, this waits until the file can be read: an epoch that is entered without them stays so.
+    pub fn take_up(&self, charter: &Charter) {
+        let (Some(holder), terms) = (self.holder, charter.terms()) else { return };
+        let may_lack_secrets = || {
+            terms.seats.iter().any(|it| it.node.id == holder.node)
+                && self.secrets_in(charter).is_none_or(|it| it.coin == SecretKeys::NO_COIN)
+        };
+        while self.epoch.load(SeqCst) < terms.epoch {
+            match KeyFile::read(&self.path) {
+                Ok(fresh) => self.replace(fresh),
+                Err(error) if may_lack_secrets() => {
+                    if !self.is_unreadable.swap(true, SeqCst) {
+                        tracing::error!(
+                            "it enters epoch {} once it can read its keys: {error}",
+                            terms.epoch
+                        );
+                    }
+                    std::thread::sleep(READ_AGAIN);
+                    continue;
+                }
+                Err(_) => {}
+            }
+            self.epoch.fetch_max(terms.epoch, SeqCst);
+        }
+        self.is_unreadable.store(false, SeqCst);
+    }
+
+    /// Whether a handover waits for the file.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable.load(SeqCst)
+    }
+
+    /// Whether the file shows that this node has entered an epoch with keys that are not the founders'.
+    pub fn have_been_in_force(&self) -> bool {
+        self.file().is_some_and(|it| it.holder.is_some())
+    }
+
+    fn replace(&self, fresh: KeyFile) {
         // All keys of one validator have the same archive key.
         let owner = |file: &KeyFile| file.present().archive_key(self.founding.hash());
         if let Secrets::Validator(held) = &mut *self.secrets.lock()
@@ -85,7 +130,7 @@ impl Keychain for HeldKeys {
     }
 
     fn signer(&self, charter: &Charter) -> Option<Arc<dyn Signer>> {
-        self.refresh();
+        self.take_up(charter);
         self.own(self.secrets_in(charter)).signer(charter)
     }
 }

@@ -8,6 +8,7 @@ use tidelog_core::{
     Verifier,
 };
 use tidelog_net::Roster;
+use tidelog_store::Blocks;
 
 use super::keys::HeldKeys;
 use crate::{Config, peers};
@@ -127,6 +128,17 @@ impl Known {
             Some(&self.charters.get(epoch as usize)?.terms().seats.get(seat.index())?.keys)
         };
         keys_in(epoch).is_some_and(|then| Some(then) == keys_in(self.epoch()))
+    }
+
+    /// The first epoch that began with another charter in `blocks` than in the known proofs (rule H6).
+    pub fn first_contradiction(&self, blocks: &Blocks) -> tidelog_store::Result<Option<u64>> {
+        for (handover, charter) in self.cluster.handovers().iter().zip(&self.charters[1..]) {
+            let first = blocks.get(handover.proof.block.number.next())?;
+            if first.is_some_and(|it| it.block.cut != charter.hash()) {
+                return Ok(Some(charter.terms().epoch));
+            }
+        }
+        Ok(None)
     }
 
     pub fn listing_of(&self, key: &[u8; 32]) -> Option<&Listing> {

@@ -3,11 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_api::{Membership, Status};
 use tidelog_core::{
-    Cluster, Epoch, FileError, Handover, HandoverError, Keychain, Keyring, Protocol, Signer,
+    Cluster, Epoch, FileError, Handover, HandoverError, Keychain, Keyring, Minute, Protocol, Signer,
 };
 use tidelog_net::{Inboxes, Mesh, UnusableKey};
 use tidelog_protocol::Summary;
@@ -27,7 +29,7 @@ pub(crate) struct Epochs {
     pub mesh: Mesh,
     pub keys: Arc<HeldKeys>,
     known: watch::Sender<Arc<Known>>,
-    /// Held from reading `known` until the mesh has the roster that follows from its change.
+    /// Held from changing `known` until the mesh has the roster that follows from that.
     changing: Mutex<()>,
     durable: watch::Sender<Epoch>,
     /// Whether it is a leaver that nobody needs any more (rule H15).
@@ -81,6 +83,14 @@ impl Epochs {
         })
     }
 
+    /// Before the first charter, a validator's signature on its mirrors and the log's time in `status` (rule X20).
+    pub fn sign_mirrors(&self, status: &Status) -> Option<Bytes> {
+        let known = Some(self.known()).filter(|it| it.epoch() == 0 && status.log_time_s > 0)?;
+        let list = known.mirrors.list_at(Minute::at(Duration::from_secs(status.log_time_s)))?;
+        let signer = self.durable.borrow().signer.clone()?;
+        Some(Bytes::copy_from_slice(&signer.sign(&list.statement()).0))
+    }
+
     /// Waits until some charter is known to have listed this node's keys.
     pub async fn listed(&self) -> Result<(), FileError> {
         _ = self.watch_known().wait_for(|known| known.role != Role::Waiting).await;
@@ -98,7 +108,7 @@ impl Epochs {
         let mut outcome = Ok(());
         self.change(|cluster| {
             if handover.ends().is_none_or(|ended| ended >= cluster.epoch()) {
-                outcome = cluster.follow(handover);
+                outcome = cluster.follow(handover.clone());
                 return outcome.is_ok();
             }
             false
@@ -133,24 +143,31 @@ impl Epochs {
     pub fn reload(&self, mut file: Cluster) {
         self.change(|cluster| {
             file.catch_up_with(cluster);
-            *cluster = file;
+            cluster.clone_from(&file);
             true
         });
     }
 
-    fn change(&self, has_changed: impl FnOnce(&mut Cluster) -> bool) {
-        let _in_turn = self.changing.lock();
-        let mut cluster = self.known().cluster.clone();
-        if has_changed(&mut cluster) {
-            // The orderer takes up keys only as it enters an epoch, and the status must show those.
-            if cluster.epoch() > self.known().epoch() {
-                self.keys.refresh();
+    fn change(&self, mut has_changed: impl FnMut(&mut Cluster) -> bool) {
+        loop {
+            // A change that another thread has begun is complete once the lock is free.
+            let before = {
+                let _in_turn = self.changing.lock();
+                self.known()
+            };
+            let mut cluster = before.cluster.clone();
+            if !has_changed(&mut cluster) {
+                return;
             }
-            let known = Arc::new(Known::new(cluster, self.config.me.node, &self.keys));
-            // In this order, so that the orderer hears no new key while it is in an earlier epoch.
-            self.known.send_replace(known.clone());
-            if let Err(error) = self.tell_mesh(&known) {
-                tracing::error!("{error}");
+            // The orderer takes up keys only as it enters an epoch, and the status must show those. This may wait, and so
+            // holds no lock.
+            self.keys.take_up(&cluster.charter());
+            let _in_turn = self.changing.lock();
+            if Arc::ptr_eq(&before, &self.known()) {
+                let known = Arc::new(Known::new(cluster, self.config.me.node, &self.keys));
+                // In this order, so that the orderer hears no new key while it is in an earlier epoch.
+                self.known.send_replace(known.clone());
+                return self.tell_mesh(&known).unwrap_or_else(|error| tracing::error!("{error}"));
             }
         }
     }
@@ -183,6 +200,10 @@ impl Epochs {
         let (membership, detail) = self.membership(known);
         status.set_membership(membership);
         match summary.map_or(0, |it| it.left_over.len()) {
+            _ if self.keys.is_unreadable() => Some(
+                "a handover waits until it can read its key file, and its log says why it cannot"
+                    .into(),
+            ),
             count @ 1.. if known.is_expelled(self.config.me.node) => Some(format!(
                 "{}; it is expelled, so its clients must send again what it accepted in {count} batches and gave no receipt for",
                 detail.unwrap_or_default()

@@ -5,7 +5,7 @@ use crate::ordering;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tidelog_core::{Committee, FileError, SecretKeys, ValidatorId, Verifier};
-use tidelog_store::{Error, FolderDisk, Settings, durable};
+use tidelog_store::{Disk, Error, FolderDisk, Settings, Store, durable};
 
 /// A validator's configuration. It is written last, so a folder that has it is complete.
 pub const NODE_FILE: &str = "node.toml";
@@ -29,7 +29,10 @@ pub fn create_validator(
         }
     } else {
         let settings = Settings::new(committee.id(), id, committee.thresholds());
-        write_genesis(&folder.join(&file.data), &settings)?;
+        let data = folder.join(&file.data);
+        let written =
+            FolderDisk::open(&data).and_then(|disk| write_genesis(Arc::new(disk), &settings));
+        written.map_err(|error| cannot_write(&data, error))?;
         write_secret(&key, secrets)?;
     }
     complete_folder(folder, file)
@@ -50,11 +53,12 @@ pub(super) fn complete_folder(folder: &Path, file: &NodeFile) -> Result<PathBuf,
     Ok(path)
 }
 
-/// Leaves alone whatever is there already. If that is incomplete, the validator will recover.
-fn write_genesis(data: &Path, settings: &Settings) -> Result<(), FileError> {
-    match FolderDisk::open(data).and_then(|disk| ordering::create(Arc::new(disk), settings)) {
-        Ok(()) | Err(Error::AlreadyCreated) => Ok(()),
-        Err(error) => Err(cannot_write(data, error)),
+/// Finishes an attempt that was cut short, and leaves alone stores that have any record or block.
+pub(super) fn write_genesis(disk: Arc<dyn Disk>, settings: &Settings) -> Result<(), Error> {
+    Store::undo_unfinished_creation(disk.clone())?;
+    match ordering::create(disk, settings) {
+        Err(Error::AlreadyCreated) => Ok(()),
+        outcome => outcome,
     }
 }
 

@@ -3,18 +3,22 @@
 //! A newcomer's stores cannot be made with its keys, since only a charter gives it a node id and a seat. So its
 //! data folder gets a *mark* instead, which says that these keys have never signed. The mark is exchanged for the
 //! genesis record when the newcomer's epoch has begun, and before it signs anything.
+//!
+//! A backup can bring the mark back after that. So it is void if the key file has been through a handover, or if it
+//! is a copy of one that a process has started on.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidelog_core::{FileError, Member, SecretKeys};
-use tidelog_store::{Disk, Error, Settings, durable};
+use tidelog_core::{FileError, Member, SecretKeys, codec};
+use tidelog_store::{Disk, Error, FileId, Settings, Store, durable};
 
-use super::folder::{cannot_write, complete_folder, write_file};
+use super::folder::{cannot_write, complete_folder, write_file, write_genesis};
 use crate::config::{KeyFile, NodeFile, write_secret};
-use crate::ordering;
 
 const MARK: &str = "newcomer";
+/// Holds the identity that the mark's file had at the first start (rule X19).
+const BINDING: &str = "newcomer-started";
 
 /// Makes `folder` a newcomer with new keys. Returns the path of its `node.toml`, and the keys' public half.
 ///
@@ -41,25 +45,40 @@ pub fn create_newcomer_with(
     Ok((complete_folder(folder, file)?, keys))
 }
 
-/// Writes the genesis record if the folder `data`, which is `disk`, has the mark of `signing_key`. Returns whether it has.
-pub(crate) fn redeem_mark(
-    data: &Path,
-    disk: Arc<dyn Disk>,
-    settings: &Settings,
-    signing_key: &[u8; 32],
-) -> Result<bool, Error> {
-    if !std::fs::read(data.join(MARK)).is_ok_and(|named| named == signing_key) {
-        return Ok(false);
+/// Ties the mark in the folder `data`, which is `disk`, to its file, if there is one that is not tied yet.
+pub(crate) fn bind_mark(data: &Path, disk: &dyn Disk) -> std::io::Result<()> {
+    if data.join(MARK).try_exists()? && !data.join(BINDING).try_exists()? {
+        durable::write_file(&data.join(BINDING), &codec::encode(&disk.identity(MARK)?), 0o666)?;
     }
-    match ordering::create(disk, settings) {
-        Ok(()) | Err(Error::AlreadyCreated) => Ok(true),
-        Err(error) => Err(error),
-    }
+    Ok(())
 }
 
-/// Removes a mark that has been redeemed, durably.
+/// Writes the genesis record if `disk` has a mark of `unused_key` that is no copy. Returns whether it has any mark.
+pub(crate) fn redeem_mark(
+    disk: Arc<dyn Disk>,
+    settings: &Settings,
+    unused_key: Option<[u8; 32]>,
+) -> Result<bool, Error> {
+    let Some(named) = Store::peek_file(disk.clone(), MARK)? else { return Ok(false) };
+    let file = disk.identity(MARK).map_err(|cause| Error::Disk {
+        action: "read",
+        path: MARK.into(),
+        cause,
+    })?;
+    let is_original = Store::peek_file(disk.clone(), BINDING)?
+        .is_none_or(|bound| codec::decode::<FileId>(&bound).is_ok_and(|it| it.is_same_file(file)));
+    if is_original && unused_key.is_some_and(|key| named[..] == key) {
+        write_genesis(disk, settings)?;
+    }
+    Ok(true)
+}
+
+/// Removes a mark that has been redeemed or is void, durably.
 pub(crate) fn remove_mark(data: &Path) -> Result<(), FileError> {
     let mark = data.join(MARK);
     let removed = std::fs::remove_file(&mark).and_then(|()| durable::create_folders(data));
-    removed.map_err(|error| cannot_write(&mark, error))
+    removed.map_err(|error| cannot_write(&mark, error))?;
+    // Without the mark it means nothing.
+    _ = std::fs::remove_file(data.join(BINDING));
+    Ok(())
 }

@@ -6,6 +6,10 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Quota};
 use tidelog_listener::Credentials;
+use tidelog_store::durable;
+
+/// An empty file in the data folder. Settings without their last client look like those of an open port.
+const LOCKED: &str = "port-is-locked";
 
 /// TLS and the list of clients. Without both, the port must be on loopback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -75,6 +79,26 @@ impl PortConfig {
     /// Whether it admits only the listed clients, of which there may be none.
     pub(crate) fn is_locked(&self) -> bool {
         self.clients.is_some()
+    }
+
+    /// Notes in the folder `data` that the port has a list, if it has. Returns whether it may ever have had one.
+    pub(crate) fn record_lock(&self, data: &Path) -> bool {
+        let mark = data.join(LOCKED);
+        let is_recorded = mark.try_exists().unwrap_or(true);
+        if is_recorded && !self.is_locked() {
+            tracing::warn!(
+                "its client port stays locked: to open it to all, delete {} and restart it",
+                mark.display()
+            );
+        } else if !is_recorded
+            && self.is_locked()
+            && let Err(error) = durable::write_file(&mark, &[], 0o666)
+        {
+            tracing::warn!(
+                "cannot record that its client port is locked, so never delete its whole list: {error}"
+            );
+        }
+        is_recorded || self.is_locked()
     }
 
     /// Makes relative paths start at `folder`.

@@ -27,6 +27,12 @@ impl Collector for Members {
         let (Some(own), members) = (overview.own_status(), &overview.members) else {
             return Ok(());
         };
+        let voters =
+            members.iter().filter(|it| it.fresh_status().is_some_and(Status::can_vote)).count();
+        let help = "Validators that it hears to vote for new batches, itself included.";
+        encoder
+            .encode_descriptor("voters", help, None, MetricType::Gauge)?
+            .encode_gauge(&(voters as i64))?;
         let mut family = |name, help, value: &dyn Fn(u32) -> f64| {
             let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             (0..).zip(members).try_for_each(|(id, member)| {

@@ -4,9 +4,8 @@
 //! it must not take each of those operators to lock them out.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use tidelog_core::{Charter, NodeId};
+use tidelog_core::{Charter, Cluster, NodeId};
 
 use super::config::ClientEntry;
 
@@ -18,18 +17,21 @@ pub struct Members {
 }
 
 impl Members {
-    /// As of the last of `charters`. A node keeps every name that it has had. This node, `me`, always counts as present,
+    /// As of the newest epoch of `cluster`. A node keeps every name that it has had. This node, `me`, always counts as present,
     /// also if only a `coming` charter lists it, so that the operator of a leaver or a newcomer can see its status.
-    pub(crate) fn of(charters: &[Arc<Charter>], coming: Option<&Charter>, me: NodeId) -> Self {
+    pub(crate) fn of(cluster: &Cluster, coming: Option<&Charter>, me: NodeId) -> Self {
+        let (charters, mirrors) = (cluster.charters(), cluster.present_mirrors());
         let newest = charters.last().expect("the founding charter is one").terms();
-        let stay = BTreeSet::from_iter(newest.nodes().map(|(node, _)| node.id).chain([me]));
+        let present = newest.nodes().map(|it| it.0).chain(mirrors.iter().map(|it| &it.node));
+        let stay = BTreeSet::from_iter(present.map(|node| node.id).chain([me]));
         let mut members = Self::default();
         for payer in newest.payers.iter() {
             let names = if payer.can_pay() { &mut members.present } else { &mut members.former };
             names.insert(payer.name.clone());
         }
         let own = coming.into_iter().flat_map(|it| it.terms().nodes()).filter(|it| it.0.id == me);
-        for (node, _) in charters.iter().flat_map(|it| it.terms().nodes()).chain(own) {
+        let chartered = charters.iter().flat_map(|it| it.terms().nodes()).chain(own).map(|it| it.0);
+        for node in chartered.chain(cluster.mirrors.iter().map(|it| &it.node)) {
             let names =
                 if stay.contains(&node.id) { &mut members.present } else { &mut members.former };
             names.insert(node.operator.name.clone());

@@ -114,9 +114,8 @@ impl Port {
     }
 
     /// Shuts out the clients of all but these `members`, and closes their connections.
-    pub(crate) fn set_members(&self, members: Members) -> Result<(), PortError> {
+    pub(crate) fn set_members(&self, members: Members) {
         self.access.set_members(members);
-        Ok(())
     }
 
     /// Takes from the clients the open files that a mesh of so many `nodes` needs.

@@ -242,3 +242,16 @@ fn no_refusal_quotes_a_secret() {
     let refusal = config.archive(disk).err().expect("errors would quote that URL").to_string();
     assert!(refusal.contains("password") && !refusal.contains("hunter2"), "{refusal}");
 }
+
+#[test]
+fn a_founding_that_was_killed_before_its_genesis_record_writes_that_when_it_is_repeated() {
+    use tidelog_store::{FolderDisk, Store};
+    let folder = Folder::new();
+    let settings = folder.load().unwrap().store_settings();
+    let disk = || std::sync::Arc::new(FolderDisk::open(folder.path("again/data")).unwrap());
+    Store::create(disk(), &settings).unwrap();
+    let file =
+        NodeFile::new(Listen { peers: ([0; 4], 1).into(), clients: ([127, 0, 0, 1], 2).into() });
+    deal(1, "localhost").create_node(ValidatorId(2), &folder.path("again"), &file).unwrap();
+    assert_eq!(Store::peek_records(disk()).unwrap().len(), 1);
+}

@@ -5,16 +5,29 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{ApprovedCharter, Digest, Epoch, Handover, HandoverError, ValidatorId};
+use bytes::Bytes;
+use tidelog_core::{
+    ApprovedCharter, BlockNumber, Epoch, Handover, HandoverError, Header, ValidatorId, codec,
+};
 
 use super::machine::Orderer;
 use crate::handover::Epochs;
-use crate::wire::HandoverMessage;
+use crate::wire::{HandoverMessage, Record};
 
 impl Orderer {
     /// The epoch that it is in, unless it was set up without a keychain.
     pub fn epoch(&self) -> Option<&Epoch> {
         self.epochs.as_ref().map(Epochs::present)
+    }
+
+    /// The handover proofs among the values of a validator's safety `records`, in no particular order.
+    pub fn handovers_in(
+        records: impl IntoIterator<Item = Bytes>,
+    ) -> impl Iterator<Item = Arc<Handover>> {
+        records.into_iter().filter_map(|value| match codec::decode(&value) {
+            Ok(Record::Handover(_, handover)) => Some(handover),
+            _ => None,
+        })
     }
 
     pub(super) fn has_seat(&self) -> bool {
@@ -93,12 +106,8 @@ impl Orderer {
             && !self.epochs.as_ref().is_some_and(|it| it.expects_to_leave(self.cx.now()))
     }
 
-    pub(super) fn left_over(&self) -> Vec<Digest> {
-        if self.has_seat() {
-            Vec::new()
-        } else {
-            self.owner.accepted().map(|it| it.0.root).collect()
-        }
+    pub(super) fn left_over(&self) -> Vec<(Header, BlockNumber)> {
+        if self.has_seat() { Vec::new() } else { self.owner.accepted().collect() }
     }
 
     /// Enters the next epoch if that is proven. All of this is in one step, and so in one commit.

@@ -91,7 +91,7 @@ impl World {
 
     fn hand_on(&mut self, host: HostId, member: HostId) -> Option<HandingOn> {
         let leaver = &self.hosts[host];
-        let root = *leaver.summary()?.left_over.first()?;
+        let root = leaver.summary()?.left_over.first()?.0.root;
         let batch = Batch::parse(leaver.stores()?.store().own_batch(&root).ok()??)?;
         let request = self.audit.hand_on(leaver.id, self.hosts[member].id, &batch);
         self.audit.chains.note("handed-on");

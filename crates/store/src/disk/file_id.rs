@@ -25,7 +25,7 @@ impl FileId {
 
     /// The time of birth decides where both have one. A copy often gets the inode number of the file
     /// that was deleted to make way for it, and some file systems make the numbers up at each mount.
-    pub(crate) fn is_same_file(self, other: Self) -> bool {
+    pub fn is_same_file(self, other: Self) -> bool {
         self.birth.zip(other.birth).map_or(self.inode == other.inode, |(one, other)| one == other)
     }
 }

@@ -169,7 +169,10 @@ impl Consortium {
 
     /// Has all members approve `terms`, and waits until one that is running has entered their epoch.
     pub async fn pass(&mut self, terms: Terms) {
-        let approved = self.approve(Charter::new(terms).unwrap().bytes().clone());
+        self.submit(self.approve(Charter::new(terms).unwrap().bytes().clone())).await;
+    }
+
+    pub async fn submit(&mut self, approved: ApprovedCharter) {
         let proposer = self.members().into_iter().find(|it| self.nodes.is_running(*it)).unwrap();
         let entered = async || {
             _ = self

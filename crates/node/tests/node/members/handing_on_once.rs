@@ -7,7 +7,7 @@ use tidelog_api::Membership;
 use tidelog_client::Read;
 
 use super::consortium::Consortium;
-use super::handing_on::leave_with;
+use super::handing_on::{have_accepted, leave_with};
 use crate::cluster::{eventually, payments, positions, read, save};
 
 /// Copies a folder of validator 3, which has stopped, over another.
@@ -28,6 +28,26 @@ async fn copies(cluster: &Consortium, sent: &[Bytes]) -> Vec<usize> {
     let (client, current) = (cluster.client(1), Read { current: true, ..Read::default() });
     let log = eventually(async || read(&client, current).await.ok()).await;
     sent.iter().map(|it| log.iter().filter(|(_, saved)| saved == it).count()).collect()
+}
+
+#[tokio::test]
+async fn a_leaver_does_not_hand_on_what_was_ordered_without_its_knowledge() {
+    let (mut cluster, sent) = (Consortium::start().await, payments(1000..1003));
+    let (newcomer, terms) = cluster.enrol(3);
+    cluster.save_at(3).await;
+    (0..3).for_each(|node| cluster.nodes.stop(node));
+    eventually(async || have_accepted(&cluster.nodes.addresses[3], sent.clone()).await).await;
+    cluster.nodes.stop(3);
+    copy(&cluster, "data", "unaware");
+
+    (0..4).for_each(|node| cluster.nodes.run(node));
+    eventually(async || (copies(&cluster, &sent).await == [1; 3]).then_some(())).await;
+    cluster.nodes.stop(3);
+    copy(&cluster, "unaware", "data");
+    cluster.run_newcomer(newcomer, &terms);
+    cluster.pass(terms).await;
+    run_leaver_until_released(&mut cluster).await;
+    assert_eq!(copies(&cluster, &sent).await, [1; 3]);
 }
 
 #[tokio::test]

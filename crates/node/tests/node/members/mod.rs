@@ -9,3 +9,4 @@ mod keys;
 mod port;
 mod resizes;
 mod seats;
+mod starts;

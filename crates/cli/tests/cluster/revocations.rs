@@ -1,0 +1,128 @@
+//! Each kind of right is taken away in each way, and its holder then tries a validator's port and a mirror's.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+use tidelog_core::Digest;
+
+use crate::harness::{Cluster, until};
+
+/// A validator and a mirror.
+const LOCKED: [usize; 2] = [2, 4];
+
+/// The status of the answer to `request`, or 0 if none came.
+fn ask(port: u16, token: &str, request: &str) -> u16 {
+    let answer = || {
+        let (mut stream, mut head) = (TcpStream::connect(("127.0.0.1", port)).ok()?, [0; 12]);
+        let headers = format!("Authorization: Bearer {token}\r\nContent-Length: 0");
+        stream.write_all(format!("{request} HTTP/1.0\r\n{headers}\r\n\r\n").as_bytes()).ok()?;
+        stream.read_exact(&mut head).ok()?;
+        str::from_utf8(&head[9..]).ok()?.parse().ok()
+    };
+    answer().unwrap_or(0)
+}
+
+fn assert_out(cluster: &Cluster, node: usize, token: &str) {
+    let port = cluster.client_port(node);
+    for request in ["GET /v1/status", "GET /metrics", "GET /v1/log", "POST /v1/transactions"] {
+        assert_eq!(ask(port, token, request), 401, "{token} at node {node}: {request}");
+    }
+    fs::write(cluster.path("token"), token).unwrap();
+    let via = format!("http://127.0.0.1:{port}");
+    let by_grpc = cluster.refusal(&["status", "--via", &via, "--token-file", "token"]);
+    assert!(by_grpc.contains("Bearer TOKEN"), "{by_grpc}");
+}
+
+fn assert_out_also_after_a_restart(cluster: &mut Cluster, tokens: &[&str]) {
+    for node in LOCKED {
+        for token in tokens {
+            until("it is out", || ask(cluster.client_port(node), token, "GET /v1/status") == 401);
+            assert_out(cluster, node, token);
+        }
+        until("the proofs are stored", || cluster.data(node).join("handovers").exists());
+        assert!(cluster.terminate(node).success());
+        cluster.start(node);
+        cluster.until_ready(node);
+        tokens.iter().for_each(|token| assert_out(cluster, node, token));
+    }
+}
+
+#[test]
+fn whoever_is_revoked_is_out_at_validators_and_mirrors_and_after_restarts() {
+    let mut cluster = Cluster::created_with_mirrors(4, 2);
+    let entry = |name: &str| {
+        let member =
+            name.strip_prefix("of-").map(|it| format!("member = '{it}'")).unwrap_or_default();
+        let hash = Digest::of(name.as_bytes());
+        format!(
+            "\n[[port.clients]]\nname = '{name}'\n{member}\ntoken_sha256 = '{hash}'\nrights = ['submit', 'read']\n"
+        )
+    };
+    let by_charter = ["node-3", "of-node-3", "mirror-5", "of-mirror-5", "payer-0", "of-payer-0"];
+    let all = [&by_charter[..], &["auditor", "last"]].concat();
+    for node in LOCKED {
+        let path = cluster.path(&cluster.config(node));
+        let list = String::from_iter(all.iter().map(|it| entry(it)));
+        fs::write(&path, fs::read_to_string(&path).unwrap() + &list).unwrap();
+    }
+    cluster.start(2);
+    until("it listens", || cluster.get(2, "/livez").0 == 200);
+    assert!(cluster.get(2, "/readyz").1.contains("tells its clients why"));
+    [0, 1, 3, 4].into_iter().for_each(|node| cluster.start(node));
+    (0..5).for_each(|node| cluster.until_ready(node));
+    for (node, token) in LOCKED.into_iter().flat_map(|node| all.iter().map(move |it| (node, it))) {
+        assert_eq!(ask(cluster.client_port(node), token, "GET /v1/status"), 200, "{token}");
+    }
+
+    let port = cluster.spare_port();
+    let (peer, url) = (format!("127.0.0.1:{}", port + 1), format!("http://127.0.0.1:{port}"));
+    cluster.ok(&["charter", "enrol", "bank", "--peer", &peer, "--client", &url]);
+    cluster.change_charter(&[
+        "--seat=3=bank.member",
+        "--expel=node-3",
+        "--remove-mirror=mirror-5",
+        "--agree=1",
+        "--strike-key=payer-0=all",
+    ]);
+    assert_out_also_after_a_restart(&mut cluster, &by_charter);
+
+    for revoked in [&all[..7], &all[7..]] {
+        for node in LOCKED {
+            revoked.iter().for_each(|name| cluster.edit(&cluster.config(node), &entry(name), ""));
+            cluster.signal(node, Signal::HUP);
+        }
+        assert_out_also_after_a_restart(&mut cluster, &revoked[revoked.len() - 1..]);
+    }
+}
+
+#[test]
+fn a_contact_can_be_changed_after_the_first_charter() {
+    let cluster = Cluster::running(4);
+    cluster.change_charter(&[]);
+    cluster.edit(".tidelog/cluster.toml", "name = \"node-1\"", "name = 'node-1'\ncontact = 'Dana'");
+    cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]);
+    assert_eq!(cluster.status(1)["contact"], "Dana");
+    cluster.change_charter(&["--contact=node-1=Eli"]);
+    cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]);
+    until("the charter's contact counts", || cluster.status(1)["contact"] == "Eli");
+}
+
+#[test]
+fn a_mirror_that_has_lost_its_proofs_waits_for_those_of_its_blocks() {
+    let mut cluster = Cluster::mirrored(1);
+    cluster.change_charter(&[]);
+    cluster.submit(0, "in epoch 1");
+    until("the mirror has that", || cluster.get(4, "/v1/log").1.contains("aW4gZXBvY2ggMQ"));
+    until("the proofs are stored", || cluster.data(4).join("handovers").exists());
+    assert!(cluster.terminate(4).success());
+    (0..4).for_each(|node| cluster.kill(node));
+    fs::write(cluster.data(4).join("handovers"), "damaged").unwrap();
+    cluster.start(4);
+    until("it waits", || {
+        cluster.get(4, "/v1/status").1.contains("lost the handovers up to epoch 1")
+    });
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.until_ready(4);
+}
