@@ -32,8 +32,8 @@ meaning too, since it does not keep the witness exact.
 
 **A disk that never had a witness expects nothing of it.** A founding needs that, and so does an upgrade of all validators at once. The price is that a backup from before the first witness, beside an emptied witness, is a case of both being put back.
 
-**A change of witness moves the note.** Believing a new, empty witness would hide an old disk, and distrusting it would stop a cluster that changes all at once. The former witness vouches, and its note is then
-deleted, or it would vouch for a backup from the day of the change.
+**The former witness vouches at a change.** Believing a new, empty witness would hide an old disk, and distrusting it would stop a cluster that changes all at once. Its note is deleted once the new one has a stamp,
+ or it would vouch for a backup from the day of the change.
 
 **Writes are conditional.** In a folder the note is a file's name, and a write is a rename, which fails if the old name is gone. In a bucket it is a put with `If-Match`. A process that is resumed from a snapshot of its
 memory therefore cannot release anything new. We first planned to overwrite the file in place after reading it, which saves a commit of the file system's journal. But a snapshot can fall between the read and the write, and a power cut can tear the write.
@@ -44,6 +44,21 @@ A server that ignores `If-Match` fences nothing, and one that refuses it gets a 
 **The default folder vouches for no copy.** It lies beside `node.toml`, so `cp -a` of a validator's folder takes it along. If it vouched, a default witness would be less safe than none was.
 
 **A start waits for the bucket beside a default folder, and for at most 10 s beside a named one.** The first shares the disk, so only the bucket is off it. The second is exact by itself.
+
+## What an independent test of this design found
+
+| find | what we had wrongly assumed | now |
+| --- | --- | --- |
+| A snapshot from just after `--moved` voted beside an empty witness. | That the operator's word could be kept in the journal. | It is a note at the witness. |
+| A witness that was copied to its new place still vouched in the old one. | That the former needs asking only if the new one is lost. | It is always asked, and always retired. |
+| A failed commit while the note moved left the validator halted, since the reopening waited for the witness and the witness for the store. | That the note had to be moved before the first vote. | The first vote's stamp moves it, and reading writes nothing. |
+| A former witness that hung for 10 s was never asked again. | That it would be dead for good. | Its answer counts whenever it comes. |
+| The bucket's trailing note vouched for a copy. | That a clean stop's last note was evidence, though an outage leaves the same. | It vouches for nothing. |
+| After a rollback with a snapshot, 0.3.0 found no note and voted. | That its note could be renamed. | That note stays, and is renewed at each start. |
+| A server that refuses every `If-Match` halted its validator. | That 412 means another writer. | The object is read, and decides. |
+
+Two finds are left. A backup from before a disk's first witness votes beside an empty one. That is in the known issues, and a first note that the operator must write would close it.
+And a former witness that the validator cannot reach, such as the bucket that it has left, vouches for a backup that still names it. From the inside, that is a disk and a witness put back together.
 
 ## What it costs
 

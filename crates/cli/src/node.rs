@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use tidelog_node::{Config, Hooks, ordering};
+use tidelog_node::{Config, Hooks, ordering, take_word};
 
 use crate::daemon::Daemon;
 use crate::fsck::open_stopped;
@@ -43,8 +43,10 @@ fn note_moved(path: &Path) -> Result<()> {
     let config = Config::load(path)?.of_validator()?;
     let disk = open_stopped(&config, path, true)?;
     let (archive, data) = (config.archive(disk.clone())?, config.data().display());
+    let tell_witness =
+        |store: &_, commit: &mut _| take_word(&config, archive.clone(), store, commit);
     ensure!(
-        ordering::note_moved(disk, archive, config.store_settings())?,
+        ordering::note_moved(disk, archive.clone(), config.store_settings(), tell_witness)?,
         "{data} has no intact journal, so the validator will recover from its peers\n\
          remedy: if the original is still there, empty this folder and copy all of the original again"
     );

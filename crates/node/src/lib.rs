@@ -30,4 +30,4 @@ pub use config::Config;
 pub use error::Error;
 pub use hooks::Hooks;
 pub use run::{run, run_mirror, run_until, stop_signal};
-pub use witnessing::Gate;
+pub use witnessing::{Gate, take_word};

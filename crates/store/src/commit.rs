@@ -20,7 +20,7 @@ pub struct Commit {
     pub(crate) chunk_losses: u64,
     pub(crate) binds: bool,
     /// What the journal is to say of its witness from now on.
-    pub(crate) witnessed: Option<Option<Witnessed>>,
+    pub(crate) witnessed: Option<Witnessed>,
     pub(crate) sizes: Option<Sizes>,
 }
 
@@ -81,11 +81,6 @@ impl Commit {
     /// Ends the folder's being [a copy](crate::Store::is_copy), together with the records (rule X19).
     pub fn bind(&mut self) {
         self.binds = true;
-    }
-
-    /// Has the journal expect nothing of its witness, as if it had never had one (rule X18).
-    pub fn forget_witness(&mut self) {
-        self.witnessed = Some(None);
     }
 
     /// Whether there is nothing to write.

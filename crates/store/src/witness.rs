@@ -23,7 +23,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::{Digest, codec};
 
 use crate::{
-    Archive, ArchiveKey, Commit, Owner, Store, disk::if_present, safety::journal::Witnessed,
+    Archive, ArchiveKey, Commit, Owner, Store, disk::if_present, durable,
+    safety::journal::Witnessed,
 };
 
 const MAC_BYTES: usize = 32;
@@ -98,7 +99,7 @@ impl Witness {
     {
         match &self.place {
             Place::Archive(archive, old) => {
-                let note = Bytes::from([&codec::encode(stamp)[..], &self.mac(stamp).0].concat());
+                let note = Bytes::from(self.encode(stamp));
                 if !archive.replace(&self.name, old.as_ref(), note.clone())? {
                     return Err(changed());
                 }
@@ -108,7 +109,7 @@ impl Witness {
             Place::Folder(folder, seen) => {
                 let note = folder.join(format!("{}.{stamp}.{}", self.name, self.mac(stamp)));
                 let seen = seen.as_ref().ok_or_else(changed)?;
-                self.replace::<T>(folder, seen, &note).map_err(|cause| naming(folder, cause))?;
+                self.replace(folder, seen, &note, stamp).map_err(|cause| naming(folder, cause))?;
                 if let Place::Folder(_, Some(seen)) = &mut self.place {
                     seen.notes = vec![note];
                 }
@@ -122,14 +123,14 @@ impl Witness {
         let Place::Folder(folder, Some(Seen { opened, notes })) = &self.place else {
             return Ok(());
         };
-        let deleted = notes.iter().try_for_each(fs::remove_file);
+        let deleted = notes.iter().try_for_each(|it| if_present(fs::remove_file(it)).map(drop));
         deleted.and_then(|()| opened.sync_all()).map_err(|it| naming(folder, it))
     }
 
     /// Has `commit` tell the journal that this is its witness, and has a stamp with this `counter`.
     pub fn enter_into(&self, commit: &mut Commit, counter: u64) {
         let folder = self.folder().map(|it| it.to_string_lossy().into_owned());
-        commit.witnessed = Some(Some(Witnessed { folder, counter }));
+        commit.witnessed = Some(Witnessed { folder, counter });
     }
 
     /// Whether the journal of `store` names this witness.
@@ -138,7 +139,7 @@ impl Witness {
         store.safety.witnessed().is_some_and(|it| it.folder.as_deref() == folder.as_deref())
     }
 
-    fn replace<T>(&self, folder: &Path, seen: &Seen, new: &Path) -> io::Result<()>
+    fn replace<T>(&self, folder: &Path, seen: &Seen, new: &Path, stamp: &T) -> io::Result<()>
     where
         T: Serialize + DeserializeOwned + FromStr,
     {
@@ -147,13 +148,22 @@ impl Witness {
         if identity(opened.metadata()?) != identity(fs::metadata(folder)?) {
             return Err(changed());
         }
-        match old.first() {
+        // A note in the form of 0.3.0 stays, and is renewed once, so it exposes a disk that is rolled back with the program.
+        let with_content = folder.join(&self.name);
+        let is_named = |it: &PathBuf| *it != with_content;
+        if !old.iter().all(is_named) {
+            durable::write_file(&with_content, &self.encode(stamp), 0o666)?;
+        }
+        let mut old = old.iter().filter(|it| is_named(it));
+        match old.next() {
             Some(first) => if_present(fs::rename(first, new))?.ok_or_else(changed)?,
-            None if self.notes_in::<T>(folder)?.is_empty() => drop(File::create_new(new)?),
+            None if !self.notes_in::<T>(folder)?.iter().any(|(it, _)| is_named(it)) => {
+                drop(File::create_new(new)?)
+            }
             None => return Err(changed()),
         }
         opened.sync_all()?;
-        old.iter().skip(1).filter(|it| *it != new).try_for_each(fs::remove_file)
+        old.filter(|it| *it != new).try_for_each(fs::remove_file)
     }
 
     fn notes_in<T>(&self, folder: &Path) -> io::Result<Vec<(PathBuf, T)>>
@@ -171,6 +181,10 @@ impl Witness {
             notes.extend(stamp.map(|it| (path, it)));
         }
         Ok(notes)
+    }
+
+    fn encode(&self, stamp: &impl Serialize) -> Vec<u8> {
+        [&codec::encode(stamp)[..], &self.mac(stamp).0].concat()
     }
 
     fn decode<T: DeserializeOwned>(&self, note: &[u8]) -> Option<T> {
@@ -198,8 +212,7 @@ fn naming(folder: &Path, cause: io::Error) -> io::Error {
 }
 
 impl Store {
-    /// The least counter that its witness must show. There is none if the disk has never had a witness, or its
-    /// operator has [vouched](Commit::forget_witness) for it since.
+    /// The least counter that its witness must show. There is none if the disk has never had a witness.
     pub fn witnessed_counter(&self) -> Option<u64> {
         self.safety.witnessed().map(|it| it.counter)
     }
@@ -207,5 +220,26 @@ impl Store {
     /// The folder of that witness, unless it is a bucket.
     pub fn witness_folder(&self) -> Option<PathBuf> {
         self.safety.witnessed()?.folder.map(PathBuf::from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_note_in_the_form_of_0_3_0_is_read_and_then_renewed() {
+        let (folder, cluster) = (tempfile::tempdir().unwrap(), Digest::ZERO);
+        let (owner, key) =
+            (Owner { cluster, node: NodeId(0) }, ArchiveKey::derive(&[1; 32], cluster));
+        let mut witness = Witness::in_folder(folder.path().into(), owner, key);
+        let note = folder.path().join(&witness.name);
+        fs::write(&note, witness.encode(&7_u64)).unwrap();
+        assert_eq!(witness.read::<u64>().unwrap(), [7]);
+        witness.write(&8_u64).and_then(|()| witness.write(&9_u64)).unwrap();
+        assert_eq!(witness.decode(&fs::read(note).unwrap()), Some(8_u64));
+        assert_eq!(witness.read::<u64>().unwrap().into_iter().max(), Some(9));
     }
 }

@@ -20,15 +20,16 @@ pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
 
 /// Takes the operator's word that a stopped validator's folder is its newest, though it was copied or its witness
 /// is lost (rules X18 and X19). Returns whether it has any records for that to matter. No other recovery ends by it.
-pub fn note_moved(
+pub fn note_moved<E: From<tidelog_store::Error>>(
     disk: Arc<dyn Disk>,
     archive: Arc<dyn Archive>,
     settings: Settings,
-) -> Result<bool> {
+    tell_witness: impl FnOnce(&Store, &mut Commit) -> Result<(), E>,
+) -> Result<bool, E> {
     let (store, found) = Store::open(disk, archive, settings)?;
     let mut commit = Commit::default();
     commit.bind();
-    commit.forget_witness();
+    tell_witness(&store, &mut commit)?;
     store.commit(&commit)?;
     Ok(matches!(found, Found::Intact(_)))
 }

@@ -36,7 +36,6 @@ impl Parts {
     fn testimony(&self) -> Option<Testimony> {
         let (mut testimony, bucket) = (self.witness.clone()?, self.bucket.as_ref()?);
         testimony.stamps.extend(self.trail.as_ref()?.iter().chain(bucket));
-        testimony.for_a_copy = testimony.for_a_copy.or(bucket.first().copied());
         Some(testimony)
     }
 }

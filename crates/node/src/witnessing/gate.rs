@@ -7,6 +7,7 @@
 
 use std::io;
 
+use tidelog_core::BlockNumber;
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
 use tidelog_store::{Commit, Error, Store, Witness};
@@ -28,10 +29,10 @@ impl Gate {
     pub fn consult(&mut self, store: &Store) -> io::Result<Testimony> {
         self.covered = None;
         let stamps = self.witness.read()?;
-        let newest = newest(&stamps);
+        let newest = stamps.iter().copied().max_by_key(|it: &WitnessStamp| it.counter);
         // A bucket also has a note while votes wait for a folder, and that one trails.
         let is_exact = self.witness.folder().is_some() || self.witness.is_that_of(store);
-        let reaches = |counter| is_exact && newest.is_some_and(|it| it.counter >= counter);
+        let reaches = |counter| is_exact && reach(&stamps, counter);
         let is_lost = !store.witnessed_counter().is_none_or(reaches);
         Ok(Testimony { stamps, is_lost, for_a_copy: newest })
     }
@@ -41,17 +42,20 @@ impl Gate {
         self.witness.is_that_of(store)
     }
 
-    /// Takes the place of the `former` witness. The two had these `stamps`, and the former was not lost.
-    pub(super) fn take_over(
-        &mut self,
-        store: &Store,
-        former: &Self,
-        stamps: &[WitnessStamp],
-    ) -> Result<(), Error> {
-        newest(stamps).map_or(Ok(()), |stamp| self.cover(store, stamp))?;
-        if let Err(error) = former.witness.retire() {
-            tracing::warn!("cannot delete the note of its former witness, so do that: {error}");
+    /// See [`Witness::retire`].
+    pub(super) fn retire(&self) -> io::Result<()> {
+        self.witness.retire()
+    }
+
+    /// Takes the operator's word that `store` is the newest disk, and has `commit` make this its witness. The word is
+    /// kept at the witness, since on the disk it would stay good in every backup.
+    pub fn take_word(mut self, store: &Store, commit: &mut Commit) -> Result<(), Error> {
+        let Some(counter) = store.witnessed_counter() else { return Ok(()) };
+        let stamps = self.witness.read().map_err(Error::Witness)?;
+        if !reach(&stamps, counter) {
+            self.witness.write(&word_for(counter)).map_err(Error::Witness)?;
         }
+        self.witness.enter_into(commit, counter);
         Ok(())
     }
 
@@ -72,6 +76,12 @@ impl Gate {
     }
 }
 
-fn newest(stamps: &[WitnessStamp]) -> Option<WitnessStamp> {
-    stamps.iter().copied().max_by_key(|it| it.counter)
+/// Whether `stamps` are enough for a journal which knows that its witness has had this `counter`.
+fn reach(stamps: &[WitnessStamp], counter: u64) -> bool {
+    stamps.iter().any(|it| it.counter >= counter || *it == word_for(counter))
+}
+
+/// The operator's word for such a journal. True stamps count from 1, so no disk takes this for one that it has lost.
+fn word_for(counter: u64) -> WitnessStamp {
+    WitnessStamp { incarnation: counter, counter: 0, block: BlockNumber(0) }
 }

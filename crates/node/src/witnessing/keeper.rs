@@ -1,8 +1,8 @@
 //! A running validator's [`Gate`], which the commit thread writes to, and which is read while nothing vouches for the disk.
 
-use std::sync::{Arc, Weak, mpsc};
+use std::io;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
-use std::{io, thread};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidelog_protocol::Testimony;
@@ -11,12 +11,11 @@ use tidelog_store::{Commit, Error, Store};
 use tokio::sync::watch;
 
 use super::evidence::Evidence;
+use super::former::Former;
 use super::gate::Gate;
-use super::place::Folder;
+use super::place::{Folder, HANGS_AFTER, prepare};
 use crate::status::StatusBoard;
 
-/// A call to a mount whose server is gone never returns, so one counts as failed while it lasts longer.
-pub(super) const HANGS_AFTER: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Keeper {
@@ -34,7 +33,7 @@ pub(crate) struct Keeper {
 struct State {
     gate: Gate,
     /// The witness that the journal names, if the configuration names another.
-    former: Option<Gate>,
+    former: Option<Former>,
     standing: Standing,
 }
 
@@ -58,7 +57,7 @@ struct Health {
 impl Keeper {
     pub(super) fn new(
         gate: Gate,
-        former: Option<Gate>,
+        former: Option<Former>,
         folder: Option<Folder>,
         store: &Arc<Store>,
         evidence: Arc<Evidence>,
@@ -80,24 +79,14 @@ impl Keeper {
         }
     }
 
-    fn read(&self, state: &mut State, store: &Arc<Store>) -> io::Result<Testimony> {
-        match &self.folder {
-            Some(folder) => folder.fault()?.map_or(Ok(()), |it| Err(io::Error::other(it)))?,
-            // Nothing is written to an archive before it names its owner.
-            None => store.claim_archive().map_err(io::Error::other)?,
-        }
+    fn read(&self, state: &mut State, store: &Store) -> io::Result<Testimony> {
+        prepare(self.folder.as_ref(), store)?;
         let mut testimony = state.gate.consult(store)?;
-        if testimony.is_lost
-            && let Some((former, said)) = state.former.take().and_then(|it| ask(it, store))
-        {
-            let former = state.former.insert(former);
-            if let Ok(Testimony { stamps, is_lost: false, .. }) = said {
-                let stamps = [testimony.stamps, stamps].concat();
-                state.gate.take_over(store, former, &stamps).map_err(io::Error::other)?;
-                testimony = state.gate.consult(store)?;
-            }
-        }
         testimony.for_a_copy.take_if(|_| self.folder.as_ref().is_some_and(|it| !it.is_named));
+        if let Some(said) = state.former.as_mut().and_then(Former::testimony) {
+            testimony.stamps.extend(&said.stamps);
+            testimony.is_lost &= said.is_lost;
+        }
         Ok(testimony)
     }
 
@@ -109,14 +98,18 @@ impl Keeper {
     /// See [`Gate::cover`]. After an error the next incarnation of ordering judges the witness anew, as a start does.
     pub fn cover(&self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
         let mut state = self.state.lock();
-        let outcome = self.watched(true, || state.gate.cover(store, stamp));
+        let outcome = self.watched(true, || {
+            state
+                .gate
+                .cover(store, stamp)
+                .map(|()| state.former.take().into_iter().for_each(Former::retire))
+        });
         if outcome.is_err() {
             state.standing = Standing::Open;
             self.evidence.update(|it| it.witness = None);
             return outcome;
         }
         if std::mem::replace(&mut state.standing, Standing::Covers) != Standing::Covers {
-            state.former = None;
             self.evidence.update(|it| it.witness.iter_mut().for_each(|it| it.is_lost = false));
         }
         self.covered.send_replace(Some(stamp));
@@ -171,14 +164,4 @@ impl Health {
     fn hangs(&self) -> bool {
         self.waited.is_some_and(|it| it > HANGS_AFTER)
     }
-}
-
-/// Consults a `former` witness, and gives it up if it hangs, which may be just why it was replaced.
-fn ask(mut former: Gate, store: &Arc<Store>) -> Option<(Gate, io::Result<Testimony>)> {
-    let ((answer, answered), store) = (mpsc::channel(), store.clone());
-    thread::spawn(move || {
-        let said = former.consult(&store);
-        answer.send((former, said)).ok()
-    });
-    answered.recv_timeout(HANGS_AFTER).ok()
 }

@@ -5,27 +5,29 @@
 //! A start reads all of them, and the orderer judges what they say before it hands out a stamp to write.
 
 mod evidence;
+mod former;
 mod gate;
 mod keeper;
 mod place;
 mod trail;
 mod trailing;
 
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 use tidelog_protocol::Testimony;
-use tidelog_store::{Archive, Store, Witness};
+use tidelog_store::{Archive, Commit, Store, Witness};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use self::evidence::{Evidence, Parts};
+use self::former::Former;
 pub use self::gate::Gate;
-use self::keeper::HANGS_AFTER;
 pub(crate) use self::keeper::Keeper;
-use self::place::Folder;
+use self::place::{Folder, HANGS_AFTER};
 use self::trail::Trail;
 use self::trailing::{INTERVAL, Note, stops_within};
 use crate::status::StatusBoard;
@@ -44,6 +46,34 @@ pub(crate) async fn check(config: &Config) -> Result<(), Error> {
         return Err(fault.refusal(config).into());
     }
     Ok(())
+}
+
+/// The witness in `folder`, or else in `bucket`.
+fn witness(
+    config: &Config,
+    folder: Option<PathBuf>,
+    bucket: Option<Arc<dyn Archive>>,
+) -> Option<Witness> {
+    let (owner, key) = (config.store_settings().owner(), config.archive_key());
+    let in_bucket = || Some(Witness::in_archive(bucket?, owner, key));
+    folder.map(|it| Witness::in_folder(it, owner, key)).or_else(in_bucket)
+}
+
+fn gate(config: &Config, folder: Option<&Folder>, bucket: Option<Arc<dyn Archive>>) -> Gate {
+    let folder = folder.map(|it| it.path.clone());
+    Gate::new(witness(config, folder, bucket).expect("only a bucket takes the place of a folder"))
+}
+
+/// See [`Gate::take_word`].
+pub fn take_word(
+    config: &Config,
+    archive: Arc<dyn Archive>,
+    store: &Store,
+    commit: &mut Commit,
+) -> Result<(), Error> {
+    let folder = Folder::of(config)?;
+    place::prepare(folder.as_ref(), store).map_err(tidelog_store::Error::Witness)?;
+    Ok(gate(config, folder.as_ref(), Some(archive)).take_word(store, commit)?)
 }
 
 /// Dropping this writes the last trailing notes, and waits for that.
@@ -67,16 +97,13 @@ impl Witnessing {
         if config.me.is_mirror() {
             return Ok(witnessing);
         }
-        let (owner, key) = (config.store_settings().owner(), config.archive_key());
-        let in_bucket = || Some(Witness::in_archive(bucket.clone()?, owner, key));
-        let gate = |folder: Option<_>| {
-            folder.map(|it| Witness::in_folder(it, owner, key)).or_else(in_bucket).map(Gate::new)
-        };
-        let folder = Folder::of(config)?;
-        let present = gate(folder.clone().map(|it| it.path)).expect("no folder means a bucket");
-        let former = gate(store.witness_folder()).filter(|_| !present.is_that_of(store));
+        let (folder, cluster) = (Folder::of(config)?, config.store_settings().owner().cluster);
+        let present = gate(config, folder.as_ref(), bucket.clone());
+        let former = witness(config, store.witness_folder(), bucket.clone())
+            .filter(|_| store.witnessed_counter().is_some() && !present.is_that_of(store))
+            .map(|it| Former::ask(Gate::new(it), store));
 
-        let trailing = folder.as_ref().and_then(|_| in_bucket());
+        let trailing = folder.as_ref().and_then(|_| witness(config, None, bucket));
         let awaits_bucket = trailing.is_some() && config.file.witness.wait;
         let parts = Parts { bucket: (!awaits_bucket).then(Vec::new), ..Parts::default() };
         let evidence = Arc::new(Evidence::new(parts, testify));
@@ -98,7 +125,7 @@ impl Witnessing {
             let found = move |stamps| evidence.update(|it| *part(it) = Some(stamps));
             witnessing.spawn(move |stopped| note.keep(found, newest, board, stopped))
         };
-        keep(Note::Trail(Trail::new(config.data(), owner.cluster)), |it| &mut it.trail)?;
+        keep(Note::Trail(Trail::new(config.data(), cluster)), |it| &mut it.trail)?;
         if let Some(witness) = trailing {
             keep(Note::Bucket(witness, Arc::downgrade(store)), |it| &mut it.bucket)?;
         }

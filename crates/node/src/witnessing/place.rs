@@ -2,13 +2,16 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use tidelog_core::FileError;
-use tidelog_store::durable;
+use tidelog_store::{Store, durable};
 
 use crate::Config;
 
+/// A call to a mount whose server is gone never returns, so one counts as failed while it lasts longer.
+pub(super) const HANGS_AFTER: Duration = Duration::from_secs(10);
 const REMEDY: &str = "make a folder on another file system, which no backup or snapshot of the data \
     folder includes, and name it in these lines. An `archive.bucket` serves too.\n\n\
     [witness]\nfolder = \"/mnt/tidelog-witness/notes\"";
@@ -60,6 +63,15 @@ impl Folder {
             return Ok(None);
         };
         Ok(Some(Misplaced(format!("the witness, {shown}, {fault}"))))
+    }
+}
+
+/// Makes sure that the witness in `folder`, or else in the bucket of `store`, may be written to.
+pub(super) fn prepare(folder: Option<&Folder>, store: &Store) -> io::Result<()> {
+    match folder {
+        Some(folder) => folder.fault()?.map_or(Ok(()), |it| Err(io::Error::other(it))),
+        // Nothing is written to an archive before it names its owner.
+        None => store.claim_archive().map_err(io::Error::other),
     }
 }
 

@@ -41,7 +41,11 @@ impl Cluster {
     pub fn say_moved(&mut self, id: u16) -> &mut Self {
         let (disk, id) = (self.kill(id).host(id).disk.clone(), self.host(id).id);
         let archive = Arc::new(FolderArchive::new(disk.clone()));
-        note_moved(disk, archive, self.world.shape.settings(id)).expect("its disk works");
+        let gate = self.host(id.0).off_disk.as_ref().map(|it| it.gate(&self.world.shape, id));
+        let tell_witness =
+            |store: &_, commit: &mut _| gate.map_or(Ok(()), |it| it.take_word(store, commit));
+        note_moved(disk, archive, self.world.shape.settings(id), tell_witness)
+            .expect("its disk works");
         self
     }
 }

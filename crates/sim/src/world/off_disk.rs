@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidelog_core::ValidatorId;
 use tidelog_node::Gate;
 use tidelog_protocol::Input;
 use tidelog_store::{Commit, Error, FolderArchive, MemoryDisk, Witness};
@@ -25,6 +26,11 @@ pub(crate) struct OffDisk {
 impl OffDisk {
     pub fn new(shape: &Shape) -> Self {
         Self { bucket: Arc::new(MemoryDisk::new(shape.seed)), is_reachable: true }
+    }
+
+    pub fn gate(&self, shape: &Shape, id: ValidatorId) -> Gate {
+        let archive = Arc::new(FolderArchive::new(self.bucket.clone()));
+        Gate::new(Witness::in_archive(archive, shape.settings(id).owner(), Shape::archive_key(id)))
     }
 
     /// Makes the steps that `process` has staged in `commit` durable, and covers their stamps. As with a
@@ -62,18 +68,17 @@ impl World {
         self.give_turn(self.now + INTERVAL, host, Turn::Witness);
         let Host {
             id,
-            off_disk: Some(OffDisk { bucket, is_reachable: true }),
+            off_disk: Some(off_disk @ OffDisk { is_reachable: true, .. }),
             process: Some(process @ Process { gate: None, .. }),
             ..
         } = &mut self.hosts[host]
         else {
             return;
         };
-        let archive = Arc::new(FolderArchive::new(bucket.clone()));
-        let (owner, key) = (self.shape.settings(*id).owner(), Shape::archive_key(*id));
-        let mut gate = Gate::new(Witness::in_archive(archive, owner, key));
+        let mut gate = off_disk.gate(&self.shape, *id);
         let testimony = gate.consult(&process.store).expect("the bucket can be read");
-        (process.gate, process.testimony) = (Some((gate, bucket.clone())), Some(testimony.clone()));
+        (process.gate, process.testimony) =
+            (Some((gate, off_disk.bucket.clone())), Some(testimony.clone()));
         self.tell_orderer(host, Input::Witness(testimony));
     }
 }

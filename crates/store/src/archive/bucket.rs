@@ -174,9 +174,12 @@ impl Archive for BucketArchive {
         let update = |(_, version): (_, PutResult)| {
             self.upload(name, new.clone(), PutMode::Update(version.into()))
         };
+        // Some servers refuse even a true condition.
+        let is_refusal = |it: &object_store::Error| {
+            matches!(it, object_store::Error::Precondition { .. }) || is_not_implemented(it)
+        };
         let answer = match known.map(update).transpose()? {
-            Some(Err(object_store::Error::Precondition { .. })) => return Ok(false),
-            Some(answer) if !answer.as_ref().is_err_and(is_not_implemented) => answer,
+            Some(answer) if !answer.as_ref().is_err_and(is_refusal) => answer,
             _ if self.get(name)?.as_ref() != old => return Ok(false),
             _ => self.upload(name, new.clone(), PutMode::Overwrite)?,
         };

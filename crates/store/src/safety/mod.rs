@@ -261,7 +261,7 @@ impl Safety {
         if !changes.is_empty() && log_length > self.state.read().log_length {
             changes.push(Change::LogLength(log_length));
         }
-        let witnessed = commit.witnessed.clone().unwrap_or_else(|| self.witnessed());
+        let witnessed = commit.witnessed.clone().or_else(|| self.witnessed());
         let changed = self.append(writing, changes, witnessed);
         self.note_unordered(commit);
         changed?;

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use super::{
     ALL, Restore, assert_goes_on_without_a_recovery, back_up, cp, folder, give_bucket,
-    pay_and_stop, running, until_recovering,
+    pay_and_stop, replace, running, until_recovering,
 };
 use crate::harness::{Cluster, until};
 use crate::s3_server::{Objects, serve};
@@ -100,16 +100,22 @@ fn a_validator_whose_witness_is_emptied_while_it_runs_recovers_unaided() {
     assert_eq!(caught_up_log(&cluster, 3), log);
 }
 
-#[test]
-fn votes_wait_for_a_bucket_that_is_the_only_witness() {
-    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
-    let is_away = Arc::new(AtomicBool::new(false));
+/// Returns a switch that makes the proxy answer in the bucket's place.
+fn give_bucket_behind_a_proxy(cluster: &Cluster) -> Arc<AtomicBool> {
+    let (is_away, objects) = (Arc::new(AtomicBool::new(false)), Objects::default());
     let has_no_route = is_away.clone();
     let endpoint = serve(move |request| match has_no_route.load(SeqCst) {
         true => request.answer(404, "404 page not found"),
         false => objects.serve(request),
     });
-    give_bucket(&cluster, &endpoint);
+    give_bucket(cluster, &endpoint);
+    is_away
+}
+
+#[test]
+fn votes_wait_for_a_bucket_that_is_the_only_witness() {
+    let mut cluster = Cluster::created(4);
+    let is_away = give_bucket_behind_a_proxy(&cluster);
     configure(&cluster, 3, "same_disk = false");
     cluster.start_all();
     cluster.submit(3, "first");
@@ -171,6 +177,108 @@ fn a_process_that_is_resumed_from_an_earlier_moment_promises_nothing_more() {
         ]);
         cluster.status(0)["disk_was_old"] == true
     });
+}
+
+#[test]
+fn a_witness_that_was_copied_to_a_new_place_keeps_no_note() {
+    let mut cluster = running(true);
+    let log = pay_and_stop(&mut cluster, "before");
+    cp("-a", &cluster.path("witnesses"), &cluster.path("copied"));
+    ALL.into_iter().for_each(|it| configure(&cluster, it, "folder = '../../copied'"));
+    assert_goes_on_without_a_recovery(&mut cluster, log);
+    until("it is empty", || fs::read_dir(cluster.path("witnesses")).unwrap().count() == 0);
+}
+
+#[test]
+fn a_former_witness_that_comes_back_late_still_vouches() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    let hangs = Arc::new(AtomicBool::new(false));
+    let holds_back = hangs.clone();
+    let endpoint = serve(move |request| {
+        until("the bucket is back", || !holds_back.load(SeqCst));
+        objects.serve(request)
+    });
+    give_bucket(&cluster, &endpoint);
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "before");
+    hangs.store(true, SeqCst);
+    configure(&cluster, 3, "folder = '../..'");
+    (1..4).for_each(|node| cluster.start(node));
+    until_recovering(&cluster, 3);
+    hangs.store(false, SeqCst);
+    cluster.until_voting(3);
+}
+
+#[test]
+fn a_note_in_the_bucket_that_was_not_waited_for_is_judged_before_it_is_overwritten() {
+    let mut cluster = Cluster::created(4);
+    let is_away = give_bucket_behind_a_proxy(&cluster);
+    configure(&cluster, 3, "wait = false");
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "before");
+    let backups = ALL.map(|node| back_up(&cluster, node, Restore::InPlace));
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "after");
+    ALL.into_iter().for_each(|node| replace(&folder(&cluster, node), &backups[node]));
+    is_away.store(true, SeqCst);
+    cluster.start_all();
+    cluster.submit(3, "makes a new stamp");
+    is_away.store(false, SeqCst);
+    until_exposed(&cluster, 3);
+}
+
+#[test]
+fn a_bucket_that_refuses_every_condition_serves_as_a_witness() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    let endpoint = serve(move |request| match request.header("if-match") {
+        Some(_) => request.answer(412, ""),
+        None => objects.serve(request),
+    });
+    give_bucket(&cluster, &endpoint);
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    cluster.submit(3, "is saved");
+    assert_eq!(cluster.status(3)["halts"], 0);
+}
+
+/// Starts 1, 2 and 3, so that none can recover, and says whether 3 takes its disk for its newest.
+fn trusts_its_disk(cluster: &mut Cluster) -> bool {
+    (1..4).for_each(|node| cluster.start(node));
+    let is = |state| cluster.status(3)["state"] == state;
+    until("it has judged its disk", || is("voting") || is("recovering"));
+    is("voting")
+}
+
+#[test]
+fn the_operators_word_does_not_stay_on_the_disk() {
+    let mut cluster = running(false);
+    pay_and_stop(&mut cluster, "before");
+    cluster.say_moved(3);
+    fs::remove_dir_all(folder(&cluster, 3).join("witness")).unwrap();
+    assert!(!trusts_its_disk(&mut cluster));
+}
+
+#[test]
+fn a_note_that_trails_in_a_bucket_vouches_for_no_copy() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    give_bucket(&cluster, &serve(move |request| objects.serve(request)));
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "before");
+    replace(&folder(&cluster, 3), &back_up(&cluster, 3, Restore::ByCp));
+    assert!(!trusts_its_disk(&mut cluster));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote() {
+    let mut cluster = Cluster::created(4);
+    let backups = ALL.map(|node| back_up(&cluster, node, Restore::ByCp));
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "saved");
+    ALL.into_iter().for_each(|node| replace(&folder(&cluster, node), &backups[node]));
+    assert!(!trusts_its_disk(&mut cluster), "known issue: it takes this for its first start");
 }
 
 #[test]
