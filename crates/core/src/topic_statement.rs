@@ -10,13 +10,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::attestation::MirrorList;
 use crate::codec::{self, blob};
 use crate::{
     Account, Ack, Attestation, AttestedPage, AttestedStream, Block, Body, Charter, Checkpoint,
     Claim, ClaimedSlot, Cluster, Digest, Envelope, Handover, HandoverError, KeyNumber, Meaning,
-    Minute, NodeId, Position, ProofError, Signers, SignersError, Slot, SlotKind, SlotProof,
-    TopicIndex, TopicPage, verify_acks,
+    Minute, MirrorList, NodeId, Position, ProofError, Signers, SignersError, Slot, SlotKind,
+    SlotProof, TopicIndex, TopicPage, verify_acks,
 };
 
 /// What a statement is about.

@@ -91,3 +91,14 @@ fn a_change_of_mirrors_keeps_the_mode_of_the_cluster_file_and_a_link_to_it() {
     assert_eq!(firms.cluster().mirrors.agree(), Some(1));
     assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o604);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_can_join_after_a_charter_with_the_last_id() {
+    let firms = Consortium::new();
+    let first = firms.draft(&firms.newcomer(3, "bank")).unwrap();
+    let mut terms = first.next.terms().clone();
+    (terms.seats[3].node.id, terms.last_node) = (NodeId(u16::MAX), NodeId(u16::MAX));
+    firms.begin(&Proposal { next: Charter::new(terms).unwrap(), ..first });
+    assert!(firms.draft(&firms.newcomer(2, "other")).is_ok(), "known issue: no id is left");
+}
