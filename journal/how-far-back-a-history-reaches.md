@@ -29,9 +29,9 @@ A spare signs its takeover before it has read the chain, and may promise too lit
 
 ## An earlier key's times
 
-The chain does not say when a key was stolen, or whether. So none of its times count. A folder that has run for the retention loses nothing by that, because its own clock dates its beginning.
-An empty folder reads the whole chain until the new key's own times cover the retention. `--stolen-since` is now only the way to read less.
-The log's agreed time could bound that read, but older logs have none, and no answer's truth should rest on the validators' clocks.
+The chain does not say when a key was stolen, or whether. We first counted none of its times. A folder that has run for the retention loses nothing by that, because its own clock dates its beginning.
+But an empty folder then had to hold the whole chain, and [a spare could not pay](bug-spare-could-not-hold-the-chain.md). So an earlier key's times now count as far as the log's agreed time bears them out, less ten minutes.
+To age a key early then takes both a thief and wrong clocks at the validators. In a log without time an empty folder still reads the whole chain, unless it has `--stolen-since`.
 
 ## Keys from before the chain
 
@@ -42,9 +42,9 @@ The wait ends when the chain's first batch is as old as the retention. The write
 
 - Lowering the retention takes a second flag.
 - A standby with a longer retention than its writer takes over once, and the writer then refuses new keys for 5 to 10 s. Every folder that is too short for the new promise is read again, and says 503 meanwhile.
-- Another gateway's batches of 0.3.0 are taken to promise 24 hours. An account with fewer upgrades its writer first, or ends up with 24.
+- Another gateway's batches of 0.3.0 are taken to promise 24 hours. An account with fewer and several gateways ends up with 24, unless they are upgraded with `--lower-keep-hours`.
 - For a day after an upgrade from before 0.3.0, only the upgraded folder and its copies take new keys.
-- A spare does not take an earlier key's word that those keys have expired. On an empty folder of such an account it waits for the retention, or for `--stolen-since` or `--forget-earlier-keys`.
+- A spare does not take an earlier key's word that those keys have expired. In a log without time, an empty folder of such an account waits for the retention, or for `--stolen-since` or `--forget-earlier-keys`.
 - An idle gateway writes its label every 10 s, and a busy one once for each segment.
 
 ## What cannot be known

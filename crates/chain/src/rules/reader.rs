@@ -90,7 +90,10 @@ impl Reader {
         let Some(counted) = CountedBatch::of(&proof).filter(is_ours) else { return false };
         if tip.is_none_or(|tip| counted.slot >= tip.next_slot) {
             let listed = self.listed.iter().find(|it| it.counted.before == counted.before);
-            let age = listed.map(|it| it.age.clone()).unwrap_or_default();
+            let mut age = listed.map(|it| it.age.clone()).unwrap_or_default();
+            if let Some(newest) = self.proven.values().next_back() {
+                age.confirm(&proof.block, &newest.proof.block);
+            }
             let batch = batch.or_else(|| (counted.header.length == 0).then(Batch::default));
             let new = Proven { proof, counted, batch: None, age };
             let proven = self.proven.entry(counted.slot).or_insert(new);
@@ -209,13 +212,16 @@ impl Reader {
         let mut listed = VecDeque::from([Listed { counted: later, age: age.clone() }]);
         for counted in page.batches() {
             // Only the anchor's slot is proven, and no listed batch has a higher one.
-            age.step_back(self.horizon.elapsed(&later.header, anchor.counted.slot));
+            age.step_back(&later.header, self.horizon.doubts(&later.header, anchor.counted.slot));
             listed.push_front(Listed { counted, age: age.clone() });
             if tip.is_some_and(|tip| counted.before == tip.hash) {
                 self.listed = listed;
                 return true;
             }
-            if tip.is_none() && self.may_begin_at(&counted, &age) {
+            // With a proof of its own slot, the times before this batch can be believed.
+            let doubts = |slot| self.horizon.doubts(&counted.header, slot);
+            let ends_doubt = doubts(anchor.counted.slot) && !doubts(counted.slot);
+            if ends_doubt || (tip.is_none() && self.may_begin_at(&counted, &age)) {
                 break;
             }
             later = counted;

@@ -5,12 +5,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{KeyNumber, PayerHeader, Slot, Term};
+use tidelog_core::{Block, KeyNumber, PayerHeader, Slot, Term};
 
 use super::promise::{EarlierKeys, Promise, sayable};
 
 /// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
 pub const WINDOW: usize = 32;
+/// Allows for a block's time, which is in whole minutes and lags.
+const TIME_LAG: Duration = Duration::from_mins(10);
 
 /// For how long one copy is told to remember keys.
 #[derive(Clone, Copy, Debug, Default)]
@@ -171,10 +173,9 @@ impl Horizon {
         self.retention.outbox.is_some_and(|it| it.is_whole)
     }
 
-    /// The time that `header` adds to the age of earlier batches, if its slot is proven to be at most `slot`.
-    pub(super) fn elapsed(&self, header: &PayerHeader, slot: Slot) -> Duration {
-        let is_suspect = header.part.term.key < self.key && slot >= self.retention.stolen_since;
-        Duration::from_millis(if is_suspect { 0 } else { header.part.elapsed })
+    /// Whether a thief may have signed the time in `header`, if its slot is at most `slot`.
+    pub(super) fn doubts(&self, header: &PayerHeader, slot: Slot) -> bool {
+        header.part.term.key < self.key && slot >= self.retention.stolen_since
     }
 
     /// Notes a batch in `term` that is proven to count.
@@ -213,7 +214,10 @@ impl Horizon {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Age {
     counted: Duration,
-    uncounted: VecDeque<Duration>,
+    /// The same with the times that are in doubt.
+    claimed: Duration,
+    /// Each `elapsed`, as far as it is believed and as it was signed.
+    uncounted: VecDeque<(Duration, Duration)>,
 }
 
 impl Age {
@@ -223,15 +227,25 @@ impl Age {
 
     /// The age if the batch is a takeover, behind which nothing is signed until it is answered (rule X8).
     pub fn of_takeover(&self) -> Duration {
-        self.uncounted.iter().fold(self.counted, |sum, it| sum.saturating_add(*it))
+        self.uncounted.iter().fold(self.counted, |sum, (believed, _)| sum.saturating_add(*believed))
     }
 
-    /// Turns the age of a batch with this `elapsed` into that of the batch before it.
-    pub fn step_back(&mut self, elapsed: Duration) {
-        self.uncounted.push_back(elapsed);
+    /// Turns the age of the batch with `header` into that of the batch before it.
+    pub fn step_back(&mut self, header: &PayerHeader, is_doubted: bool) {
+        let signed = Duration::from_millis(header.part.elapsed);
+        self.uncounted.push_back((if is_doubted { Duration::ZERO } else { signed }, signed));
         if self.uncounted.len() > WINDOW {
-            let newest = self.uncounted.pop_front().unwrap_or_default();
-            self.counted = self.counted.saturating_add(newest);
+            let (believed, signed) = self.uncounted.pop_front().unwrap_or_default();
+            self.counted = self.counted.saturating_add(believed);
+            self.claimed = self.claimed.saturating_add(signed);
+        }
+    }
+
+    /// Believes doubted times as far as the agreed times of the batch's `block` and a `later` one bear them out.
+    pub fn confirm(&mut self, block: &Block, later: &Block) {
+        if let Some((then, now)) = block.time().zip(later.time()) {
+            let agreed = now.start().saturating_sub(then.start());
+            self.counted = self.counted.max(self.claimed.min(agreed.saturating_sub(TIME_LAG)));
         }
     }
 }

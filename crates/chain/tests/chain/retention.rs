@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_chain::{Config, Outbox, Retention, Role, WINDOW};
-use tidelog_core::{Batch, Digest, Slot};
+use tidelog_core::{Batch, Digest, Minute, Slot};
 
 use crate::copy::{Copy, KEEP, config};
 use crate::log::{counting, signer};
@@ -162,4 +162,18 @@ fn a_key_that_was_taken_before_the_chain_told_of_an_outbox_is_never_paid() {
     world.run_for(&mut upgraded, 2 * KEEP);
     world.run_until(&mut cut_off, |it| it.payer.pending().is_empty());
     assert_eq!(world.log.count("old"), 0);
+}
+
+#[test]
+fn an_earlier_keys_times_are_believed_as_far_as_the_logs_time_bears_them_out() {
+    for (signed_ms, agreed_minutes, knows) in [(60_000, 1, false), (60_000, 0, true), (1, 1, true)]
+    {
+        let (mut world, _) = paid_a_while_ago(config(0));
+        (0..1100).for_each(|it| append(&mut world, signed_ms, &batch_of(&it.to_string()), |_| ()));
+        for (slot, ordered) in (0..).zip(&mut world.log.slots) {
+            ordered.proof.block.minute =
+                Some(Minute::at(Duration::from_mins(1 + slot * agreed_minutes)));
+        }
+        assert_eq!(world.start(config(1)).is_saved("k"), knows);
+    }
 }

@@ -57,11 +57,14 @@ impl Ages {
     }
 
     /// From now on believes only what `trust` does. If that is less, every key is as young as when it was read.
-    pub fn set_trust(&mut self, trust: Trust) {
+    /// Returns whether the same key now believes more.
+    pub fn set_trust(&mut self, trust: Trust) -> bool {
+        let has_grown = trust.key == self.trust.key && trust.stolen_since > self.trust.stolen_since;
         if !trust.covers(std::mem::replace(&mut self.trust, trust)) {
             self.doubted_until = self.clock;
             self.segments.iter_mut().flat_map(|(_, date)| date).for_each(|it| it.signed = it.seen);
         }
+        has_grown
     }
 
     pub fn push(&mut self, name: Time) {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{KeyRecord, Link, Reach, Tip, Trust};
+use tidelog_chain::{KeyRecord, Link, Promise, Reach, Tip, Trust};
 use tidelog_core::{Ack, KeyNumber, OrderProof, Position, Slot};
 
 use super::ages::{Ages, Time, duration, millis};
@@ -71,6 +71,8 @@ pub struct History {
     is_labelled: bool,
     /// By how much its clock is behind the times that it is told.
     lag: Duration,
+    /// Whether it has dated its keys without signed times that are believed now.
+    pub has_outdated_doubts: bool,
     pub index: Index,
 }
 
@@ -107,7 +109,7 @@ impl History {
         let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
         ages.truncate(segments.len());
         ages.clock = ages.clock.max(end.answered_by);
-        ages.set_trust(trust);
+        let has_outdated_doubts = ages.set_trust(trust);
         let open = segments.back().expect("it is not empty");
         let links = Appender::open(files, numbered(LINKS, open.number), open.link_bytes)?;
         let batches = Appender::open(files, numbered(BATCHES, open.number), open.batch_bytes)?;
@@ -124,6 +126,7 @@ impl History {
             labelled_at,
             is_labelled: false,
             lag,
+            has_outdated_doubts,
             index,
         };
         history.hear(end.tip);
@@ -164,6 +167,7 @@ impl History {
             labelled_at,
             is_labelled: false,
             lag,
+            has_outdated_doubts: false,
             index,
         };
         history.write_label();
@@ -407,18 +411,42 @@ fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Erro
 
 /// The ages of a history whose label has none. Its gateway believed every time that is signed in it.
 fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<Ages, Error> {
-    let path = numbered(LINKS, segments[0].number);
-    let mut scan = files.scan(&path)?;
-    scan.next::<End>();
-    let first = scan.next::<StoredLink>().flatten().map(|link| link.end);
+    let bounds = Vec::from_iter(segments.iter().map(|it| it.opening).chain([end]));
+    let (mut first, mut promised) = (None, Promise::default());
+    let mut hear = |Tip { term, is_own, .. }| {
+        promised = term.map_or(promised, |term| promised.after(term, is_own));
+    };
+    for (segment, pair) in segments.iter().zip(bounds.windows(2)) {
+        hear(pair[0].tip);
+        // A segment in which no term begins has the writer of its opening.
+        if pair[0].tip.term != pair[1].tip.term {
+            let path = numbered(LINKS, segment.number);
+            let mut scan = files.scan(&path)?;
+            scan.next::<End>();
+            for link in std::iter::from_fn(|| scan.next::<StoredLink>()).flatten() {
+                first.get_or_insert(link.end);
+                if !link.keys.is_empty() {
+                    hear(link.end.tip);
+                }
+            }
+        }
+    }
+    let first = if segments[0].number == 0 { first } else { Some(bounds[0]) };
     let key = first.and_then(|it| it.tip.term).map_or(KeyNumber(0), |it| it.key);
-    let mut ages = Ages::new(end.answered_by.max(0), Trust { key, stolen_since: Slot(0) });
-    for Segment { number, opening, .. } in segments {
+    let (mut ages, now) =
+        (Ages::new(0, Trust { key, stolen_since: Slot(0) }), end.answered_by.max(0));
+    // A writer that goes on in its term has dated its link by its own clock.
+    let is_live = |pair: &&[End]| {
+        pair[0].tip.is_own && pair[1].tip.is_own && pair[0].tip.term == pair[1].tip.term
+    };
+    for (at, opening) in bounds[..segments.len()].iter().enumerate() {
+        ages.clock = bounds[at..].windows(2).find(is_live).map_or(now, |it| it[0].answered_by);
         ages.push(opening.answered_by);
-        if let Some(end) = if *number == 0 { first } else { Some(*opening) } {
+        if let Some(end) = if at == 0 { first } else { Some(*opening) } {
             ages.date(end.answered_by);
         }
     }
+    (ages.clock, ages.promised) = (now, promised);
     Ok(ages)
 }
 

@@ -194,6 +194,14 @@ impl Folder {
         }
         backlog.withdraw_behind(conflicts);
         folder.measure(folder.clock())?;
+        // It would wait for keys to age that a new reading shows to be old.
+        let Usage { bytes, batch_bytes, budget, .. } = folder.usage;
+        if folder.history.as_ref().is_some_and(|it| it.has_outdated_doubts)
+            && bytes - batch_bytes > budget / 2
+        {
+            folder.discard()?;
+            folder.measure(folder.clock())?;
+        }
         Ok((folder, backlog))
     }
 

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidelog_chain::Trust;
+use tidelog_core::KeyNumber;
 use tidelog_store::{Disk, MemoryDisk};
 
 use crate::fixture::*;
@@ -112,4 +114,52 @@ fn a_spare_reads_nothing_again_on_a_folder_that_has_run_for_the_retention() {
     let downloads = log.downloads;
     Gateway::open_with_key(&disk, SMALL, 1).unwrap().pay(&mut log, 1..2, 100).unwrap();
     assert_eq!(log.downloads, downloads);
+}
+
+/// A folder that has paid for six hours, and so more keys than it can hold.
+fn long_used() -> (Arc<MemoryDisk>, Log) {
+    let (disk, mut log) = (memory(0), Log::new());
+    let mut writer = Gateway::open(&disk, SMALL).unwrap();
+    for round in 0..60 {
+        writer.now += HOUR / 10;
+        writer.pay(&mut log, round * 1000..(round + 1) * 1000, 1).unwrap();
+    }
+    assert_eq!(writer.position(0).unwrap(), None);
+    (disk, log)
+}
+
+#[test]
+fn a_writers_folder_of_the_last_release_opens_whole_with_a_spare() {
+    let (disk, mut log) = long_used();
+    strip_label(&disk);
+    Gateway::open_with_key(&disk, SMALL, 1).unwrap().pay(&mut log, 59_000..60_001, 1).unwrap();
+    assert_eq!(log.downloads, 0);
+}
+
+#[test]
+fn a_spare_that_has_filled_its_folder_goes_on_once_it_is_told_when_the_theft_was() {
+    let (disk, mut log) = (memory(1), long_used().1);
+    let stolen_since = log.positions[&59_999].slot;
+    let mut spare = Gateway::open_with_key(&disk, SMALL, 1).unwrap();
+    spare.run_until(&mut log, |it| it.folder.usage().room() == 0).unwrap();
+    let mut spare =
+        Gateway::open_with(&disk, SMALL, Trust { key: KeyNumber(1), stolen_since }).unwrap();
+    let began = spare.now;
+    spare.pay(&mut log, 59_000..60_001, 1).unwrap();
+    assert!(spare.now < began + HOUR / 10 && !spare.folder.usage().is_full);
+}
+
+#[test]
+fn a_writers_folder_of_the_last_release_keeps_the_promise_of_the_writer_before_it() {
+    let (disk, mut log) = (memory(0), Log::new());
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    gateway.finish(&mut log).unwrap();
+    for (key, is_own) in [(0, false), (1, true)] {
+        for link in log.cancel_as_last_release(key, is_own) {
+            gateway.folder.push(gateway.now, link).unwrap();
+        }
+    }
+    gateway.round().unwrap();
+    strip_label(&disk);
+    assert_eq!(Gateway::open(&disk, SMALL).unwrap().payer.keep(), 24 * HOUR);
 }

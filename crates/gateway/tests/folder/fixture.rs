@@ -8,8 +8,8 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{
-    Action, Admission, Answer, Config, KeyHash, Output, Payer, Predecessors, Question, Request,
-    Retention, Role, Trust,
+    Action, Admission, Answer, Config, KeyHash, KeyRecord, Link, Output, Payer, Predecessors,
+    Question, Request, Retention, Role, Trust,
 };
 use tidelog_core::{
     Account, Advice, Batch, CarryEvent, ChainPage, Committee, CountedBatch, Counting, Digest,
@@ -92,6 +92,24 @@ impl Log {
         proof
     }
 
+    /// Takes over and cancels `key` in a term that promises nothing. Returns the links that a gateway would store.
+    pub fn cancel_as_last_release(&mut self, key: u32, is_own: bool) -> [Link; 2] {
+        let counting = Counting::of(&**CLUSTER);
+        let signer = PayerSigner::new(&counting, &KEYS[0]).unwrap();
+        let envelope = Envelope::cancellation(key.to_string().as_bytes()).unwrap();
+        let mut end = Digest::ZERO;
+        [Batch::default(), Batch::of([envelope.bytes()]).unwrap()].map(|batch| {
+            let proof = self.order(&signer.sign(&counting, key.into(), end, 0, &batch));
+            let counted = CountedBatch::of(&proof).unwrap();
+            end = counted.after(&**CLUSTER);
+            let (next_slot, term) = (proof.slot.next(), Some(counted.header.part.term));
+            let keys =
+                (0..batch.count()).map(|index| KeyRecord { key: hash(key), index, content: None });
+            let tip = tidelog_chain::Tip { hash: end, next_slot, term, is_own };
+            Link { proof, keys: keys.collect(), batch, age: Duration::ZERO, tip }
+        })
+    }
+
     fn answer(&mut self, question: Question) -> Answer {
         let at = |slot| self.chain[self.chain.partition_point(|it| it.0.slot < slot)].clone();
         match question {
@@ -129,14 +147,22 @@ impl Gateway {
     }
 
     pub fn open_with_key(disk: &Arc<MemoryDisk>, limits: Limits, key: u16) -> Result<Self, Error> {
-        let trust = Trust { key: KeyNumber(key), ..TRUST };
+        Self::open_with(disk, limits, Trust { key: KeyNumber(key), ..TRUST })
+    }
+
+    pub fn open_with(disk: &Arc<MemoryDisk>, limits: Limits, trust: Trust) -> Result<Self, Error> {
         let (folder, backlog) = Folder::open(disk.clone(), owner(), limits.disk_bytes, trust)?;
         let now = folder.clock();
         let config = Config {
             cluster: CLUSTER.clone(),
-            signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEYS[usize::from(key)]).unwrap(),
+            signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEYS[usize::from(trust.key.0)])
+                .unwrap(),
             validators: vec![ValidatorId(0)],
-            retention: Retention { keep: limits.keep, ..Retention::default() },
+            retention: Retention {
+                keep: limits.keep,
+                stolen_since: trust.stolen_since,
+                ..Retention::default()
+            },
             deadline: None,
             seed: Digest::of(&disk.changes().to_be_bytes()),
         };
