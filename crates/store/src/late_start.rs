@@ -7,29 +7,35 @@ use std::ops::Range;
 
 use tidelog_core::{BlockNumber, Slot};
 
-use crate::{Result, Store};
+use crate::{Result, Store, format::note};
 
 /// How many blocks are fetched at a time on the way back, and so the most that are fetched in vain.
 const BLOCKS_AT_ONCE: u64 = 32;
 
-impl Store {
-    /// Writes down the slot that the operator names, since a later start may leave it out before its block is found.
-    pub(crate) fn keep_first_slot(&self) -> Result<()> {
-        if self.settings.first_slot > Slot(0) && self.log().len() == Slot(0) {
-            self.losses.strike(|lost| lost.named_slot = self.settings.first_slot);
-            self.losses.save()?;
-        }
-        Ok(())
-    }
+/// The note with the slot that the operator has named.
+const NAMED_SLOT: &str = "first-slot";
 
-    fn named_slot(&self) -> Slot {
-        self.losses.look(|lost| lost.named_slot)
+impl Store {
+    /// Writes down the slot that the operator names, or else takes up the one of an earlier start. That is needed
+    /// until its block is found, and again if the list of losses, which has that block, is damaged.
+    pub(crate) fn keep_first_slot(&mut self) -> Result<()> {
+        let noted = note::read(&self.files, NAMED_SLOT)?.unwrap_or_default();
+        let slot = match self.settings.first_slot {
+            _ if self.log().start() > Slot(0) => self.log().start(),
+            named if named > Slot(0) && self.log().len() == Slot(0) => named,
+            _ => noted,
+        };
+        if slot != noted || self.files.has_damage(NAMED_SLOT) {
+            note::write(&self.files, NAMED_SLOT, &slot)?;
+        }
+        self.settings.first_slot = slot;
+        Ok(())
     }
 
     /// Whether the whole log has yet to learn where it begins, and must not be appended to.
     pub fn awaits_log_start(&self) -> bool {
         self.settings.me.is_mirror()
-            && self.named_slot() > Slot(0)
+            && self.settings.first_slot > Slot(0)
             && self.log().len() == Slot(0)
             // The log takes up a later start a moment after the list has it.
             && self.losses.look(|lost| matches!(lost.log_start, (BlockNumber(0), _) | (_, Slot(1..))))
@@ -37,7 +43,7 @@ impl Store {
 
     /// The first slot that the whole log has, or will have. It waits for no disk.
     pub fn first_slot(&self) -> Slot {
-        if self.awaits_log_start() { self.named_slot() } else { self.log().start() }
+        if self.awaits_log_start() { self.settings.first_slot } else { self.log().start() }
     }
 
     /// The run of blocks that should be fetched from peers next.
@@ -48,7 +54,7 @@ impl Store {
         // The slot is in the first gap that ends after it, or else in a block that is here or is yet to come.
         for gap in self.blocks().gaps() {
             let after = self.blocks().get(gap.end)?;
-            if after.is_some_and(|it| it.block.first_slot > self.named_slot()) {
+            if after.is_some_and(|it| it.block.first_slot > self.settings.first_slot) {
                 return Ok(Some(gap.start.max(gap.end.minus(BLOCKS_AT_ONCE))..gap.end));
             }
         }
@@ -60,7 +66,7 @@ impl Store {
         if !self.awaits_log_start() {
             return Ok(());
         }
-        let slot = self.named_slot();
+        let slot = self.settings.first_slot;
         let own = self.blocks().containing(slot)?.map(|it| (it.block.number, it.block.first_slot));
         // The slot after the newest block begins the next one, which an idle log may not have for long.
         let before = self.blocks().newest()?.filter(|it| it.block.end_slot() == slot);

@@ -75,9 +75,6 @@ pub(crate) struct Lost {
     /// The blocks show that no slot from this one on is a legacy slot, whatever the bounds above say.
     #[serde(deserialize_with = "default_if_absent")]
     pub legacy_limit: Option<Slot>,
-    /// No loss: the slot from which `log_start` is to be found.
-    #[serde(deserialize_with = "default_if_absent")]
-    pub named_slot: Slot,
 }
 
 pub(crate) struct Losses {

@@ -41,3 +41,16 @@ fn the_first_slot_is_kept_before_its_block_is_found() {
     store.maintain(Maintenance::StartFiles).unwrap();
     assert_eq!((store.log().start(), store.wanted_blocks().unwrap()), (Slot(80), None));
 }
+
+#[test]
+fn the_first_slot_outlasts_the_list_of_losses() {
+    let (mut machine, history) = (mirror(Slot(80)), History::of(50, 100));
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[31..]).unwrap();
+    store.maintain(Maintenance::StartFiles).unwrap();
+    store.log().append(&history.entries(80..100)).unwrap();
+    drop(store);
+    machine.settings.first_slot = Slot(0);
+    machine.disk.truncate("losses/list", 0).unwrap();
+    assert_eq!(machine.open().first_slot(), Slot(80));
+}
