@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidelog_core::Slot;
 use tidelog_node::Config;
+use tidelog_protocol::wire::shows_unlisted_loss;
 use tidelog_store::{FolderDisk, Inspection, fsck, rebuild};
 
 #[derive(clap::Args)]
@@ -47,7 +48,8 @@ pub fn run(args: Args) -> Result<()> {
         false => fsck(disk, archive, opening, show),
     };
     bar.finish_and_clear();
-    let inspection = inspection?;
+    let mut inspection = inspection?;
+    inspection.has_unlisted_loss = shows_unlisted_loss(&inspection.records, inspection.owed_up_to);
 
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&inspection)?)?;
@@ -126,6 +128,12 @@ fn describe(inspection: &Inspection, is_mirror: bool, out: &mut impl Write) -> i
     writeln!(out, "archive         {packs} objects")?;
     for run in &inspection.damaged_slots {
         writeln!(out, "DAMAGED slots   {} to {}", run.start, run.end.minus(1))?;
+    }
+    if inspection.has_unlisted_loss {
+        writeln!(
+            out,
+            "MISSING chunks  of any slot: it was stopped before it began to restore them"
+        )?;
     }
     for run in &inspection.lost_shares {
         writeln!(out, "MISSING chunks  of slots {} to {}", run.start, run.end.minus(1))?;

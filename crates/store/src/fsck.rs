@@ -13,6 +13,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::{BlockNumber, FullBlock, Slot};
@@ -38,6 +39,14 @@ pub struct Inspection {
     /// Whether the safety records are there. If not, the validator will start by recovering.
     /// A mirror needs none.
     pub records_intact: bool,
+    /// Those records, which only the protocol can read.
+    #[serde(skip)]
+    pub records: Vec<Bytes>,
+    /// The last block whose shares have been put among the [lost ones](Self::lost_shares) after a loss of chunks.
+    #[serde(skip)]
+    pub owed_up_to: BlockNumber,
+    /// Whether any earlier chunk may be lost too. The caller sets it from the two fields above.
+    pub has_unlisted_loss: bool,
     /// The number of the newest block.
     pub newest_block: BlockNumber,
     /// The blocks that are not held, before it or among those that the journal knows. Damage leaves such gaps, and so does a fast-forward
@@ -69,6 +78,7 @@ impl Inspection {
     /// Whether anything is known to be missing or damaged. A torn tail is neither.
     pub fn has_losses(&self) -> bool {
         !(self.records_intact
+            && !self.has_unlisted_loss
             && self.missing_blocks.is_empty()
             && self.damaged_slots.is_empty()
             && self.lost_shares.is_empty()
@@ -144,6 +154,9 @@ pub(crate) fn inspect(
     let lost = store.losses.look(Lost::clone);
     if report.slots < lost.log_end {
         damaged.insert(report.slots..lost.log_end);
+    }
+    if let Found::Intact(records) = found {
+        (report.records, report.owed_up_to) = (records.into_values().collect(), lost.restoration.0);
     }
     report.damaged_slots = damaged.into_iter().collect();
     report.lost_shares = lost.shares.iter().map(|run| Slot(run.start)..Slot(run.end)).collect();

@@ -314,3 +314,20 @@ fn nobody_is_ready_while_more_than_f_are_connected_and_do_not_vote() {
     until_detail(&cluster, 0, "quorum", false);
     until("`status` passes", || has_quorum(&cluster));
 }
+
+#[test]
+fn fsck_still_misses_lost_chunks_after_a_start_that_could_not_restore_them() {
+    let mut cluster = Cluster::running(4);
+    cluster.submit(3, "pay alice 10");
+    (0..4).for_each(|node| _ = cluster.terminate(node));
+    fs::remove_dir_all(cluster.data(3).join("chunks")).unwrap();
+    let fsck = ["fsck", "--config", &config(3)];
+    until("a start has moved the loss into the journal", || {
+        cluster.start(3);
+        until("it knows of the loss", || cluster.known_losses(3).is_some_and(|it| it > 0));
+        cluster.terminate(3);
+        let found = cluster.run(&fsck, b"");
+        assert_eq!(found.status.code(), Some(1));
+        String::from_utf8(found.stdout).unwrap().contains("MISSING chunks  of any slot")
+    });
+}

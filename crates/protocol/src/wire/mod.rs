@@ -27,5 +27,6 @@ pub use ledger::{Decision, LedgerMessage};
 pub use link::{Complaint, ComplaintReport, LinkMessage, RoundTrips};
 pub use message::{Channel, Message, Unheard};
 pub use mirroring::{FEED_BYTES_PER_S, FeedAnswer, FeedRequest, SharedBarrier};
+pub use record::shows_unlisted_loss;
 pub(crate) use record::{Incarnation, Key, OwnProposal, Record, Restoration, ViewState};
 pub use recovery::{Newest, RecoveryMessage, Stamp, WitnessStamp};

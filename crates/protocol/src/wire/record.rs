@@ -154,3 +154,13 @@ impl Fits for Record {
         }
     }
 }
+
+/// Whether a validator's stored `records` show a loss whose shares its stores do not know that they owe (rule K6). The
+/// stores have taken on those of the blocks up to `owed_up_to`.
+pub fn shows_unlisted_loss(records: &[bytes::Bytes], owed_up_to: BlockNumber) -> bool {
+    records.iter().any(|bytes| match tidelog_core::codec::decode(bytes) {
+        Ok(Record::Restoration(Restoration::UpTo(last))) => last > owed_up_to,
+        Ok(Record::Restoration(_) | Record::Horizon(None)) => true,
+        _ => false,
+    })
+}
