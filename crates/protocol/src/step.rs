@@ -91,8 +91,8 @@ pub enum Input {
     Connected(ValidatorId),
     /// Every orderer waits for this before it takes part (rule X18).
     Witness(Testimony),
-    /// The validator's clock shows this Unix time. It runs on from there, and goes only into ticks (rule X16).
-    Clock(Duration),
+    /// What the validator's clock shows. It runs on from there, and only the policy of ticks uses it (rule X16).
+    Clock(crate::clock::ClockReading),
     /// The mesh's estimates, in bytes a second. They affect only speed.
     Bandwidth {
         /// What the own uplink carries. It is above zero.

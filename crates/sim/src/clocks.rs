@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_core::{Block, BlockNumber, Leaf, Minute, Slot};
+use tidelog_protocol::ClockReading;
 
 use crate::network::HostId;
 
@@ -22,6 +23,8 @@ pub(crate) struct WallClocks {
     pub skipped: Duration,
     /// By how many seconds some hosts' clocks are ahead.
     pub errors: BTreeMap<HostId, i64>,
+    /// How much of that a host can tell from its uptime.
+    pub steps: BTreeMap<HostId, i64>,
     by_number: BTreeMap<BlockNumber, Option<Minute>>,
     /// The blocks that have a slot, by their first.
     by_slot: BTreeMap<Slot, Block>,
@@ -32,10 +35,16 @@ impl WallClocks {
         FOUNDED + self.skipped + self.now
     }
 
-    pub fn shown_at(&self, host: HostId) -> Duration {
-        let error = self.errors.get(&host).copied().unwrap_or(0);
-        let (time, by) = (self.true_time(), Duration::from_secs(error.unsigned_abs()));
-        if error < 0 { time.saturating_sub(by) } else { time + by }
+    pub fn shown_at(&self, host: HostId) -> ClockReading {
+        let shift = |time: Duration, errors: &BTreeMap<HostId, i64>| {
+            let error = errors.get(&host).copied().unwrap_or(0);
+            let by = Duration::from_secs(error.unsigned_abs());
+            if error < 0 { time.saturating_sub(by) } else { time + by }
+        };
+        ClockReading {
+            time: shift(self.true_time(), &self.errors),
+            boot: shift(FOUNDED, &self.steps),
+        }
     }
 
     /// That of the newest block.

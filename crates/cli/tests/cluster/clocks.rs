@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_client::{Error, PeriodError, Reached};
 use tidelog_core::Minute;
 use tidelog_node::Hooks;
-use tidelog_protocol::{Input, Ordering, Step, Summary};
+use tidelog_protocol::{ClockReading, Input, Ordering, Step, Summary};
 use tokio::sync::oneshot;
 
 use crate::gateway::harness::{cluster_file, run_hooked};
@@ -62,8 +62,9 @@ struct OnClock {
 
 impl Ordering for OnClock {
     fn handle(&mut self, now: Duration, mut input: Input) {
-        if let Input::Clock(time) = &mut input {
-            *time = self.shown.lock().unwrap().start() + Duration::from_secs(1);
+        if let Input::Clock(reading) = &mut input {
+            let time = self.shown.lock().unwrap().start() + Duration::from_secs(1);
+            *reading = ClockReading { time, boot: Duration::ZERO };
         }
         self.orderer.handle(now, input);
     }

@@ -126,7 +126,7 @@ impl Driver {
         self.hear_witness();
         loop {
             self.missed_handover().into_iter().for_each(|it| self.handle(Input::Handover(it)));
-            self.handle(Input::Clock(UNIX_EPOCH.elapsed().unwrap_or_default()));
+            self.handle(Input::Clock(read_clock()));
             let step = self.orderer.poll(self.start.elapsed());
             self.epoch = step.epoch;
             if let Some(epoch) = &step.entered {
@@ -218,5 +218,19 @@ impl Driver {
         self.reading.summary(&summary);
         self.board.post(summary);
         Duration::MAX
+    }
+}
+
+/// The uptime includes any time for which the machine was suspended, so waking up is no step of its clock.
+fn read_clock() -> tidelog_protocol::ClockReading {
+    use rustix::time::{ClockId, clock_gettime};
+    #[cfg(target_os = "linux")]
+    let uptime = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let uptime = clock_gettime(ClockId::Monotonic);
+    let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+    tidelog_protocol::ClockReading {
+        time,
+        boot: time.saturating_sub(uptime.try_into().unwrap_or_default()),
     }
 }

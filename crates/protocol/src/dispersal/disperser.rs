@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BatchId, BlockNumber, Digest, Encoding, Fences, ValidatorId, ValidatorSet, Vote,
+    BatchId, BlockNumber, Digest, Encoding, Fences, Minute, ValidatorId, ValidatorSet, Vote,
 };
 
 use super::rounds::Rounds;
@@ -132,6 +132,11 @@ impl Disperser {
     /// The hash of the charter that a batch proposes, if it proposes one.
     pub fn charter(&self, id: BatchId) -> Option<Digest> {
         self.batches.get(&id)?.signed.header.charter()
+    }
+
+    /// The minute of the tick that is on its way, if there is one.
+    pub fn minute(&self) -> Option<Minute> {
+        self.batches.values().find_map(|it| it.signed.header.minute())
     }
 
     pub fn contains(&self, id: BatchId) -> bool {

@@ -62,6 +62,7 @@ impl OwnLane<'_> {
     /// Seals and disperses what is due, and refuses what has waited too long. If `blocks_wanted`,
     /// it seals batches even if they are empty.
     pub fn drive(&mut self, blocks_wanted: bool) {
+        self.policy.ticker.look(&mut self.cx.env, self.ledger.head());
         self.search_skipped_blocks();
         self.ask_for_slots();
         self.owner.limit_doubt(self.cx);
@@ -76,8 +77,18 @@ impl OwnLane<'_> {
         }
     }
 
+    /// Gives up a tick that the clock has since contradicted. Otherwise the false ticks of a stall would be ordered
+    /// together, even if no two clocks were ever wrong at once.
+    fn void_false_tick(&mut self) {
+        let Self { cx, policy, owner, .. } = self;
+        if owner.disperser.minute().is_some_and(|it| policy.ticker.contradicts(&cx.env, it)) {
+            owner.leave_generation(cx, owner.generation());
+        }
+    }
+
     /// Seals a tick if one is due, after whatever must come first. It takes no turn of the lane, so no client waits for it.
     pub fn tick(&mut self) {
+        self.policy.ticker.look(&mut self.cx.env, self.ledger.head());
         let Self { cx, policy, owner, ledger, .. } = self;
         let (head, ordered) = (ledger.head(), ledger.head().clocks.of(cx.me()));
         let Some(minute) = policy.ticker.due(&mut cx.env, ordered) else { return };
@@ -105,7 +116,9 @@ impl OwnLane<'_> {
             return false;
         }
         let own = owner.has_own_to_seal(blocks_wanted).then(|| owner.pending.bytes());
-        let Some(turn) = policy.next_turn(&mut cx.env, own, owner.carried.streams()) else {
+        let holds_payments = policy.ticker.holds_payments();
+        let streams = owner.carried.streams().filter(|_| !holds_payments);
+        let Some(turn) = policy.next_turn(&mut cx.env, own, streams) else {
             return false;
         };
         let launch = match turn {
@@ -139,6 +152,7 @@ impl OwnLane<'_> {
     }
 
     fn send_offers(&mut self) {
+        self.void_false_tick();
         let Self { cx, policy, owner, epochs, .. } = self;
         for id in policy.overdue_batches(&mut cx.env, &owner.disperser) {
             let silent = owner.disperser.ask_again(cx, id);

@@ -13,7 +13,7 @@
 //! | `links` | nothing: it measures round trips for the others |
 //! | `idle_link`, `link_test` | what an unused link may be trusted with |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
-//! | `ticker` | when to seal a tick |
+//! | `ticker`, `trusted_clock` | when to seal a tick, which minute it names, and when clients wait for one |
 //! | `turns` | whose batch that is |
 //! | `offers`, `peer_selection`, `bursts`, `crowding` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
@@ -49,6 +49,7 @@ mod relays;
 pub(crate) mod retrieval;
 mod roll_call;
 mod ticker;
+mod trusted_clock;
 mod tuning;
 mod turns;
 mod unfit;

@@ -18,7 +18,13 @@ impl Cluster {
         self.world.audit.clocks.agreed()
     }
 
-    /// Puts a validator's clock so many `seconds` ahead of the true time.
+    /// Like [`Self::set_clock`], but the validator's uptime shows the step, as on a real machine.
+    pub fn step_clock(&mut self, of: u16, seconds: i64) -> &mut Self {
+        self.world.audit.clocks.steps.insert(of.into(), seconds);
+        self.set_clock(of, seconds)
+    }
+
+    /// Puts a validator's clock so many `seconds` ahead of the true time, and its uptime too. It names that time at once, as a liar may.
     pub fn set_clock(&mut self, of: u16, seconds: i64) -> &mut Self {
         self.world.audit.clocks.errors.insert(of.into(), seconds);
         self.show_clock(of.into());

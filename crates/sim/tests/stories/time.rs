@@ -11,10 +11,10 @@ use crate::delays::REGIONS;
 use crate::listening::Listen;
 use crate::{MOMENT, SECOND};
 
-const MINUTE: Duration = Minute::LENGTH;
-const YEAR: i64 = 365 * 86_400;
+pub const MINUTE: Duration = Minute::LENGTH;
+pub const YEAR: i64 = 365 * 86_400;
 
-fn timed(n: usize) -> Cluster {
+pub fn timed(n: usize) -> Cluster {
     with_spare_seats(n, 0)
 }
 

@@ -77,8 +77,19 @@ pub mod ticker {
     pub const TURN: Duration = ms(8);
     /// However its clock jumps, a lane seals ticks no more often than this.
     pub const SHORTEST_INTERVAL: Duration = ms(2000);
-    /// How long the clients of a new cluster wait for the other lanes' first ticks, once this lane's is ordered.
-    pub const FIRST_TIME_WAIT: Duration = ms(10_000);
+    /// Payments wait if the log lacks a minute that began so long ago.
+    pub const LONGEST_LAG: Duration = ms(5000);
+    /// They wait until their lane has had one tick after another ordered for so long.
+    pub const TICKING_IN_VAIN: Duration = ms(10_000);
+
+    /// A clock that moves by less than this against the machine's uptime is only being adjusted.
+    pub const SMALLEST_STEP: Duration = ms(2000);
+    /// A leap ahead is believed once it has lasted for this part of its size.
+    pub const LEAP_PER_WAIT: u32 = 20;
+    /// The bounds of that wait while the uptime still tells the time.
+    pub const WAIT_AFTER_STEP: std::ops::RangeInclusive<Duration> = ms(15_000)..=ms(600_000);
+    /// Its bound at a start, when payments wait too.
+    pub const LONGEST_WAIT_AT_START: Duration = ms(40_000);
 }
 
 pub mod batch_limit {
