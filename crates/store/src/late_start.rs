@@ -22,20 +22,24 @@ impl Store {
         let noted = note::read(&self.files, NAMED_SLOT)?.unwrap_or_default();
         let slot = match self.settings.first_slot {
             _ if self.log().start() > Slot(0) => self.log().start(),
-            named if named > Slot(0) && self.log().len() == Slot(0) => named,
+            Some(named) if self.log().len() == Slot(0) => named,
             _ => noted,
         };
         if slot != noted || self.files.has_damage(NAMED_SLOT) {
             note::write(&self.files, NAMED_SLOT, &slot)?;
         }
-        self.settings.first_slot = slot;
+        self.settings.first_slot = Some(slot);
         Ok(())
+    }
+
+    fn named_slot(&self) -> Slot {
+        self.settings.first_slot.unwrap_or_default()
     }
 
     /// Whether the whole log has yet to learn where it begins, and must not be appended to.
     pub fn awaits_log_start(&self) -> bool {
         self.settings.me.is_mirror()
-            && self.settings.first_slot > Slot(0)
+            && self.named_slot() > Slot(0)
             && self.log().len() == Slot(0)
             // The log takes up a later start a moment after the list has it.
             && self.losses.look(|lost| matches!(lost.log_start, (BlockNumber(0), _) | (_, Slot(1..))))
@@ -43,7 +47,7 @@ impl Store {
 
     /// The first slot that the whole log has, or will have. It waits for no disk.
     pub fn first_slot(&self) -> Slot {
-        if self.awaits_log_start() { self.settings.first_slot } else { self.log().start() }
+        if self.awaits_log_start() { self.named_slot() } else { self.log().start() }
     }
 
     /// The run of blocks that should be fetched from peers next.
@@ -54,7 +58,7 @@ impl Store {
         // The slot is in the first gap that ends after it, or else in a block that is here or is yet to come.
         for gap in self.blocks().gaps() {
             let after = self.blocks().get(gap.end)?;
-            if after.is_some_and(|it| it.block.first_slot > self.settings.first_slot) {
+            if after.is_some_and(|it| it.block.first_slot > self.named_slot()) {
                 return Ok(Some(gap.start.max(gap.end.minus(BLOCKS_AT_ONCE))..gap.end));
             }
         }
@@ -66,7 +70,7 @@ impl Store {
         if !self.awaits_log_start() {
             return Ok(());
         }
-        let slot = self.settings.first_slot;
+        let slot = self.named_slot();
         let own = self.blocks().containing(slot)?.map(|it| (it.block.number, it.block.first_slot));
         // The slot after the newest block begins the next one, which an idle log may not have for long.
         let before = self.blocks().newest()?.filter(|it| it.block.end_slot() == slot);

@@ -26,8 +26,9 @@ pub struct Settings {
     pub retention: Retention,
     /// The size at which a new file is begun, unless a small budget calls for smaller ones.
     pub segment_bytes: u32,
-    /// A mirror's log that is still empty begins with the block of this slot (rule U3).
-    pub first_slot: Slot,
+    /// A mirror's log that is still empty begins with the block of this slot (rule U3). `None` keeps
+    /// that of an earlier start.
+    pub first_slot: Option<Slot>,
 }
 
 /// What a store is opened with.
@@ -78,7 +79,7 @@ impl Settings {
             log_budget: None,
             retention: Retention::default(),
             segment_bytes: 16_000_000,
-            first_slot: Slot(0),
+            first_slot: None,
         }
     }
 

@@ -242,7 +242,7 @@ impl Config {
             chunk_budget: bytes(limits.chunk_store_mb),
             log_budget: limits.whole_log_mb.map(bytes),
             retention: archive.keep,
-            first_slot: self.from.unwrap_or_default(),
+            first_slot: self.from,
             ..Settings::new(committee.id(), self.me.peer(), committee.thresholds())
         }
     }

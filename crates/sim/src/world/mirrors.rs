@@ -112,7 +112,7 @@ impl World {
 
     pub fn mirror_settings(&self, id: NodeId) -> Settings {
         let me = Peer::Mirror(id);
-        Settings { me, first_slot: self.mirror(id).from, ..self.shape.settings(me.chunk()) }
+        Settings { me, first_slot: Some(self.mirror(id).from), ..self.shape.settings(me.chunk()) }
     }
 
     /// Starts the mirror unless it runs. On a disk that fails, it keeps trying.

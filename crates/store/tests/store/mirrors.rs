@@ -10,7 +10,10 @@ use crate::{
 
 fn mirror(first_slot: Slot) -> Machine {
     let (me, node) = (Peer::Mirror(NodeId(9)), NodeId(9));
-    Machine::with(MemoryDisk::new(0), Settings { me, node, first_slot, ..settings() })
+    Machine::with(
+        MemoryDisk::new(0),
+        Settings { me, node, first_slot: Some(first_slot), ..settings() },
+    )
 }
 
 #[test]
@@ -32,7 +35,7 @@ fn damage_that_would_cost_a_validator_its_votes_is_reported_only_until_it_is_men
 fn the_first_slot_is_kept_before_its_block_is_found() {
     let (mut machine, history) = (mirror(Slot(80)), History::of(50, 100));
     machine.open().commit(&decide(&history.blocks[30])).unwrap();
-    machine.settings.first_slot = Slot(0);
+    machine.settings.first_slot = None;
     assert_eq!(machine.open().first_slot(), Slot(80));
     assert!(machine.fsck().is_clean());
 
@@ -50,7 +53,17 @@ fn the_first_slot_outlasts_the_list_of_losses() {
     store.maintain(Maintenance::StartFiles).unwrap();
     store.log().append(&history.entries(80..100)).unwrap();
     drop(store);
-    machine.settings.first_slot = Slot(0);
+    machine.settings.first_slot = None;
     machine.disk.truncate("losses/list", 0).unwrap();
     assert_eq!(machine.open().first_slot(), Slot(80));
+}
+
+#[test]
+fn a_first_slot_that_is_yet_to_come_can_be_taken_back() {
+    let mut machine = mirror(Slot(1_000_000));
+    drop(machine.open());
+    for named in [Some(Slot(0)), None] {
+        machine.settings.first_slot = named;
+        assert!(!machine.open().awaits_log_start());
+    }
 }
