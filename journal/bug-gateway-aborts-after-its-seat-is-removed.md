@@ -22,4 +22,5 @@ A command whose `--node` or `--via` names a leaver warns, and goes on as if the 
 
 ## Test
 
-`a_gateway_and_a_reader_start_after_their_seat_is_removed` in `cli/tests/cluster/readers/named_nodes.rs`.
+`a_gateway_and_a_reader_start_after_their_seat_is_removed` in `cli/tests/cluster/readers/named_nodes.rs`, and `a_newcomer_does_not_serve_the_ban_of_the_liar_that_had_its_seat` in `client/tests/routing/newcomers.rs`.
+A first fix lifted that ban but kept the stream closed for its 60 s, which an independent test's script showed.

@@ -444,6 +444,9 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
             "make sure that enough validators run; `tidelog dev` starts a local cluster; {STALE_FILE_ADVICE}"
         ),
         Error::Forged(_) => "do not count this transaction as saved; retired keys have leaked",
+        Error::Forked(_) => {
+            "keep what you have read, and tell the validators' operators: more than f of them have lost data"
+        }
         Error::OtherEpoch { .. } => "try again, or at another --node",
         Error::FalseAnswer { .. } => {
             "check that --cluster is this cluster's file, or try another --node"

@@ -129,6 +129,12 @@ impl Auditor {
         Ok(SlotContent { time: self.chain.as_ref().and_then(|chain| chain.time(slot)), ..content })
     }
 
+    /// The hash of the block that holds `slot`, if the last chain has that.
+    pub fn block_hash(&self, slot: Slot) -> Option<Digest> {
+        let mut blocks = self.chain.iter().flat_map(|it| &it.links).map(|it| &it.block);
+        blocks.find(|it| (it.first_slot..it.end_slot()).contains(&slot)).map(|it| it.hash())
+    }
+
     /// All that the slots from `first` on list under `topic`.
     pub fn topic(
         &mut self,

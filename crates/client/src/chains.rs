@@ -203,11 +203,11 @@ fn verify_page(
 }
 
 /// An honest validator may be unable to rebuild a batch that another can, so every source is asked if need be.
-fn asking_all(plan: Plan) -> Plan {
+pub(crate) fn asking_all(plan: Plan) -> Plan {
     Plan { liars: plan.sources.len() - 1, ..plan }
 }
 
-async fn order(
+pub(crate) async fn order(
     epochs: &Epochs,
     source: ValidatorId,
     stub: Stub,

@@ -22,8 +22,9 @@ use crate::read::Scope;
 use crate::recent_head::Head;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{
-    Alerts, EntryReader, Error, Options, Reached, Read, Reader, Receipts, Saved, Saves, Scan,
-    Select, Sender, StatementWriter, Traffic, audit, charters, fresh_acks, period, pipeline, text,
+    Alerts, EntryReader, Error, ForkWatch, Landmark, Options, Reached, Read, Reader, Receipts,
+    Saved, Saves, Scan, Select, Sender, StatementWriter, Traffic, audit, charters, fresh_acks,
+    period, pipeline, text,
 };
 
 /// What a validator may let a client do.
@@ -110,6 +111,11 @@ impl Client {
     /// Starts a read of what counts: each payment once, with its payer.
     pub fn entries(&self, select: Select) -> EntryReader {
         EntryReader::new(self.validators.clone(), select)
+    }
+
+    /// A watch over a read of entries that continues the log in which `last` was read. One that `follows` outlasts failures.
+    pub fn fork_watch(&self, last: Option<Landmark>, follows: bool) -> ForkWatch {
+        ForkWatch::new(self.validators.beside_pages(), last, follows)
     }
 
     /// Where the log's time reaches `time`, or that it has not yet. Both are proven.

@@ -22,7 +22,7 @@ use crate::members::numbered;
 use crate::memos::Memos;
 use crate::source::Source;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
-use crate::{Entry, Error, Origin, Page, PeriodError, Reached, Read, Reader, period};
+use crate::{Entry, Error, Landmark, Origin, Page, PeriodError, Reached, Read, Reader, period};
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
 pub const CROWDED_ENTRIES: usize = 50_000;
@@ -88,6 +88,10 @@ pub struct Entries {
     pub current: bool,
     /// Who served it.
     pub validator: ValidatorId,
+    /// What a verified read has proven at its furthest slot, if this has any slots.
+    pub landmark: Option<Landmark>,
+    /// Tells the request that has brought them from all others.
+    pub(crate) stream: u64,
 }
 
 /// A read of entries in progress. Every reader finds the same ones in a slot, wherever it started.
@@ -178,6 +182,12 @@ impl EntryReader {
         self.reopen();
     }
 
+    /// Closes its requests, whose untaken pages count against this client at their sources. The read goes on at the
+    /// next call. One that is not current may then end later, since the log has grown.
+    pub fn pause(&mut self) {
+        self.reader.interrupt();
+    }
+
     fn reopen(&mut self) {
         let (follow, current) = (self.source.follow, self.current);
         self.reader =
@@ -234,8 +244,15 @@ impl EntryReader {
         if let Some(retrieved) = self.source.end.filter(|end| self.from >= *end) {
             self.reader.interrupt();
             let (next, validator) = (self.from, self.source.validators.home());
-            let last =
-                Entries { entries: Vec::new(), next, retrieved, current: self.current, validator };
+            let last = Entries {
+                entries: Vec::new(),
+                next,
+                retrieved,
+                current: self.current,
+                validator,
+                landmark: None,
+                stream: 0,
+            };
             return Ok((!std::mem::replace(&mut self.has_given_page, true)).then_some(last));
         }
         let Some(next) = self.prepare().await? else { return Ok(None) };
@@ -308,9 +325,11 @@ impl EntryReader {
             };
             entries.push(Entry { position, time, transaction: transaction.clone(), origin });
         }
-        let Page { next, retrieved, current, validator, .. } = *page;
+        // Callers count an entry's own bytes, and its page may be thousands of times as large.
+        entries.iter_mut().for_each(Entry::detach);
+        let Page { next, retrieved, current, validator, landmark, stream, .. } = *page;
         let (next, retrieved) = end.map_or((next, retrieved), |end| (next.min(end), end));
-        Ok(Entries { entries, next, retrieved, current, validator })
+        Ok(Entries { entries, next, retrieved, current, validator, landmark, stream })
     }
 
     fn name(&mut self, account: Account) -> Result<Arc<str>, Error> {

@@ -37,6 +37,18 @@ pub enum Origin {
 }
 
 impl Entry {
+    /// Gives it bytes of its own, so that it no longer keeps the page that it came in.
+    pub(crate) fn detach(&mut self) {
+        const PARSED: &str = "the same bytes were parsed before";
+        self.transaction = Bytes::copy_from_slice(&self.transaction);
+        let copy = || self.transaction.clone();
+        match &mut self.origin {
+            Origin::Payer { envelope, .. } => *envelope = Envelope::parse(copy()).expect(PARSED),
+            Origin::Unsigned(payment) => *payment = Payment::parse(copy()).expect(PARSED),
+            Origin::Plain => {}
+        }
+    }
+
     /// The name of the payer that has signed it.
     pub fn payer(&self) -> Option<&str> {
         if let Origin::Payer { name, .. } = &self.origin { Some(name) } else { None }

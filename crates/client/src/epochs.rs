@@ -271,7 +271,7 @@ impl Epochs {
         let members = members.map_err(|lie| lie.by(source))?;
         if let Some(error) = self.store(members.cluster.clone()).await {
             let folder = self.options.proofs.as_ref().map(|it| it.0.display().to_string());
-            tracing::warn!(%error, folder, "cannot store a handover proof; mend that, or run `tidelog charter update` on the cluster file, or a restart will trust the former keys");
+            tracing::warn!(%error, folder, "cannot store a handover proof; mend that, or run `tidelog charter update` on the cluster file, or a restart may trust the former keys");
         }
         tracing::info!(epoch = members.epoch(), "the cluster has entered a new epoch");
         self.members.send_replace(Arc::new(members));

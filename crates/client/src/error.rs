@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
 use tidelog_core::{
-    Account, HandoverError, MAX_TRANSACTION_BYTES, Minute, Position, ProofError, StatementError,
-    ValidatorId,
+    Account, HandoverError, MAX_TRANSACTION_BYTES, Minute, Position, ProofError, Slot,
+    StatementError, ValidatorId,
 };
 use tonic::Code;
 
@@ -102,6 +102,9 @@ pub enum Error {
     /// The present validators prove that a receipt is false.
     #[error("the log has something else at {0}, so the receipt is forged")]
     Forged(Position),
+    /// The validators now prove another log than the one in which this slot was read.
+    #[error("the log has forked: the validators contradict what they had proven of slot {0}")]
+    Forked(Slot),
     /// No receipt came in time, or before access was denied. [`RETRY_ADVICE`] says when sending it again
     /// is safe. With failover, more than one validator may have it already.
     #[error(

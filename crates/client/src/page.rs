@@ -18,6 +18,10 @@ pub struct Page {
     pub(crate) times: Vec<(Slot, Minute)>,
     /// The proof of a page by topic, if the read keeps those.
     pub(crate) evidence: Option<Box<StatementLine>>,
+    /// What is proven at the last of the slots.
+    pub(crate) landmark: Option<Landmark>,
+    /// Tells the request that has brought it from all others.
+    pub(crate) stream: u64,
     /// The slot after them.
     pub next: Slot,
     /// How long the validator says that its prefix is. The log may be longer. In a verified current read
@@ -60,6 +64,15 @@ impl Page {
         });
         whole.chain(self.matches.iter().map(|it| (it.position, &it.transaction, it.kind)))
     }
+}
+
+/// Something that was proven of one slot, and by which a fork of the log can be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Landmark {
+    /// The slot.
+    pub slot: Slot,
+    /// The hash of its block, which covers all earlier ones. A page that rests on a checkpoint shows only its header's.
+    pub hash: Digest,
 }
 
 /// A transaction that is listed under the topic of a read.

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use tidelog_api::{self as api, ReadRequest, digest, kind, present};
 use tidelog_core::{
-    Ack, AttestedPage, AttestedStream, Block, ClaimedSlot, Listed, Minute, NodeId, Position, Slot,
-    StatementLine, ValidatorId,
+    Ack, AttestedPage, AttestedStream, Block, ClaimedSlot, Digest, Listed, Minute, NodeId,
+    Position, Slot, StatementLine, ValidatorId,
 };
 use tonic::Streaming;
 
@@ -22,7 +22,7 @@ use crate::page::Match;
 use crate::race::Answers;
 use crate::validators::Validators;
 use crate::vetting::Vetting;
-use crate::{Error, Page, SlotContent};
+use crate::{Error, Landmark, Page, SlotContent};
 
 /// A page as its source has sent it. Another source may have given some of its slots already.
 pub(crate) struct Served {
@@ -48,6 +48,9 @@ pub(crate) struct PageStream {
     /// Those of the page that is being verified.
     times: Vec<(Slot, Minute)>,
     evidence: Option<Box<StatementLine>>,
+    /// The hash for that page's landmark.
+    last_hash: Option<Digest>,
+    id: u64,
     /// Only if pages keep their evidence: the blocks of the last attested page that had any, with their acks.
     kept_chain: Option<(Vec<Block>, Vec<Ack>)>,
 }
@@ -76,6 +79,8 @@ impl PageStream {
             barrier: None,
             times: Vec::new(),
             evidence: None,
+            last_hash: None,
+            id: rand::random(),
             kept_chain: keeps_evidence.then(Default::default),
             request: ReadRequest { challenge, attested: vetting.is_some(), ..request },
             attested: vetting.map(|it| (AttestedStream::default(), it)),
@@ -148,6 +153,8 @@ impl PageStream {
             matches,
             times: std::mem::take(&mut self.times),
             evidence: self.evidence.take(),
+            landmark: self.last_hash.take().map(|hash| Landmark { slot: self.next.minus(1), hash }),
+            stream: self.id,
             next: self.next,
             retrieved: Slot(page.retrieved),
             current: if self.request.proofs { self.barrier.is_some() } else { page.current },
@@ -171,6 +178,7 @@ impl PageStream {
                     matches.push(Match { position, transaction: bytes.clone(), kind: slot.kind });
                 }
             }
+            self.last_hash = proven.slots.last().map(|it| it.header);
             let has_legacy = proven.slots.iter().any(|it| it.kind.is_legacy());
             let next = self.next.plus(proven.slots.len() as u64);
             if self.kept_chain.is_some() {
@@ -216,7 +224,7 @@ impl PageStream {
         let claims = self.auditor.claims(stream, self.next, topic, page);
         for claim in claims.map_err(|lie| lie.by(self.source))? {
             let (block, root) = (*claim.block(), claim.root());
-            self.next = claim.end();
+            (self.next, self.last_hash) = (claim.end(), Some(block.hash()));
             let slots = vetting.vet(NodeId(self.source.0), claim).await?;
             if slots.is_empty() {
                 // Another source has given all slots so far, with their evidence.
@@ -250,7 +258,9 @@ impl PageStream {
             self.next = self.next.max(content.slot.next());
             Ok(content)
         };
-        page.slots.drain(..).map(accept).collect()
+        let slots = page.slots.drain(..).map(accept).collect::<Result<Vec<_>, _>>()?;
+        self.last_hash = slots.last().and_then(|it| self.auditor.block_hash(it.slot));
+        Ok(slots)
     }
 
     fn verify_barrier(&mut self, page: &mut api::Page) -> Result<(), Lie> {

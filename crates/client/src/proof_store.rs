@@ -51,7 +51,16 @@ impl ProofStore {
     }
 
     /// Makes the proofs of `cluster` durable, except those that are stored already.
+    ///
+    /// If that fails it leaves an empty file, for which a full disk mostly has room. That counts as a damaged proof.
     pub fn save(&self, cluster: &Cluster) -> io::Result<()> {
+        self.write(cluster).inspect_err(|_| {
+            let mark = File::create_new(self.path(cluster, cluster.epoch()));
+            drop(mark.and_then(|_| File::open(&self.0)?.sync_all()));
+        })
+    }
+
+    fn write(&self, cluster: &Cluster) -> io::Result<()> {
         for (epoch, handover) in (1..).zip(cluster.handovers()) {
             let (path, bytes) = (self.path(cluster, epoch), codec::encode(&**handover));
             if !fs::read(&path).is_ok_and(|stored| stored == bytes) {

@@ -71,12 +71,12 @@ pub(crate) async fn fresh_head(validators: &Validators) -> Result<(Instant, Slot
 }
 
 /// Has the keys of the client's newest epoch sign a new barrier, and follows any handovers on the way. Mirrors are
-/// asked too, since a reader may be admitted only there.
-pub(crate) async fn prove_epoch(validators: &Validators, follows: bool) -> Result<(), Error> {
+/// asked too, since a reader may be admitted only there. Returns the barrier's slot.
+pub(crate) async fn prove_epoch(validators: &Validators, follows: bool) -> Result<Slot, Error> {
     let limit = Some(validators.options.timeout).filter(|_| !follows);
     let plan =
         || Plan { retries: true, patience: limit, deadline: limit, ..validators.readers(None) };
-    barrier(validators, plan, false, Auditor::barrier).await.map(drop)
+    Ok(barrier(validators, plan, false, Auditor::barrier).await?.1)
 }
 
 /// A table of accounts that covers all that was saved before this call.

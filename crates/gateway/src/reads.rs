@@ -12,13 +12,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Reached, Read, Select};
 use tidelog_core::{Envelope, Minute, Position, Slot};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::Refusal;
 
-/// Reads in progress.
-const READS: usize = 64;
 /// Cursors that are kept between reads, and the memory that they may take between them. The newest is
 /// kept in any case.
 const KEPT: usize = 64;
@@ -56,7 +53,6 @@ struct Ahead {
 #[derive(Clone)]
 pub struct Reads {
     pub client: Client,
-    open: Arc<Semaphore>,
     /// The newest first, each with its bytes.
     kept: Arc<Mutex<VecDeque<(Cursor, usize)>>>,
 }
@@ -77,12 +73,7 @@ pub struct Cursor {
 
 impl Reads {
     pub fn new(client: Client) -> Self {
-        Self { client, open: Arc::new(Semaphore::new(READS)), kept: Arc::default() }
-    }
-
-    /// To be held for as long as a read lasts.
-    pub fn permit(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        self.open.clone().try_acquire_owned().map_err(|_| Refusal::Busy)
+        Self { client, kept: Arc::default() }
     }
 
     /// Asks for the validator's prefix, if a kept cursor would fill this page and name an old one. An
@@ -187,6 +178,17 @@ impl Cursor {
     /// Closes its stream, which would hold up the others of its connection. It keeps what it has read.
     pub fn stop_reading(&mut self) {
         self.reader.resume(false, false);
+    }
+
+    /// The same, but the read goes on as it was asked for. Returns the prefix that its source had named.
+    pub fn pause(&mut self) -> Slot {
+        self.reader.pause();
+        self.ahead.retrieved
+    }
+
+    /// Whether it has read all before `slot`.
+    pub fn has_reached(&self, slot: Slot) -> bool {
+        self.ahead.next >= slot
     }
 
     /// Whether it has read more than a page of `limit` entries can take, or too much to read on.

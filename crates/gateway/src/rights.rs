@@ -10,6 +10,8 @@ use tidelog_listener::{Budget, Role};
 const BODY_BYTES: usize = 32 << 20;
 /// Its open streams of submissions. Each can hold a request that waits for room.
 const STREAMS: usize = 64;
+/// Its reads in progress.
+const READS: usize = 64;
 
 /// Something that an application may be allowed to do. None implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -35,12 +37,13 @@ pub struct Rights {
     granted: Mutex<Vec<Right>>,
     pub bodies: Arc<Budget>,
     pub streams: Arc<Budget>,
+    pub reads: Arc<Budget>,
 }
 
 impl Rights {
     pub fn new(rights: Vec<Right>) -> Self {
-        let [bodies, streams] = [BODY_BYTES, STREAMS].map(Budget::new);
-        Self { granted: Mutex::new(rights), bodies, streams }
+        let [bodies, streams, reads] = [BODY_BYTES, STREAMS, READS].map(Budget::new);
+        Self { granted: Mutex::new(rights), bodies, streams, reads }
     }
 
     pub fn all() -> Self {

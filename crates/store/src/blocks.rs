@@ -6,6 +6,9 @@
 //!
 //! A block whose frame cannot be read stays held. It is only listed with the gaps until a read
 //! succeeds, so that if the cause is a bad sector, backfilling appends a second copy.
+//!
+//! A node that has missed a handover can be given false blocks by retired keys. So a block that contradicts a held
+//! one is never written. It stops the store for good, since all that was derived from those blocks is in doubt.
 
 use std::{collections::BTreeSet, num::NonZeroUsize, ops::Range, sync::Arc};
 
@@ -13,18 +16,20 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Block, BlockNumber, FullBlock, Minute, Rules, Slot};
+use tidelog_core::{Block, BlockNumber, Digest, FullBlock, Minute, Rules, Slot};
 
 use crate::{
-    Result, Settings,
+    Error, Result, Settings,
     disk::Files,
-    format::{Draft, Location, Series, Table},
+    format::{Draft, Location, Series, Table, note},
     losses::{Loss, Losses},
     start_files::mend_series,
     writer::Writer,
 };
 
 pub(crate) const FOLDER: &str = "blocks";
+/// The note of the block that has contradicted those held.
+const FORK: &str = "fork/block";
 /// A thousand blocks a second stay below this for seventeen years, and so the index below 16 TiB.
 const BEYOND_ANY_BLOCK: u64 = 1 << 39;
 const CACHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -62,6 +67,9 @@ pub struct Blocks {
     /// The newest damaged blocks, as many as a start may need, until they are written again with their proofs.
     lost_decisions: Mutex<BTreeSet<BlockNumber>>,
     cache: Mutex<LruCache<BlockNumber, Arc<FullBlock>>>,
+    /// The hash of the block that was given last, so that its child needs no read.
+    last: Mutex<Option<(BlockNumber, Digest)>>,
+    fork: Mutex<Option<BlockNumber>>,
     writer: Writer<Series<Numbers>>,
 }
 
@@ -78,12 +86,39 @@ impl Blocks {
             unreadable: Mutex::default(),
             lost_decisions: Mutex::default(),
             cache: Mutex::new(LruCache::new(CACHED_BLOCKS)),
+            last: Mutex::default(),
+            fork: Mutex::default(),
             writer: Writer::new(),
         }
     }
 
     pub(crate) fn reopen(&self) -> Result<()> {
+        if let Some(number) = note::read(&self.files, FORK)? {
+            *self.fork.lock() = Some(number);
+        }
+        self.require_no_fork()?;
         self.writer.reset(|| self.recover())
+    }
+
+    fn require_no_fork(&self) -> Result<()> {
+        self.fork.lock().map_or(Ok(()), |number| Err(Error::Forked(number)))
+    }
+
+    /// Whether a held block that can be read shows `block` to be of another history. Damage is left to other reads.
+    fn is_contradicted(&self, block: &Block) -> bool {
+        let held = |number: BlockNumber| {
+            let is_held = number.0 > 0 && self.held.lock().contains(&number.0);
+            let Row { location, .. } = is_held.then(|| self.rows.get(number.0).ok()?)??;
+            let full = location.read::<FullBlock>(&self.files, FOLDER).ok()??;
+            (full.block.number == number).then_some(full.block)
+        };
+        let parent = block.number.minus(1);
+        let last =
+            self.last.lock().filter(|(number, _)| *number == parent && parent < block.number);
+        let parents_hash = last.map(|(_, hash)| hash).or_else(|| Some(held(parent)?.hash()));
+        parents_hash.is_some_and(|hash| hash != block.parent)
+            || held(block.number).is_some_and(|it| it != *block)
+            || held(block.number.next()).is_some_and(|it| it.parent != block.hash())
     }
 
     pub(crate) fn mend_series(&self) -> Result<()> {
@@ -162,10 +197,17 @@ impl Blocks {
 
     /// Makes blocks durable that were learned after newer ones, in any order.
     pub fn backfill(&self, blocks: &[Arc<FullBlock>]) -> Result<()> {
+        self.require_no_fork()?;
+        if let Some(full) = blocks.iter().find(|it| self.is_contradicted(&it.block)) {
+            *self.fork.lock() = Some(full.block.number);
+            note::write(&self.files, FORK, &full.block.number)?;
+            return self.require_no_fork();
+        }
         let news: Vec<_> = blocks.iter().filter(|full| self.is_news(full)).collect();
         if !news.is_empty() {
             self.append(news)?;
         }
+        *self.last.lock() = blocks.last().map(|it| (it.block.number, it.block.hash()));
         let mut lost = self.lost_decisions.lock();
         for full in blocks.iter().filter(|it| !it.decision.is_empty() || it.follows_handover()) {
             if self.held.lock().contains(&full.block.number.0) {

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use tidelog_core::Slot;
+use tidelog_core::{BlockNumber, Slot};
 
 use crate::Owner;
 
@@ -52,6 +52,12 @@ pub enum Error {
 
     #[error("the entry for slot {0} does not belong at that place in the whole log")]
     Misplaced(Slot),
+
+    #[error(
+        "the log has forked: the proven block {0} contradicts those in the data folder; keep that folder as \
+         evidence, tell the other operators, and start again with an empty one and an empty archive"
+    )]
+    Forked(BlockNumber),
 
     #[error("{0} is missing or damaged, and what was synced to it cannot be read")]
     Damaged(String),

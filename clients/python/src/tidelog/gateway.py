@@ -81,7 +81,7 @@ class Gateway:
         timeout: float = 60,
     ):
         address = address if "://" in address else f"{'https' if tls else 'http'}://{address}"
-        self._port = Port(address, token, tls, timeout)
+        self._port, self._timeout = Port(address, token, tls, timeout), timeout
 
     def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
         """Waits until the payment is saved. Calling this again with the same key is always safe.
@@ -157,6 +157,7 @@ class Gateway:
         if current:
             # This page only proves the end, so no request lasts as long as the whole read.
             _, _, end = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **period)
+        reached, stuck_since = slot, time.monotonic()
         while slot < end:
             entries, slot, retrieved = self._page(slot, topic, unsigned, current=False, **period)
             yield from entries
@@ -167,6 +168,13 @@ class Gateway:
                 # The period may have ended just before the log's end was proven.
                 _, _, proven = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **period)
                 end = min(end, proven)
+            if slot > reached:
+                reached, stuck_since = slot, time.monotonic()
+            elif slot < end and time.monotonic() - stuck_since > self._timeout:
+                raise TimeoutError(
+                    f"the log has {end} slots, and for {self._timeout} s the gateway has got no "
+                    f"further than slot {slot}; its mirrors or validators lag"
+                )
             if not entries and slot < end:
                 time.sleep(PAUSE_SECONDS)
 

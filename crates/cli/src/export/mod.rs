@@ -12,19 +12,18 @@ mod table;
 mod watch;
 
 use std::io::{self, Write};
-use std::ops::Range;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tidelog_client::{Client, Entries, Error, Options, Right, Select};
+use tidelog_client::{Client, Entries, EntryReader, Error, ForkWatch, Options, Right, Select};
 use tidelog_core::{Envelope, Slot, Validity};
 use tidelog_daemon::log::STDERR;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, LocalSet};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_postgres::error::SqlState;
 
 use crate::access::{self, Access};
@@ -32,7 +31,7 @@ use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
 use crate::state;
 use database::{Database, is_passing, state_of};
-use table::{Incomplete, Names, Rows, Source, Table};
+use table::{Incomplete, Names, Rows, Source, Table, Written};
 use watch::{Patience, Watch};
 
 /// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
@@ -41,6 +40,8 @@ const GATHERING: Duration = Duration::from_millis(100);
 const WRITE_BYTES: usize = 16 << 20;
 /// With nothing to write, the position is still looked at this often: a restore may have moved it back.
 const IDLE_CHECK: Duration = Duration::from_secs(2);
+/// With nothing to read, the last slot is proven again this often.
+const FORK_CHECK: Duration = Duration::from_secs(10);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -192,16 +193,26 @@ impl Export<'_> {
         watch: Watch<'_>,
     ) -> Result<Slot> {
         let open = self.table.open(connection, self.tables == Tables::Unseen);
-        let Range { start: first, end: from } = watch.over(open).await?;
+        let (first, position) = watch.over(open).await?;
+        let from = position.next;
         self.tables = Tables::Seen;
         // A table that has begun before the cut-over goes on across it.
         self.unsigned |= self.table.source.topic.is_none() || first < from;
         if self.follow {
             STDERR.line(format_args!("exporting to {} from slot {from}", self.table.names.rows));
         }
-        let mut feed = self.feed(from);
+        let mut feed = self.feed(&position);
         loop {
             let start = Instant::now();
+            if std::mem::take(&mut feed.has_new_request) {
+                // Another exporter may have taken the table further than this read had got.
+                let landmark = watch.over(self.table.find_position(connection)).await?.landmark;
+                self.client
+                    .fork_watch(landmark, self.follow)
+                    .check()
+                    .await
+                    .map_err(access::with_remedy)?;
+            }
             let (rows, last) = feed.take();
             let write = self.table.append(connection, &rows, || watch.patience.renew());
             let mut write = pin!(watch.over(write));
@@ -221,7 +232,7 @@ impl Export<'_> {
             if !near.contains(&written.next) {
                 STDERR
                     .line(format_args!("the table's position has moved to slot {}", written.next));
-                feed = self.feed(written.next);
+                feed = self.feed(&written);
             } else if last {
                 return Ok(written.next);
             }
@@ -235,30 +246,54 @@ impl Export<'_> {
         }
     }
 
-    fn feed(&self, from: Slot) -> Feed {
+    fn feed(&self, position: &Written) -> Feed {
+        let from = position.next;
         let topic = self.table.source.topic.clone().map(Into::into);
         let Self { follow, unsigned, .. } = *self;
         let select =
             Select { from, topic, follow, current: !follow, unsigned, ..Select::default() };
-        let rows = Rows { from, next: from, entries: Vec::new() };
+        let mut forks = self.client.fork_watch(position.landmark, follow);
         let (mut reader, (sender, pages)) = (self.client.entries(select), mpsc::channel(1));
         let _reader = JoinSet::from_iter([async move {
             while let Ok(room) = sender.reserve().await {
-                room.send(reader.next().await);
+                room.send(next_page(&mut reader, &mut forks).await);
             }
         }]);
-        Feed { pages, _reader, rows, bytes: 0, ended: false }
+        Feed {
+            pages,
+            _reader,
+            rows: Rows::none(from),
+            bytes: 0,
+            has_new_request: false,
+            ended: false,
+        }
+    }
+}
+
+/// A page and whether another request has brought it than the one before, or `None` at the end of the read.
+type NextPage = Result<Option<(Entries, bool)>, Error>;
+
+async fn next_page(reader: &mut EntryReader, forks: &mut ForkWatch) -> NextPage {
+    loop {
+        match timeout(FORK_CHECK, reader.next()).await {
+            Ok(Some(page)) => {
+                let page = page?;
+                return forks.admit(&page).await.map(|is_new_request| Some((page, is_new_request)));
+            }
+            Ok(None) => return Ok(None),
+            Err(_) => forks.check().await?,
+        }
     }
 }
 
 /// A read, and what it has brought since the last write began.
 struct Feed {
-    /// `None` is the end of the read.
-    pages: mpsc::Receiver<Option<Result<Entries, Error>>>,
+    pages: mpsc::Receiver<NextPage>,
     /// It verifies pages on another thread, so that the database never waits for that. Dropping it ends the read.
     _reader: JoinSet<()>,
     rows: Rows,
     bytes: usize,
+    has_new_request: bool,
     ended: bool,
 }
 
@@ -269,20 +304,21 @@ impl Feed {
 
     async fn gather(&mut self) -> Result<()> {
         let page = self.pages.recv().await.context("the reader has stopped")?;
-        let Some(page) = page.transpose().map_err(access::with_remedy)? else {
+        let Some((page, is_new_request)) = page.map_err(access::with_remedy)? else {
             self.ended = true;
             return Ok(());
         };
         self.bytes +=
             page.entries.iter().map(|it| size_of_val(it) + it.transaction.len()).sum::<usize>();
         self.rows.entries.extend(page.entries);
-        self.rows.next = page.next;
+        (self.rows.next, self.rows.landmark) = (page.next, page.landmark.or(self.rows.landmark));
+        self.has_new_request |= is_new_request;
         Ok(())
     }
 
     /// What has been gathered, and whether that is the end.
     fn take(&mut self) -> (Rows, bool) {
-        let empty = Rows { from: self.rows.next, entries: Vec::new(), ..self.rows };
+        let empty = Rows::none(self.rows.next);
         self.bytes = 0;
         (std::mem::replace(&mut self.rows, empty), self.ended)
     }

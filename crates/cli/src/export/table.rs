@@ -5,7 +5,6 @@
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
 use std::fmt;
-use std::ops::Range;
 use std::pin::pin;
 use std::str::FromStr;
 use std::time::UNIX_EPOCH;
@@ -13,7 +12,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::{BufMut, BytesMut};
 use futures::SinkExt;
-use tidelog_client::Entry;
+use tidelog_client::{Entry, Landmark};
 use tidelog_core::{Digest, Slot};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{IsNull, ToSql, Type};
@@ -27,8 +26,8 @@ const SUFFIX: &str = "_position";
 const MAX_NAME_BYTES: usize = 63;
 /// The advisory lock under which tables are created: "tidelog" in ASCII.
 const CREATION_LOCK: i64 = 0x74_69_64_65_6c_6f_67;
-/// That of the tables' columns. Version 1 names none, 2 has added `payer`, and 3 `time`.
-const VERSION: i32 = 3;
+/// That of the tables' columns. Version 1 names none, 2 has added `payer`, 3 `time`, and 4 `landmark`.
+const VERSION: i32 = 4;
 const COLUMNS: [Type; 8] = [
     Type::INT8,
     Type::INT4,
@@ -84,12 +83,21 @@ pub struct Rows {
     pub from: Slot,
     pub next: Slot,
     pub entries: Vec<Entry>,
+    /// What was proven at the end of those slots.
+    pub landmark: Option<Landmark>,
+}
+
+impl Rows {
+    pub fn none(at: Slot) -> Self {
+        Self { from: at, next: at, entries: Vec::new(), landmark: None }
+    }
 }
 
 /// What a write found and did.
 pub struct Written {
     /// The table's position afterwards.
     pub next: Slot,
+    pub landmark: Option<Landmark>,
     pub rows: u64,
 }
 
@@ -97,6 +105,7 @@ pub struct Written {
 struct Position {
     first: Slot,
     next: Slot,
+    landmark: Option<Landmark>,
     version: i32,
 }
 
@@ -117,8 +126,8 @@ pub struct Table<'a> {
 
 impl Table<'_> {
     /// Creates the tables if neither exists and it `may_create` them, or migrates those of an earlier release.
-    /// Returns the slots that they hold.
-    pub async fn open(&self, client: &mut Client, may_create: bool) -> Result<Range<Slot>> {
+    /// Returns their first slot, and their position.
+    pub async fn open(&self, client: &mut Client, may_create: bool) -> Result<(Slot, Written)> {
         let Names { rows, position } = self.names;
         let transaction = client.transaction().await?;
         transaction.execute("SELECT pg_advisory_xact_lock($1)", &[&CREATION_LOCK]).await?;
@@ -143,9 +152,12 @@ impl Table<'_> {
         // Waiting for another exporter's write must not hold up those of other tables.
         transaction.commit().await?;
         let first = self.migrate(client).await?;
-        // An empty write changes nothing, and finds the position.
-        let nothing = Rows { from: Slot(0), next: Slot(0), entries: Vec::new() };
-        Ok(first..self.append(client, &nothing, || ()).await?.next)
+        Ok((first, self.find_position(client).await?))
+    }
+
+    /// An empty write, which changes nothing.
+    pub async fn find_position(&self, client: &mut Client) -> Result<Written> {
+        self.append(client, &Rows::none(Slot(0)), || ()).await
     }
 
     /// Adds the columns that the table of an earlier release lacks, and returns the first slot. The rows stay as
@@ -168,10 +180,12 @@ impl Table<'_> {
                     "ALTER TABLE {position} ADD version integer NOT NULL DEFAULT {VERSION}; \
                      ALTER TABLE {rows} ADD payer text, ADD time timestamptz"
                 ),
-                _ => format!(
+                2 => format!(
                     "UPDATE {position} SET version = {VERSION}; ALTER TABLE {rows} ADD time timestamptz"
                 ),
+                _ => format!("UPDATE {position} SET version = {VERSION}"),
             };
+            let alter = format!("ALTER TABLE {position} ADD IF NOT EXISTS landmark text; {alter}");
             transaction.batch_execute(&alter).await.map_err(|error| {
                 let remedy = match error.code() {
                     Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
@@ -199,7 +213,7 @@ impl Table<'_> {
                  payer text, time timestamptz, PRIMARY KEY (slot, index));
              CREATE TABLE {position} (
                  cluster text PRIMARY KEY, topic text, first_slot bigint NOT NULL, next_slot bigint NOT NULL,
-                 moved_at timestamptz NOT NULL, version integer NOT NULL DEFAULT {VERSION})"
+                 moved_at timestamptz NOT NULL, version integer NOT NULL DEFAULT {VERSION}, landmark text)"
         );
         transaction.batch_execute(&tables).await?;
         let first = i64::try_from(first.unwrap_or_default().0)?;
@@ -218,26 +232,31 @@ impl Table<'_> {
         let mut copiers = Copiers::default();
         // Only this is ever tried again on one connection. A `COPY` that fails at its start leaves the
         // library out of step with the server.
-        let (transaction, next) = loop {
+        let (transaction, Position { next, landmark, .. }) = loop {
             let transaction = client.transaction().await?;
             transaction.batch_execute(LIMIT_WAIT).await?;
             match self.position(&transaction, "FOR UPDATE").await {
                 Err(error) if is_lock_timeout(&error) => transaction.rollback().await?,
-                found => break (transaction, found?.next),
+                found => break (transaction, found?),
             }
             copiers.end_frozen(client, &self.names.rows).await;
         };
         if !(rows.from..rows.next).contains(&next) {
-            return Ok(Written { next, rows: 0 });
+            return Ok(Written { next, landmark, rows: 0 });
         }
         transaction.batch_execute(LIFT_LIMIT).await?;
         let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
         let copied =
             if new.is_empty() { 0 } else { self.copy(&transaction, new, on_progress).await? };
-        let update = format!("UPDATE {} SET next_slot = $1, moved_at = now()", self.names.position);
-        transaction.execute_typed(&update, &[(&i64::try_from(rows.next.0)?, Type::INT8)]).await?;
+        let update = format!(
+            "UPDATE {} SET next_slot = $1, landmark = $2, moved_at = now()",
+            self.names.position
+        );
+        let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(landmark));
+        let text = landmark.as_ref().map(serde_json::to_string).transpose()?;
+        transaction.execute_typed(&update, &[(&end, Type::INT8), (&text, Type::TEXT)]).await?;
         transaction.commit().await?;
-        Ok(Written { next: rows.next, rows: copied })
+        Ok(Written { next: rows.next, landmark, rows: copied })
     }
 
     async fn copy(
@@ -311,7 +330,9 @@ impl Table<'_> {
         );
         let has_version = row.columns().iter().any(|it| it.name() == "version");
         let version = if has_version { row.try_get("version")? } else { 1 };
-        Ok(Position { first, next: slot("next_slot")?, version })
+        let landmark: Option<&str> = if version >= 4 { row.try_get("landmark")? } else { None };
+        let landmark = landmark.map(serde_json::from_str).transpose()?;
+        Ok(Position { first, next: slot("next_slot")?, landmark, version })
     }
 }
 

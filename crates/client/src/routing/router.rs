@@ -55,6 +55,9 @@ impl Router {
         if let Some(route) = self.state.route(validator) {
             route.ban_for(now, Duration::ZERO);
             route.disbelieved_until = now;
+            if let Stream::Closed { until } = &mut route.stream {
+                *until = now;
+            }
         } else {
             self.state.validators.push(validator);
             self.state.routes.push(Route::new(now));

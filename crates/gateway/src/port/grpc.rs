@@ -1,7 +1,9 @@
 //! The service of `proto/tidelog/gateway/v1/gateway.proto`, with standard health and reflection.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -16,7 +18,9 @@ use tidelog_listener::Charge;
 use tidelog_listener::grpc::{
     SMALL_REQUEST_BYTES, encode, only_message, respond, respond_encoded, respond_with,
 };
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
@@ -35,6 +39,9 @@ use crate::rights::Right;
 
 /// The entries of one page. gRPC's libraries take messages of up to 4 MiB by default.
 const PAGE_BYTES: usize = (4 << 20) - 1024;
+/// A read that has waited this long for its application closes its requests. Their untaken pages would use up the
+/// gateway's room for answers at a node, which all applications share.
+const PAUSE_AFTER: Duration = Duration::from_millis(250);
 
 pub fn routes(shared: Arc<Shared>) -> axum::Router {
     let schemas = || {
@@ -140,40 +147,70 @@ async fn read(
     // An application that stops reading then holds up no connection but this read's own.
     let cursor = Cursor::new(&shared.reads.client.separate(), select, from_index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
-    let _place = shared.reads.permit()?;
+    let _place = permit.role().reads.try_charge(1).ok_or(Refusal::Busy)?;
     let read = Read {
         cursor,
         remaining,
         takes_parts: parts,
+        follows: follow,
+        has_begun: false,
+        end: None,
         unsent: VecDeque::new(),
         shared,
         permit,
         _place,
     };
-    Ok(respond_encoded(stream::try_unfold(read, Read::next)))
+    // A stream is not polled while its application is slow, so only a task can notice that. It ends with the stream.
+    let (sender, pages) = mpsc::channel(1);
+    let task = JoinSet::from_iter([read.run(sender)]);
+    Ok(respond_encoded(stream::unfold((pages, task), async |(mut pages, task)| {
+        // The connection charges a page from here on.
+        let page = pages.recv().await?.map(|(page, _charge)| page);
+        Some((page, (pages, task)))
+    })))
 }
 
 struct Read {
     cursor: Cursor,
     remaining: u64,
     takes_parts: bool,
+    follows: bool,
+    has_begun: bool,
+    /// Where it would have ended when it was first paused. A slow read could otherwise chase the log for ever.
+    end: Option<Slot>,
     /// Encoded pages. The application may be slow to take them, and as entries they could take ten times as much.
     unsent: VecDeque<(Bytes, Charge)>,
     shared: Arc<Shared>,
     permit: Permit,
-    _place: OwnedSemaphorePermit,
+    _place: Charge,
 }
 
 impl Read {
-    async fn next(mut self) -> Result<Option<(Bytes, Self)>, Refusal> {
-        if self.unsent.is_empty() && self.wants_more() {
-            drop(self.permit.answers().charge(0).await);
-            if self.cursor.advance().await? {
-                self.encode_all();
+    async fn run(mut self, pages: mpsc::Sender<Result<(Bytes, Charge), Refusal>>) {
+        let answers = self.permit.answers().clone();
+        while self.wants_more() && !self.end.is_some_and(|end| self.cursor.has_reached(end)) {
+            drop(self.wait_for_application(pages.reserve()).await);
+            drop(self.wait_for_application(answers.charge(0)).await);
+            match self.cursor.advance().await {
+                Ok(true) => self.encode_all(),
+                Ok(false) => return,
+                Err(refusal) => return drop(pages.send(Err(refusal)).await),
+            }
+            self.has_begun = true;
+            while let Some(page) = self.unsent.pop_front() {
+                drop(self.wait_for_application(pages.send(Ok(page))).await);
             }
         }
-        // The connection charges a page from here on.
-        Ok(self.unsent.pop_front().map(|(page, _charge)| (page, self)))
+    }
+
+    async fn wait_for_application<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let mut wait = pin!(wait);
+        if let Ok(outcome) = timeout(PAUSE_AFTER, &mut wait).await {
+            return outcome;
+        }
+        let prefix = self.cursor.pause();
+        self.end = self.end.or((self.has_begun && !self.follows).then_some(prefix));
+        wait.await
     }
 
     fn wants_more(&self) -> bool {

@@ -220,7 +220,7 @@ async fn read(
         ..Select::default()
     };
     wait_for_room(&permit).await?;
-    let _place = shared.reads.permit()?;
+    let _place = permit.role().reads.try_charge(1).ok_or(Refusal::Busy)?;
     shared.reads.update_prefix(&select, limit).await;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
     let cursor = shared.reads.resume(select, limit)?;

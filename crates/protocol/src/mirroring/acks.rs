@@ -84,6 +84,14 @@ impl Acks {
         }
     }
 
+    /// The same, but no ack counts that has come before.
+    pub fn want_anew(&mut self, number: BlockNumber, at: Duration) {
+        self.complete.remove(&number);
+        self.claims.remove(&number);
+        self.wanted.remove(&number);
+        self.want(number, at);
+    }
+
     pub fn is_wanted(&self, number: BlockNumber) -> bool {
         self.wanted.contains_key(&number)
     }

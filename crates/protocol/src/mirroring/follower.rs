@@ -2,6 +2,9 @@
 //!
 //! It is given no key, and writes nothing but blocks and their codes. So it promises nothing, and can start from any
 //! disk, an empty or an old one too. It counts only the acks of its own epoch, and leaves that by a handover proof.
+//!
+//! More than f faulty validators can fork the log. It never writes a block of another history than its own: one that is
+//! not its head's child waits until the validators have acked that head again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -9,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Ack, BlockNumber, Epoch, FullBlock, Generation, Height, Keychain, NodeId, Protocol, Slot,
-    Thresholds, ValidatorId,
+    Ack, BlockNumber, Digest, Epoch, FullBlock, Generation, Height, Keychain, NodeId, Protocol,
+    Slot, Thresholds, ValidatorId,
 };
 
 use super::acks::{Acked, Acks};
@@ -38,6 +41,10 @@ pub struct Follower {
     barriers: Barriers,
     /// Rising, and never empty. The last is the head.
     recent: VecDeque<Arc<FullBlock>>,
+    /// Acked blocks after a gap, in rising order. They wait for new acks on the head.
+    beyond_gap: Vec<Arc<FullBlock>>,
+    /// When the validators have contradicted one of its blocks. It takes nothing from them after that.
+    forked_at: Option<Duration>,
     /// The slots whose proofs wait for acks, by their blocks.
     to_prove: BTreeMap<BlockNumber, BTreeSet<Slot>>,
     /// The block that it last asked about because it was behind.
@@ -70,6 +77,8 @@ impl Follower {
             blocks: Blocks::new(thresholds),
             barriers: Barriers::new(me, thresholds),
             recent: [newest.unwrap_or_else(|| Arc::new(FullBlock::genesis(thresholds)))].into(),
+            beyond_gap: Vec::new(),
+            forked_at: None,
             to_prove: BTreeMap::new(),
             target: BlockNumber(0),
             renew_at: Duration::ZERO,
@@ -78,7 +87,7 @@ impl Follower {
             deadline: Duration::ZERO,
             step: Step { writes, ..Step::default() },
         };
-        follower.apply(first);
+        follower.offer(first);
         follower
     }
 
@@ -101,7 +110,8 @@ impl Follower {
         self.to_prove.keys().for_each(|number| self.acks.want(*number, self.now));
         self.barriers.enter(self.thresholds);
         self.renew_at = self.now;
-        self.apply(epoch.first_block.clone());
+        self.beyond_gap.clear();
+        self.offer(epoch.first_block.clone());
         self.step.entered = Some(epoch);
     }
 
@@ -115,6 +125,7 @@ impl Follower {
 
     fn receive(&mut self, from: ValidatorId, answer: FeedAnswer) {
         match answer {
+            _ if self.forked_at.is_some() => {}
             FeedAnswer::Entered(epoch) => self.epochs.handle_claim(from, epoch),
             FeedAnswer::Proof(handover) => self.epochs.handle_answer(from, handover),
             _ if self.is_outdated() => {}
@@ -135,6 +146,10 @@ impl Follower {
     fn on_acked(&mut self, number: BlockNumber, acked: &Acked) {
         if number > self.head().block.number {
             self.blocks.want(self.now, number, acked);
+        } else if self.is_contradicted(number, acked.hash) {
+            return;
+        } else if number == self.head().block.number {
+            mem::take(&mut self.beyond_gap).into_iter().for_each(|full| self.apply(full));
         }
         for slot in self.to_prove.remove(&number).into_iter().flatten() {
             self.announce_saved(slot, number, acked);
@@ -156,9 +171,40 @@ impl Follower {
         self.to_prove.retain(|number, _| self.acks.is_wanted(*number));
     }
 
-    /// Makes `full` the head, unless the disk is ahead of it.
+    /// Whether the log has forked, given that the validators have this `hash` for the block with that `number`.
+    fn is_contradicted(&mut self, number: BlockNumber, hash: Digest) -> bool {
+        let recent = self.recent.iter().rfind(|it| it.block.number == number).cloned();
+        // Block 0 of an empty disk is only a stand-in, which depends on the number of seats.
+        let own =
+            recent.or_else(|| self.storage.block(number).ok()?).filter(|_| number > BlockNumber(0));
+        if self.forked_at.is_none() && own.is_some_and(|it| it.block.hash() != hash) {
+            tracing::error!(
+                block = %number,
+                "the log has forked: the validators contradict a block of this mirror, so it follows them no more; \
+                 keep its folder, and tell their operators"
+            );
+            self.forked_at = Some(self.now);
+        }
+        self.forked_at.is_some()
+    }
+
+    /// Takes a proven block, unless the disk is ahead of it.
+    fn offer(&mut self, full: Arc<FullBlock>) {
+        let (head, number) = (self.head().block.number, full.block.number);
+        if head == BlockNumber(0) || number <= head.next() {
+            return self.apply(full);
+        }
+        self.acks.want_anew(head, self.now);
+        self.beyond_gap.push(full);
+    }
+
     fn apply(&mut self, full: Arc<FullBlock>) {
-        if full.block.number <= self.head().block.number {
+        let (head, number) = (self.head().block.number, full.block.number);
+        let is_child = number == head.next();
+        if number <= head
+            || self.forked_at.is_some()
+            || (is_child && self.is_contradicted(head, full.block.parent))
+        {
             return;
         }
         self.step.writes.push(Write::Block(full.clone()));
@@ -210,8 +256,10 @@ impl Ordering for Follower {
     fn poll(&mut self, now: Duration) -> Step {
         self.now = now;
         let timer = &mut Timer { now, next: None };
-        while let Some(full) = self.blocks.take(now) {
-            self.apply(full);
+        if self.beyond_gap.is_empty() {
+            while let Some(full) = self.blocks.take(now) {
+                self.offer(full);
+            }
         }
         if let Some(epoch) = self.epochs.advance() {
             self.enter(epoch);
@@ -269,7 +317,10 @@ impl Ordering for Follower {
             queued_bytes: 0,
             queue_limit_bytes: 0,
             unordered_chunk_bytes: 0,
-            stalled: self.behind_since.map_or(Duration::ZERO, |since| self.now - since),
+            stalled: self
+                .forked_at
+                .or(self.behind_since)
+                .map_or(Duration::ZERO, |since| self.now - since),
             accused: Vec::new(),
             ignored: self.acks.ignored(self.now),
         }

@@ -1,5 +1,7 @@
 //! Readers and verifiers beside nodes that lag, have left or have lost their keys.
 
+pub mod forks;
+mod gateway_limits;
 mod lagging;
 mod named_nodes;
 mod retired_keys;

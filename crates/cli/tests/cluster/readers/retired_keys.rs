@@ -119,3 +119,20 @@ fn verify_fetches_a_damaged_stored_proof_again_or_fails() {
     assert!(refusal.contains("the stored proof of epoch 1 is damaged"), "{refusal}");
     assert!(cluster.ok(&["verify", "old.json"]).contains("whose keys are retired"));
 }
+
+#[test]
+fn a_proof_that_found_no_room_on_the_disk_is_not_forgotten() {
+    let cluster = Cluster::running(4);
+    cluster.ok(&["submit", "old", "--receipt", "old.json"]);
+    cluster.change_charter(&[]);
+    let mut read = std::process::Command::new("sh");
+    read.args([
+        "-c",
+        "trap '' XFSZ; ulimit -f 0; exec \"$0\" read --current",
+        env!("CARGO_BIN_EXE_tidelog"),
+    ]);
+    read.current_dir(cluster.path("")).env_clear().env("TIDELOG_STATE", "state");
+    until("it has read in epoch 1", || read.output().unwrap().status.success());
+    let refusal = cluster.refusal(&["verify", "old.json", &offline(&cluster)]);
+    assert!(refusal.contains("the stored proof of epoch 1 is damaged"), "{refusal}");
+}
