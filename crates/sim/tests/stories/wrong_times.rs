@@ -45,6 +45,18 @@ fn a_payment_that_is_sent_late_in_a_stall_is_not_backdated() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_carrier_whose_clock_is_behind_cannot_backdate_a_payment_after_a_stall() {
+    for seed in 0..10 {
+        let (mut cluster, gateway) = paying(seed);
+        let sent = cluster.set_clock(0, -YEAR).kill(2).kill(3).run_for(3 * MINUTE).true_time();
+        assert!(!cluster.pay(gateway, 1));
+        let (_, time) = pay(cluster.start(2).start(3), gateway, 1);
+        assert!(time >= Some(sent), "known issue: only the carrier checks the log's time");
+    }
+}
+
+#[test]
 fn a_validator_that_stayed_up_waits_for_those_that_doubt_their_clocks_after_a_long_stall() {
     let (mut cluster, gateway) = paying(0);
     let sent = cluster.kill(1).kill(2).kill(3).skip_time(60 * MINUTE).run_for(MINUTE).true_time();

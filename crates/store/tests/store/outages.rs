@@ -1,7 +1,7 @@
 //! Once an archive is back, all goes on with no operator and no new block.
 
 use tidelog_core::Slot;
-use tidelog_store::{Maintenance, Settings, Store};
+use tidelog_store::{Disk, Maintenance, Settings, Store};
 
 use crate::{
     history::{History, decide, record, settings, vote},
@@ -69,7 +69,6 @@ fn chunks_leave_a_full_disk_and_a_power_cut_meanwhile_loses_none() {
 
 #[test]
 fn chunks_are_not_uploaded_again_while_there_is_no_room_to_delete_them() {
-    use tidelog_store::Disk;
     let (machine, store, history, bucket) = filled(18_000);
     machine.disk.free_reserve().unwrap();
     machine.disk.leave_room(0);
@@ -98,4 +97,17 @@ fn a_log_is_thinned_into_an_archive_on_the_same_full_disk() {
     assert!(store.health().thinned_below > Slot(0));
     store.commit(&record("any", "thing")).unwrap();
     assert_has_all(&store, &history);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn chunks_leave_a_full_disk_that_has_no_reserve() {
+    let (machine, store, _, bucket) = filled(18_000);
+    machine.disk.free_reserve().unwrap();
+    machine.disk.leave_room(0);
+    bucket.archive.set_down(false);
+    assert!(
+        tidy(&store).is_ok(),
+        "known issue: nothing can be written down, so nothing is deleted"
+    );
 }
