@@ -9,7 +9,7 @@ An empty list meant three things: anybody, a mistake, or a file that is being wr
 
 ## Fix
 An empty list admits nobody, at every kind of port, and the log says so. A node's port is open only on loopback, and only if it has never had a list.
-Removing the last `[[port.clients]]` leaves a file like that of an open port, so the data folder remembers the lock across restarts, in the empty file `port-is-locked`.
+Removing the last `[[port.clients]]` leaves a file like that of an open port, so the empty file `port-is-locked` remembers the lock. It is in the data folder, and since a test of this fix reopened a port by a new disk, beside the key file too.
 
 We first let TLS alone lock a port. Four existing tests use TLS without clients on loopback, as users may, and that would not have covered a port in plain text.
 

@@ -7,7 +7,7 @@ An independent test of the operator's tools enrolled a mirror with `--id 65535`.
 Ids only rise, and a mirror's operator chose any.
 
 ## Fix
-A chosen id is at most 32,767, and every command refuses a draft whose ids leap beyond that. A higher id that 0.3.0 put in a cluster file no longer counts when new ids are given out, and the first charter must drop that mirror.
+A chosen id is at most 60,000, and every command refuses a draft whose ids leap beyond that. Our first bound, 32,767, blocked a cluster with an honest mirror 40,001. A higher id that 0.3.0 put in a cluster file no longer counts when new ids are given out, and the first charter must drop that mirror.
 
 A cluster in which a charter with the last id is already in force still runs, and can change keys and payers, but can take no new node. Mending that means giving out ids below `last_node`, for which a charter would have to list all that were ever used.
 

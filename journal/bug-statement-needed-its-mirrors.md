@@ -20,5 +20,7 @@ Validators sign their list of mirrors together with the log's minute, and the st
 So the signature rides on the bulletin that each validator posts every 2 s, and any node passes it on in its overview. That takes no new request, and by arithmetic 67 bytes for each peer and bulletin:
 34 kbps among 128 validators, until the first charter. Verifiers of 0.3.0 refuse the new line. Statements of 0.3.0 verify as before, with the file of their day.
 
+At first the client held the signatures against the list in its own file. A test of this fix showed that a payee who had yet to add a new mirror then got no statement. The list now comes with the overview.
+
 ## Test
 `a_statement_from_before_the_first_charter_verifies_with_a_file_that_lacks_its_mirrors`, and three published vectors that Rust and Python both judge.

@@ -21,7 +21,7 @@ use crate::signatures::{is_signed, sign};
 /// Sets the signature of a `.mirror` file apart from all else that its key signs.
 const NAMESPACE: &[u8] = b"tidelog/ceremony/1/mirror";
 /// The highest id that a mirror's operator may choose. Charters count on from there, and need room to.
-pub(crate) const HIGHEST_CHOSEN_ID: NodeId = NodeId(u16::MAX / 2);
+pub(crate) const HIGHEST_CHOSEN_ID: NodeId = NodeId(60_000);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -84,7 +84,7 @@ enum Step {
         /// The cluster file, which is only read
         #[arg(long, value_name = "FILE")]
         cluster: PathBuf,
-        /// A number up to 32767 that no validator or mirror of this cluster has ever had
+        /// A number up to 60000 that no validator or mirror of this cluster has ever had
         #[arg(long, value_name = "N")]
         id: u16,
         /// Whom to call about it

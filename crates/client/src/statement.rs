@@ -7,10 +7,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_api::{Overview, ReadRequest, StatusRequest, present};
+use tidelog_api::{Member, Overview, ReadRequest, StatusRequest, present};
 use tidelog_core::{
-    Ack, Block, Cluster, Heading, Minute, Position, Signature, Slot, SlotProof, StatementChecker,
-    StatementError, StatementLine, Verifier, codec,
+    Ack, Block, Cluster, Digest, Heading, Minute, MirrorList, Mirrors, NodeId, Position, Signature,
+    Slot, SlotProof, StatementChecker, StatementError, StatementLine, Verifier, codec,
 };
 
 use crate::audit::Auditor;
@@ -162,7 +162,7 @@ async fn whole_slot(validators: &Validators, slot: Slot) -> Result<SlotProof, Er
     first_answer(validators, || validators.readers(None), ask).await
 }
 
-/// The founders' word, from `until` or later, on the mirrors of the cluster file. Every node hears it from them.
+/// The founders' word, from `until` or later, on who the mirrors are. Every node hears it from them.
 async fn mirror_list(validators: &Validators, until: Minute) -> Result<StatementLine, Error> {
     let cluster = &validators.epochs.members().cluster.clone();
     let ask = |source, mut stub: Stub| async move {
@@ -170,23 +170,36 @@ async fn mirror_list(validators: &Validators, until: Minute) -> Result<Statement
         let overview = stub.get_overview(StatusRequest {}).await;
         let overview = overview.map_err(|status| Error::from_status(validator, &status))?;
         signed_mirrors(cluster, overview.get_ref(), until).ok_or_else(|| {
-            let reason = "too few validators confirm the mirrors and `agree` of this cluster file: get their \
-                          present file, or wait until all nodes are upgraded from 0.3.0";
+            let reason = "too few validators confirm who the mirrors are: see that they run, list the same mirrors, and are \
+                          upgraded from 0.3.0";
             Error::Unavailable { validator, reason: reason.into() }
         })
     };
     // The signatures on a new minute take a few seconds to go round.
-    first_answer(validators, || Plan { retries: true, ..validators.readers(None) }, ask).await
+    let deadline = Some(validators.options.timeout);
+    first_answer(validators, || Plan { retries: true, deadline, ..validators.readers(None) }, ask)
+        .await
 }
 
-/// The mirrors of `cluster`, if f + 1 founders in `overview` have signed them for one minute from `until` on.
+/// The mirrors in `overview`, which the cluster file may lack, if f + 1 founders have signed them for one minute from `until` on.
 fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Minute) -> Option<StatementLine> {
+    let key = |it: &Member| {
+        Some((NodeId(it.id.try_into().ok()?), Digest(it.signing_key[..].try_into().ok()?)))
+    };
+    let keys: Vec<_> =
+        overview.mirrors.iter().take(Mirrors::MAX).map(key).collect::<Option<_>>()?;
+    let agree = overview.agree.try_into().ok()?;
     let (founders, mut lists) = (&cluster.committee, BTreeMap::new());
     founders.thresholds().validators().zip(&overview.members).find_map(|(signer, member)| {
         let status = member.status.as_ref()?;
         let minute = Minute::at(Duration::from_secs(status.log_time_s));
         let signature = Signature(status.mirrors_signature[..].try_into().ok()?);
-        let list = lists.entry(minute).or_insert(cluster.mirrors.list_at(minute)?);
+        let list = lists.entry(minute).or_insert(MirrorList {
+            keys: keys.clone(),
+            agree,
+            minute,
+            acks: Vec::new(),
+        });
         if minute >= until && founders.verify(signer, &list.statement(), &signature) {
             list.acks.push(Ack { signer, signature, epoch: 0 });
         }

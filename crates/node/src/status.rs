@@ -316,11 +316,15 @@ impl StatusBoard {
 
     pub fn overview(&self) -> Overview {
         let known = self.epochs.known();
+        let mirror = |it: &tidelog_core::Mirror| Member {
+            signing_key: it.signing_key.to_vec().into(),
+            ..self.member(&known, &it.node)
+        };
         Overview {
             validator: self.me.0.into(),
             quorum: known.cluster.thresholds().q as u32,
             members: known.validators().map(|it| self.member(&known, &it.node)).collect(),
-            mirrors: known.mirrors.iter().map(|it| self.member(&known, &it.node)).collect(),
+            mirrors: known.mirrors.iter().map(mirror).collect(),
             agree: known.mirrors.agree().unwrap_or(0) as u32,
         }
     }

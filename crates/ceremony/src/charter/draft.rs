@@ -90,7 +90,7 @@ pub fn draft(
     }
     let agree = change.agree.unwrap_or(terms.mirrors.agree().unwrap_or(0) as u8);
     terms.mirrors = Mirrors::new(mirrors, agree).map_err(|error| refuse(&error))?;
-    terms.payers = change.payers.apply(&terms.payers, cluster_file)?;
+    terms.payers = change.payers.apply(cluster, cluster_file)?;
     terms.expel(&expelled(cluster, &terms, &change.expel, cluster_file)?);
     if terms.payers.iter().any(|it| strikes_last_number(it, &present.terms().payers)) {
         terms.protocol = terms.protocol.max(Protocol::EXPELLING);

@@ -1,8 +1,11 @@
 //! How a charter changes who may pay (rule X1).
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use tidelog_core::{Account, FileError, KeyNumber, NumberedKey, Payer, Payers};
+use tidelog_core::{
+    Account, Cluster, FileError, KeyNumber, NumberedKey, Payer, PayerPublicKey, Payers,
+};
 
 use crate::payers::load;
 
@@ -19,9 +22,13 @@ pub struct PayerChange {
 }
 
 impl PayerChange {
-    /// The list that it makes of `payers`, which are those of `cluster_file`.
-    pub(super) fn apply(&self, payers: &Payers, cluster_file: &Path) -> Result<Payers, FileError> {
-        let mut list = Vec::from(payers.clone());
+    /// The list that it makes of the payers of `cluster`, which was read from `cluster_file`.
+    pub(super) fn apply(
+        &self,
+        cluster: &Cluster,
+        cluster_file: &Path,
+    ) -> Result<Payers, FileError> {
+        let (mut list, used) = (Vec::from(cluster.payers().clone()), used_keys(cluster));
         for path in &self.add {
             let (name, accounts) = load(path)?;
             for keys in accounts {
@@ -34,7 +41,7 @@ impl PayerChange {
         }
         for (account, number) in &self.strike {
             let payer = find(&mut list, account, cluster_file)?;
-            strike(payer, *number).map_err(|problem| {
+            strike(payer, *number, &used).map_err(|problem| {
                 let numbers = Vec::from_iter(payer.keys.iter().map(|it| it.number.to_string()));
                 FileError::new(cluster_file, problem, format!("name one of {}", numbers.join(", ")))
             })?;
@@ -77,14 +84,37 @@ fn replace_keys(payer: &mut Payer, path: &Path) -> Result<(), FileError> {
 }
 
 /// An account's highest number may not fall, so a [void key](NumberedKey::void) takes the place of a highest key.
-fn strike(payer: &mut Payer, number: Option<KeyNumber>) -> Result<(), String> {
+fn strike(
+    payer: &mut Payer,
+    number: Option<KeyNumber>,
+    used: &BTreeSet<PayerPublicKey>,
+) -> Result<(), String> {
     if let Some(number) = number.filter(|number| payer.keys.iter().all(|it| it.number != *number)) {
         return Err(format!("account {} has no key {number}", payer.account));
     }
     let highest = payer.highest_number();
     payer.keys.retain(|key| number.is_some_and(|number| number != key.number));
     if number.is_none_or(|number| number == highest) {
-        payer.keys.push(NumberedKey::void(payer.account, KeyNumber(highest.0.saturating_add(1))));
+        let number =
+            free_numbers(payer.account, highest, used).next().unwrap_or(KeyNumber(u16::MAX));
+        payer.keys.push(NumberedKey::void(payer.account, number));
     }
     Ok(())
+}
+
+/// Every payer's key that a charter of `cluster` has listed.
+pub(super) fn used_keys(cluster: &Cluster) -> BTreeSet<PayerPublicKey> {
+    let charters = cluster.charters();
+    let payers = charters.iter().flat_map(|it| it.terms().payers.iter());
+    payers.flat_map(|it| &it.keys).map(|key| key.public).collect()
+}
+
+/// The numbers above `highest` whose void keys are not `used`. Those are public, so a payer can list one as its spare.
+pub(super) fn free_numbers(
+    account: Account,
+    highest: KeyNumber,
+    used: &BTreeSet<PayerPublicKey>,
+) -> impl Iterator<Item = KeyNumber> {
+    let numbers = (highest.0..=u16::MAX).skip(1).map(KeyNumber);
+    numbers.filter(move |number| !used.contains(&NumberedKey::void(account, *number).public))
 }

@@ -7,10 +7,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Charter, Cluster, FileError, Mirrors, Node, Payers, Seat, Thresholds, ValidatorId, Verifier,
+    Charter, Cluster, FileError, KeyNumber, Mirrors, Node, Payers, Seat, Thresholds, ValidatorId,
+    Verifier,
 };
 use tidelog_node::found::{Armored, CharterFile};
 
+use super::payer_changes::{free_numbers, used_keys};
 use crate::mirrors::HIGHEST_CHOSEN_ID;
 use crate::roster::Application;
 
@@ -150,12 +152,15 @@ impl Proposal {
                 operator.name
             ));
         }
+        let used = used_keys(&self.cluster);
         for payer in new.payers.iter() {
             let before = old.payers.iter().find(|it| it.account == payer.account);
             let (from, to) =
                 (before.map_or(0, |it| it.highest_number().0), payer.highest_number().0);
             // One charter can replace all keys, and strike off the new ones too.
-            if usize::from(to - from) > 2 * Payers::MAX_KEYS {
+            let most =
+                || free_numbers(payer.account, KeyNumber(from), &used).nth(2 * Payers::MAX_KEYS);
+            if to > from && most().is_some_and(|most| to > most.0) {
                 return Err(format!(
                     "the key numbers of account {} leap from {from} to {to}",
                     payer.account

@@ -58,6 +58,22 @@ fn a_key_with_the_last_number_is_refused_and_one_that_is_in_force_can_be_struck_
 }
 
 #[test]
+fn a_void_key_that_a_payer_has_listed_as_its_spare_blocks_no_strike() {
+    let firms = Consortium::new();
+    firms.draft(&Change::default()).unwrap();
+    let planted = firms.bend(|terms| {
+        let mut payers = Vec::from(terms.payers.clone());
+        let void = tidelog_core::NumberedKey::void(payers[1].account, KeyNumber(2));
+        payers[0].keys.push(void);
+        terms.payers = Payers::new(payers).unwrap();
+    });
+    firms.begin(&planted.unwrap());
+    let payers = PayerChange { strike: vec![("1".into(), None)], ..PayerChange::default() };
+    let struck = firms.draft(&Change { payers, ..Change::default() }).unwrap();
+    assert!(!struck.next.terms().payers.iter().last().unwrap().can_pay());
+}
+
+#[test]
 fn no_mirror_can_use_up_the_ids_of_later_nodes() {
     let firms = Consortium::new();
     let file = firms.path("cluster.toml");
@@ -66,7 +82,7 @@ fn no_mirror_can_use_up_the_ids_of_later_nodes() {
     node.addresses.client = "https://greedy:7400".into();
     assert_refused(
         enrol_mirror(&firms.path("greedy"), &firms.path(""), &file, node),
-        "at most 32767",
+        "at most 60000",
     );
 
     // 0.3.0 could list one.

@@ -95,6 +95,11 @@ fn whoever_is_revoked_is_out_at_validators_and_mirrors_and_after_restarts() {
         }
         assert_out_also_after_a_restart(&mut cluster, &revoked[revoked.len() - 1..]);
     }
+    cluster.kill(4);
+    fs::remove_dir_all(cluster.data(4)).unwrap();
+    cluster.start(4);
+    until("it listens on a new disk", || cluster.get(4, "/livez").0 == 200);
+    assert_out(&cluster, 4, "last");
 }
 
 #[test]

@@ -195,11 +195,13 @@ fn a_statement_rests_on_mirrors_and_has_the_payment_that_a_payer_tried_to_hide()
 
 #[test]
 fn a_statement_from_before_the_first_charter_verifies_with_a_file_that_lacks_its_mirrors() {
-    let mut cluster = Cluster::created_with_mirrors(4, 2);
+    let mut cluster = Cluster::created_with_mirrors(4, 3);
     let clocks = Clocked::start(&cluster);
     (4..6).for_each(|node| cluster.start(node));
     a_day(&cluster, &clocks, |_| ());
     (4..6).for_each(|node| cluster.until_ready(node));
+    // The payee's file lacks a mirror that the running nodes list.
+    cluster.ok(&["found", "set-mirrors", ".tidelog/cluster.toml", "--remove=mirror-6"]);
     statement(&cluster, "09:01", "17:00");
     go_offline(&cluster);
     let removals = ["--agree=0", "--remove=mirror-4", "--remove=mirror-5"];

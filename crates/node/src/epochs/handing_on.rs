@@ -4,12 +4,12 @@
 //! to one member, which names a slot. That may be a lie, so f + 1 must confirm what the slot holds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rand::seq::IteratorRandom;
 use tidelog_core::{Batch, BlockNumber, Digest, Header, Thresholds};
 use tidelog_protocol::Input;
 use tidelog_store::Store;
@@ -110,12 +110,13 @@ async fn save_all(
     mut pieces: VecDeque<(Digest, Batch)>,
     inputs: &mpsc::Sender<Input>,
 ) {
-    let any_member =
-        || epochs.known().validators().choose(&mut rand::rng()).cloned().expect("there are four");
-    let (mut member, mut patience) = (any_member(), PATIENCE);
+    // Every start goes round in the same order, and so finds the member that may have sealed a piece already.
+    let (mut turn, mut patience) = (usize::from(epochs.config.me.node.0), PATIENCE);
     while let Some((root, piece)) = pieces.pop_front() {
-        sleep(PAUSE).await;
-        match timeout(patience, save(epochs, &member, piece.clone())).await {
+        let known = epochs.known();
+        let member =
+            known.validators().nth(turn % known.cluster.thresholds().n).expect("that is a seat");
+        match timeout(patience, save(epochs, member, piece.clone())).await {
             Ok(Some(())) if pieces.iter().any(|it| it.0 == root) => {}
             Ok(Some(())) => {
                 tracing::info!(%root, "a member has saved a batch that this validator had accepted");
@@ -123,19 +124,26 @@ async fn save_all(
             }
             failure => {
                 patience += PATIENCE_STEP * u32::from(failure.is_err());
-                member = any_member();
+                turn += 1;
                 pieces.push_back((root, piece));
             }
         }
     }
 }
 
-/// Returns once an honest member has found `piece` in the log, or with `None` if `member` names no slot for it.
+/// Returns once an honest member has found `piece` in the log, or with `None` if `member` does not run or lies.
+/// Any other failure is repeated, since the member may have sealed the piece.
 async fn save(epochs: &Epochs, member: &Listing, piece: Batch) -> Option<()> {
     let (known, me) = (&epochs.known(), epochs.config.me.node);
     let request = Request::Save(piece.bytes().clone());
-    let answer = call_without_limit(epochs, &known.own_key, member, &request).await;
-    let (_, Answer::Saved { slot, chunks }) = answer.ok()? else { return None };
+    let (slot, chunks) = loop {
+        sleep(PAUSE).await;
+        match call_without_limit(epochs, &known.own_key, member, &request).await {
+            Ok((_, Answer::Saved { slot, chunks })) => break (slot, chunks),
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return None,
+            _ => {}
+        }
+    };
     let code = Thresholds::SIZES.contains(&chunks).then(|| Thresholds::of(chunks))?;
     let contents = spawn_blocking(move || Contents::of_piece(&piece, me, code)).await.ok()?;
     let is_confirmed = |answer| matches!(answer, Answer::Confirmed).then_some(());

@@ -8,7 +8,7 @@ use tidelog_core::{Digest, Quota};
 use tidelog_listener::Credentials;
 use tidelog_store::durable;
 
-/// An empty file in the data folder. Settings without their last client look like those of an open port.
+/// An empty file. Settings without their last client look like those of an open port.
 const LOCKED: &str = "port-is-locked";
 
 /// TLS and the list of clients. Without both, the port must be on loopback.
@@ -81,24 +81,28 @@ impl PortConfig {
         self.clients.is_some()
     }
 
-    /// Notes in the folder `data` that the port has a list, if it has. Returns whether it may ever have had one.
-    pub(crate) fn record_lock(&self, data: &Path) -> bool {
-        let mark = data.join(LOCKED);
-        let is_recorded = mark.try_exists().unwrap_or(true);
-        if is_recorded && !self.is_locked() {
+    /// Notes that the port has a list, if it has, and returns whether it may ever have had one. The note is both in the
+    /// folder `data`, which may be replaced, and beside the file `key`, whose folder may be read-only.
+    pub(crate) fn record_lock(&self, data: &Path, key: &Path) -> bool {
+        let marks = [data.join(LOCKED), key.with_file_name(LOCKED)];
+        let is_there = |mark: &&PathBuf| mark.try_exists().unwrap_or(true);
+        if !self.is_locked() {
+            let found = Vec::from_iter(marks.iter().filter(is_there));
+            if !found.is_empty() {
+                tracing::warn!(
+                    "its client port stays locked: to open it to all, delete {found:?} and restart it"
+                );
+            }
+            return !found.is_empty();
+        }
+        let is_recorded =
+            |mark: &&PathBuf| is_there(mark) || durable::write_file(mark, &[], 0o666).is_ok();
+        if marks.iter().filter(is_recorded).count() == 0 {
             tracing::warn!(
-                "its client port stays locked: to open it to all, delete {} and restart it",
-                mark.display()
-            );
-        } else if !is_recorded
-            && self.is_locked()
-            && let Err(error) = durable::write_file(&mark, &[], 0o666)
-        {
-            tracing::warn!(
-                "cannot record that its client port is locked, so never delete its whole list: {error}"
+                "cannot write {marks:?}, so its client port would open at a start without its list"
             );
         }
-        is_recorded || self.is_locked()
+        true
     }
 
     /// Makes relative paths start at `folder`.

@@ -55,11 +55,14 @@ async fn a_leaver_that_forgets_how_far_it_has_come_adds_no_copy_at_another_membe
     let sent = payments(1000..1003);
     let mut cluster = leave_with(&sent).await;
     copy(&cluster, "data", "before");
-    // It picks one of four members at random each time.
-    for _ in 0..5 {
-        run_leaver_until_released(&mut cluster).await;
-        copy(&cluster, "before", "data");
-    }
+    cluster.wait_until_sound(4).await;
+    run_leaver_until_released(&mut cluster).await;
+    // It has begun with its successor, as at every start, and must now turn to the next seat.
+    assert!(cluster.nodes.data_folder(4).join("leaver-3").exists());
+    cluster.nodes.stop(4);
+    copy(&cluster, "before", "data");
+    cluster.nodes.run(3);
+    eventually(async || cluster.nodes.data_folder(0).join("leaver-3").exists().then_some(())).await;
     assert_eq!(copies(&cluster, &sent).await, [1; 3]);
 }
 
