@@ -177,3 +177,14 @@ fn an_earlier_keys_times_are_believed_as_far_as_the_logs_time_bears_them_out() {
         assert_eq!(world.start(config(1)).is_saved("k"), knows);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_writer_of_the_last_release_may_have_promised_more_than_its_default() {
+    let mut world = World::new();
+    world.log.order(world.now, &signer(0).sign(&counting(), 0, Digest::ZERO, 0, &Batch::default()));
+    append(&mut world, 0, &batch_of("k"), |_| ());
+    (0..2 * WINDOW)
+        .for_each(|it| append(&mut world, 3_600_000, &batch_of(&it.to_string()), |_| ()));
+    assert!(world.start(config(0)).is_saved("k"), "known issue: it reads back only for a day");
+}

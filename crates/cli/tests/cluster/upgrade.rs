@@ -163,11 +163,27 @@ fn assured_gateway(cluster: &Cluster) -> (Process, App) {
     start_in(cluster, OUTBOX, 0, &["--forget-earlier-keys"])
 }
 
-async fn assert_retries_count_once(cluster: &Cluster) {
-    let (_gateway, app) = assured_gateway(cluster);
+async fn assert_settled_keys_are_found((_, app): &(Process, App), cluster: &Cluster) {
     for (key, answer) in earlier_answers(cluster) {
-        assert_eq!(position(&pay(&app, &key).await), position(&answer));
+        assert_eq!(position(&pay(app, &key).await), position(&answer));
     }
+}
+
+/// What the log has needs no word of the operator's.
+async fn assert_paid_keys_count_once(cluster: &Cluster) {
+    let gateway = gateway(cluster);
+    assert_settled_keys_are_found(&gateway, cluster).await;
+    pay(&gateway.1, "in-the-log").await;
+    let (counted, mut expected) = (counted(cluster), each_once(cluster));
+    expected.retain(|it| it.ends_with(" -") || counted.contains(it));
+    assert_eq!(counted, expected);
+}
+
+async fn assert_retries_count_once(cluster: &Cluster) {
+    assert_paid_keys_count_once(cluster).await;
+    let gateway = assured_gateway(cluster);
+    assert_settled_keys_are_found(&gateway, cluster).await;
+    let (_gateway, app) = gateway;
     for key in ["in-the-log", "lost", "never-sent"] {
         pay(&app, key).await;
     }
@@ -198,6 +214,10 @@ async fn a_backup_of_an_earlier_outbox_pays_no_key_again_and_none_unasked() {
 async fn a_backup_of_an_outbox_without_seals_pays_no_key_again() {
     let cluster = upgraded("77a5a8b");
     emptied(&cluster, ["settled", "pending"]);
+    let (killed, app) = gateway(&cluster);
+    earlier_keys::assert_lacks(&app, "never").await;
+    drop(killed);
+    assert_paid_keys_count_once(&cluster).await;
     let (killed, app) = assured_gateway(&cluster);
     assert_eq!(insist(app.get("/readyz")).await.0, 200);
     drop(killed);

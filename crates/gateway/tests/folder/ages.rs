@@ -163,3 +163,11 @@ fn a_writers_folder_of_the_last_release_keeps_the_promise_of_the_writer_before_i
     strip_label(&disk);
     assert_eq!(Gateway::open(&disk, SMALL).unwrap().payer.keep(), 24 * HOUR);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_spare_on_an_empty_folder_needs_no_flag_in_a_long_log_without_time() {
+    let mut spare = Gateway::open_with_key(&memory(1), SMALL, 1).unwrap();
+    spare.run_until(&mut long_used().1, |it| it.now >= HOUR / 10).unwrap();
+    assert!(!spare.folder.usage().is_full, "known issue: it cannot hold the whole chain");
+}

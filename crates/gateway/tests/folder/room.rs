@@ -80,9 +80,21 @@ fn an_empty_folder_counts_the_age_that_keys_had_when_it_read_them() {
         first.now += Duration::from_secs(15);
         first.pay(&mut log, round * 250..(round + 1) * 250, 1).unwrap();
     }
+    let disk = memory(2);
+    Gateway::open(&disk, Limits { disk_bytes: 8_000_000, ..SMALL })
+        .unwrap()
+        .finish(&mut log)
+        .unwrap();
+    let mut whole = Gateway::open(&disk, SMALL).unwrap();
+    whole.check(&log).unwrap();
+    assert!(whole.folder.usage().is_full);
+    whole.now += HOUR * 2 / 3;
+    whole.round().unwrap();
+    assert!(!whole.folder.usage().is_full && whole.position(150 * 250).unwrap().is_some());
+
     let disk = memory(1);
     let mut second = Gateway::open(&disk, SMALL).unwrap();
-    // It stops reading at its limit, and forgets nothing for that.
+    // One that is too small from the start stops reading at its limit, and forgets nothing for that.
     second.run_until(&mut log, |it| it.now >= Duration::from_mins(5)).unwrap();
     assert!(second.folder.usage().is_full && second.position(0).unwrap().is_some());
     assert!(bytes(&disk) <= SMALL.disk_bytes, "it has {} bytes", bytes(&disk));

@@ -11,7 +11,7 @@ use crate::gateway::harness::{App, copy_folder, insist, logged, position, send, 
 use crate::harness::{TIMEOUT, until};
 
 /// Requires that `key` is neither paid nor called unknown, because the folder lacks earlier keys.
-async fn assert_lacks(app: &App, key: &str) {
+pub async fn assert_lacks(app: &App, key: &str) {
     let is_final = |(status, problem): (u16, Value)| {
         assert_eq!(status, 503, "{problem}");
         problem.to_string().contains("--forget-earlier-keys")
@@ -143,4 +143,13 @@ async fn gateway_folders_of_ec3b636a_open_whole_also_in_the_middle_of_an_import(
     let (_gateway, _) = start_in(&cluster, "importing", 0, &[]);
     until("it has imported", || logged(&cluster).contains("is imported"));
     assert_eq!(counted(&cluster), each_once(&cluster));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn an_empty_folder_that_starts_before_the_outbox_pays_no_earlier_key_again() {
+    let cluster = upgraded("190bdfcc");
+    let (_gateway, app) = start_in(&cluster, "empty", 0, &[]);
+    let first = position(&earlier_answers(&cluster)["settled"]);
+    assert_eq!(position(&pay(&app, "settled").await), first, "known issue: it is paid twice");
 }
