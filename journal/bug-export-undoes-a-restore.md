@@ -11,6 +11,7 @@ The exporter reconnected to the empty database, created its tables and began at 
 ## Fix
 
 A process that has seen its tables never creates them. It says that they have gone, and waits through the stages of a restore: missing tables, an empty position and missing rights.
+A first fix waited for rights only after it had seen the tables missing, and a second test showed that a quick restore is never seen so.
 Exiting would not do, since a supervisor would start a new process, which cannot tell a restore from a first run.
 
 ## Test

@@ -11,6 +11,7 @@ The store took every error for absence. Live clients noticed a damaged file by i
 ## Fix
 
 Only "no such folder" means that nothing is stored. Any other failure to list it stops the client, and names the folder. `verify` fetches a damaged proof again, or fails.
+A second test showed that `--via 3` was still resolved in the older epoch, and so sent a newcomer's token to the leaver. A command with `--via` or a token now first fetches the proof from any node, without the token. A dangling link counts as unreadable.
 The cost is that a command no longer runs with a `HOME` that its user cannot read, unless `TIDELOG_STATE` names another folder.
 
 ## Test

@@ -1,7 +1,9 @@
 """What retired keys could have forged counts only once the present members confirm it."""
 
+import json
 import re
 import time
+import tomllib
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -47,6 +49,12 @@ def test_proofs_of_retired_keys_need_the_present_members(local: Local) -> None:
         verify_statement(cluster, path)
     assert verify(cluster, client.renew(old.receipt).receipt) == old.entry
     assert client.verify_statement(path).payments == 0
+    tables = tomllib.loads(cluster.text)["handover"]
+    late = "".join(json.dumps({"handover": it["proof"]}) + "\n" for it in tables)
+    *lines, last = path.read_text().splitlines(keepends=True)
+    path.write_text("".join([*lines, late, last]))
+    with pytest.raises(RetiredKeys):
+        verify_statement(local.cluster, path)
 
     backdated = old.receipt
     order, founders = backdated["proof"]["pages"]["order"], local.cluster

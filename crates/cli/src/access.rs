@@ -70,11 +70,21 @@ impl Access {
 
     /// As [`Self::load`], for a command that verifies by itself. A stored proof that is damaged is fetched again.
     pub async fn load_undamaged(&self) -> Result<Cluster> {
-        let mut cluster = Cluster::load(&self.cluster)?;
-        let stored = state::proofs(None).map_or(Ok(0), |it| it.load(&mut cluster))?;
+        self.repair(Cluster::load(&self.cluster)?, None).await
+    }
+
+    async fn repair(&self, mut cluster: Cluster, proofs: Option<ProofStore>) -> Result<Cluster> {
+        let proofs = proofs.or_else(|| state::proofs(None));
+        let stored = proofs.as_ref().map_or(Ok(0), |it| it.load(&mut cluster))?;
         if cluster.epoch() < stored {
+            // Until then a name or a number may stand for a leaver, which must not see the token.
+            let mut access = self.clone();
+            if !self.via.as_ref().is_some_and(|it| it.contains("://")) {
+                (access.node, access.via, access.token_file) = (None, None, None);
+            }
             let fetch = async {
-                let client = self.client(&cluster, Options::default(), &[], false).await?;
+                let options = Options { proofs, ..Options::default() };
+                let client = access.choose_client(&cluster, options, &[], false).await?;
                 client.look_for(|it| it.epoch() >= stored).await.map_err(with_remedy)
             };
             let fetched = fetch.await.context(Error::LostProof(cluster.epoch() + 1))?;
@@ -102,6 +112,11 @@ impl Access {
         needs: &'static [Right],
         stays: bool,
     ) -> Result<Client> {
+        // Any other client fetches a damaged proof again while it runs.
+        let cluster = &match self.via.is_some() || self.token_file.is_some() {
+            true => self.repair(cluster.clone(), options.proofs.clone()).await?,
+            false => cluster.clone(),
+        };
         let mut access = self.clone();
         let named = self.via.clone().or(self.node.map(|it| it.to_string()));
         if let Some(name) = named.filter(|it| has_left(cluster, it)) {

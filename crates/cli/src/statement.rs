@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use tidelog_client::{Entry, Error, Options, Origin, PeriodError, Right, Select, has_left, text};
+use tidelog_client::{Entry, Error, Options, Origin, PeriodError, Right, Select, text};
 use tidelog_core::{
     Cluster, Digest, Envelope, Hasher, Heading, Minute, StatedPayment, StatementChecker,
     StatementError, StatementLine, codec, decode_text,
@@ -130,7 +130,8 @@ pub async fn verify(
     let (epoch, cluster) = (checker.finish().map_err(unproven)?, checker.cluster());
     if members.must_confirm(cluster, epoch) {
         // The chosen signers have attested to the statement itself, so the listed ones can stand in once they have left.
-        let signers = chosen.filter(|it| !it.iter().any(|it| has_left(cluster, &it.name)));
+        let is_listed = |id| cluster.charter().terms().nodes().any(|(node, _)| node.id == id);
+        let signers = chosen.filter(|it| it.iter().all(|it| is_listed(it.id)));
         let read =
             read_again(members, cluster, Options { signers, ..Options::default() }, &heading);
         ensure!(

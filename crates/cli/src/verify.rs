@@ -8,7 +8,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidelog_client::{Client, Error, Options, Right, text};
@@ -89,12 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
                 (receipt, has_renewed) = (judge.renew(receipt).await?, true);
             }
             writeln!(rewritten, "{}", serde_json::to_string(&receipt)?)?;
-        } else if args.members.must_confirm(&judge.cluster, receipt.epoch()) {
-            let confirm = async { Ok(judge.present_client().await?.confirm(&receipt).await?) };
-            confirm
-                .await
-                .map_err(|error| unconfirmed(&name.to_string(), receipt.epoch(), error))?;
-        } else {
+        } else if !judge.confirm(&receipt).await? {
             unconfirmed_epochs.insert(receipt.epoch());
         }
         writeln!(io::stdout(), "{}", judge.verdict(receipt, meaning)?)?;
@@ -102,10 +97,15 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(epoch) =
         unconfirmed_epochs.into_iter().find(|it| args.members.must_confirm(&judge.cluster, *it))
     {
-        bail!(
+        ensure!(
+            args.receipt.is_file(),
             "{name} has receipts of epoch {epoch}, and only later ones in it have shown that those keys are retired\n\
              remedy: run `tidelog charter update` on the cluster file, and verify it again"
         );
+        let text = BufReader::new(decode_text(open(&args.receipt)?));
+        for receipt in serde_json::Deserializer::from_reader(text).into_iter() {
+            judge.confirm(&receipt?).await?;
+        }
     }
     if has_renewed {
         let replaced = args.receipt.canonicalize().and_then(|it| replace_file(&it, &rewritten));
@@ -128,6 +128,16 @@ impl Judge<'_> {
         let client = self.args.members.client(&self.cluster, Options::default()).await?;
         self.cluster = client.cluster();
         Ok(self.client.insert(client).clone())
+    }
+
+    /// Has the present members confirm `receipt` if they must, and returns whether they had to.
+    async fn confirm(&mut self, receipt: &Receipt) -> Result<bool> {
+        let (name, epoch) = (self.args.receipt.display().to_string(), receipt.epoch());
+        if !self.args.members.must_confirm(&self.cluster, epoch) {
+            return Ok(false);
+        }
+        let confirm = async { Ok(self.present_client().await?.confirm(receipt).await?) };
+        confirm.await.map(|()| true).map_err(|error| unconfirmed(&name, epoch, error))
     }
 
     async fn fetch_proofs_of(&mut self, epoch: u64) -> Result<()> {

@@ -38,7 +38,10 @@ impl ProofStore {
     }
 
     fn newest(&self, cluster: &Cluster) -> io::Result<u64> {
+        // A link that leads nowhere may be one into a volume that is not mounted.
+        let is_dangling = |it: &std::path::Path| it.is_symlink() && !it.exists();
         let files = match fs::read_dir(&self.0) {
+            Err(error) if self.0.ancestors().any(is_dangling) => return Err(error),
             Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Ok(0);
             }

@@ -230,6 +230,12 @@ class Cluster:
         signers._check_signatures(
             signers.ack_messages(signers.statement(kind, *fields)), acks, signers.f + 1
         )
+        self.refuse_retired_keys(epoch)
+        return last
+
+    def refuse_retired_keys(self, epoch: int) -> None:
+        """Raises `RetiredKeys` if they could have forged a proof of a known `epoch`."""
+        signers = self.in_epoch(epoch)
         retired = {*signers.signing_keys} - {*self.signing_keys}
         if len(retired) > signers.f and not self.accepts_retired_keys:
             raise RetiredKeys(
@@ -237,7 +243,6 @@ class Cluster:
                 "`Client.verify_statement`, or, if you have had it since before they were retired, "
                 "`Cluster.accepting_retired_keys`"
             )
-        return last
 
     def _check_signatures(self, messages: list[bytes], acks: list[Json], needed: int) -> None:
         fields = ["signer", "signature", *(["epoch"] if self.epoch else [])]

@@ -81,6 +81,8 @@ def verify_statement(
         for payment in checker.payments(lines):
             on_payment(payment)
             count += 1
+    # Its handovers may have come after the pages whose keys they retire.
+    checker.cluster.refuse_retired_keys(checker.oldest_epoch)
     retired = checker.oldest_epoch < checker.cluster.epoch
     return Statement(checker.topic, time_of(checker.since), time_of(checker.until), count, retired)
 

@@ -177,7 +177,7 @@ impl Export<'_> {
     fn awaits_tables(&mut self, error: &anyhow::Error) -> bool {
         let is_awaited = match (self.tables, state_of(error)) {
             (Tables::Unseen, _) => false,
-            (Tables::Awaited, Some(&SqlState::INSUFFICIENT_PRIVILEGE)) => true,
+            (_, Some(&SqlState::INSUFFICIENT_PRIVILEGE)) => true,
             (_, state) => state == Some(&SqlState::UNDEFINED_TABLE) || error.is::<Incomplete>(),
         };
         if is_awaited {

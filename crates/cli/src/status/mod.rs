@@ -61,7 +61,8 @@ async fn survey(access: &Access, cluster: &Cluster) -> Result<Survey> {
 }
 
 pub async fn run(Args { access }: Args) -> Result<()> {
-    let mut cluster = access.load()?;
+    let mut cluster =
+        if access.names_a_node() { access.load_undamaged().await? } else { access.load()? };
     let Survey { client, answers, shown, others } = loop {
         let survey = survey(&access, &cluster).await?;
         if survey

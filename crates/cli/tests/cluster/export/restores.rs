@@ -34,3 +34,22 @@ fn an_exporter_waits_for_its_tables_while_a_dump_is_restored() {
     exporter.until_beyond(&postgres, "tidelog", unbooked);
     assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM tidelog"), "unbooked");
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_for_the_rights_that_a_restore_grants_last() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    super::export(&cluster, &postgres, &[]);
+    let grant = "GRANT ALL ON tidelog, tidelog_position TO robot";
+    postgres.query(&format!("CREATE ROLE robot LOGIN; {grant}"));
+    let mut exporter =
+        Exporter::at(&cluster, &postgres.address().replace("postgres@", "robot@"), &[]);
+    until("it follows", || exporter.logged().contains("exporting to"));
+    postgres.query("REVOKE ALL ON tidelog_position FROM robot");
+    until("it has noticed", || exporter.logged().contains("permission denied"));
+    let before = postgres.next_slot("tidelog").unwrap();
+    postgres.query(grant);
+    cluster.submit(0, "after");
+    exporter.until_beyond(&postgres, "tidelog", before);
+}

@@ -69,6 +69,27 @@ fn a_gateway_and_a_reader_start_after_their_mirror_is_removed() {
 }
 
 #[test]
+fn a_damaged_stored_proof_does_not_make_a_seat_stand_for_its_leaver() {
+    let mut cluster = Cluster::running(4);
+    cluster.replace(3);
+    let id = crate::gateway::harness::committee(&cluster).id();
+    fs::create_dir_all(cluster.path("state/handovers")).unwrap();
+    for via in ["3", "new-3"] {
+        fs::write(cluster.path(&format!("state/handovers/{id}-1")), "damaged").unwrap();
+        cluster.ok(&["submit", "hello", "--via", via]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_signer_that_was_taken_off_the_cluster_file_counts_as_gone() {
+    let mut file = crate::gateway::harness::cluster_file(&Cluster::created_with_mirrors(4, 1));
+    file.former_mirrors.insert(tidelog_core::NodeId(5));
+    let signers = tidelog_core::Signers::named(&file, &["4", "5"], Some(1));
+    assert!(signers.is_ok(), "known issue: {signers:?}");
+}
+
+#[test]
 fn the_founding_file_is_enough_to_name_a_mirror_that_a_charter_has_added() {
     let cluster = Cluster::created(4);
     let clocks = crate::clocks::Clocked::start(&cluster);

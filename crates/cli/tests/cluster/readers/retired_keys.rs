@@ -42,12 +42,23 @@ fn a_receipt_of_retired_keys_counts_only_once_the_present_members_confirm_it() {
     cluster.ok(&["submit", "pay bob", "--receipt", "pages.json"]);
     cluster.ok(&["submit", "pay carol", "--compact", "--receipt", "compact.json"]);
     let offline = &offline(&cluster);
+    fs::copy(cluster.path(".tidelog/cluster.toml"), cluster.path("founding.toml")).unwrap();
     let stolen = retire_two_keys(&cluster, || drop(cluster.ok(&["verify", "pages.json", offline])));
     for file in ["pages.json", "compact.json"] {
         cluster.ok(&["verify", file]);
         assert!(cluster.refusal(&["verify", file, offline]).contains("--accept-retired-keys"));
         cluster.ok(&["verify", file, offline, "--accept-retired-keys"]);
     }
+
+    // Only the second receipt shows that the keys of the first are retired.
+    cluster.ok(&["submit", "pay dave", "--receipt", "new.json"]);
+    let both = ["pages.json", "new.json"].map(|it| fs::read(cluster.path(it)).unwrap());
+    fs::write(cluster.path("both.json"), both.concat()).unwrap();
+    fs::remove_dir_all(cluster.path("state")).unwrap();
+    assert_eq!(
+        cluster.ok(&["verify", "both.json", "--cluster", "founding.toml"]).lines().count(),
+        2
+    );
 
     let mut backdated: Receipt =
         serde_json::from_slice(&fs::read(cluster.path("pages.json")).unwrap()).unwrap();
