@@ -276,11 +276,13 @@ fn folders_that_were_moved_after_a_clean_stop_need_no_flag_if_they_have_witnesse
 
 #[test]
 fn a_start_waits_for_its_witness_and_serves_meanwhile_and_a_later_outage_halts_the_validator() {
-    let mut cluster = running(true);
+    let mut cluster = Cluster::created(4);
     let (witnesses, away) = (cluster.path("witnesses"), cluster.path("unmounted"));
+    fs::create_dir(&witnesses).unwrap();
+    cluster.edit(&config(3), "[limits]", "[witness]\nfolder = '../../witnesses'\n[limits]");
+    cluster.start_all();
     let log = [cluster.submit(3, "before")];
     caught_up_log(&cluster, 3);
-    until("all have written", || fs::read_dir(&witnesses).unwrap().count() >= 4);
     fs::rename(&witnesses, &away).unwrap();
     until("it says so", || {
         cluster.refusal(&["submit", "waits", "--node", "3", "--no-failover", "--timeout", "1"]);
