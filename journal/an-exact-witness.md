@@ -32,7 +32,7 @@ meaning too, since it does not keep the witness exact.
 
 **A disk that never had a witness expects nothing of it.** A founding needs that, and so does an upgrade of all validators at once. The price is that a backup from before the first witness, beside an emptied witness, is a case of both being put back.
 
-**The former witness vouches at a change.** Believing a new, empty witness would hide an old disk, and distrusting it would stop a cluster that changes all at once. Its note is deleted once the new one has a stamp,
+**The former witness vouches at a change.** Believing a new, empty witness would hide an old disk, and distrusting it would stop a cluster that changes all at once. It is given the new one's first stamp,
  or it would vouch for a backup from the day of the change.
 
 **Writes are conditional.** In a folder the note is a file's name, and a write is a rename, which fails if the old name is gone. In a bucket it is a put with `If-Match`. A process that is resumed from a snapshot of its
@@ -56,6 +56,9 @@ A server that ignores `If-Match` fences nothing, and one that refuses it gets a 
 | The bucket's trailing note vouched for a copy. | That a clean stop's last note was evidence, though an outage leaves the same. | It vouches for nothing. |
 | After a rollback with a snapshot, 0.3.0 found no note and voted. | That its note could be renamed. | That note stays, and is renewed at each start. |
 | A server that refuses every `If-Match` halted its validator. | That 412 means another writer. | The object is read, and decides. |
+
+A second test then broke the retiring, which at that time deleted the former's note. An empty folder is consent for a disk from before its first witness, so we had made the very case that we feared.
+`--moved` and a kill skipped the deletion, a deletion that hung halted the validator, and a former witness that was mounted late was not read again. Retiring now writes a later stamp, on the former's own thread, before the journal forgets that witness.
 
 Two finds are left. A backup from before a disk's first witness votes beside an empty one. That is in the known issues, and a first note that the operator must write would close it.
 And a former witness that the validator cannot reach, such as the bucket that it has left, vouches for a backup that still names it. From the inside, that is a disk and a witness put back together.

@@ -6,6 +6,6 @@
 
 **Cause.** The trail was read only if there was no witness, and an empty witness was believed.
 
-**Fix.** The trail is always kept and judged. The journal names its witness, and a new one counts only once the former has handed its note over. [An exact witness](an-exact-witness.md) has the design.
+**Fix.** The trail is always kept and judged. The journal names its witness, and the former is asked at a change. [An exact witness](an-exact-witness.md) has the design.
 
-**Test.** `a_witness_that_is_added_after_a_restore_does_not_hide_it` and `all_witnesses_can_be_changed_at_once_and_the_former_keep_no_note`.
+**Test.** `a_witness_that_is_added_after_a_restore_does_not_hide_it` and `all_witnesses_can_be_changed_at_once`.

@@ -118,15 +118,6 @@ impl Witness {
         }
     }
 
-    /// Deletes the notes that were read in a folder, so that they vouch for no backup once another witness has taken over.
-    pub fn retire(&self) -> io::Result<()> {
-        let Place::Folder(folder, Some(Seen { opened, notes })) = &self.place else {
-            return Ok(());
-        };
-        let deleted = notes.iter().try_for_each(|it| if_present(fs::remove_file(it)).map(drop));
-        deleted.and_then(|()| opened.sync_all()).map_err(|it| naming(folder, it))
-    }
-
     /// Has `commit` tell the journal that this is its witness, and has a stamp with this `counter`.
     pub fn enter_into(&self, commit: &mut Commit, counter: u64) {
         let folder = self.folder().map(|it| it.to_string_lossy().into_owned());

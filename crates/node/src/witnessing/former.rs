@@ -3,69 +3,66 @@
 //! It vouches for the disk until the new one has a stamp. It may hang, which may be just why it was replaced, so a
 //! thread of its own reads it.
 
-use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
-use std::time::Instant;
+use std::time::Duration;
 
 use tidelog_protocol::Testimony;
+use tidelog_protocol::wire::WitnessStamp;
 use tidelog_store::Store;
 
 use super::gate::Gate;
 use super::place::HANGS_AFTER;
-use super::trailing::{INTERVAL, stops_within};
+use super::trailing::INTERVAL;
 
 pub(super) struct Former {
-    answers: Receiver<(Gate, Testimony)>,
-    answer: Option<(Gate, Testimony)>,
-    /// It is closed once the first attempt has ended.
-    has_tried: Receiver<()>,
-    awaited_until: Instant,
-    _stop: mpsc::Sender<()>,
+    /// What each attempt to read it has found.
+    answers: Receiver<Option<Testimony>>,
+    said: Option<Testimony>,
+    /// How long the first attempt is waited for, and nothing after that.
+    patience: Duration,
+    retire: Sender<(WitnessStamp, Sender<()>)>,
 }
 
 impl Former {
-    /// Reads the witness behind `gate` until that succeeds, or this is dropped.
+    /// Reads the witness behind `gate` until that vouches or is retired.
     pub fn ask(mut gate: Gate, store: &Arc<Store>) -> Self {
-        let ((answer, answers), (_stop, stopped)) = (mpsc::channel(), mpsc::channel());
-        let store: Weak<_> = Arc::downgrade(store);
-        let (tried, has_tried) = mpsc::channel::<()>();
+        let ((answer, answers), (retire, retired)) = (mpsc::channel(), mpsc::channel());
+        let store = Arc::downgrade(store);
         thread::spawn(move || {
-            let mut tried = Some(tried);
-            loop {
-                if let Ok(said) = gate.consult(&*store.upgrade()?) {
-                    return answer.send((gate, said)).ok();
+            let mut vouches = false;
+            let (stamp, done): (_, Sender<()>) = loop {
+                if !vouches {
+                    let said = gate.consult(&*store.upgrade()?).ok();
+                    vouches = said.as_ref().is_some_and(|it| !it.is_lost);
+                    _ = answer.send(said);
                 }
-                drop(tried.take());
-                if stops_within(&stopped, INTERVAL) {
-                    return None;
+                match retired.recv_timeout(INTERVAL) {
+                    Err(RecvTimeoutError::Timeout) => {}
+                    order => break order.ok()?,
                 }
-            }
+            };
+            gate.retire(stamp).ok().filter(|()| vouches).and_then(|()| done.send(()).ok())
         });
-        Self {
-            answers,
-            answer: None,
-            has_tried,
-            awaited_until: Instant::now() + HANGS_AFTER,
-            _stop,
-        }
+        Self { answers, said: None, patience: HANGS_AFTER, retire }
     }
 
-    /// What it has said. This waits for the first attempt, unless that hangs.
+    /// What it has last said.
     pub fn testimony(&mut self) -> Option<&Testimony> {
-        _ = self
-            .has_tried
-            .recv_timeout(self.awaited_until.saturating_duration_since(Instant::now()));
-        self.answer = self.answer.take().or_else(|| self.answers.try_recv().ok());
-        self.answer.as_ref().map(|(_, said)| said)
+        let first = self.answers.recv_timeout(std::mem::take(&mut self.patience)).ok();
+        let last = first.into_iter().chain(self.answers.try_iter()).flatten().last();
+        self.said = last.or(self.said.take());
+        self.said.as_ref()
     }
 
-    /// Deletes its note, which would vouch for a backup from the day of the change.
-    pub fn retire(self) {
-        let answer = self.answer.or_else(|| self.answers.try_recv().ok());
-        if answer.is_none_or(|(gate, _)| gate.retire().is_err()) {
+    /// See [`Gate::retire`].
+    pub fn retire(self, stamp: WitnessStamp) {
+        let (done, is_done) = mpsc::channel();
+        _ = self.retire.send((stamp, done));
+        if is_done.recv_timeout(HANGS_AFTER).is_err() {
             tracing::warn!(
-                "cannot delete the note of its former witness: do that if it still exists"
+                "cannot reach the note of its former witness: delete that if it still exists"
             );
         }
     }

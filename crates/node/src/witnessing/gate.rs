@@ -42,9 +42,13 @@ impl Gate {
         self.witness.is_that_of(store)
     }
 
-    /// See [`Witness::retire`].
-    pub(super) fn retire(&self) -> io::Result<()> {
-        self.witness.retire()
+    /// Gives a former witness the first `stamp` of its successor. It then exposes every backup from before the
+    /// change, where it would have vouched for the last. The two may be one place under different names.
+    pub(super) fn retire(&mut self, stamp: WitnessStamp) -> io::Result<()> {
+        match reach(&self.witness.read()?, stamp.counter) {
+            true => Ok(()),
+            false => self.witness.write(&stamp),
+        }
     }
 
     /// Takes the operator's word that `store` is the newest disk, and has `commit` make this its witness. The word is
@@ -66,7 +70,18 @@ impl Gate {
 
     /// Writes a `stamp` that is durable in `store`. What it stands for may leave once this has succeeded.
     pub fn cover(&mut self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
+        self.cover_and(store, stamp, || ())
+    }
+
+    /// The same, but has a former witness `retire` before the journal forgets that.
+    pub(super) fn cover_and(
+        &mut self,
+        store: &Store,
+        stamp: WitnessStamp,
+        retire: impl FnOnce(),
+    ) -> Result<(), Error> {
         self.witness.write(&stamp).map_err(Error::Witness)?;
+        retire();
         if self.covered.replace(stamp.counter).is_none() && !self.is_that_of(store) {
             let mut commit = Commit::default();
             self.stage(&mut commit);

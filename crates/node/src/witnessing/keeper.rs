@@ -98,12 +98,9 @@ impl Keeper {
     /// See [`Gate::cover`]. After an error the next incarnation of ordering judges the witness anew, as a start does.
     pub fn cover(&self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
         let mut state = self.state.lock();
-        let outcome = self.watched(true, || {
-            state
-                .gate
-                .cover(store, stamp)
-                .map(|()| state.former.take().into_iter().for_each(Former::retire))
-        });
+        let State { gate, former, .. } = &mut *state;
+        let retire = || former.take().into_iter().for_each(|it| it.retire(stamp));
+        let outcome = self.watched(true, || gate.cover_and(store, stamp, retire));
         if outcome.is_err() {
             state.standing = Standing::Open;
             self.evidence.update(|it| it.witness = None);

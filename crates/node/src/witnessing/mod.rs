@@ -73,6 +73,9 @@ pub fn take_word(
 ) -> Result<(), Error> {
     let folder = Folder::of(config)?;
     place::prepare(folder.as_ref(), store).map_err(tidelog_store::Error::Witness)?;
+    // The journal goes on naming a former witness beside a named folder, so that the next start retires it.
+    let is_named = folder.as_ref().is_some_and(|it| it.is_named);
+    let commit = if is_named { &mut Commit::default() } else { commit };
     Ok(gate(config, folder.as_ref(), Some(archive)).take_word(store, commit)?)
 }
 

@@ -57,7 +57,7 @@ fn a_witness_that_is_added_after_a_restore_does_not_hide_it() {
 }
 
 #[test]
-fn all_witnesses_can_be_changed_at_once_and_the_former_keep_no_note() {
+fn all_witnesses_can_be_changed_at_once() {
     let mut cluster = running(false);
     let mut log = pay_and_stop(&mut cluster, "before");
     for name in ["first", "second"] {
@@ -66,7 +66,6 @@ fn all_witnesses_can_be_changed_at_once_and_the_former_keep_no_note() {
         cluster.start_all();
         log.extend(pay_and_stop(&mut cluster, name));
     }
-    assert_eq!(fs::read_dir(cluster.path("first")).unwrap().count(), 0);
     assert_goes_on_without_a_recovery(&mut cluster, log);
 }
 
@@ -180,13 +179,38 @@ fn a_process_that_is_resumed_from_an_earlier_moment_promises_nothing_more() {
 }
 
 #[test]
-fn a_witness_that_was_copied_to_a_new_place_keeps_no_note() {
-    let mut cluster = running(true);
-    let log = pay_and_stop(&mut cluster, "before");
-    cp("-a", &cluster.path("witnesses"), &cluster.path("copied"));
-    ALL.into_iter().for_each(|it| configure(&cluster, it, "folder = '../../copied'"));
-    assert_goes_on_without_a_recovery(&mut cluster, log);
-    until("it is empty", || fs::read_dir(cluster.path("witnesses")).unwrap().count() == 0);
+fn a_former_witness_exposes_the_backup_from_before_the_change() {
+    for (is_copied, says_moved) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = running(true);
+        let log = pay_and_stop(&mut cluster, "before");
+        let backup = back_up(&cluster, 3, Restore::ByCp);
+        match is_copied {
+            true => cp("-a", &cluster.path("witnesses"), &cluster.path("new")),
+            false => fs::create_dir(cluster.path("new")).unwrap(),
+        }
+        configure(&cluster, 3, "folder = '../../new'");
+        if says_moved {
+            cluster.say_moved(3);
+        }
+        assert_goes_on_without_a_recovery(&mut cluster, log);
+        pay_and_stop(&mut cluster, "after");
+        replace(&folder(&cluster, 3), &backup);
+        cluster.start(3);
+        until_exposed(&cluster, 3);
+    }
+}
+
+#[test]
+fn a_former_witness_that_is_mounted_late_still_vouches() {
+    let mut cluster = running(false);
+    pay_and_stop(&mut cluster, "before");
+    let former = folder(&cluster, 3).join("witness");
+    fs::rename(&former, cluster.path("away")).unwrap();
+    fs::create_dir(&former).unwrap();
+    configure(&cluster, 3, "folder = '../..'");
+    assert!(!trusts_its_disk(&mut cluster));
+    fs::rename(cluster.path("away"), former).unwrap();
+    cluster.until_voting(3);
 }
 
 #[test]
