@@ -4,7 +4,7 @@ use tidelog_core::View;
 use tidelog_sim::{
     Tally, play, play_ailing, play_all, play_all_ailing, play_all_handovers,
     play_all_kept_archives, play_all_old_disks, play_all_payers, play_all_resizes,
-    play_all_restoring, rehearse,
+    play_all_restoring, play_resizes, rehearse,
 };
 
 /// How many kinds of each the seeds draw.
@@ -85,6 +85,13 @@ fn histories_of_disks_that_are_replaced_while_few_download_keep_every_promise() 
     for trouble in ["replace-disk", "released-slot", "invalid-slot"] {
         assert!(tally.troubles[trouble] > 300, "{trouble} is rare");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_simulator_drafts_only_sound_charters_at_a_resize() {
+    let outcome = std::panic::catch_unwind(|| _ = play_resizes(728_871_976));
+    assert!(outcome.is_ok(), "known issue: it gives two seats one node id");
 }
 
 #[test]
