@@ -89,13 +89,17 @@ tests:
               summary: "bad has seen no block for 2m 0s"
               description: "If other members see the same, more than f validators are away. If not, this one is cut off."
 
-  - name: a bare quorum, but not one more
+  - name: a bare quorum of peers or of voters, but not one more
     interval: 1m
     input_series:
       - { series: 'tidelog_peers{instance="bad"}', values: 4x5 }
       - { series: 'tidelog_quorum{instance="bad"}', values: 5x5 }
       - { series: 'tidelog_peers{instance="good"}', values: 5x5 }
+      - { series: 'tidelog_voters{instance="good"}', values: 6x5 }
       - { series: 'tidelog_quorum{instance="good"}', values: 5x5 }
+      - { series: 'tidelog_peers{instance="beside-an-abstainer"}', values: 3x5 }
+      - { series: 'tidelog_voters{instance="beside-an-abstainer"}', values: 3x5 }
+      - { series: 'tidelog_quorum{instance="beside-an-abstainer"}', values: 3x5 }
     alert_rule_test:
       - alertname: TidelogQuorumAtRisk
         eval_time: 3m
@@ -104,22 +108,9 @@ tests:
             exp_annotations:
               summary: "bad has no peer to spare"
               description: "One more loss stops the log here. The status page shows who is unreachable or does not vote."
-
-  - name: a peer that is connected, but does not vote
-    interval: 1m
-    input_series:
-      - { series: 'tidelog_peers{instance="bad"}', values: 3x5 }
-      - { series: 'tidelog_voters{instance="bad"}', values: 3x5 }
-      - { series: 'tidelog_quorum{instance="bad"}', values: 3x5 }
-      - { series: 'tidelog_voters{instance="good"}', values: 4x5 }
-      - { series: 'tidelog_quorum{instance="good"}', values: 3x5 }
-    alert_rule_test:
-      - alertname: TidelogQuorumAtRisk
-        eval_time: 3m
-        exp_alerts:
-          - exp_labels: { instance: bad, severity: page }
+          - exp_labels: { instance: beside-an-abstainer, severity: page }
             exp_annotations:
-              summary: "bad has no peer to spare"
+              summary: "beside-an-abstainer has no peer to spare"
               description: "One more loss stops the log here. The status page shows who is unreachable or does not vote."
 
   - name: a long start, but not a short recovery or a newcomer that waits for its epoch

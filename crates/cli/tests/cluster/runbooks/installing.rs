@@ -13,7 +13,7 @@ use crate::harness::{Cluster, Process};
 
 const GATEWAY: &str = include_str!("../../../../../docs/gateway.md");
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
-const FOLDERS: [&str; 3] = ["/etc/", "/var/lib/", "/usr/local/bin/"];
+const FOLDERS: [&str; 4] = ["/etc/", "/mnt/", "/var/lib/", "/usr/local/bin/"];
 const STAND_INS: &str = r#"
     cargo() { :; }; useradd() { :; }; chown() { :; }; systemctl() { :; }
     runuser() { shift 3; exec "$@"; }
@@ -25,6 +25,7 @@ pub fn machine() -> Cluster {
     for folder in [
         "etc/systemd/system",
         "etc/bash_completion.d",
+        "mnt/tidelog-witness",
         "var/lib",
         "usr/local/bin",
         "target/release",
@@ -83,6 +84,9 @@ fn an_installed_validator_keeps_its_genesis_record_and_votes() {
     says(commands, r#"and set data = "/var/lib/tidelog" in its node.toml"#);
     let data = format!("data = {:?}", cluster.path("var/lib/tidelog"));
     cluster.edit("etc/tidelog/node.toml", r#"data = "data""#, &data);
+    let witness =
+        format!("[witness]\nfolder = {:?}\n[limits]", cluster.path("mnt/tidelog-witness/notes"));
+    cluster.edit("etc/tidelog/node.toml", "[limits]", &witness);
     let validator = start(&cluster, "tidelog.service", "");
 
     // With one more away, the cluster never starts unless this one knows that it is new.
