@@ -131,3 +131,26 @@ fn a_mirror_that_has_lost_its_proofs_waits_for_those_of_its_blocks() {
     (0..4).for_each(|node| cluster.start(node));
     cluster.until_ready(4);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_client_with_the_name_of_a_mirror_is_out_once_set_mirrors_removes_that() {
+    let mut cluster = Cluster::created_with_mirrors(4, 3);
+    let (path, hash) = (cluster.path(&cluster.config(0)), Digest::of(b"token"));
+    let entry =
+        format!("\n[[port.clients]]\nname = 'mirror-6'\ntoken_sha256 = '{hash}'\nrights = []\n");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + &entry).unwrap();
+    cluster.ok(&["found", "set-mirrors", ".tidelog/cluster.toml", "--remove=mirror-6"]);
+    cluster.start(0);
+    until("it listens", || cluster.get(0, "/livez").0 == 200);
+    assert_eq!(ask(cluster.client_port(0), "token", "GET /v1/status"), 401, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn no_error_quotes_a_password_in_via() {
+    let cluster = Cluster::created(4);
+    let via = format!("http://me:hunter2@127.0.0.1:{}", cluster.client_port(0));
+    let refusal = cluster.refusal(&["status", "--via", &via]);
+    assert!(!refusal.contains("hunter2"), "known issue: {refusal}");
+}
