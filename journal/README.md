@@ -439,3 +439,123 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [The outside check waited for a lie that had no occasion](bug-lie-without-an-occasion.md)
 - [A fault of the simulator outlasted its own end by an hour](bug-simulator-s-endless-queue.md)
 - [No seed could find a late result or a forgotten loss](bug-simulator-spared-running-validators.md)
+
+## The bugs of 0.3.0
+
+**Decisions and costs**
+
+- [An exact witness](an-exact-witness.md)
+- [How far back a gateway's history reaches](how-far-back-a-history-reaches.md)
+- [Each key of a list knows its predecessors](predecessors-in-lists.md)
+- [What the fixes of 0.3.0 cost](what-the-fixes-of-0.3.0-cost.md)
+
+**One page for each bug**
+
+- [A late mirror said "try again" for ever](bug-a-late-mirror-never-answered.md)
+- [A mirror forgot its `--from`](bug-a-mirror-forgot-its-first-slot.md)
+- [A mirror reported mended damage for ever](bug-a-mirror-reported-mended-damage.md)
+- [A payment after a stall was backdated](bug-a-payment-backdated-by-a-stall.md)
+- [A proxy's page passed for the bucket's answer](bug-a-proxys-page-passed-for-the-bucket.md)
+- [An expelled liar's claim still counted, and new disks restored nothing](bug-an-expelled-liars-claim.md)
+- [Behind a proxy, a key got another key's answer](bug-answer-about-another-key.md)
+- [Behind a stock nginx, a backlog stopped a gateway for good](bug-backlog-behind-a-proxy.md)
+- [A payment waited out its timeout on a dead connection](bug-call-outlived-by-a-dead-connection.md)
+- [A signer that a charter had added was called unknown](bug-chartered-signer-is-unknown.md)
+- [The unordered chunks of a removed seat stayed for ever](bug-chunks-of-a-removed-seat.md)
+- [`submit --lines --receipt` failed once a charter had set `agree`](bug-compact-receipts-after-agree.md)
+- [A contact could not be changed after the first charter](bug-contact-could-not-change.md)
+- [A full list of clients kept a leaver's client in](bug-crowded-list-kept-a-leaver.md)
+- [One flipped bit kept an upgraded gateway from starting](bug-damaged-outbox-stopped-the-start.md)
+- [A cut UTF-16 file paid a cut amount](bug-damaged-utf-16-was-paid.md)
+- [One lagging validator made clients deny what a charter had done](bug-denials-on-one-lagging-node.md)
+- [One failed write cancelled payments long before their deadline](bug-disk-error-cancelled-early.md)
+- [Each new line restarted the wait of `submit --lines`](bug-each-line-restarted-the-wait.md)
+- [Errors quoted secrets](bug-errors-quoted-secrets.md)
+- [A validator stayed halted, and uploaded one pack without end](bug-eviction-on-a-full-disk.md)
+- [Saving stayed stopped after the buckets were back](bug-eviction-stopped-after-an-outage.md)
+- [An expelled member still wrote to the log](bug-expelled-member-still-wrote.md)
+- [A restore under `export --follow` booked payments twice](bug-export-undoes-a-restore.md)
+- [An exporter followed a fork of the log](bug-exporter-follows-a-fork.md)
+- [False ticks added up in a stall](bug-false-ticks-added-up-in-a-stall.md)
+- [A read of a finished period ended early](bug-finished-period-ends-early.md)
+- [A folder that was copied over another paid twice](bug-folder-copied-over-another.md)
+- [A follower with a period misjudged errors](bug-follower-with-a-period-misjudges-errors.md)
+- [`fsck` passed a validator that had lost all its chunks](bug-fsck-and-a-loss-in-the-journal.md)
+- [A full page ended a stale read as if it were complete](bug-full-page-hides-a-false-end.md)
+- [A flipped bit let a line of a list be paid twice](bug-gap-in-a-list.md)
+- [Gaps in a kept archive stopped or slowed a new disk](bug-gaps-in-a-kept-archive.md)
+- [A gateway aborted at each start after its seat was removed](bug-gateway-aborts-after-its-seat-is-removed.md)
+- [A gateway did not start after its mirror was removed](bug-gateway-refuses-a-removed-mirror.md)
+- [A gateway said nothing when the log had forked](bug-gateway-silent-on-a-fork.md)
+- [A half-made store passed for one with a genesis record](bug-half-made-store.md)
+- [A waiting import held keys without limit, and raised no alert](bug-import-held-keys-without-limit.md)
+- [An import paid a key that had got 410](bug-import-paid-a-cancelled-key.md)
+- [The receipt of an imported key changed between answers](bug-imported-receipt-changed.md)
+- [The largest `--deadline` aborted the gateway](bug-largest-deadline.md)
+- [Revoking the last client opened a port, or failed](bug-last-client-revoked.md)
+- [A payer whose key had the number 65,535 could never be struck off](bug-last-key-number.md)
+- [After a mirror with the id 65,535, no node could join](bug-last-mirror-id.md)
+- [A leaver logged transactions twice](bug-leaver-logged-twice.md)
+- [A leaver was not released once the members had new keys](bug-leaver-never-released.md)
+- [Lines that were paid in another cluster were called saved](bug-lines-paid-in-another-cluster.md)
+- [Python took a list for a topic](bug-list-taken-for-a-topic.md)
+- [A pending list vanished behind another application's conflict](bug-list-withdrawn-for-a-stranger.md)
+- [A lone gateway needed the right to read after a change of keys](bug-lone-gateway-stuck-after-new-keys.md)
+- [Questions about keys took a gateway to gigabytes](bug-look-ups-held-whole-batches.md)
+- [Unreadable or damaged proofs revived retired keys](bug-lost-proofs-revive-retired-keys.md)
+- [A gateway stayed full after `--disk-mb` was lowered](bug-lowered-disk-limit-stayed-full.md)
+- [A mirror raised no alarm at a fork of the log](bug-mirror-follows-a-fork.md)
+- [Lying mirrors hid unsigned payments](bug-mirrors-hid-unsigned-payments.md)
+- [A new witness hid an old disk](bug-new-witness-hid-an-old-disk.md)
+- [An honest newcomer was named as a proven liar](bug-newcomer-accused.md)
+- [A newcomer's backup voted at once, and the log forked](bug-newcomers-backup.md)
+- [A stuck gateway never paged at Prometheus's default interval](bug-no-page-at-the-default-interval.md)
+- [Python took odd statements that Rust refuses](bug-odd-statements-in-python.md)
+- [A gateway that was cut off said `pending` for ever](bug-pending-for-ever.md)
+- [A leaver's piece lost its mark at a restart, and was logged twice](bug-piece-lost-its-mark.md)
+- [A proxy's 404 passed for an empty witness](bug-proxy-passed-for-an-empty-witness.md)
+- [Python's current read through a gateway ignored its timeout](bug-python-current-read-waits-for-ever.md)
+- [Python's `Gateway` sent its token in the clear](bug-python-token-in-the-clear.md)
+- [A gateway paid twice after `--keep-hours` was raised](bug-raised-keep-hours-paid-twice.md)
+- [A gateway that could not pay said that it was ready](bug-ready-but-unable-to-pay.md)
+- [Receipts changed after `batches/` was deleted](bug-receipt-changed-after-lost-batches.md)
+- [`verify` refused a receipt with a byte order mark](bug-receipt-with-a-byte-order-mark.md)
+- [Removing a busy seat aborted every validator](bug-removing-a-busy-seat.md)
+- [A request that a stream held for a day was paid twice](bug-request-held-without-limit.md)
+- [A request that lay in a paused gateway's socket was paid twice](bug-request-in-a-paused-socket.md)
+- [Two restored disks forked the log under default settings](bug-restored-disks-fork-by-default.md)
+- [`verify` passed what retired keys had forged](bug-retired-keys-forge-a-receipt.md)
+- [A retry got another position after a leaver had handed on](bug-retry-moved-by-a-piece.md)
+- [A retry with fewer topics was described wrongly](bug-retry-was-misdescribed.md)
+- [`set-mirrors` locked a validator out of its cluster file](bug-set-mirrors-changed-the-owner.md)
+- [The simulator distrusted a newest disk that came back after a wipe](bug-simulator-distrusted-a-newest-disk.md)
+- [One application's slow reads held up another's](bug-slow-readers-hold-up-others.md)
+- [A validator cut off a client that kept to its window](bug-small-frames-at-a-validator.md)
+- [A small page kept the log that it had passed in memory](bug-small-page-holds-the-log.md)
+- [A spare did not cut off a key that had never paid](bug-spare-before-the-first-payment.md)
+- [A spare cut the writer off, and could not pay](bug-spare-could-not-hold-the-chain.md)
+- [A standby on a thin link never got its first batch](bug-standby-never-caught-up-on-a-thin-link.md)
+- [A standby outgrew `--disk-mb`](bug-standby-outgrew-its-disk-limit.md)
+- [A standby paid a key from before the upgrade again](bug-standby-paid-an-earlier-key.md)
+- [A standby with fewer `--keep-hours` paid twice](bug-standby-with-fewer-keep-hours.md)
+- [A true statement stopped verifying when its mirrors were replaced](bug-statement-needed-its-mirrors.md)
+- [One application's idle streams shut the others out](bug-streams-shared-by-all-applications.md)
+- [An expelled firm kept its access if it had been a payer](bug-struck-payer-kept-its-access.md)
+- [A thief's false times made the spare pay twice](bug-thiefs-times-paid-twice.md)
+- [A read by topic at one named mirror got nothing](bug-topic-read-at-one-mirror.md)
+- [A read by topic ended in silence when too few signers kept up](bug-topic-read-ends-at-lagging-signers.md)
+- [An unmounted witness was believed](bug-unmounted-witness-was-believed.md)
+- [A lost or unreadable copy of the handovers stopped the cluster](bug-unread-handovers-stopped-the-cluster.md)
+- [A read error at a handover stopped a validator for good](bug-unreadable-keys-at-a-handover.md)
+- [A full disk at a handover revived retired keys](bug-unstored-proof-revives-retired-keys.md)
+- [A statement gave a time to a payment that has none](bug-untimed-payment-in-a-statement.md)
+- [A backup from the upgrade paid its pending payments again](bug-upgrade-backup-paid-again.md)
+- [An upgrade near a change of key discarded a good history](bug-upgrade-near-a-new-key-lost-the-history.md)
+- [A former standby with fewer hours paid twice after its upgrade](bug-upgraded-standby-paid-twice.md)
+- [A validator kept a fork by retired keys after it had the true handovers](bug-validator-keeps-a-fork-by-retired-keys.md)
+- [A validator said "paid" to a gateway's client](bug-validator-took-a-payment.md)
+- [Validators that could not vote were counted as voters](bug-voters-were-miscounted.md)
+- [Voting went on through an outage of the witness](bug-voting-through-a-witness-outage.md)
+- [A witness could be a link into the data folder](bug-witness-linked-into-the-data.md)
+- [The witness trailed by a second](bug-witness-trailed-by-a-second.md)
+- [Clocks that were wrong for seconds moved the log's time for a year](bug-wrong-clocks-moved-the-time-for-good.md)

@@ -60,7 +60,10 @@ A server that ignores `If-Match` fences nothing, and one that refuses it gets a 
 A second test then broke the retiring, which at that time deleted the former's note. An empty folder is consent for a disk from before its first witness, so we had made the very case that we feared.
 `--moved` and a kill skipped the deletion, a deletion that hung halted the validator, and a former witness that was mounted late was not read again. Retiring now writes a later stamp, on the former's own thread, before the journal forgets that witness.
 
-Two finds are left. A backup from before a disk's first witness votes beside an empty one. That is in the known issues, and a first note that the operator must write would close it.
+A third test broke a shortcut. The promise check dials through addresses of its own, so we had let the cluster file alone say what is on loopback. A cluster from `dev` that dialed other machines then ran with no real witness. We undid that, and the check sets `same_disk`.
+It also showed that `--moved` still skips the retiring unless the new witness is a named folder, which is open.
+
+Two earlier finds are left too. A backup from before a disk's first witness votes beside an empty one. That is in the known issues, and a first note that the operator must write would close it.
 And a former witness that the validator cannot reach, such as the bucket that it has left, vouches for a backup that still names it. From the inside, that is a disk and a witness put back together.
 
 ## What it costs

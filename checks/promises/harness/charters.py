@@ -31,7 +31,7 @@ def enrol(world, *flags) -> tuple[int, str]:
     words += ["--dir", world.config(node).parent, "--out", world.root / "exchange"]
     file = operate(world, "charter", "enrol", name, "--cluster", world.cluster, *words, *flags)
     mount(world.data(node))
-    world.configure(node, None)
+    world.configure(node, None, "--mirror" in flags)
     return node, file
 
 

@@ -170,13 +170,19 @@ class World(Processes):
             self.watch(node)
         assert self.settle("the founding")
 
-    def configure(self, node: int, vote_only: bool | None):
+    def configure(self, node: int, vote_only: bool | None, is_mirror=False):
         """With None, the cluster file decides who downloads."""
         text = "" if vote_only is None else f"vote_only = {json.dumps(vote_only)}\n"
         text += CONFIG.format(port=PORT + node, peer_port=PEER_PORT + node)
         for peer in [it for it in self.everybody if it != node]:
             text += f'{peer} = "{_address(node, peer)}:{PEER_PORT + peer}"\n'
-        self.config(node).write_text(text + self.settings)
+        text += self.settings
+        # Those addresses are this machine's, but a validator cannot tell.
+        if "[witness]" in text:
+            text = text.replace("[witness]\n", "[witness]\nsame_disk = true\n")
+        elif not (is_mirror or node in self.mirrors):
+            text = "witness.same_disk = true\n" + text
+        self.config(node).write_text(text)
 
     def url(self, node: int) -> str:
         return f"{'https' if CERTIFICATES else 'http'}://127.0.0.1:{PORT + node}"

@@ -107,6 +107,11 @@ impl Witness {
         self.forgotten = self.reached.keys().next_back().copied().unwrap_or_default();
     }
 
+    /// Its newest disk is back after a loss, so it may speak again where it has spoken. All that it said still binds it.
+    pub fn on_memory_back(&mut self) {
+        self.forgotten = BlockNumber(0);
+    }
+
     pub fn highest_view(&self) -> View {
         self.reached.values().map(|reached| reached.view).max().unwrap_or_default()
     }

@@ -102,9 +102,10 @@ impl Config {
 
         let mut cluster = Cluster::load(&file.cluster)?;
         catch_up(&file, &mut cluster)?;
-        // This comes first, since `[dial]` may lead to tunnels on loopback.
-        let is_on_loopback = is_on_loopback(&cluster);
+        // `[dial]` may lead from loopback to other machines, or to tunnels on loopback.
+        let is_listed_on_loopback = is_on_loopback(&cluster);
         redirect(&mut cluster, &file, path)?;
+        let is_on_loopback = is_listed_on_loopback && is_on_loopback(&cluster);
         let me = Identity::load(&file.key, &cluster, coming.as_ref(), path)?;
         check::addresses(&cluster, me.node)
             .map_err(|(problem, remedy)| FileError::new(&file.cluster, problem, remedy))?;

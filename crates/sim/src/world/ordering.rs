@@ -83,7 +83,10 @@ impl World {
             Some(VotingState::Recovering { horizon: None }) => {
                 host.rolled_back = host.process.as_ref().is_some_and(|it| !it.unsynced.is_empty());
             }
-            Some(_) if host.off_disk.is_some() => host.rolled_back = false,
+            Some(_) if host.off_disk.is_some() => {
+                host.rolled_back = false;
+                host.witness.on_memory_back();
+            }
             Some(_) => {
                 tracing::info!("its roll-back has gone unnoticed");
                 (host.witness, host.rolled_back) = Default::default();

@@ -57,6 +57,22 @@ fn a_carrier_whose_clock_is_behind_cannot_backdate_a_payment_after_a_stall() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn clocks_that_are_set_right_just_after_a_start_backdate_no_payment() {
+    let (mut cluster, gateway) = paying(0);
+    (0..4).fold(&mut cluster, Cluster::kill).skip_time(24 * 60 * MINUTE);
+    (0..4).for_each(|id| _ = cluster.step_clock(id, -YEAR / 365).start(id));
+    cluster.run_for(5 * SECOND);
+    (0..4).for_each(|id| _ = cluster.step_clock(id, 0));
+    let sent = cluster.run_for(10 * SECOND).true_time();
+    let (_, time) = pay(&mut cluster, gateway, 1);
+    assert!(
+        time >= Some(sent),
+        "known issue: a doubted step holds no payment: {time:?} for {sent}"
+    );
+}
+
+#[test]
 fn a_validator_that_stayed_up_waits_for_those_that_doubt_their_clocks_after_a_long_stall() {
     let (mut cluster, gateway) = paying(0);
     let sent = cluster.kill(1).kill(2).kill(3).skip_time(60 * MINUTE).run_for(MINUTE).true_time();

@@ -1,0 +1,18 @@
+# What the fixes of 0.3.0 cost
+
+**With a witness in a folder, a payment on loopback waits about 3 to 5 ms longer. With only a bucket of 50 ms, it waits fifteen times as long.** We keep both, since [the alternative forks the log](an-exact-witness.md).
+
+`scenarios/costs/pay.py` ran on release builds of ec3b636a and 306da148, in turn, three times each, on an otherwise idle machine with 32 cores of an AMD EPYC. Each run lasts 8 s for each row, and each application waits for
+its payment before it sends the next. The table has the median and the range of the three runs' median waits, in ms.
+
+| witness | applications | ec3b636a | 306da148 | payments a second |
+| --- | --- | --- | --- | --- |
+| a folder on the same disk | 1 | 20.0 (18.7 to 22.9) | 22.6 (22.2 to 23.7) | 50, then 44 |
+| | 64 | 48.6 (43.9 to 50.1) | 53.1 (49.5 to 59.4) | 1,249, then 1,152 |
+| a bucket of 50 ms | 1 | 21.3 (19.9 to 23.5) | 335 (329 to 336) | 47, then 3 |
+| | 64 | 47.8 (45.3 to 58.7) | 743 (703 to 764) | 1,297, then 94 |
+
+The folder's ranges overlap, but the new build was slower in each of the three pairs. The bucket's 314 ms are about six puts in a row. Under load that doubles, which fits a step that also waits for the put under way.
+
+The figures are for all fixes together. Those beside the witness that touch a payment are the check of the clock in each poll, the predecessors in lists, the history's reach, and the check of each block's parent. We did not time them singly.
+Nor did we measure peak throughput, a network share, or wide-area links.
