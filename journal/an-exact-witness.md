@@ -30,7 +30,7 @@ meaning too, since it does not keep the witness exact.
 
 **A lost witness is treated like a copied folder.** The validator asks its peers for a horizon and records nothing, so one recovers unaided, and any number can be brought back by `--moved` or by a late mount.
 
-**A disk that never had a witness expects nothing of it.** A founding needs that, and so does an upgrade of all validators at once. The price is that a backup from before the first witness, beside an emptied witness, is a case of both being put back.
+**A disk that never had a witness needs all its peers.** [A first witness](a-first-witness.md) has the options.
 
 **The former witness vouches at a change.** Believing a new, empty witness would hide an old disk, and distrusting it would stop a cluster that changes all at once. It is given the new one's first stamp,
  or it would vouch for a backup from the day of the change.
@@ -61,10 +61,7 @@ A second test then broke the retiring, which at that time deleted the former's n
 `--moved` and a kill skipped the deletion, a deletion that hung halted the validator, and a former witness that was mounted late was not read again. Retiring now writes a later stamp, on the former's own thread, before the journal forgets that witness.
 
 A third test broke a shortcut. The promise check dials through addresses of its own, so we had let the cluster file alone say what is on loopback. A cluster from `dev` that dialed other machines then ran with no real witness. We undid that, and the check sets `same_disk`.
-It also showed that `--moved` still skips the retiring unless the new witness is a named folder, which is open.
-
-Two earlier finds are left too. A backup from before a disk's first witness votes beside an empty one. That is in the known issues, and a first note that the operator must write would close it.
-And a former witness that the validator cannot reach, such as the bucket that it has left, vouches for a backup that still names it. From the inside, that is a disk and a witness put back together.
+It also showed that `--moved` still skipped the retiring. That was the second exception, so [the journal now lists what is left to retire](bug-former-witness-was-not-retired.md).
 
 ## What it costs
 

@@ -20,7 +20,7 @@ pub struct Commit {
     pub(crate) chunk_losses: u64,
     pub(crate) binds: bool,
     /// What the journal is to say of its witness from now on.
-    pub(crate) witnessed: Option<Witnessed>,
+    pub witnessed: Option<Witnessed>,
     pub(crate) sizes: Option<Sizes>,
 }
 

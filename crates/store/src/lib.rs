@@ -80,6 +80,7 @@ pub use owner::Owner;
 pub use payers_pin::PayersPin;
 pub use rebuild::rebuild;
 pub use record_log::RecordLog;
+pub use safety::journal::{Site, Witnessed};
 pub use safety::{Found, OwnBatch};
 pub use settings::{Opening, Retention, Settings};
 pub use store::{Maintenance, Store};

@@ -23,8 +23,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::{Digest, codec};
 
 use crate::{
-    Archive, ArchiveKey, Commit, Owner, Store, disk::if_present, durable,
-    safety::journal::Witnessed,
+    Archive, ArchiveKey, Owner, Store,
+    disk::if_present,
+    durable,
+    safety::journal::{Site, Witnessed},
 };
 
 const MAC_BYTES: usize = 32;
@@ -64,11 +66,11 @@ impl Witness {
         Self { place, name: format!("witness-{node}.{cluster}"), key }
     }
 
-    /// Its folder, unless it is in an archive.
-    pub fn folder(&self) -> Option<&Path> {
+    /// Where it is.
+    pub fn site(&self) -> Site {
         match &self.place {
-            Place::Archive(..) => None,
-            Place::Folder(folder, _) => Some(folder),
+            Place::Archive(archive, _) => Site::Bucket(archive.location()),
+            Place::Folder(folder, _) => Site::Folder(folder.to_string_lossy().into_owned()),
         }
     }
 
@@ -116,18 +118,6 @@ impl Witness {
                 Ok(())
             }
         }
-    }
-
-    /// Has `commit` tell the journal that this is its witness, and has a stamp with this `counter`.
-    pub fn enter_into(&self, commit: &mut Commit, counter: u64) {
-        let folder = self.folder().map(|it| it.to_string_lossy().into_owned());
-        commit.witnessed = Some(Witnessed { folder, counter });
-    }
-
-    /// Whether the journal of `store` names this witness.
-    pub fn is_that_of(&self, store: &Store) -> bool {
-        let folder = self.folder().map(Path::to_string_lossy);
-        store.safety.witnessed().is_some_and(|it| it.folder.as_deref() == folder.as_deref())
     }
 
     fn replace<T>(&self, folder: &Path, seen: &Seen, new: &Path, stamp: &T) -> io::Result<()>
@@ -203,14 +193,9 @@ fn naming(folder: &Path, cause: io::Error) -> io::Error {
 }
 
 impl Store {
-    /// The least counter that its witness must show. There is none if the disk has never had a witness.
-    pub fn witnessed_counter(&self) -> Option<u64> {
-        self.safety.witnessed().map(|it| it.counter)
-    }
-
-    /// The folder of that witness, unless it is a bucket.
-    pub fn witness_folder(&self) -> Option<PathBuf> {
-        self.safety.witnessed()?.folder.map(PathBuf::from)
+    /// What its journal knows of its witness, unless it has never had one.
+    pub fn witnessed(&self) -> Option<Witnessed> {
+        self.safety.witnessed()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Validators' folders that are put back or moved (rules X18 and X19). The default witness lies in such a
 //! folder, and so goes back with it.
 
+mod first_witness;
 mod witnesses;
 
 use std::fs;
@@ -38,12 +39,35 @@ fn folder(cluster: &Cluster, node: usize) -> PathBuf {
     cluster.data(node).parent().unwrap().to_owned()
 }
 
+/// Replaces the `[witness]` table of `node`.
+fn configure(cluster: &Cluster, node: usize, table: &str) {
+    let text = fs::read_to_string(cluster.path(&config(node))).unwrap();
+    let rest = text.split("[witness]").next().unwrap();
+    fs::write(cluster.path(&config(node)), format!("{rest}[witness]\n{table}\n")).unwrap();
+}
+
+fn until_exposed(cluster: &Cluster, node: usize) {
+    until("it finds out", || cluster.status(node)["disk_was_old"] == true);
+}
+
+/// Starts 1, 2 and 3, so that none can recover, and says whether 3 takes its disk for its newest.
+fn trusts_its_disk(cluster: &mut Cluster) -> bool {
+    (1..4).for_each(|node| cluster.start(node));
+    let is = |state| cluster.status(3)["state"] == state;
+    until("it has judged its disk", || is("voting") || is("recovering"));
+    is("voting")
+}
+
 fn give_bucket(cluster: &Cluster, endpoint: &str) {
+    give_bucket_to(cluster, 3, endpoint);
+}
+
+fn give_bucket_to(cluster: &Cluster, node: usize, endpoint: &str) {
     let archive = format!(
-        "[archive]\nbucket = 's3://logs/3'\noptions = {{ endpoint = '{endpoint}', allow_http = 'true', \
+        "[archive]\nbucket = 's3://logs/{node}'\noptions = {{ endpoint = '{endpoint}', allow_http = 'true', \
          access_key_id = 'test', secret_access_key = 'test' }}"
     );
-    cluster.edit(&config(3), "[archive]", &archive);
+    cluster.edit(&config(node), "[archive]", &archive);
 }
 
 /// Four validators that vote. With `has_witnesses`, those share the folder `witnesses`.

@@ -10,19 +10,21 @@ use std::io;
 use tidelog_core::BlockNumber;
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Commit, Error, Store, Witness};
+use tidelog_store::{Commit, Error, Site, Store, Witness, Witnessed};
 
 /// A witness, in the way of all that a validator sends.
 pub struct Gate {
     witness: Witness,
     /// The counter of the last stamp that was written since the witness was read.
     covered: Option<u64>,
+    /// The earlier witnesses that the journal is to remember.
+    pub(super) former: Vec<Site>,
 }
 
 impl Gate {
     /// It must be [consulted](Self::consult) before it covers anything, and again after any error.
     pub fn new(witness: Witness) -> Self {
-        Self { witness, covered: None }
+        Self { witness, covered: None, former: Vec::new() }
     }
 
     /// Reads the witness, and holds it against what the journal of `store` knows of it.
@@ -31,57 +33,55 @@ impl Gate {
         let stamps = self.witness.read()?;
         let newest = stamps.iter().copied().max_by_key(|it: &WitnessStamp| it.counter);
         // A bucket also has a note while votes wait for a folder, and that one trails.
-        let is_exact = self.witness.folder().is_some() || self.witness.is_that_of(store);
-        let reaches = |counter| is_exact && reach(&stamps, counter);
-        let is_lost = !store.witnessed_counter().is_none_or(reaches);
-        Ok(Testimony { stamps, is_lost, for_a_copy: newest })
+        let trails = |named| matches!((self.site(), named), (Site::Bucket(_), Site::Folder(_)));
+        let is_lost =
+            store.witnessed().is_some_and(|it| trails(it.site) || !reach(&stamps, it.counter));
+        Ok(Testimony { stamps, is_lost, for_a_copy: newest, needs_all_peers: false })
     }
 
-    /// Whether the journal of `store` names this witness.
+    pub(super) fn site(&self) -> Site {
+        self.witness.site()
+    }
+
+    /// Whether the journal of `store` names this as its present witness.
     pub(super) fn is_that_of(&self, store: &Store) -> bool {
-        self.witness.is_that_of(store)
+        store.witnessed().is_some_and(|it| it.site == self.site())
     }
 
-    /// Gives a former witness the first `stamp` of its successor. It then exposes every backup from before the
-    /// change, where it would have vouched for the last. The two may be one place under different names.
-    pub(super) fn retire(&mut self, stamp: WitnessStamp) -> io::Result<()> {
-        match reach(&self.witness.read()?, stamp.counter) {
-            true => Ok(()),
-            false => self.witness.write(&stamp),
+    /// Gives a former witness a `stamp` of its successor. It then exposes every backup from before the change, where
+    /// it would have vouched for the last. The two may be one place under different names.
+    ///
+    /// Returns whether it had a note. If not, the true folder may only be waiting for its mount.
+    pub(super) fn retire(&mut self, stamp: WitnessStamp) -> io::Result<bool> {
+        let stamps = self.witness.read()?;
+        if !stamps.is_empty() && !reach(&stamps, stamp.counter) {
+            self.witness.write(&stamp)?;
         }
+        Ok(!stamps.is_empty())
     }
 
     /// Takes the operator's word that `store` is the newest disk, and has `commit` make this its witness. The word is
     /// kept at the witness, since on the disk it would stay good in every backup.
     pub fn take_word(mut self, store: &Store, commit: &mut Commit) -> Result<(), Error> {
-        let Some(counter) = store.witnessed_counter() else { return Ok(()) };
+        let counter = store.witnessed().map_or(0, |it| it.counter);
         let stamps = self.witness.read().map_err(Error::Witness)?;
         if !reach(&stamps, counter) {
             self.witness.write(&word_for(counter)).map_err(Error::Witness)?;
         }
-        self.witness.enter_into(commit, counter);
+        self.covered = Some(counter);
+        self.stage(commit);
         Ok(())
     }
 
     /// Has `commit` tell the journal how far the witness has come.
     pub fn stage(&self, commit: &mut Commit) {
-        self.covered.into_iter().for_each(|counter| self.witness.enter_into(commit, counter));
+        let (site, former) = (self.site(), self.former.clone());
+        commit.witnessed = self.covered.map(|counter| Witnessed { site, counter, former });
     }
 
     /// Writes a `stamp` that is durable in `store`. What it stands for may leave once this has succeeded.
     pub fn cover(&mut self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
-        self.cover_and(store, stamp, || ())
-    }
-
-    /// The same, but has a former witness `retire` before the journal forgets that.
-    pub(super) fn cover_and(
-        &mut self,
-        store: &Store,
-        stamp: WitnessStamp,
-        retire: impl FnOnce(),
-    ) -> Result<(), Error> {
         self.witness.write(&stamp).map_err(Error::Witness)?;
-        retire();
         if self.covered.replace(stamp.counter).is_none() && !self.is_that_of(store) {
             let mut commit = Commit::default();
             self.stage(&mut commit);

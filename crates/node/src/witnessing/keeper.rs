@@ -32,8 +32,7 @@ pub(crate) struct Keeper {
 
 struct State {
     gate: Gate,
-    /// The witness that the journal names, if the configuration names another.
-    former: Option<Former>,
+    former: Vec<Former>,
     standing: Standing,
 }
 
@@ -57,7 +56,7 @@ struct Health {
 impl Keeper {
     pub(super) fn new(
         gate: Gate,
-        former: Option<Former>,
+        former: Vec<Former>,
         folder: Option<Folder>,
         store: &Arc<Store>,
         evidence: Arc<Evidence>,
@@ -83,7 +82,10 @@ impl Keeper {
         prepare(self.folder.as_ref(), store)?;
         let mut testimony = state.gate.consult(store)?;
         testimony.for_a_copy.take_if(|_| self.folder.as_ref().is_some_and(|it| !it.is_named));
-        if let Some(said) = state.former.as_mut().and_then(Former::testimony) {
+        // A rehearsal's witness may go back with its disk anyway, and must need no set-up.
+        testimony.needs_all_peers = store.witnessed().is_none()
+            && !self.folder.as_ref().is_some_and(|it| it.may_share_the_disk);
+        for said in state.former.iter_mut().filter_map(Former::testimony) {
             testimony.stamps.extend(&said.stamps);
             testimony.is_lost &= said.is_lost;
         }
@@ -92,22 +94,24 @@ impl Keeper {
 
     /// See [`Gate::stage`].
     pub fn stage(&self, commit: &mut Commit) {
-        self.state.lock().gate.stage(commit);
+        let State { gate, former, .. } = &mut *self.state.lock();
+        gate.former = former.iter().filter_map(Former::unretired).collect();
+        gate.stage(commit);
     }
 
     /// See [`Gate::cover`]. After an error the next incarnation of ordering judges the witness anew, as a start does.
     pub fn cover(&self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
         let mut state = self.state.lock();
-        let State { gate, former, .. } = &mut *state;
-        let retire = || former.take().into_iter().for_each(|it| it.retire(stamp));
-        let outcome = self.watched(true, || gate.cover_and(store, stamp, retire));
+        let outcome = self.watched(true, || state.gate.cover(store, stamp));
         if outcome.is_err() {
             state.standing = Standing::Open;
             self.evidence.update(|it| it.witness = None);
             return outcome;
         }
         if std::mem::replace(&mut state.standing, Standing::Covers) != Standing::Covers {
-            self.evidence.update(|it| it.witness.iter_mut().for_each(|it| it.is_lost = false));
+            state.former.iter().for_each(|it| it.retire(stamp));
+            let vouch = |it: &mut Testimony| (it.is_lost, it.needs_all_peers) = (false, false);
+            self.evidence.update(|it| it.witness.iter_mut().for_each(vouch));
         }
         self.covered.send_replace(Some(stamp));
         Ok(())

@@ -18,7 +18,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tidelog_protocol::Testimony;
-use tidelog_store::{Archive, Commit, Store, Witness};
+use tidelog_store::{Archive, Commit, Site, Store, Witness};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -59,10 +59,42 @@ fn witness(
     folder.map(|it| Witness::in_folder(it, owner, key)).or_else(in_bucket)
 }
 
-fn gate(config: &Config, folder: Option<&Folder>, bucket: Option<Arc<dyn Archive>>) -> Gate {
-    let folder = folder.map(|it| it.path.clone());
-    Gate::new(witness(config, folder, bucket).expect("only a bucket takes the place of a folder"))
+/// The witness that `config` names, and the others that the journal of `store` does.
+struct Gates {
+    present: Gate,
+    former: Vec<Gate>,
+    /// A bucket among those others that is no longer configured, so that only the operator can retire it.
+    left_behind: Option<String>,
 }
+
+impl Gates {
+    fn of(
+        config: &Config,
+        folder: Option<&Folder>,
+        bucket: Option<&Arc<dyn Archive>>,
+        store: &Store,
+    ) -> Self {
+        let gate = |folder| witness(config, folder, bucket.cloned()).map(Gate::new);
+        let mut present = gate(folder.map(|it| it.path.clone()))
+            .expect("only a bucket takes the place of a folder");
+        let named =
+            store.witnessed().into_iter().flat_map(|it| [it.former, vec![it.site]].concat());
+        let (mut former, mut left_behind) = (Vec::new(), None);
+        for site in named.filter(|it| *it != present.site()) {
+            match site {
+                Site::Folder(path) => former.extend(gate(Some(path.into()))),
+                Site::Bucket(at) if bucket.is_none_or(|it| it.location() != at) => {
+                    left_behind = Some(at);
+                }
+                Site::Bucket(_) => former.extend(gate(None)),
+            }
+        }
+        present.former = former.iter().map(Gate::site).collect();
+        Self { present, former, left_behind }
+    }
+}
+
+const RETIRE_A_BUCKET: &str = "delete the object `witness-…` there, unless that bucket is gone";
 
 /// See [`Gate::take_word`].
 pub fn take_word(
@@ -73,10 +105,11 @@ pub fn take_word(
 ) -> Result<(), Error> {
     let folder = Folder::of(config)?;
     place::prepare(folder.as_ref(), store).map_err(tidelog_store::Error::Witness)?;
-    // The journal goes on naming a former witness beside a named folder, so that the next start retires it.
-    let is_named = folder.as_ref().is_some_and(|it| it.is_named);
-    let commit = if is_named { &mut Commit::default() } else { commit };
-    Ok(gate(config, folder.as_ref(), Some(archive)).take_word(store, commit)?)
+    let gates = Gates::of(config, folder.as_ref(), Some(&archive), store);
+    if let Some(bucket) = gates.left_behind {
+        tracing::warn!("{bucket} is no longer its witness: {RETIRE_A_BUCKET}");
+    }
+    Ok(gates.present.take_word(store, commit)?)
 }
 
 /// Dropping this writes the last trailing notes, and waits for that.
@@ -101,10 +134,18 @@ impl Witnessing {
             return Ok(witnessing);
         }
         let (folder, cluster) = (Folder::of(config)?, config.store_settings().owner().cluster);
-        let present = gate(config, folder.as_ref(), bucket.clone());
-        let former = witness(config, store.witness_folder(), bucket.clone())
-            .filter(|_| store.witnessed_counter().is_some() && !present.is_that_of(store))
-            .map(|it| Former::ask(Gate::new(it), store));
+        let Gates { present, former, left_behind } =
+            Gates::of(config, folder.as_ref(), bucket.as_ref(), store);
+        if let Some(bucket) = left_behind {
+            let problem =
+                format!("its witness was {bucket}, which would go on vouching for a backup");
+            let remedy = format!(
+                "configure that bucket again. Or {RETIRE_A_BUCKET}, and if this disk is the newest, run \
+                 `tidelog node --config FILE --moved`. If it is a backup, delete `safety/journal` in it instead"
+            );
+            return Err(config.refuse(problem, &remedy).into());
+        }
+        let former = former.into_iter().map(|it| Former::ask(it, store)).collect();
 
         let trailing = folder.as_ref().and_then(|_| witness(config, None, bucket));
         let awaits_bucket = trailing.is_some() && config.file.witness.wait;

@@ -22,8 +22,8 @@ pub(super) struct Folder {
     pub path: PathBuf,
     /// Whether the operator has chosen it. The default is copied and put back together with the validator's own.
     pub is_named: bool,
+    pub may_share_the_disk: bool,
     data: PathBuf,
-    may_share_the_disk: bool,
 }
 
 impl Folder {

@@ -9,6 +9,7 @@ use super::counter::{Counter, PeerStamps};
 use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::dispersal::Lanes;
+use crate::env::Env;
 use crate::ledger::Ledger;
 use crate::step::{Testimony, VotingState, Write};
 use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp, WitnessStamp};
@@ -127,8 +128,8 @@ impl Recovery {
     }
 
     /// Whether it would go on from its disk, if only something vouched for that.
-    pub fn is_unvouched(&self) -> bool {
-        self.stored_horizon().is_some() && !self.awaits_witness() && !self.is_vouched_for()
+    pub fn is_unvouched(&self, env: &Env) -> bool {
+        self.stored_horizon().is_some() && !self.awaits_witness() && !self.is_vouched_for(env)
     }
 
     /// The horizon on the disk, until it either takes part or has recorded that it recovers.
@@ -141,10 +142,11 @@ impl Recovery {
     }
 
     /// Whether the witness is sound. For a copy it must also have the disk's very last stamp.
-    fn is_vouched_for(&self) -> bool {
+    fn is_vouched_for(&self, env: &Env) -> bool {
         self.testimony.as_ref().is_some_and(|it| {
             let has_last = || it.for_a_copy.is_some_and(|stamp| self.counter.ended_with(stamp));
-            !it.is_lost && (!self.is_copy || has_last())
+            let lacks_a_peer = it.needs_all_peers && self.counter.heard != env.everyone();
+            !it.is_lost && !lacks_a_peer && (!self.is_copy || has_last())
         })
     }
 
@@ -289,9 +291,6 @@ impl Recovery {
                 self.on_forgotten_stamp(cx, head, stamp);
             }
         }
-        if let Some(horizon) = self.stored_horizon().filter(|_| self.is_vouched_for()) {
-            self.phase = Phase::Checking(horizon);
-        }
         self.end_checking(cx);
     }
 
@@ -397,7 +396,8 @@ impl Recovery {
         let is_complete = answered.len() >= cx.thresholds().q;
         let (horizon, generation) = (horizon_from(cx, *block), *generation);
         self.on_stamp(cx, head, from, self.counter.incarnation(), newest.stamp);
-        if !is_complete {
+        // That stamp may have been the last that the disk needed.
+        if !is_complete || self.horizon().is_some() {
             return None;
         }
         tracing::info!(%horizon, "this validator will vote again after this block");
@@ -409,13 +409,20 @@ impl Recovery {
     }
 
     fn end_checking(&mut self, cx: &mut Context) {
+        if let Some(horizon) = self.stored_horizon().filter(|_| self.is_vouched_for(&cx.env)) {
+            self.phase = Phase::Checking(horizon);
+        }
         if let Phase::Checking(horizon) = self.phase
             && self.counter.heard.len() >= cx.thresholds().q
             && self.lost_head.is_none()
             && !self.awaits_witness()
         {
-            if self.is_unvouched() {
-                let why = if self.is_copy { "its folder is a copy" } else { "its witness is lost" };
+            if self.is_unvouched(&cx.env) {
+                let why = match &self.testimony {
+                    _ if self.is_copy => "its folder is a copy",
+                    Some(it) if it.is_lost => "its witness is lost",
+                    _ => "its witness is new, and not all of them have answered yet",
+                };
                 tracing::warn!(
                     "this validator is recovering from its peers: {why}. If the disk is its newest, \
                      `tidelog node --config FILE --moved` spares it that"

@@ -37,6 +37,7 @@ pub struct BucketArchive {
     requests: Arc<dyn ObjectStore>,
     /// That limit would count the whole of an upload as silence, so this client has none.
     uploads: Arc<dyn ObjectStore>,
+    location: String,
     patience: Patience,
     /// What was last put by [`Archive::replace`], and the version that the server gave it.
     replaced: Mutex<Option<(Bytes, PutResult)>>,
@@ -70,7 +71,7 @@ impl BucketArchive {
             let place =
                 url.strip_prefix("s3://").ok_or(io::Error::other("write s3://BUCKET/PREFIX"))?;
             let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-            Self::of(bucket_settings::builder(bucket, variables, options)?, prefix)
+            Self::of(bucket_settings::builder(bucket, variables, options)?, bucket, prefix)
         };
         set_up().map_err(|cause| Error::Archive {
             action: "be set up at",
@@ -79,7 +80,11 @@ impl BucketArchive {
         })
     }
 
-    fn of(uploads: AmazonS3Builder, prefix: &str) -> io::Result<Self> {
+    fn of(uploads: AmazonS3Builder, bucket: &str, prefix: &str) -> io::Result<Self> {
+        let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+        let endpoint = endpoints.iter().find_map(|it| uploads.get_config_value(it));
+        let server = endpoint.as_deref().map_or("AWS", |it| it.trim_end_matches('/'));
+        let location = format!("s3://{bucket}/{} at {server}", Path::from(prefix));
         let [timeout, silence] =
             [ClientConfigKey::Timeout, ClientConfigKey::ReadTimeout].map(AmazonS3ConfigKey::Client);
         let has_timeout = uploads.get_config_value(&timeout).is_some();
@@ -94,7 +99,15 @@ impl BucketArchive {
         let runtime = runtime.worker_threads(1).thread_name("archive").enable_all().build()?;
         let patience = Patience::default();
         let replaced = Mutex::default();
-        Ok(Self { requests, uploads, patience, replaced, has_timeout, runtime: Some(runtime) })
+        Ok(Self {
+            requests,
+            uploads,
+            location,
+            patience,
+            replaced,
+            has_timeout,
+            runtime: Some(runtime),
+        })
     }
 
     /// Waits for a `call` up to its `limit`. The outer error is that it took too long.
@@ -164,6 +177,10 @@ fn with_root_cause(error: object_store::Error) -> io::Error {
 }
 
 impl Archive for BucketArchive {
+    fn location(&self) -> String {
+        self.location.clone()
+    }
+
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         self.upload(name, bytes, PutMode::Overwrite)?.map(drop).map_err(with_root_cause)
     }

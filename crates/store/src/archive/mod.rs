@@ -50,4 +50,9 @@ pub trait Archive: Send + Sync {
     fn is_remote(&self) -> bool {
         false
     }
+
+    /// Where a remote one is, for people to read and to tell it from any other.
+    fn location(&self) -> String {
+        String::new()
+    }
 }

@@ -52,13 +52,24 @@ pub(crate) enum Binding {
     Copied,
 }
 
-/// The witness that a journal's stamps go to (rule X18).
+/// What a journal knows of the witness that its stamps go to (rule X18).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Witnessed {
-    /// `None` for the bucket.
-    pub folder: Option<String>,
-    /// The witness has had a stamp with this counter.
+pub struct Witnessed {
+    /// Where it is.
+    pub site: Site,
+    /// It has had a stamp with this counter.
     pub counter: u64,
+    /// The earlier witnesses that are not retired yet, and so could vouch for a backup.
+    pub former: Vec<Site>,
+}
+
+/// Where a witness is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Site {
+    /// A folder, by its absolute path.
+    Folder(String),
+    /// A bucket, by its [location](crate::Archive::location).
+    Bucket(String),
 }
 
 /// Where an own batch lies, and its slot once it has one.

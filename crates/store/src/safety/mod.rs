@@ -294,7 +294,7 @@ impl Safety {
         witnessed: Option<Witnessed>,
     ) -> Result<()> {
         // Another witness is worth a sync of its own, and a higher counter is not.
-        let place = |it: Witnessed| it.folder;
+        let place = |it: Witnessed| it.site;
         if changes.is_empty() && witnessed.clone().map(place) == self.witnessed().map(place) {
             return Ok(());
         }

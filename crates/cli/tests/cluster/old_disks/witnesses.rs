@@ -1,29 +1,19 @@
 //! Where a witness may be, and witnesses that are away, lost or changed (rule X18).
 
 use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use rustix::process::Signal;
 
 use super::{
-    ALL, Restore, assert_goes_on_without_a_recovery, back_up, cp, folder, give_bucket,
-    pay_and_stop, replace, running, until_recovering,
+    ALL, Restore, assert_goes_on_without_a_recovery, back_up, configure, cp, folder, give_bucket,
+    pay_and_stop, replace, running, trusts_its_disk, until_exposed, until_recovering,
 };
 use crate::harness::{Cluster, until};
 use crate::s3_server::{Objects, serve};
 use crate::storage::{caught_up_log, config};
-
-/// Replaces the `[witness]` table of `node`.
-fn configure(cluster: &Cluster, node: usize, table: &str) {
-    let text = fs::read_to_string(cluster.path(&config(node))).unwrap();
-    let rest = text.split("[witness]").next().unwrap();
-    fs::write(cluster.path(&config(node)), format!("{rest}[witness]\n{table}\n")).unwrap();
-}
-
-fn until_exposed(cluster: &Cluster, node: usize) {
-    until("it finds out", || cluster.status(node)["disk_was_old"] == true);
-}
 
 /// Backs up the running validator 3, which then votes for one more transaction. All are killed, and the backup
 /// is copied over its data folder.
@@ -267,14 +257,6 @@ fn a_bucket_that_refuses_every_condition_serves_as_a_witness() {
     assert_eq!(cluster.status(3)["halts"], 0);
 }
 
-/// Starts 1, 2 and 3, so that none can recover, and says whether 3 takes its disk for its newest.
-fn trusts_its_disk(cluster: &mut Cluster) -> bool {
-    (1..4).for_each(|node| cluster.start(node));
-    let is = |state| cluster.status(3)["state"] == state;
-    until("it has judged its disk", || is("voting") || is("recovering"));
-    is("voting")
-}
-
 #[test]
 fn the_operators_word_does_not_stay_on_the_disk() {
     let mut cluster = running(false);
@@ -294,30 +276,63 @@ fn a_note_that_trails_in_a_bucket_vouches_for_no_copy() {
     assert!(!trusts_its_disk(&mut cluster));
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote() {
-    let mut cluster = Cluster::created(4);
-    let backups = ALL.map(|node| back_up(&cluster, node, Restore::ByCp));
-    cluster.start_all();
-    pay_and_stop(&mut cluster, "saved");
-    ALL.into_iter().for_each(|node| replace(&folder(&cluster, node), &backups[node]));
-    assert!(!trusts_its_disk(&mut cluster), "known issue: it takes this for its first start");
+/// The note of validator 3 in the folder `witnesses`.
+fn note(cluster: &Cluster) -> PathBuf {
+    let mut notes = fs::read_dir(cluster.path("witnesses")).unwrap().map(|it| it.unwrap().path());
+    notes.find(|it| it.to_string_lossy().contains("/witness-3.")).unwrap()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_former_witness_is_retired_after_the_operators_word_for_the_default_folder() {
+fn a_former_witness_is_retired_after_the_operators_word_however_late_it_is_in_reach() {
+    for is_away in [false, true] {
+        let mut cluster = running(true);
+        pay_and_stop(&mut cluster, "before");
+        let (backup, note) = (back_up(&cluster, 3, Restore::ByCp), note(&cluster));
+        let away = cluster.path("away");
+        if is_away {
+            fs::rename(&note, &away).unwrap();
+        }
+        configure(&cluster, 3, "");
+        cluster.say_moved(3);
+        cluster.start_all();
+        pay_and_stop(&mut cluster, "after");
+        cluster.start_all();
+        if is_away {
+            fs::rename(away, &note).unwrap();
+        }
+        until("the note is replaced", || !note.exists());
+        ALL.into_iter().for_each(|node| cluster.kill(node));
+        replace(&folder(&cluster, 3), &backup);
+        cluster.start(3);
+        until_exposed(&cluster, 3);
+    }
+}
+
+#[test]
+fn the_operators_word_holds_if_another_witness_is_named_before_the_start() {
     let mut cluster = running(true);
     pay_and_stop(&mut cluster, "before");
-    let former = cluster.path("witnesses");
-    let mut notes = fs::read_dir(former).unwrap().map(|it| it.unwrap().path());
-    let note = notes.find(|it| it.to_string_lossy().contains("/witness-3.")).unwrap();
-    configure(&cluster, 3, "");
+    fs::remove_file(note(&cluster)).unwrap();
+    configure(&cluster, 3, "folder = '..'");
     cluster.say_moved(3);
+    configure(&cluster, 3, "folder = '../..'");
+    assert!(trusts_its_disk(&mut cluster));
+}
+
+#[test]
+fn a_validator_does_not_leave_the_bucket_that_is_its_witness_unasked() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    give_bucket(&cluster, &serve(move |request| objects.serve(request)));
+    configure(&cluster, 3, "same_disk = false");
     cluster.start_all();
-    pay_and_stop(&mut cluster, "after");
-    assert!(!note.exists(), "known issue: the former witness still has the stamp of the change");
+    let log = pay_and_stop(&mut cluster, "before");
+    cluster.edit(&config(3), "s3://logs/3", "s3://logs/other");
+    cluster.start(3);
+    until("it says what to delete", || cluster.logged(3).contains("s3://logs/3 at http"));
+    assert!(cluster.refusal(&["node", "--config", &config(3)]).contains("delete the object"));
+    cluster.kill(3);
+    cluster.say_moved(3);
+    assert_goes_on_without_a_recovery(&mut cluster, log);
 }
 
 #[test]

@@ -1,0 +1,56 @@
+//! Disks that have never had a witness, of which only all peers together can tell that they are the newest (rule X18).
+
+use std::sync::{Arc, Mutex};
+
+use super::{
+    ALL, Restore, back_up, configure, folder, give_bucket_to, replace, trusts_its_disk,
+    until_exposed,
+};
+use crate::harness::Cluster;
+use crate::s3_server::{Objects, serve};
+
+/// Four validators that have never run, each with a bucket for its witness.
+fn founded() -> (Cluster, [Arc<Mutex<Objects>>; 4]) {
+    let cluster = Cluster::created(4);
+    let buckets = ALL.map(|node| {
+        let bucket = Arc::<Mutex<Objects>>::default();
+        let served = bucket.clone();
+        give_bucket_to(&cluster, node, &serve(move |it| served.lock().unwrap().serve(it)));
+        configure(&cluster, node, "same_disk = false");
+        bucket
+    });
+    (cluster, buckets)
+}
+
+#[test]
+fn a_founding_needs_no_operator_once_all_run_and_later_starts_need_only_a_quorum() {
+    let (mut cluster, _) = founded();
+    assert!(!trusts_its_disk(&mut cluster));
+    assert!(cluster.detail(3).contains("first start with a witness"));
+    cluster.start(0);
+    let mut log = Vec::from(ALL.map(|node| cluster.submit(node, &format!("through {node}"))));
+    ALL.into_iter().for_each(|node| cluster.until_voting(node));
+    ALL.into_iter().for_each(|node| cluster.kill(node));
+    assert!(trusts_its_disk(&mut cluster));
+    log.push(cluster.submit(3, "needs its vote"));
+    assert_eq!(cluster.log(1), log);
+}
+
+#[test]
+fn founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote() {
+    let (mut cluster, buckets) = founded();
+    let backups = [2, 3].map(|node| (node, back_up(&cluster, node, Restore::ByCp)));
+    // Validator 1 sleeps through the history that is lost, and so has nothing against those disks.
+    ALL.into_iter().for_each(|node| cluster.say_moved(node));
+    [0, 2, 3].into_iter().for_each(|node| cluster.start(node));
+    cluster.until_voting(0);
+    cluster.submit(0, "saved");
+    [0, 2, 3].into_iter().for_each(|node| cluster.kill(node));
+    for (node, backup) in backups {
+        replace(&folder(&cluster, node), &backup);
+        *buckets[node].lock().unwrap() = Objects::default();
+    }
+    assert!(!trusts_its_disk(&mut cluster));
+    cluster.start(0);
+    [2, 3].into_iter().for_each(|node| until_exposed(&cluster, node));
+}
