@@ -42,13 +42,12 @@ The wait ends when the chain's first batch is as old as the retention. The write
 
 - Lowering the retention takes a second flag.
 - A standby with a longer retention than its writer takes over once, and the writer then refuses new keys for 5 to 10 s. Every folder that is too short for the new promise is read again, and says 503 meanwhile.
-- Another gateway's batches of 0.3.0 are taken to promise 24 hours. An account with fewer and several gateways ends up with 24, unless they are upgraded with `--lower-keep-hours`.
+- Another gateway's batches of 0.3.0 are taken to promise at least 24 hours. An account with fewer and several gateways ends up with 24, unless they are upgraded with `--lower-keep-hours`.
 - For a day after an upgrade from before 0.3.0, only the upgraded folder and its copies take new keys.
 - A spare does not take an earlier key's word that those keys have expired. In a log without time, an empty folder of such an account waits for the retention, or for `--stolen-since` or `--forget-earlier-keys`.
 - An idle gateway writes its label every 10 s, and a busy one once for each segment.
 
-## What cannot be known
+## What the log cannot show
 
-- **An outbox that has never been opened by this release.** Nothing in the log ties an outbox to an account before that. An empty folder that pays first is just like a new payer's, and takes old keys for new ones.
-- **A backup whose original saved nothing later.** If the original only answered 410 after the backup, then the backup and the log are the same as if that request had never come.
-- **A retention above 24 hours under 0.3.0,** until a gateway of this release has run with it.
+We first left three cases open, since no gateway can know the answer. Each now refuses: [an empty folder that starts before the outbox](bug-empty-folder-before-the-outbox.md),
+[a backup whose original only cancelled](bug-backup-whose-original-only-cancelled.md), and [a standby beside a writer of 0.3.0](bug-retention-of-0.3.0-was-guessed.md).

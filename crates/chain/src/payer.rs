@@ -87,6 +87,8 @@ pub struct Payer {
     is_asked_to_write: bool,
     /// Whether the chain has promised all that this copy does, at any time since its start.
     has_announced: bool,
+    /// Whether a validator has let it download a batch.
+    may_read: bool,
     /// The bytes that its folder can take of other copies' batches.
     room: u64,
     asked_to_poll_at: Option<Duration>,
@@ -123,6 +125,7 @@ impl Payer {
             yields_until: Duration::ZERO,
             is_asked_to_write: false,
             has_announced: false,
+            may_read: false,
             room: u64::MAX,
             asked_to_poll_at: None,
         };
@@ -216,6 +219,7 @@ impl Payer {
         self.handle_timeout(now);
         if let Some(question) = self.questions.get(call) {
             if self.reader.take(self.writer.tip(), question, answer) {
+                self.may_read |= matches!(question, Question::Batch(_));
                 self.questions.answered(now, &mut self.network, call);
             } else {
                 self.handle_failure(now, call);
@@ -229,6 +233,9 @@ impl Payer {
             self.reader.prove(self.writer.tip(), page.newest, None);
             if self.reader.newest() != newest.as_ref() {
                 self.questions.suggest(validator);
+                if self.room == 0 {
+                    self.reader.drop_former_newest();
+                }
             }
         }
     }
@@ -312,6 +319,12 @@ impl Payer {
         self.reader.horizon.lacks_earlier_for(self.now)
     }
 
+    /// Whether a gateway of 0.3.0 may have kept keys for longer. Unless its history has the whole chain, it should
+    /// then be given no new key.
+    pub fn is_keep_unsaid(&self) -> bool {
+        self.reader.horizon.is_keep_unsaid(self.now)
+    }
+
     /// The keys that have no outcome yet.
     pub fn pending(&self) -> &Pending {
         self.writer.pending()
@@ -348,9 +361,20 @@ impl Payer {
         self.reader.newest().map(|it| it.header.part.term).or(self.tip().and_then(|it| it.term))
     }
 
+    fn is_too_short(&self) -> bool {
+        !self.is_starting && !self.reader.horizon.is_reached(self.now)
+    }
+
+    /// The download that must succeed before the history is given up, since it may lack the right to read another.
+    fn trial(&self) -> Option<Question> {
+        let can_wait = !self.may_read && !self.reader.horizon.lacks_pending();
+        let tip = self.tip().filter(|it| can_wait && it.term.is_some() && self.is_too_short())?;
+        Some(Question::Batch(tip.next_slot.minus(1)))
+    }
+
     /// Starts again as an empty folder if the history begins too late.
     fn check_reach(&mut self) {
-        if !self.is_starting && !self.reader.horizon.is_reached(self.now) {
+        if self.is_too_short() && self.trial().is_none() {
             self.reader.discard_history();
             self.writer.discard_history();
             self.polls = Polls::new(self.network.home());
@@ -382,9 +406,6 @@ impl Payer {
         {
             let header = proven.counted.header;
             let link = self.writer.extend(self.now, proven);
-            if self.reader.horizon.is_surprised_by(header.part.term) {
-                self.writer.withdraw_unsigned();
-            }
             self.reader.horizon.hear(header.part.term, link.tip.is_own);
             self.reader.horizon.date(self.now, link.age);
             let bytes = u64::from(header.length) + KEY_BYTES * u64::from(header.count);
@@ -401,6 +422,10 @@ impl Payer {
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
         }
+        if self.room == 0 || self.reader.is_idle() {
+            let newest = self.reader.newest().map(|it| it.header);
+            self.reader.horizon.look_ahead(newest);
+        }
         self.is_starting &= self.tip().is_none() || !self.reader.is_idle();
         if self.reader.is_idle() && !self.is_starting && self.lacks_earlier_for().is_some() {
             self.writer.withdraw_unsigned();
@@ -411,6 +436,7 @@ impl Payer {
         let is_own = |it: &_| self.writer.has_signed(it);
         let mut wanted = self.reader.questions(self.writer.tip(), is_own, self.questions.width());
         wanted.retain(|it| self.room > 0 || !matches!(it, Question::Batch(_)));
+        wanted.extend(self.trial());
         self.questions.advance(self.now, &mut self.network, &wanted);
     }
 
@@ -499,7 +525,7 @@ impl Payer {
     }
 
     fn poll(&mut self) {
-        if self.reader.is_idle() {
+        if self.reader.is_idle() || self.room == 0 {
             let query = self.reader.poll(self.tip());
             let is_idle = self.unanswered() == 0 || self.writer.is_struck_off();
             let failure_at = self.carriers.failure_at().max(self.asked_to_poll_at);

@@ -66,10 +66,10 @@ pub struct Args {
     /// No key is forgotten sooner, at any gateway of the account; new payments are refused instead
     #[arg(long, default_value_t = 24, value_name = "HOURS")]
     keep_hours: u32,
-    /// Make --keep-hours hold although the account has had more. A later retry is then a second payment
+    /// Make --keep-hours hold although the account has had more, or may have under 0.3.0. A later retry is then a second payment
     #[arg(long, requires = "payer_key")]
     lower_keep_hours: bool,
-    /// Your word that no key from before 0.3.0 will be retried, so that a folder which lacks them may pay at once
+    /// In a cluster from before 0.3.0: your word that the account has no key of that time which will be retried
     #[arg(long, requires = "payer_key")]
     forget_earlier_keys: bool,
     /// The memory for payments that have no outcome yet
@@ -136,7 +136,7 @@ pub async fn run(args: Args) -> Result<()> {
         retention: Retention {
             keep: Duration::from_hours(args.keep_hours.into()),
             lowers: args.lower_keep_hours,
-            forgets_earlier: args.forget_earlier_keys,
+            has_earlier: !args.forget_earlier_keys,
             stolen_since: Slot(args.stolen_since.unwrap_or(0)),
             outbox: None,
         },

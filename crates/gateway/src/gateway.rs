@@ -110,9 +110,8 @@ fn start_paying(
     metrics: &Metrics,
 ) -> Result<(Payments, ForkWatch), Error> {
     let Paying { disk_bytes, pending_bytes, deadline, mut retention, .. } = paying;
-    // Only a thief would say that an account has earlier keys, in a log that never had unsigned payments.
-    retention.forgets_earlier |=
-        client.cluster().charters()[0].signers().rules().protocol.is_signed_only();
+    retention.has_earlier &=
+        !client.cluster().charters()[0].signers().rules().protocol.is_signed_only();
     let committee = client.cluster().charter().signers().clone();
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.

@@ -62,7 +62,8 @@ pub enum Refusal {
     OnlyReads,
     #[error(
         "the gateway's folder was empty or did not reach far enough back, and it takes no key until it has read its account's payments from \
-         the log. It has got to slot {0}; try again later with the same key"
+         the log. It has got to slot {0}; try again later with the same key. If that number does not change, \
+         see that it reaches a validator that lets it read"
     )]
     Starting(Slot),
     #[error(
@@ -71,11 +72,18 @@ pub enum Refusal {
     )]
     TooSmall,
     #[error(
-        "this account has keys from before its upgrade to signed payments, which this folder lacks and \
-         applications may retry for {0} more minutes; until then use the gateway that has the whole outbox, \
-         or a copy of its folder. If none of those keys will be retried, restart with --forget-earlier-keys"
+        "this account may have keys from before the cluster's upgrade to signed payments, which this folder \
+         lacks. Use the gateway that has the whole outbox, or a copy of its folder, until the account has \
+         signed for {0} more minutes. If it has no such key, or none will be retried, restart with \
+         --forget-earlier-keys"
     )]
     LacksEarlier(u64),
+    #[error(
+        "another gateway of 0.3.0 has paid from this account, and may have kept keys for longer than this \
+         one. Upgrade the last one that paid, on its folder, or restart this one with its --keep-hours and \
+         --lower-keep-hours"
+    )]
+    UnsaidKeep,
     #[error(
         "the gateway is still reading what may have been paid from its account, and has got to slot {0}. If \
          that number does not rise, see that it reaches a validator that lets it read"
@@ -150,6 +158,7 @@ impl Refusal {
             Self::Starting(_)
             | Self::TooSmall
             | Self::LacksEarlier(_)
+            | Self::UnsaidKeep
             | Self::Behind(_)
             | Self::Importing
             | Self::Stray

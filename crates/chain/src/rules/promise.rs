@@ -6,79 +6,91 @@
 //! | --- | --- |
 //! | from 29 | rise with each takeover. Below 2²⁴ takeovers a counter is exact in JavaScript. |
 //! | 13 to 28 | the retention: seconds below an hour, and then hours |
-//! | 11 and 12 | [`EarlierKeys`] |
-//! | 10 | the retention replaces a longer one |
+//! | 12 | no key from before the chain will be retried |
+//! | 11 | a gateway of 0.3.0 may have had a longer retention |
+//! | 10 | the retention replaces a longer or an unknown one |
 //! | 0 to 9 | are 0. A gateway of 0.3.0 adds 1 to a counter, and so passes on the promise that it found. |
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{KeyNumber, Term};
+use tidelog_core::{KeyNumber, PayerHeader, Term};
 
 const TAKEOVER: u64 = 1 << 29;
 const KEEP: u64 = 1 << 13;
-const EARLIER: u64 = 1 << 11;
-const LOWERS: u64 = 1 << 10;
+const EXPIRED: u64 = 1 << 12;
+const UNSAID: u64 = 1 << 11;
+const REPLACES: u64 = 1 << 10;
 
 const HOUR: u64 = 3600;
-/// What a gateway of 0.3.0, which does not say, is taken to have promised. It was that release's default.
+/// The least that a gateway of 0.3.0, which does not say, is taken to have promised. It was that release's default.
 const UNSAID_KEEP: Duration = Duration::from_hours(24);
 
-/// Whether an account has keys from before its chain, which only the outbox of an earlier release knows.
+/// Which gateway of 0.3.0 was the last to write. Only its folder knows for how long it kept keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum EarlierKeys {
+pub(crate) enum Unsaid {
+    /// There was none, or its retention has been stated since.
     #[default]
     None,
-    /// Applications may still retry them.
-    Live,
-    /// They may not, says the holder of this signing key.
-    Expired(KeyNumber),
+    Another,
+    /// This one, in that term.
+    Own(Term),
 }
 
 /// What applications may rely on at every gateway of an account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promise {
     pub(crate) keep: Duration,
-    pub(crate) earlier: EarlierKeys,
+    /// The highest signing key to say that no key from before the chain will be retried.
+    pub(crate) expired_by: Option<KeyNumber>,
+    pub(crate) unsaid: Unsaid,
 }
 
 impl Promise {
     /// What a chain has promised after one more batch in `term`. That grows, unless the term says otherwise.
     pub fn after(self, term: Term, is_own: bool) -> Self {
         let said = Self::in_counter(term);
-        let keep = match Self::of(term) {
-            Some(_) if term.counter & LOWERS != 0 => said.keep,
-            None if !is_own => self.keep.max(said.keep).max(UNSAID_KEEP),
-            _ => self.keep.max(said.keep),
+        let longer = self.keep.max(said.keep);
+        let (keep, unsaid) = match Self::of(term) {
+            Some(_) if term.counter & REPLACES == 0 => (longer, self.unsaid.max(said.unsaid)),
+            Some(_) if self.unsaid == Unsaid::Another => (said.keep, Unsaid::None),
+            Some(_) => (said.keep, self.unsaid),
+            None if is_own => (longer, Unsaid::Own(term)),
+            // A folder that is filled again meets its own batches as another's.
+            None if self.unsaid >= Unsaid::Own(term) => (longer.max(UNSAID_KEEP), self.unsaid),
+            None => (longer.max(UNSAID_KEEP), Unsaid::Another),
         };
-        Self { keep, earlier: self.earlier.max(said.earlier) }
+        Self { keep, expired_by: self.expired_by.max(said.expired_by), unsaid }
     }
 
     /// What the writer of `term` has said itself.
     pub(super) fn of(term: Term) -> Option<Self> {
-        let is_said = term.counter >= TAKEOVER && term.counter.is_multiple_of(LOWERS);
+        let is_said = term.counter >= TAKEOVER && term.counter.is_multiple_of(REPLACES);
         is_said.then(|| Self::in_counter(term))
     }
 
     fn in_counter(Term { key, counter }: Term) -> Self {
         let bits = if counter < TAKEOVER { 0 } else { counter % TAKEOVER };
-        let earlier = match bits % KEEP / EARLIER {
-            1 => EarlierKeys::Live,
-            2 => EarlierKeys::Expired(key),
-            _ => EarlierKeys::None,
-        };
-        Self { keep: keep_of(bits / KEEP), earlier }
+        Self {
+            keep: keep_of(bits / KEEP),
+            expired_by: (bits & EXPIRED != 0).then_some(key),
+            unsaid: if bits & UNSAID == 0 { Unsaid::None } else { Unsaid::Another },
+        }
     }
 
     /// The low bits of a counter that says this.
-    pub(super) fn bits(self, lowers: bool) -> u64 {
-        let earlier = match self.earlier {
-            EarlierKeys::None => 0,
-            EarlierKeys::Live => 1,
-            EarlierKeys::Expired(_) => 2,
-        };
-        code_of(self.keep) * KEEP + earlier * EARLIER + u64::from(lowers) * LOWERS
+    pub(super) fn bits(self, replaces: bool) -> u64 {
+        code_of(self.keep) * KEEP
+            + u64::from(self.expired_by.is_some()) * EXPIRED
+            + u64::from(self.unsaid == Unsaid::Another) * UNSAID
+            + u64::from(replaces) * REPLACES
     }
+}
+
+/// The account's retention, if the batch with `header` shows it. A spare's takeover may say too little.
+pub(super) fn keep_shown_by(header: &PayerHeader) -> Option<Duration> {
+    let term = header.part.term;
+    Some(Promise::of(term)?.keep).filter(|_| header.length > 0 || term.counter & REPLACES != 0)
 }
 
 /// The high bits of the counter that takes over from `counter`, unless those are used up.
@@ -106,7 +118,7 @@ mod tests {
     use super::*;
 
     fn hours(hours: u64) -> Promise {
-        Promise { keep: Duration::from_hours(hours), earlier: EarlierKeys::Live }
+        Promise { keep: Duration::from_hours(hours), ..Promise::default() }
     }
 
     fn term(counter: u64) -> Term {
@@ -135,8 +147,8 @@ mod tests {
     fn a_gateway_of_the_last_release_passes_a_promise_on_and_is_taken_to_promise_a_day() {
         let after =
             |it: Promise| Promise::default().after(term(TAKEOVER + it.bits(true) + 1), false);
-        assert_eq!((after(hours(72)), after(hours(1))), (hours(72), hours(24)));
-        let unsaid = Promise::default().after(term(TAKEOVER - 1), false);
-        assert_eq!(unsaid, Promise { keep: UNSAID_KEEP, earlier: EarlierKeys::None });
+        let at_least = |least| Promise { unsaid: Unsaid::Another, ..hours(least) };
+        assert_eq!((after(hours(72)), after(hours(1))), (at_least(72), at_least(24)));
+        assert_eq!(Promise::default().after(term(TAKEOVER - 1), false), at_least(24));
     }
 }

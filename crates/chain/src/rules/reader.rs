@@ -107,6 +107,12 @@ impl Reader {
         self.proven = self.proven.pop_last().into_iter().collect();
     }
 
+    /// Drops the last proof but one, unless it is the oldest. A full folder would otherwise gain one with each poll.
+    pub fn drop_former_newest(&mut self) {
+        let former = self.proven.keys().skip(1).nth_back(1).copied();
+        former.inspect(|slot| drop(self.proven.remove(slot)));
+    }
+
     /// Where an empty folder begins, once that is known: at a batch whose keys may all be forgotten, or at
     /// the first. To begin too early is safe, so nothing here needs the newest proof that there is.
     pub fn beginning(&self) -> Option<Tip> {

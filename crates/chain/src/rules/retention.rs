@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Block, KeyNumber, PayerHeader, Slot, Term};
 
-use super::promise::{EarlierKeys, Promise, sayable};
+use super::promise::{Promise, Unsaid, keep_shown_by, sayable};
 
 /// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
 pub const WINDOW: usize = 32;
@@ -21,8 +21,9 @@ pub struct Retention {
     pub keep: Duration,
     /// The operator's word that `keep` holds for the whole account, whatever was promised.
     pub lowers: bool,
-    /// The operator's word that no key from before the chain will be retried.
-    pub forgets_earlier: bool,
+    /// Whether the account may have keys from before its chain, which only an earlier release's outbox knows. Nothing
+    /// in the log ties an outbox to an account, so that holds for every account of a log that had unsigned payments.
+    pub has_earlier: bool,
     /// The operator's word that the signing keys below this copy's were secret before this slot.
     pub stolen_since: Slot,
     /// What this copy has of the account's keys from before its chain.
@@ -75,6 +76,8 @@ pub(crate) struct Horizon {
     aged_at: Duration,
     /// A history that has yet to be accepted or begun must have every batch from this slot on.
     floor: Option<Slot>,
+    /// The retention at the end of the chain, while a folder that was full reads up to there.
+    keep_ahead: Option<Duration>,
 }
 
 impl Horizon {
@@ -87,7 +90,14 @@ impl Horizon {
         floor: Option<Slot>,
     ) -> Self {
         let floor = floor.filter(|floor| reach.is_none_or(|it| it.first_slot > *floor));
-        Self { key, retention, reach: reach.unwrap_or_default(), aged_at: now, floor }
+        Self {
+            key,
+            retention,
+            reach: reach.unwrap_or_default(),
+            aged_at: now,
+            floor,
+            keep_ahead: None,
+        }
     }
 
     /// Whether a history may begin at `slot`, if all keys before that were answered `age` ago.
@@ -114,7 +124,18 @@ impl Horizon {
     /// The account's retention.
     pub fn keep(&self) -> Duration {
         let Retention { keep, lowers, .. } = self.retention;
-        if lowers { keep } else { keep.max(self.reach.promised.keep) }
+        let promised = self.reach.promised.keep.min(self.keep_ahead.unwrap_or(Duration::MAX));
+        if lowers { keep } else { keep.max(promised) }
+    }
+
+    /// Lets the `newest` batch lower the retention before it is read. A full folder would never get there.
+    pub fn look_ahead(&mut self, newest: Option<PayerHeader>) {
+        self.keep_ahead = newest.and_then(|it| keep_shown_by(&it).or(self.keep_ahead));
+    }
+
+    /// Whether the history may lack a pending key, which no waiting mends.
+    pub fn lacks_pending(&self) -> bool {
+        self.floor.is_some()
     }
 
     fn age(&self, now: Duration) -> Duration {
@@ -124,14 +145,15 @@ impl Horizon {
 
     /// What a term of this copy must promise.
     fn promise(&self, now: Duration) -> Promise {
-        let Retention { outbox, forgets_earlier, .. } = self.retention;
-        let earlier = match self.reach.promised.earlier {
-            EarlierKeys::None if outbox.is_none() => EarlierKeys::None,
-            EarlierKeys::Expired(key) if key >= self.key => EarlierKeys::Expired(key),
-            _ if forgets_earlier || self.age(now) >= self.keep() => EarlierKeys::Expired(self.key),
-            _ => EarlierKeys::Live,
-        };
-        Promise { keep: sayable(self.keep()), earlier }
+        let (Retention { has_earlier, lowers, .. }, known) = (self.retention, self.reach.promised);
+        let has_expired =
+            !has_earlier || known.expired_by >= Some(self.key) || self.age(now) >= self.keep();
+        let is_unsaid = known.unsaid == Unsaid::Another && !lowers;
+        Promise {
+            keep: sayable(self.keep()),
+            expired_by: has_expired.then_some(self.key),
+            unsaid: if is_unsaid { Unsaid::Another } else { Unsaid::None },
+        }
     }
 
     /// Whether `term` promises just what this copy must.
@@ -141,36 +163,41 @@ impl Horizon {
 
     /// Whether this copy promises more than others can learn from a chain that ends in `term`.
     pub fn has_news(&self, now: Duration, term: Option<Term>) -> bool {
-        let (own, known) = (self.promise(now), self.reach.promised);
-        (term.is_some() && own.keep > known.keep)
-            || (own.earlier, known.earlier) == (EarlierKeys::Live, EarlierKeys::None)
+        // An outbox begins the chain, since its keys age with that.
+        term.map_or(self.retention.outbox.is_some(), |term| {
+            self.promise(now).keep > self.reach.promised.keep || self.states_unsaid(term)
+        })
+    }
+
+    /// Whether a chain that ends in `term` lacks a retention of 0.3.0, and this copy knows that.
+    fn states_unsaid(&self, term: Term) -> bool {
+        let is_unsaid = Promise::default().after(term, false).unsaid == Unsaid::Another;
+        // A spare takes over before it has read the chain, and must replace nothing then.
+        let was_own = matches!(self.reach.promised.unsaid, Unsaid::Own(_)) && term.key == self.key;
+        is_unsaid && (self.retention.lowers || was_own)
     }
 
     /// The low bits of the counter with which this copy takes over from `term`.
     pub fn bits(&self, now: Duration, term: Option<Term>) -> u64 {
-        let (own, known) = (self.promise(now), self.reach.promised);
-        // Only the writer of a term that says nothing knows that it has promised less than others assume.
-        let is_own_unsaid = term.is_some_and(|it| it.key == self.key && Promise::of(it).is_none());
-        let assumed = term.map_or(known, |it| known.after(it, false));
-        own.bits(own.keep < assumed.keep && (self.retention.lowers || is_own_unsaid))
+        let own = self.promise(now);
+        let Some(term) = term else { return own.bits(false) };
+        let is_less = own.keep < self.reach.promised.after(term, false).keep;
+        if self.states_unsaid(term) || (self.retention.lowers && is_less) {
+            return own.bits(true);
+        }
+        Promise { unsaid: own.after(term, false).unsaid, ..own }.bits(false)
     }
 
     /// For how much longer applications may retry keys from before the chain that this copy lacks.
     pub fn lacks_earlier_for(&self, now: Duration) -> Option<Duration> {
-        let lacks = self.promise(now).earlier == EarlierKeys::Live && !self.has_whole_outbox();
+        let has_them = self.retention.outbox.is_some_and(|it| it.is_whole);
+        let lacks = self.promise(now).expired_by.is_none() && !has_them;
         lacks.then(|| self.keep().saturating_sub(self.age(now)))
     }
 
-    /// Whether `term` is the first to tell of keys from before the chain, which this copy lacks. A key that it has
-    /// taken until then may be one of them, however long ago that was.
-    pub fn is_surprised_by(&self, term: Term) -> bool {
-        let known = self.reach.promised;
-        (known.earlier, known.after(term, false).earlier) == (EarlierKeys::None, EarlierKeys::Live)
-            && !self.has_whole_outbox()
-    }
-
-    fn has_whole_outbox(&self) -> bool {
-        self.retention.outbox.is_some_and(|it| it.is_whole)
+    /// Whether a gateway of 0.3.0 may have promised more than this copy knows.
+    pub fn is_keep_unsaid(&self, now: Duration) -> bool {
+        self.promise(now).unsaid == Unsaid::Another
     }
 
     /// Whether a thief may have signed the time in `header`, if its slot is at most `slot`.

@@ -60,6 +60,10 @@ impl Copy {
 
     /// Starts it again from its folder.
     pub fn restart(&mut self, now: Duration) {
+        let mut reach = self.payer.reach();
+        if let Some(Tip { term: Some(term), is_own, .. }) = self.tip {
+            reach.promised = reach.promised.after(term, is_own);
+        }
         let pending = self.payer.pending();
         let numbers = pending.ranges().into_iter().flatten();
         let backlog = Backlog {
@@ -71,14 +75,16 @@ impl Copy {
             signings: self.signings.clone(),
         };
         self.config.seed = Digest::of(&self.config.seed.0);
-        self.payer = Payer::new(
-            now,
-            self.config.clone(),
-            self.tip.map(|tip| (tip, self.payer.reach())),
-            backlog,
-        );
+        self.payer =
+            Payer::new(now, self.config.clone(), self.tip.map(|tip| (tip, reach)), backlog);
         (self.streams, self.questions) = Default::default();
         self.drain();
+    }
+
+    /// Starts it again as if it had signed the last batch that it has read.
+    pub fn restart_as_writer(&mut self, now: Duration) {
+        self.tip = self.tip.map(|tip| Tip { is_own: true, ..tip });
+        self.restart(now);
     }
 
     /// Starts it again with only the pending keys left of its folder.

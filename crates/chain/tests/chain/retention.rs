@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_chain::{Config, Outbox, Retention, Role, WINDOW};
+use tidelog_chain::{Answer, Config, Outbox, Question, Reach, Retention, Role, WINDOW};
 use tidelog_core::{Batch, Digest, Minute, Slot};
 
 use crate::copy::{Copy, KEEP, config};
@@ -17,6 +17,11 @@ fn with(key: u8, change: impl FnOnce(&mut Retention)) -> Config {
     let mut config = config(key);
     change(&mut config.retention);
     config
+}
+
+/// One in a log that had unsigned payments.
+fn upgraded(outbox: Option<Outbox>) -> Config {
+    with(0, |it| (it.has_earlier, it.outbox) = (true, outbox))
 }
 
 fn forgetful() -> Config {
@@ -140,26 +145,26 @@ fn an_outbox_with_payments_to_offer_has_the_whole_chain_read() {
 fn a_copy_without_the_whole_outbox_pays_nothing_while_its_keys_may_be_retried() {
     for outbox in [None, Some(Outbox { is_whole: false, ..WHOLE })] {
         let mut world = World::new();
-        let (began, mut upgraded) = (world.now, world.start(with(0, |it| it.outbox = Some(WHOLE))));
-        world.pay(&mut upgraded, "new");
-        let mut other = world.start(with(0, |it| it.outbox = outbox));
+        let (began, mut first) = (world.now, world.start(upgraded(Some(WHOLE))));
+        world.pay(&mut first, "new");
+        let mut other = world.start(upgraded(outbox));
         other.pay(world.now, "old", "data");
         world.run_until(&mut other, |it| it.payer.lacks_earlier_for().is_none());
         assert!((began + KEEP..began + KEEP + seconds(5)).contains(&world.now));
         world.pay(&mut other, "newer");
         assert_eq!(world.log.count("old"), 0);
-        assert_eq!(world.start(config(0)).payer.lacks_earlier_for(), None);
+        assert_eq!(world.start(upgraded(None)).payer.lacks_earlier_for(), None);
     }
 }
 
 #[test]
 fn a_key_that_was_taken_before_the_chain_told_of_an_outbox_is_never_paid() {
     let mut world = World::new();
-    let mut cut_off = world.start(config(0));
-    let mut upgraded = world.start(with(0, |it| it.outbox = Some(WHOLE)));
-    world.pay(&mut upgraded, "new");
+    let mut cut_off = world.start(upgraded(None));
+    let mut first = world.start(upgraded(Some(WHOLE)));
+    world.pay(&mut first, "new");
     cut_off.pay(world.now, "old", "data");
-    world.run_for(&mut upgraded, 2 * KEEP);
+    world.run_for(&mut first, 2 * KEEP);
     world.run_until(&mut cut_off, |it| it.payer.pending().is_empty());
     assert_eq!(world.log.count("old"), 0);
 }
@@ -179,12 +184,107 @@ fn an_earlier_keys_times_are_believed_as_far_as_the_logs_time_bears_them_out() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_writer_of_the_last_release_may_have_promised_more_than_its_default() {
+fn an_empty_folder_waits_for_the_outbox_however_long_that_takes() {
+    let mut world = World::new();
+    let mut empty = world.start(upgraded(None));
+    world.run_for(&mut empty, 2 * KEEP);
+    assert_eq!((empty.payer.lacks_earlier_for(), world.log.takeovers()), (Some(KEEP), 0));
+}
+
+/// A gateway of 0.3.0 has paid "k" over 30 hours ago. Also returns its folder, upgraded with 72 hours.
+fn paid_by_the_last_release() -> (World, Copy) {
     let mut world = World::new();
     world.log.order(world.now, &signer(0).sign(&counting(), 0, Digest::ZERO, 0, &Batch::default()));
-    append(&mut world, 0, &batch_of("k"), |_| ());
-    (0..2 * WINDOW)
-        .for_each(|it| append(&mut world, 3_600_000, &batch_of(&it.to_string()), |_| ()));
-    assert!(world.start(config(0)).is_saved("k"), "known issue: it reads back only for a day");
+    for hour in 0..200 {
+        let key = if hour == 136 { "k".into() } else { hour.to_string() };
+        append(&mut world, 3_600_000, &batch_of(&key), |_| ());
+    }
+    let mut writer = world.start(with(0, |it| it.keep = Duration::from_hours(72)));
+    writer.restart_as_writer(world.now);
+    (world, writer)
+}
+
+#[test]
+fn the_retention_of_the_last_release_is_unknown_until_its_writer_is_upgraded() {
+    for has_failed_over in [false, true] {
+        let (mut world, mut writer) = paid_by_the_last_release();
+        if has_failed_over {
+            let mut whole = world.start(config(0));
+            grow(&mut world, &mut whole, 2);
+        }
+        let mut standby = world.start(config(0));
+        assert!(standby.payer.is_keep_unsaid() && !standby.is_saved("k"));
+        world.run_for(&mut writer, seconds(5));
+        world.run_until(&mut standby, |it| it.is_saved("k") && it.payer.role() == Role::Standby);
+        let empty = world.start(config(0));
+        assert!([writer, standby, empty].iter().all(|it| !it.payer.is_keep_unsaid()));
+    }
+}
+
+#[test]
+fn a_writer_of_the_last_release_states_its_retention_also_with_more_hours_or_a_spare() {
+    for (key, hours) in [(0, 100), (1, 72)] {
+        let (mut world, mut writer) = paid_by_the_last_release();
+        writer.config = with(key, |it| it.keep = Duration::from_hours(hours));
+        writer.restart(world.now);
+        world.run_for(&mut writer, seconds(30));
+        assert!(!writer.payer.is_keep_unsaid());
+        assert!(!world.start(config(key)).payer.is_keep_unsaid());
+    }
+}
+
+#[test]
+fn the_operators_word_stands_for_a_lost_writer_of_the_last_release() {
+    let (mut world, _) = paid_by_the_last_release();
+    let mut assured = world.start(with(0, |it| it.lowers = true));
+    world.run_for(&mut assured, seconds(5));
+    assert!(!assured.payer.is_keep_unsaid() && !world.start(config(0)).payer.is_keep_unsaid());
+}
+
+#[test]
+fn a_spare_of_the_last_release_does_not_pass_for_one_that_has_promised_a_day() {
+    let (mut world, mut writer) = paid_by_the_last_release();
+    world.run_for(&mut writer, seconds(5));
+    world.log.order(world.now, &signer(1).sign(&counting(), 0, Digest::ZERO, 0, &Batch::default()));
+    let empty = world.start(with(1, |it| it.stolen_since = Slot(1000)));
+    assert!(empty.payer.is_keep_unsaid());
+}
+
+#[test]
+fn a_copy_that_may_not_read_keeps_a_history_that_it_could_not_fill_again() {
+    let (mut world, _) = paid_a_while_ago(forgetful());
+    let mut copy = world.start(forgetful());
+    world.pay(&mut copy, "recent");
+    world.tamper = |_, question, answer| {
+        if matches!(question, Question::Batch(_)) {
+            *answer = Answer::List(None);
+        }
+    };
+    copy.config.retention.keep = KEEP;
+    copy.restart(world.now);
+    world.run_for(&mut copy, seconds(5));
+    assert!(copy.payer.role() == Role::Starting && copy.is_saved("recent"));
+    // Its history becomes long enough by itself.
+    world.run_until(&mut copy, |it| it.payer.role() == Role::Writer);
+    world.pay(&mut copy, "new");
+}
+
+#[test]
+fn a_full_standby_learns_of_a_lowered_retention() {
+    let (mut world, mut writer) = paid_a_while_ago(config(0));
+    let mut standby = world.start(forgetful());
+    standby.payer.handle_folder(world.now, standby.payer.reach(), 0);
+    world.pay(&mut writer, "unread");
+    world.run_for(&mut standby, seconds(5));
+    assert!(standby.payer.least_age() == Some(KEEP) && !standby.is_saved("unread"));
+
+    writer.config.retention = Retention { lowers: true, ..forgetful().retention };
+    writer.restart(world.now);
+    world.pay(&mut writer, "later");
+    world.run_for(&mut standby, seconds(5));
+    assert_eq!(standby.payer.least_age(), Some(BRIEFLY));
+    let reach = Reach { first_slot: Slot(1), age: Some(BRIEFLY), ..standby.payer.reach() };
+    standby.payer.handle_folder(world.now, reach, u64::MAX);
+    world.run_until(&mut standby, |it| it.is_saved("later"));
+    assert!(standby.payer.keep() == BRIEFLY && standby.is_saved("k"), "it has begun anew");
 }

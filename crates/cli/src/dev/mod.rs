@@ -66,16 +66,20 @@ impl Args {
 
     fn gateway(&self, cluster: &Cluster) -> Option<Child> {
         let payer = cluster.committee.rules().payers.iter().next()?;
+        let folder = self.dir.join("dev-gateway");
+        // Its account has had no other gateway, and so has no earlier keys without this one's outbox.
+        let word = matches!(folder.join("identity").try_exists(), Ok(false));
+        let word = word.then(|| "--forget-earlier-keys".into());
         let flags = [
             ("--cluster", self.cluster_file().into()),
             ("--listen", gateway_address(cluster)?.into()),
             ("--payer-key", self.payer_folder(&payer.name).join("payer.key").into()),
-            ("--dir", self.dir.join("dev-gateway").into()),
+            ("--dir", folder.into()),
         ];
         let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
         Some(Child {
             name: "the gateway".into(),
-            arguments: ["gateway".into()].into_iter().chain(flags).collect(),
+            arguments: ["gateway".into()].into_iter().chain(flags).chain(word).collect(),
             pid_file: self.dir.join("gateway.pid"),
         })
     }

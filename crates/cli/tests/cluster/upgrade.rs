@@ -259,7 +259,7 @@ async fn of_such_a_payment_and_another_with_its_key_that_come_at_once_only_one_i
 fn submit_refuses_the_keys_in_an_earlier_state_folder() {
     for release in RELEASES {
         let cluster = upgraded(release);
-        let _gateway = start_in(&cluster, "new-outbox", 0, &[]);
+        let _gateway = start_in(&cluster, "new-outbox", 0, &["--forget-earlier-keys"]);
         fs::write(cluster.path("lines"), "pay 2\npay 3\n").unwrap();
         for args in [
             &["pay 1", "--key", "single"][..],

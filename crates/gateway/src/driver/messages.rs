@@ -87,6 +87,8 @@ pub struct State {
     pub is_struck_off: bool,
     /// For how much longer applications may retry keys from before the chain that the folder lacks.
     pub lacks_earlier_for: Option<Duration>,
+    /// Whether a gateway of 0.3.0 may have kept keys for longer than this one knows.
+    pub is_keep_unsaid: bool,
     pub usage: Usage,
     pub pending: usize,
     pub pending_bytes: u64,
@@ -117,6 +119,7 @@ impl State {
         match self.role {
             Role::Starting if self.usage.room() == 0 => Some(Refusal::TooSmall),
             Role::Starting => Some(Refusal::Starting(self.next_slot)),
+            _ if self.is_keep_unsaid && self.first_slot > Slot(0) => Some(Refusal::UnsaidKeep),
             _ => self.lacks_earlier_for.map(|it| Refusal::LacksEarlier(it.as_secs().div_ceil(60))),
         }
     }

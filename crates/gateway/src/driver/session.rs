@@ -429,6 +429,7 @@ impl Session {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
             lacks_earlier_for: self.payer.lacks_earlier_for(),
+            is_keep_unsaid: self.payer.is_keep_unsaid(),
             usage: self.folder.usage(),
             pending: pending.len(),
             pending_bytes: pending.bytes() as u64,
@@ -446,9 +447,13 @@ impl Session {
 }
 
 fn announce(before: Option<&State>, state: &State) {
-    let standing = |it: &State| (it.role, it.usage.is_full, it.lacks_earlier_for.is_some());
+    let standing = |it: &State| (it.role, it.obstacle().as_ref().map(std::mem::discriminant));
     if before.map(standing) != Some(standing(state)) {
         match (state.obstacle(), state.role) {
+            (None, Role::Writer) if state.is_keep_unsaid => tracing::warn!(
+                "this gateway writes its account's chain, but only until its folder is full: {}",
+                Refusal::UnsaidKeep
+            ),
             (None, Role::Writer) => tracing::info!("this gateway writes its account's chain"),
             (None, _) => tracing::info!("this gateway has read its account's chain, and stands by"),
             (Some(passing @ (Refusal::Starting(_) | Refusal::Yielding)), _) => {

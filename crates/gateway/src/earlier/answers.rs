@@ -22,7 +22,7 @@ pub struct Import {
     pub(super) earlier: Arc<Earlier>,
     pub(super) client: Client,
     evidence: Evidence,
-    /// Is told when a part of the search has ended.
+    /// Is told when the search has ended.
     pub(super) searched: watch::Sender<()>,
     turns: Arc<Mutex<()>>,
 }
@@ -64,7 +64,7 @@ impl Import {
 
     /// Succeeds unless all new keys wait for the search.
     pub fn readiness(&self) -> Result<(), Refusal> {
-        if self.earlier.may_lack_keys() { Err(Refusal::Importing) } else { Ok(()) }
+        if self.needs_search() { Err(Refusal::Importing) } else { Ok(()) }
     }
 
     /// The payment with `key`, as far as is known now.

@@ -132,6 +132,8 @@ impl Known {
 /// The keys of an earlier outbox. See the [module](super).
 pub struct Earlier {
     pub(super) topic: Bytes,
+    /// Until the search has ended: see [`Pending::first_expiry`].
+    pub(super) first_expiry: Option<Slot>,
     /// `None` if it is too damaged to be opened.
     settled: Option<RecordLog>,
     settlements: Vec<Location>,
@@ -209,13 +211,33 @@ impl Earlier {
             list(disk, &label, earlier.settled.as_ref(), earlier.log.get_mut())?;
             earlier.load()?;
         }
-        Ok(Some(Self { topic: label.topic, ..earlier }))
+        let first_expiry = match earlier.step() {
+            Step::Searched | Step::Paid => None,
+            _ => Some(unless_damaged(earlier.read_first_expiry(disk))?.unwrap_or_default()),
+        };
+        Ok(Some(Self { topic: label.topic, first_expiry, ..earlier }))
+    }
+
+    fn read_first_expiry(&self, disk: &Arc<dyn Disk>) -> Result<Slot, Error> {
+        let last = self.settled.as_ref().zip(self.settlements.last());
+        let last = last.map(|(log, at)| log.read::<Settled>(*at)).transpose()?;
+        let reached = last.and_then(|(_, it)| it.slot()).unwrap_or_default();
+        Ok(Pending::read(disk)?.first_expiry(reached, |key| !self.unsettled(hash(key)).is_empty()))
     }
 
     fn open_list(disk: &Arc<dyn Disk>) -> Result<Self, Error> {
         let log = Mutex::new(RecordLog::open(disk.clone(), FOLDER, SEGMENT_BYTES)?);
         let (topic, settled, settlements, rows, last_read, progress) = Default::default();
-        let mut earlier = Self { topic, settled, settlements, rows, last_read, log, progress };
+        let mut earlier = Self {
+            topic,
+            first_expiry: None,
+            settled,
+            settlements,
+            rows,
+            last_read,
+            log,
+            progress,
+        };
         earlier.load().map(|()| earlier)
     }
 
@@ -261,14 +283,8 @@ impl Earlier {
         !self.rows_of(name).is_empty() || !self.unsettled(name).is_empty()
     }
 
-    /// Whether no key can be called new until the search has ended.
-    pub fn may_lack_keys(&self) -> bool {
-        self.lacks_keys() != Lacks::No
-    }
-
     fn lacks_keys(&self) -> Lacks {
         match &self.progress.lock().step {
-            Some(Step::Unchecked(..)) => Lacks::Perhaps,
             Some(Step::Listed(search)) => search.lacks_keys,
             _ => Lacks::No,
         }
@@ -409,6 +425,11 @@ impl Earlier {
         Ok(self.write(Record::Reached(Step::Listed(search)))?)
     }
 
+    /// Notes that it may lack keys of which the log has no trace.
+    pub(super) fn mark_incomplete(&self) -> Result<(), ImportError> {
+        self.mark_checked(Search { slots: None, lacks_keys: Lacks::Yes })
+    }
+
     /// An outbox that lacks keys may also lack the word that a payment has expired. So it pays only on a retry.
     pub(super) fn mark_searched(&self) -> Result<(), ImportError> {
         let step = if self.outbox().is_whole { Step::Searched } else { Step::Paid };
@@ -461,7 +482,7 @@ fn list(
 ) -> Result<(), Error> {
     let pending = unless_damaged(Pending::read(disk))?;
     let mut gap = (pending.is_none() || settled.is_none()).then_some(Slot(0));
-    let Pending { mut payments, settled_end, seals } = pending.unwrap_or_default();
+    let Pending { mut payments, settled_end, seals, .. } = pending.unwrap_or_default();
     log.push(&Record::Begun)?;
     // The slot of the last settlement before any that is missing.
     let (mut reached, mut count) = (Slot(0), 0);

@@ -1,13 +1,18 @@
 //! The keys of an earlier release's outbox count once at standbys too, and after backups and damage.
 
 use std::fs;
+use std::sync::Arc;
 
 use serde_json::Value;
+use tidelog_core::{Payment, Validity};
+use tidelog_store::{FolderDisk, RecordLog};
 
 use super::{
     OUTBOX, counted, each_once, earlier_answers, emptied, pay, unpack, unpacked, upgraded,
 };
-use crate::gateway::harness::{App, copy_folder, insist, logged, position, send, start_in};
+use crate::gateway::harness::{
+    App, OTHER_FIRM, copy_folder, insist, logged, position, send, start_in,
+};
 use crate::harness::{TIMEOUT, until};
 
 /// Requires that `key` is neither paid nor called unknown, because the folder lacks earlier keys.
@@ -146,10 +151,40 @@ async fn gateway_folders_of_ec3b636a_open_whole_also_in_the_middle_of_an_import(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn an_empty_folder_that_starts_before_the_outbox_pays_no_earlier_key_again() {
     let cluster = upgraded("190bdfcc");
     let (_gateway, app) = start_in(&cluster, "empty", 0, &[]);
-    let first = position(&earlier_answers(&cluster)["settled"]);
-    assert_eq!(position(&pay(&app, "settled").await), first, "known issue: it is paid twice");
+    assert_lacks(&app, "settled").await;
+}
+
+/// The backup has sent a payment that is valid for 20 slots more. Its original says 410 only if those pass.
+#[tokio::test]
+async fn a_backup_whose_original_could_only_cancel_pays_none_of_its_keys() {
+    for has_expired in [false, true] {
+        let cluster = upgraded("190bdfcc");
+        let slot = |text: &str| {
+            let answer = cluster.ok(&["submit", "--json", text]);
+            position(&serde_json::from_str(&answer).unwrap()).slot
+        };
+        let validity = Validity::after(slot("first"), 20);
+        let sent = Payment::new(validity, b"late", ["bob"], b"pay late").unwrap();
+        let disk = Arc::new(FolderDisk::open(cluster.path(OUTBOX)).unwrap());
+        let mut pending = RecordLog::open(disk, "pending", u64::MAX).unwrap();
+        let kind_of_stamped = 3_u32;
+        pending.push(&(kind_of_stamped, vec![sent.bytes()])).unwrap();
+        pending.sync().unwrap();
+        drop(pending);
+        if !has_expired {
+            let flags = [OTHER_FIRM[0], OTHER_FIRM[1], "--forget-earlier-keys"];
+            start_in(&cluster, "other", 1, &flags).1.pay("cut-over", "", "10").await;
+        }
+        (0..).find(|it| slot(&format!("filler {it}")) > validity.expiry);
+
+        for _start in 0..2 {
+            let (_gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
+            for key in ["late", "new"] {
+                if has_expired { assert_lacks(&app, key).await } else { drop(pay(&app, key).await) }
+            }
+        }
+    }
 }
