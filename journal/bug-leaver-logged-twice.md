@@ -19,10 +19,7 @@ Before a member seals a piece, it passes a barrier, and looks for the piece in a
 
 Each piece now costs a barrier. A leaver that knows the keys of fewer than f + 1 members, or whose members still run 0.3.0, waits where it used to add copies.
 
-At first the leaver picked members at random, and left one at any failed call. A test of this fix restarted it while a member was dispersing a piece, and got a second copy within 1.1 s.
-It now goes round the seats in a fixed order, and stays with a member for 30 s unless that refuses the connection.
-
-One way to a second copy remains. A member seals a piece, then cannot be reached for 30 s or refuses connections though it has not restarted, and gets it ordered after another has. No leaver can tell that member from a dead one.
+That left the copy that is still on its way when the leaver turns to another member. [Leases](leases-on-pieces.md) have since closed that.
 
 ## Test
 `a_leaver_does_not_hand_on_what_was_ordered_without_its_knowledge` and `a_leaver_that_forgets_how_far_it_has_come_adds_no_copy_at_another_member`.

@@ -29,6 +29,12 @@ VIEWS = {
 }
 
 
+def is_piece_of(leaver: int, header: dict) -> bool:
+    """From protocol 4 on, the nonce ends with the last block of a lease (rule H14)."""
+    leased = (b"tidelog/leavers/" + leaver.to_bytes(8, "big")).hex()
+    return header["nonce"].startswith((leased, digest_of(b"tidelog/leaver/", leaver)))
+
+
 def saved_stays(history):
     saved = history.saved()
     is_end_explained = any(it["slot"] == history.end for it in saved)
@@ -81,7 +87,7 @@ def plain_answers_are_true(history):
             story = f"validator {node} accepted {name}, which is not in the log"
             yield "G6 N51 N59" if left_at < inf else "G6", not copies and story
         for slot in [slot for slot, _ in copies if slot >= left_at]:
-            is_marked = history.headers[slot]["nonce"] == digest_of(b"tidelog/leaver/", node)
+            is_marked = is_piece_of(node, history.headers[slot])
             yield "N59", not is_marked and f"slot {slot} is not marked as handed on by {node}"
         if outcomes == {"refused"}:
             yield "G7", copies and f"{name} was only refused, and is at {copies}"

@@ -7,8 +7,9 @@ import json
 import multiprocessing
 
 from promises.judge import judge
+from promises.judge.by_log import is_piece_of
 from promises.judge.history import names_in
-from promises.judge.proofs import digest_of, epoch_that_signed
+from promises.judge.proofs import epoch_that_signed
 
 # Later than any event, and further than any index.
 LATE = 10**6
@@ -218,8 +219,10 @@ def about_time(forge: Forger):
 
 
 def about_leavers(forge: Forger):
-    nonces, headers = {digest_of(b"tidelog/leaver/", it) for it in range(4)}, forge.log.headers
-    handed_on = {slot: it for slot, it in headers.items() if it["nonce"] in nonces}
+    headers = forge.log.headers
+    handed_on = {
+        slot: it for slot, it in headers.items() if any(is_piece_of(by, it) for by in range(4))
+    }
     rest = [it for it in forge.log.rows if it.slot not in handed_on]
     unmarked = {slot: it | {"nonce": "00" * 32} for slot, it in handed_on.items()}
 

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Digest, Generation, Hasher, Height, MAX_BATCH_BYTES, PayerHeader, PayerPart, ValidatorId,
+    Batch, BlockNumber, Digest, Generation, Hasher, Height, MAX_BATCH_BYTES, NodeId, PayerHeader,
+    PayerPart, ValidatorId,
 };
 
 /// A batch's place in its lane. Generations order before heights.
@@ -58,6 +59,37 @@ impl HeaderPart {
             }
             Self::Charter(hash) => hasher.number(2u8).digest(hash),
         }
+    }
+}
+
+/// What the nonce of a piece says, which a member has sealed for a leaver (rule H14).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lease {
+    /// Whose piece it is.
+    pub leaver: NodeId,
+    /// The last block that may order it.
+    pub last: BlockNumber,
+}
+
+impl Lease {
+    /// No member seals a piece with fewer blocks left, since one that expires ends its lane's generation.
+    pub const LEAST_BLOCKS: u64 = 64;
+    const PREFIX: &[u8; 16] = b"tidelog/leavers/";
+
+    /// The nonce that states it.
+    pub fn nonce(self) -> Digest {
+        let [leaver, last] = [self.leaver.0.into(), self.last.0].map(u64::to_be_bytes);
+        let nonce = [&Self::PREFIX[..], &leaver, &last].concat();
+        Digest(nonce.try_into().expect("the three parts have 32 bytes"))
+    }
+
+    /// The one that `nonce` states, if any.
+    pub fn of(nonce: &Digest) -> Option<Self> {
+        let ([leaver, last], _) = nonce.0.strip_prefix(Self::PREFIX)?.as_chunks() else {
+            return None;
+        };
+        let leaver = NodeId(u64::from_be_bytes(*leaver).try_into().ok()?);
+        Some(Self { leaver, last: BlockNumber(u64::from_be_bytes(*last)) })
     }
 }
 

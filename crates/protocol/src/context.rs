@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Digest, Epoch, Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier, codec,
+    BlockNumber, Digest, Epoch, Lease, Protocol, Rules, Signer, Thresholds, ValidatorId,
+    ValidatorSet, Verifier, codec,
 };
 
 use crate::answer_budget::AnswerBudget;
@@ -65,6 +66,17 @@ impl Context {
             promised: false,
             loopback: VecDeque::new(),
         }
+    }
+
+    /// Whether a batch with this `nonce` is a leaver's piece whose lease ends before `block` (rule L5).
+    pub fn has_expired(&self, nonce: &Digest, block: BlockNumber) -> bool {
+        Lease::of(nonce).is_some_and(|it| it.last < block)
+            && self.rules().protocol >= Protocol::EXPELLING
+    }
+
+    /// Whether it has expired in any of the instances that `head` opens.
+    pub fn is_expiring(&self, nonce: &Digest, head: BlockNumber) -> bool {
+        self.has_expired(nonce, head.plus(self.env.window()))
     }
 
     /// Takes up the keys and rules of `epoch`. The messages of the epoch before that have not left never do.

@@ -1,13 +1,13 @@
 //! Who is told what in a call (rules H14, H15 and M9).
 //!
 //! A former key gets the proofs up to the one that retired it, whether its shares are still needed, which of its own batches
-//! were ordered, and the slots of the pieces that it has handed on. It learns nothing else.
+//! were ordered, the number of blocks, and the slots of the pieces that it has handed on. It learns nothing else.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Chunk, Digest, FullBlock, Slot, Tip, ValidatorId, codec};
+use tidelog_core::{Batch, BlockNumber, Chunk, Digest, FullBlock, Slot, Tip, ValidatorId, codec};
 use tidelog_net::Call;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -37,15 +37,27 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on:
         let taking_on = taking_on.clone();
         tokio::spawn(async move {
             let caller = known.listing_of(&key)?.clone();
-            let decided = if let Request::Save(piece) = request {
-                let is_wanted = || !answer.is_closed() && epochs.known().may_hand_on(&caller);
-                let slot =
-                    taking_on.save(&known, board.log_stores()?, &caller, piece, is_wanted).await?;
-                Answer::Saved { slot, chunks: epochs.known().cluster.sizes().at(slot).n }
-            } else {
-                spawn_blocking(move || decide(&epochs, &board, &known, &caller, request))
+            let save = async |last, piece| {
+                let slot = taking_on.save(&epochs, board.log_stores()?, &caller, piece, last).await;
+                let chunks = |slot| epochs.known().cluster.sizes().at(slot).n;
+                Some(
+                    slot.map_or(Answer::NotSaved, |slot| Answer::Saved {
+                        slot,
+                        chunks: chunks(slot),
+                    }),
+                )
+            };
+            let decided = match request {
+                Request::Save(piece) if known.may_hand_on(&caller) => save(None, piece).await?,
+                Request::SaveBy(last, piece) if known.may_hand_on(&caller) => {
+                    save(Some(last), piece).await?
+                }
+                Request::Head if known.may_hand_on(&caller) => {
+                    Answer::Head(taking_on.head(board.log_stores()?, &Batch::default()).await?)
+                }
+                _ => spawn_blocking(move || decide(&epochs, &board, &known, &caller, request))
                     .await
-                    .ok()??
+                    .ok()??,
             };
             let bytes = codec::encode(&decided);
             let charged = if matches!(decided, Answer::Proof(_)) { bytes.len() } else { 0 };
@@ -114,7 +126,7 @@ fn decide(
             };
             batches.into_iter().map(was_ordered).collect::<Option<_>>().map(Answer::Ordered)
         }
-        Request::Save(_) | Request::Confirm(..) => None,
+        Request::Save(_) | Request::SaveBy(..) | Request::Head | Request::Confirm(..) => None,
         Request::Shares(slots, bytes) => {
             let own = known.listing_of(known.own_key.verifying_key().as_bytes())?;
             let is_successor = known.role == Role::Leaver

@@ -33,7 +33,7 @@ pub(super) enum Request {
     /// I hold the seat that you held, or that is removed. Give me your chunks of the first of these slots, up to about so many bytes.
     /// Each comes with the digest of its header, in case you lack its block.
     Shares(Vec<(Slot, Digest)>, u32),
-    /// I have left. Have this piece of a batch that I had accepted ordered.
+    /// What 0.3.0 asks in place of [`Self::SaveBy`].
     Save(Bytes),
     /// Is that piece of mine in this slot?
     Confirm(Slot, Contents),
@@ -41,6 +41,10 @@ pub(super) enum Request {
     Ordered(
         #[serde(deserialize_with = "codec::at_most::<MOST_BATCHES, _, _>")] Vec<(Tip, BlockNumber)>,
     ),
+    /// I have left. Pass a barrier, and name its block.
+    Head,
+    /// I have left. Have this piece of a batch that I had accepted ordered, by that block or never.
+    SaveBy(BlockNumber, Bytes),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,6 +72,10 @@ pub(super) enum Answer {
     Confirmed,
     /// Whether each of those batches was.
     Ordered(Vec<bool>),
+    /// This block has ordered the barrier.
+    Head(BlockNumber),
+    /// I could not have your piece ordered.
+    NotSaved,
 }
 
 /// Calls the address of `callee` with the key `own`. Returns the answer, and the key of whoever gave it.
@@ -93,7 +101,7 @@ pub(super) async fn call_without_limit(
             Charter::most_bytes(epochs.known().cluster.thresholds().most_seats_next()) + PROOF_BYTES
         }
         Request::Shares(_, bytes) => *bytes as usize + LAST_CHUNK_BYTES,
-        Request::Save(_) | Request::Confirm(..) | Request::Ordered(_) => SHORT_ANSWER_BYTES,
+        _ => SHORT_ANSWER_BYTES,
     };
     let (key, answer) =
         epochs.mesh.calls().ask(own, expected, address, &codec::encode(request), largest).await?;

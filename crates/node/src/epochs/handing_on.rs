@@ -2,15 +2,18 @@
 //!
 //! It may have missed the last blocks, so it first asks which batches those hold. Of the others, it gives each piece
 //! to one member, which names a slot. That may be a lie, so f + 1 must confirm what the slot holds.
+//!
+//! At most one honest member can get a piece ordered at any time. Its *lease* on the piece ends at a block, and the
+//! leaver turns to another member only once the log has passed that. The next one then finds the piece, or it is void.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidelog_core::{Batch, BlockNumber, Digest, Header, Thresholds};
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Batch, BlockNumber, Digest, Header, Lease, NodeId, Thresholds};
 use tidelog_protocol::Input;
 use tidelog_store::Store;
 use tokio::sync::mpsc;
@@ -19,12 +22,13 @@ use tokio::time::{sleep, timeout};
 
 use super::calls::{Answer, MOST_BATCHES, Request, call, call_without_limit};
 use super::known::{Listing, Role};
+use super::notes;
 use super::piece::{self, Contents};
 use super::tracker::Epochs;
 use crate::status::StatusBoard;
 
 /// The time between two looks for batches that are left over, and between two calls to one member.
-const PAUSE: Duration = Duration::from_millis(200);
+const PAUSE: Duration = Duration::from_millis(100);
 /// How soon a batch that could not be read is tried again.
 const READ_AGAIN: Duration = Duration::from_secs(10);
 /// How long one member may take over a piece, and what is added each time that one has taken longer.
@@ -65,7 +69,9 @@ pub(crate) async fn hand_on(
                     }
                 }
             }
-            save_all(&epochs, pieces, &inputs).await;
+            if !pieces.is_empty() {
+                save_all(&epochs, pieces, &inputs).await;
+            }
             sleep(pause).await;
         }
     };
@@ -82,11 +88,9 @@ pub(crate) async fn hand_on(
 async fn ordered_among(epochs: &Epochs, batches: &[(Header, BlockNumber)]) -> Vec<Digest> {
     let mut roots = Vec::new();
     for batches in batches.chunks(MOST_BATCHES) {
-        let request = Request::Ordered(batches.iter().map(|it| (it.0.tip(), it.1)).collect());
-        let verdicts = ask_all(epochs, &request, |answer| match answer {
-            Answer::Ordered(verdicts) => Some(verdicts),
-            _ => None,
-        });
+        let request = &Request::Ordered(batches.iter().map(|it| (it.0.tip(), it.1)).collect());
+        let read = |answer| if let Answer::Ordered(it) = answer { Some(it) } else { None };
+        let verdicts = agreed(epochs, |it| async move { ask(epochs, &it, request, read).await });
         let ordered = batches.iter().zip(verdicts.await).filter(|(_, is_ordered)| *is_ordered);
         roots.extend(ordered.map(|((header, _), _)| header.root));
     }
@@ -103,6 +107,20 @@ async fn read(store: Arc<Store>, root: Digest) -> Result<Vec<Batch>, Failure> {
     spawn_blocking(read).await?
 }
 
+/// Who may have sealed a piece that is not yet ordered. It is durable before that member is given one.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Leased {
+    to: Option<NodeId>,
+    /// No lease so far was longer than the first with this many doublings.
+    doublings: u8,
+}
+
+impl Leased {
+    fn blocks(self) -> u64 {
+        (2 * Lease::LEAST_BLOCKS) << self.doublings.min(32)
+    }
+}
+
 /// Each piece comes with the root of its batch, which the orderer forgets with its last piece. The leaver stays with
 /// a member until that fails it. A piece that fails goes last, so that it holds up no other.
 async fn save_all(
@@ -110,13 +128,33 @@ async fn save_all(
     mut pieces: VecDeque<(Digest, Batch)>,
     inputs: &mpsc::Sender<Input>,
 ) {
-    // Every start goes round in the same order, and so finds the member that may have sealed a piece already.
-    let (mut turn, mut patience) = (usize::from(epochs.config.me.node.0), PATIENCE);
+    let path = epochs.config.data().join("leased");
+    let mut leased: Leased = notes::read(&path).await;
+    let holder = epochs.known().validators().position(|it| Some(it.node.id) == leased.to);
+    let mut turn = holder.unwrap_or(epochs.config.me.node.0.into());
+    let (mut patience, mut failed_leases) = (PATIENCE, 0);
     while let Some((root, piece)) = pieces.pop_front() {
         let known = epochs.known();
-        let member =
-            known.validators().nth(turn % known.cluster.thresholds().n).expect("that is a seat");
-        match timeout(patience, save(epochs, member, piece.clone())).await {
+        let Thresholds { n, f, .. } = known.cluster.thresholds();
+        let member = known.validators().nth(turn % n).expect("that is a seat");
+        if leased.to.take_if(|it| *it != member.node.id).is_some() {
+            outlast(epochs, leased.blocks()).await;
+            // Liars alone cannot make the leases longer, and so the waits.
+            failed_leases = (failed_leases + 1) % (f + 1);
+            leased.doublings = leased.doublings.saturating_add((failed_leases == 0).into());
+        }
+        let attempt = async {
+            sleep(PAUSE).await;
+            let head = call_without_limit(epochs, &known.own_key, member, &Request::Head);
+            let Ok((_, Answer::Head(head))) = timeout(patience, head).await? else {
+                return Ok(None);
+            };
+            if leased.to.replace(member.node.id).is_none() {
+                notes::write(&path, &leased).await;
+            }
+            timeout(patience, save(epochs, member, head.plus(leased.blocks()), piece.clone())).await
+        };
+        match attempt.await {
             Ok(Some(())) if pieces.iter().any(|it| it.0 == root) => {}
             Ok(Some(())) => {
                 tracing::info!(%root, "a member has saved a batch that this validator had accepted");
@@ -131,49 +169,66 @@ async fn save_all(
     }
 }
 
-/// Returns once an honest member has found `piece` in the log, or with `None` if `member` does not run or lies.
-/// Any other failure is repeated, since the member may have sealed the piece.
-async fn save(epochs: &Epochs, member: &Listing, piece: Batch) -> Option<()> {
+/// Returns once an honest member has found `piece` in the log. A broken call is repeated, since to turn to another
+/// member costs a whole lease.
+async fn save(epochs: &Epochs, member: &Listing, last: BlockNumber, piece: Batch) -> Option<()> {
     let (known, me) = (&epochs.known(), epochs.config.me.node);
-    let request = Request::Save(piece.bytes().clone());
+    let request = Request::SaveBy(last, piece.bytes().clone());
     let (slot, chunks) = loop {
         sleep(PAUSE).await;
         match call_without_limit(epochs, &known.own_key, member, &request).await {
             Ok((_, Answer::Saved { slot, chunks })) => break (slot, chunks),
-            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return None,
-            _ => {}
+            Ok(_) => return None,
+            Err(_) => {}
         }
     };
     let code = Thresholds::SIZES.contains(&chunks).then(|| Thresholds::of(chunks))?;
     let contents = spawn_blocking(move || Contents::of_piece(&piece, me, code)).await.ok()?;
+    let request = &Request::Confirm(slot, contents);
     let is_confirmed = |answer| matches!(answer, Answer::Confirmed).then_some(());
-    ask_all(epochs, &Request::Confirm(slot, contents), is_confirmed).await;
+    agreed(epochs, |it| async move { ask(epochs, &it, request, is_confirmed).await }).await;
     Some(())
 }
 
-/// Repeats `request` until f + 1 members of one charter have given answers that `read` the same.
-async fn ask_all<T: Clone + Ord>(
+/// Returns once the log has grown by so many `blocks`. Every lease that an honest member got before has then expired.
+async fn outlast(epochs: &Epochs, blocks: u64) {
+    tracing::info!("waiting for {blocks} blocks, so that a member's lease on a piece expires");
+    let read = |answer| if let Answer::Head(block) = answer { Some(block) } else { None };
+    let has_grown = |member| async move {
+        let head = || ask(epochs, &member, &Request::Head, read);
+        let end = head().await.plus(blocks);
+        while head().await < end {}
+    };
+    agreed(epochs, has_grown).await
+}
+
+/// Repeats `request` until `member` itself has given an answer that can be `read`.
+async fn ask<T>(
     epochs: &Epochs,
+    member: &Listing,
     request: &Request,
     read: fn(Answer) -> Option<T>,
+) -> T {
+    loop {
+        sleep(PAUSE).await;
+        if let Ok((key, answer)) = call(epochs, &epochs.known().own_key, member, request).await
+            && key == *member.key.as_bytes()
+            && let Some(answer) = read(answer)
+        {
+            return answer;
+        }
+    }
+}
+
+/// Waits until f + 1 members of one charter have given the same `answer`.
+async fn agreed<T: Clone + Ord, F: Future<Output = T>>(
+    epochs: &Epochs,
+    answer: impl Fn(Listing) -> F,
 ) -> T {
     let mut changes = epochs.watch_known();
     loop {
         let known = &changes.borrow_and_update().clone();
-        let mut answers = FuturesUnordered::new();
-        for member in known.validators() {
-            answers.push(async move {
-                loop {
-                    sleep(PAUSE).await;
-                    if let Ok((key, answer)) = call(epochs, &known.own_key, member, request).await
-                        && key == *member.key.as_bytes()
-                        && let Some(answer) = read(answer)
-                    {
-                        return answer;
-                    }
-                }
-            });
-        }
+        let mut answers = FuturesUnordered::from_iter(known.validators().cloned().map(&answer));
         let mut counts = BTreeMap::<T, usize>::new();
         loop {
             let answer = tokio::select! {

@@ -18,6 +18,7 @@ mod handing_on;
 mod inheriting;
 mod keys;
 mod known;
+mod notes;
 mod piece;
 mod piece_search;
 mod taking_on;

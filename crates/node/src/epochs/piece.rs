@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    Batch, Commitment, Digest, Encoding, Hasher, Header, NodeId, Quota, Thresholds,
+    Batch, Commitment, Digest, Encoding, Hasher, Header, Lease, NodeId, Quota, Thresholds,
 };
 
 /// A piece is no larger, unless it is one transaction. So it holds up the member's lane only for a moment.
@@ -44,7 +44,7 @@ pub(super) fn split(batch: &Batch) -> Vec<Batch> {
     pieces.into_iter().filter_map(Batch::of).collect()
 }
 
-/// The nonce in the header of each of `leaver`'s pieces. Members tell it of no other batch, or it could read by guessing.
+/// The nonce in the header of a piece of `leaver` that has no lease. Members tell it of no other batch, or it could read by guessing.
 pub(super) fn nonce(leaver: NodeId) -> Digest {
     Hasher::new(b"tidelog/leaver/").number(leaver.0).finish()
 }
@@ -57,12 +57,14 @@ pub(super) struct Contents {
     count: u32,
     root: Digest,
     prints: Digest,
+    /// A piece has its leaver's [`nonce`] here, whatever its lease.
     pub nonce: Digest,
 }
 
 impl Contents {
     pub fn of_slot(header: &Header, code: Thresholds) -> Self {
         let Header { length, count, root, prints, nonce, .. } = *header;
+        let nonce = Lease::of(&nonce).map_or(nonce, |it| self::nonce(it.leaver));
         Self { chunks: code.n, length, count, root, prints, nonce }
     }
 

@@ -24,19 +24,17 @@ impl PieceSearch {
         Self { leaver, searched: last, slots: HashMap::new(), by_lane: BTreeMap::new() }
     }
 
-    /// Searches on to the block of `slot`. It is `None` if a block is missing or cannot be read now.
-    pub fn advance(&mut self, store: &Store, slot: Slot) -> Option<()> {
-        let (blocks, nonce) = (store.blocks(), piece::nonce(self.leaver));
-        let last = blocks.containing(slot).ok()??.block.number;
+    /// Searches on to the block `last`. It is `None` if a block is missing or cannot be read now.
+    pub fn advance(&mut self, store: &Store, last: BlockNumber) -> Option<()> {
+        let nonce = piece::nonce(self.leaver);
         while self.searched < last {
-            let block = blocks.get(self.searched.next()).ok()??;
-            for (slot, header) in
-                block.slots().filter(|it| it.1.nonce == nonce && it.1.part.is_none())
-            {
+            let block = store.blocks().get(self.searched.next()).ok()??;
+            for (slot, header) in block.slots().filter(|it| it.1.part.is_none()) {
+                let contents = Contents::of_slot(header, block.code());
                 let count = self.by_lane.entry(header.lane).or_default();
-                if *count < MOST_OF_A_LANE {
+                if contents.nonce == nonce && *count < MOST_OF_A_LANE {
                     *count += 1;
-                    self.slots.entry(Contents::of_slot(header, block.code())).or_insert(slot);
+                    self.slots.entry(contents).or_insert(slot);
                 }
             }
             self.searched = block.block.number;

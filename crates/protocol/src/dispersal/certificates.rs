@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_core::{BatchId, Digest, Fences, Header, Thresholds, Tip};
+use tidelog_core::{BatchId, Digest, Header, Tip};
 
 use crate::context::Context;
 use crate::wire::AvailabilityCertificate;
@@ -125,8 +125,8 @@ impl Certificates {
         self.find_end();
     }
 
-    pub fn on_fences(&mut self, thresholds: Thresholds, fences: &Fences) {
-        self.held.retain(|_, held| held.certificate.counts(thresholds, fences));
+    pub fn retain(&mut self, stays: impl Fn(&AvailabilityCertificate) -> bool) {
+        self.held.retain(|_, held| stays(&held.certificate));
         self.find_end();
     }
 

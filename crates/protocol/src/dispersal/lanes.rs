@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{
-    BatchId, BlockNumber, Digest, Fences, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet,
+    BatchId, BlockNumber, Digest, Fences, FullBlock, Header, Height, Lease, Tip, ValidatorId,
+    ValidatorSet,
 };
 
-use super::certificates::Certificates;
+use super::certificates::{Certificates, Held};
 use super::voter::Voter;
 use crate::context::Context;
 use crate::wire::{AvailabilityCertificate, DispersalMessage, Key, Offer, Record, SignedHeader};
@@ -20,7 +21,7 @@ const VERIFY_AFTER: u64 = 16;
 pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     /// The fences after each of the last W blocks, and never none. Every certificate in `lanes`
-    /// counts under the newest, and so under all.
+    /// [is usable](is_usable) at the newest.
     fences: BTreeMap<BlockNumber, Fences>,
     /// The lanes with an offer that waits.
     waiting: ValidatorSet,
@@ -34,6 +35,15 @@ struct Lane {
     voter: Voter,
     certificates: Certificates,
     past: VecDeque<Tip>,
+}
+
+/// Whether `certificate` is good in every instance that the `head` with these `fences` opens.
+fn is_usable(
+    cx: &Context,
+    certificate: &AvailabilityCertificate,
+    (head, fences): (BlockNumber, &Fences),
+) -> bool {
+    certificate.counts(cx.thresholds(), fences) && !cx.is_expiring(&certificate.header.nonce, head)
 }
 
 impl Lanes {
@@ -118,13 +128,13 @@ impl Lanes {
         certificate: AvailabilityCertificate,
     ) {
         let (owner, tip) = (certificate.header.lane, certificate.header.tip());
-        let (Lane { voter, certificates, .. }, (_, fences)) =
+        let (Lane { voter, certificates, .. }, head @ (_, fences)) =
             (&self.lanes[owner.index()], self.head());
         let (relayed, held) = (from != owner, certificates.of(&tip));
         if tip.id() <= voter.ordered.id()
             || held
                 .is_some_and(|held| (relayed && held.verified) || held.certificate == certificate)
-            || !certificate.counts(cx.thresholds(), fences)
+            || !is_usable(cx, &certificate, head)
         {
             return;
         }
@@ -146,7 +156,7 @@ impl Lanes {
     }
 
     pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {
-        let fenced = *self.head().1 != block.fences;
+        let (head, fenced) = (block.block.number, *self.head().1 != block.fences);
         cx.env.loads.on_ordered(&block.headers);
         for (lane, tip) in self.lanes.iter_mut().zip(&block.tips) {
             lane.voter.on_loads(cx);
@@ -156,8 +166,9 @@ impl Lanes {
                 lane.voter.on_ordered(cx, *tip);
                 lane.certificates.on_ordered(tip.id());
             }
-            if fenced {
-                lane.certificates.on_fences(cx.thresholds(), &block.fences);
+            let is_expiring = |held: &Held| cx.is_expiring(&held.certificate.header.nonce, head);
+            if fenced || lane.certificates.all().any(is_expiring) {
+                lane.certificates.retain(|it| is_usable(cx, it, (head, &block.fences)));
             }
         }
         for header in &block.headers {
@@ -216,11 +227,14 @@ impl Lanes {
 
     /// The batches of `lane` that follow those with certificates and have its own vote, lowest first.
     /// Ticks are left out. Nobody waits for one, and an idle lane's link may have become slow since its last.
+    /// They end before a leaver's piece, which may have expired.
     pub fn uncertified(&self, lane: ValidatorId) -> impl Iterator<Item = Tip> {
         let voter = &self.lanes[lane.index()].voter;
         let child = move |parent: &Tip| {
             let id = BatchId { height: parent.height.next(), ..parent.id() };
-            voter.voted(id).filter(|it| it.1.parent_tip() == *parent)
+            voter
+                .voted(id)
+                .filter(|it| it.1.parent_tip() == *parent && Lease::of(&it.1.nonce).is_none())
         };
         let first = child(self.claim(lane).unwrap_or(&voter.ordered));
         let batches = std::iter::successors(first, move |(parent, _)| child(parent));
@@ -265,7 +279,8 @@ impl Lanes {
     ) -> Option<(ValidatorSet, usize)> {
         let claimed =
             |tip: &Tip| Some(self.lanes[tip.lane.index()].certificates.of(tip)?.certificate.header);
-        let relied_on = tips.iter().flat_map(|tip| self.not_voted_for(tip, claimed).0).collect();
+        let relied_on =
+            tips.iter().flat_map(|tip| self.not_voted_for(cx, instance, tip, claimed).0).collect();
         self.verify_claims(cx, relied_on);
 
         let shown: BTreeMap<_, _> = shown.iter().map(|it| (it.header.tip(), it)).collect();
@@ -276,7 +291,7 @@ impl Lanes {
         };
         let (mut unvouched, mut used) = (ValidatorSet::default(), Vec::new());
         for tip in tips {
-            let (links, complete) = self.not_voted_for(tip, certified);
+            let (links, complete) = self.not_voted_for(cx, instance, tip, certified);
             used.extend(
                 links.iter().filter(|link| verified(link).is_none()).map(|link| shown[link]),
             );
@@ -290,7 +305,7 @@ impl Lanes {
             .then_some(())?;
         let mut not_kept = 0;
         for certificate in used {
-            let counts = certificate.counts(cx.thresholds(), self.head().1);
+            let counts = is_usable(cx, certificate, self.head());
             let certificates = &mut self.lanes[certificate.header.lane.index()].certificates;
             self.version += u64::from(counts && certificates.add(certificate.clone(), true));
             let is_kept = certificates.of(&certificate.header.tip()).is_some_and(|it| it.verified);
@@ -301,9 +316,11 @@ impl Lanes {
 
     /// Follows parents from `tip` down to what is ordered. Returns the batches on that path which
     /// it did not vote for and `certified` knows, and whether every batch on the path is one or the
-    /// other.
+    /// other, and has not expired in `instance`.
     fn not_voted_for(
         &self,
+        cx: &Context,
+        instance: BlockNumber,
         tip: &Tip,
         certified: impl Fn(&Tip) -> Option<Header>,
     ) -> (Vec<Tip>, bool) {
@@ -312,8 +329,8 @@ impl Lanes {
         let mut next = Some(*tip).filter(|tip| tip.id() > ordered);
         while let Some(tip) = next {
             let voted = voter.voted(tip.id()).filter(|it| *it.0 == tip).map(|it| *it.1);
-            let Some(header) = voted.or_else(|| certified(&tip).inspect(|_| links.push(tip)))
-            else {
+            let header = voted.or_else(|| certified(&tip).inspect(|_| links.push(tip)));
+            let Some(header) = header.filter(|it| !cx.has_expired(&it.nonce, instance)) else {
                 return (links, false);
             };
             next = certificates.unordered_parent(&header);

@@ -8,7 +8,7 @@
 //! so such a batch is dropped if it is void, and a restart ends its generation unless it is ordered by then.
 //! A handover voids a batch of every stream, so after one it seals them again from memory (rule H6).
 //!
-//! Nor is a leaver's piece ever sealed or dispersed a second time, since the leaver may have turned to another member (rule H14).
+//! Nor is a leaver's piece ever sealed or dispersed a second time. If its lease expires, so does the generation (rule H14).
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
     Batch, BatchId, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock, Generation,
-    Header, HeaderPart, Minute, Pages, Quota, Slot, Thresholds, Tip, ValidatorId,
+    Header, HeaderPart, Lease, Minute, Pages, Quota, Slot, Thresholds, Tip, ValidatorId,
 };
 
 use super::carried::{CarriedQueue, can_get_votes};
@@ -106,7 +106,7 @@ impl Sealed {
 pub(crate) enum Launch {
     /// It sealed a batch, and began to disperse it.
     Sealed(Header),
-    /// It dropped a void batch with nothing in it.
+    /// It dropped a void batch with nothing in it, or a piece whose lease is too short.
     Dropped,
 }
 
@@ -293,12 +293,20 @@ impl Owner {
     }
 
     /// Notes which batches the lane's ordered tip has passed in a new `head`, once that is settled.
-    pub fn note_passed(&mut self, cx: &Context, head: &FullBlock) {
+    /// Only an opening gets past a piece that has expired.
+    pub fn note_passed(&mut self, cx: &mut Context, head: &FullBlock) {
         let ordered = head.tip(cx.me()).id();
         for (id, sealed) in &mut self.unordered {
             if *id <= ordered || !id.generation.is_of(cx.epoch()) {
                 sealed.passed.get_or_insert(head.block.number);
             }
+        }
+        let blocks_the_lane = |it: &Header| {
+            self.tip.is_some_and(|tip| tip.generation == it.generation)
+                && cx.is_expiring(&it.nonce, head.block.number)
+        };
+        if self.live().any(|it| blocks_the_lane(&it.signed.header)) {
+            self.leave_generation(cx, self.generation);
         }
     }
 
@@ -453,6 +461,10 @@ impl Owner {
         if void.is_none()
             && let Some((batch, Barrier { ticket, nonce })) = self.pending.take_whole()
         {
+            if cx.has_expired(&nonce, head.block.number.plus(Lease::LEAST_BLOCKS)) {
+                cx.emit(Event::Refused { ticket, why: Refusal::Overloaded });
+                return Some(Launch::Dropped);
+            }
             let encoding = Encoding::of(cx.thresholds(), batch.bytes());
             let header = Header::after(&parent, &batch, encoding.commitment(), nonce);
             self.seal(

@@ -18,6 +18,7 @@ mod harness;
 mod judging;
 mod lane_votes;
 mod leaders;
+mod leases;
 mod lost_head;
 mod own_lane;
 mod own_slots;

@@ -316,21 +316,3 @@ fn a_leavers_piece_is_never_offered_again_after_a_restart_and_its_height_is_not_
     assert!(offered.iter().any(|it| it.count == 1));
     assert!(offered.iter().all(|it| it.generation > piece.generation && it.root != piece.root));
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_member_stops_offering_a_leavers_piece_that_another_lane_has_ordered() {
-    let (mut solo, own) = owner();
-    solo.order(&[opening(0, 1), own]);
-    let (batch, nonce) = (tidelog_core::Batch::of(["a leaver's"]).unwrap(), Digest([7; 32]));
-    solo.input(Input::TakeOn { ticket: Ticket(2), batch, nonce });
-    let piece = solo.wait(Duration::from_secs(1)).offered()[0];
-    let first = opening(1, 1);
-    let copy =
-        Header { lane: first.lane, height: first.height.next(), parent: first.digest(), ..piece };
-    solo.order(&[first, copy]);
-    assert_eq!(solo.summary().block, BlockNumber(2));
-    solo.input(Input::Connected(ValidatorId(3)));
-    let offered = solo.wait(Duration::from_secs(10)).offered();
-    assert!(!offered.contains(&piece), "known issue: the second copy is still offered");
-}

@@ -3,13 +3,25 @@
 use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
-use tidelog_core::{Ack, ApprovedCharter, Charter, Epoch, Protocol, Statement, Terms};
+use tidelog_core::{
+    Ack, ApprovedCharter, Batch, Charter, Epoch, Lease, Protocol, Statement, Terms, ValidatorId,
+};
 use tidelog_node::ordering;
 use tidelog_protocol::Input;
 
 use super::Cluster;
+use crate::Request;
 
 impl Cluster {
+    /// Gives a validator a leaver's `piece` under this `lease`.
+    pub fn lease(&mut self, to: u16, piece: Batch, lease: Lease) -> Request {
+        let request =
+            self.world.audit.hand_on(ValidatorId(lease.leaver.0), ValidatorId(to), &piece);
+        let input = Input::TakeOn { ticket: request.0, batch: piece, nonce: lease.nonce() };
+        self.world.tell_orderer(to.into(), input);
+        request
+    }
+
     /// The newest epoch that anybody has entered.
     pub fn epoch(&self) -> &Epoch {
         self.world.epoch.as_ref().expect("the shape says that the cluster hands over")

@@ -49,9 +49,9 @@ impl Consortium {
         SigningKey::from_bytes(&self.keys(node).all().last().unwrap().signing)
     }
 
-    /// Takes the place of the founder `node`, which has stopped, in calls alone. Only `caller` gets through to it.
+    /// Takes the place of `node`, which has stopped, in calls alone. Only `caller` gets through to it.
     pub async fn stand_in(&self, node: usize, caller: usize) -> Mesh {
-        let listener = TcpListener::bind(&self.file.addresses[node].peer).await.unwrap();
+        let listener = TcpListener::bind(self.peer_address(node)).await.unwrap();
         let (zero, pin, key) = (Digest::ZERO, Pin::InForce, self.newest_key(node));
         let hello =
             Hello { versions: WIRE_VERSIONS, cluster: zero, quotas: zero, payers: zero, pin };
@@ -61,6 +61,11 @@ impl Consortium {
         let caller = (NodeId(caller as u16), self.newest_key(caller).verifying_key());
         mesh.calls().set_keys(&key, &[], &[caller]).unwrap();
         mesh
+    }
+
+    pub fn peer_address(&self, node: usize) -> String {
+        let present = self.file.validators().into_iter().find(|it| usize::from(it.id.0) == node);
+        present.map_or_else(|| self.file.addresses[node].peer.clone(), |it| it.addresses.peer)
     }
 
     pub fn members(&self) -> Vec<usize> {

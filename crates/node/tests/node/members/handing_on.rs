@@ -9,7 +9,10 @@ use tidelog_api::submit_response::Outcome;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Membership, SubmitRequest};
 use tidelog_client::Read;
-use tidelog_core::{Batch, Digest, Header, NodeId, Quota, Slot, ValidatorId, codec};
+use tidelog_core::{
+    Batch, BlockNumber, Digest, Header, Lease, NodeId, Protocol, Quota, Slot, Terms, ValidatorId,
+    codec,
+};
 use tidelog_net::Mesh;
 
 use super::consortium::Consortium;
@@ -31,13 +34,16 @@ pub async fn have_accepted(address: &str, transactions: Vec<Bytes>) -> Option<()
     Some(())
 }
 
-/// The numbers of three questions of a call, and of their answers.
+/// The numbers of the questions of a call, and of their answers.
 const SAVE: u8 = 2;
 const CONFIRM: u8 = 3;
 const ORDERED: u8 = 4;
+const HEAD: u8 = 5;
+const SAVE_BY: u8 = 6;
 const SAVED: u8 = 3;
 const CONFIRMED: u8 = 4;
 const VERDICTS: u8 = 5;
+const BLOCK: u8 = 6;
 
 /// Validator 3 accepts `sent` while it is alone, and is down while it is replaced.
 pub async fn leave_with(sent: &[Bytes]) -> Consortium {
@@ -87,7 +93,8 @@ async fn a_leaver_keeps_what_only_a_liar_calls_saved() {
             [ORDERED, count, ..] => {
                 _ = call.answer.send(codec::encode(&(VERDICTS, vec![false; count.into()])))
             }
-            [SAVE, ..] if lies => _ = call.answer.send(codec::encode(&(SAVED, Slot(1), 4u8))),
+            [HEAD] if lies => _ = call.answer.send(codec::encode(&(BLOCK, 1u64))),
+            [SAVE_BY, ..] if lies => _ = call.answer.send(codec::encode(&(SAVED, Slot(1), 4u8))),
             [CONFIRM, ..] if lies => break drop(call.answer.send(codec::encode(&CONFIRMED))),
             _ => {}
         }
@@ -101,9 +108,43 @@ async fn a_leaver_keeps_what_only_a_liar_calls_saved() {
     assert_handed_on(cluster, &sent).await;
 }
 
+#[tokio::test]
+async fn a_restarted_leaver_turns_to_another_member_only_once_the_first_lease_has_expired() {
+    let sent = payments(1000..1001);
+    let mut cluster = leave_with(&sent).await;
+    cluster.pass(Terms { protocol: Protocol::EXPELLING, ..cluster.draft() }).await;
+    let head = cluster.wait_until_sound(4).await.block;
+    cluster.nodes.stop(4);
+    let stalled = cluster.stand_in(4, 3).await;
+    cluster.nodes.run(3);
+    let (_, last, _): (u8, BlockNumber, Bytes) = loop {
+        let call = stalled.calls().next().await;
+        match call.question[0] {
+            HEAD => _ = call.answer.send(codec::encode(&(BLOCK, head))),
+            SAVE_BY => break codec::decode(&call.question).unwrap(),
+            _ => {}
+        }
+    };
+    cluster.nodes.stop(3);
+    drop(stalled);
+    cluster.nodes.run(3);
+
+    let client = cluster.client(1);
+    let log = async || read(&client, Read::default()).await.ok();
+    let (at, _) = eventually(async || log().await?.into_iter().find(|it| it.1 == sent[0])).await;
+    let proof = client.chains().order(ValidatorId(1), at.slot).await.unwrap();
+    assert!(proof.block.number > last, "{} is within the first lease", proof.block.number);
+    let lease = Lease::of(&proof.header.nonce).unwrap();
+    assert!(lease.leaver == NodeId(3) && lease.last >= proof.block.number);
+    cluster.nodes.stop(3);
+    until_port_is_free(&cluster, 4).await;
+    cluster.nodes.run(4);
+    assert_handed_on(cluster, &sent).await;
+}
+
 /// A stand-in closes the peer port of `node` a moment after it is dropped.
 async fn until_port_is_free(cluster: &Consortium, node: usize) {
-    let address = &cluster.file.addresses[node].peer;
+    let address = &cluster.peer_address(node);
     eventually(async || std::net::TcpListener::bind(address).ok()).await;
 }
 
@@ -140,7 +181,7 @@ async fn only_a_leavers_last_key_hands_on_within_a_lasting_limit_and_it_learns_o
     let mesh = &cluster.stand_in(3, 3).await;
     let save = async |cluster: &Consortium, key, text: &str| {
         let answer = ask(cluster, mesh, key, (SAVE, Batch::of([text])?.bytes())).await?;
-        Some(codec::decode::<(u8, Slot, usize)>(&answer).unwrap().1)
+        Some(codec::decode::<(u8, Slot, usize)>(&answer).ok()?.1)
     };
     let first = eventually(async || save(&cluster, &last, "first").await).await;
     for key in [&replaced, &present] {
@@ -176,7 +217,8 @@ async fn an_expelled_key_writes_nothing_more_whatever_later_charters_say() {
     let mut cluster = leave_with(&sent).await;
     let (key, mesh) = (cluster.newest_key(3), cluster.stand_in(3, 3).await);
     let save = async |cluster: &Consortium, text: &str| {
-        ask(cluster, &mesh, &key, (SAVE, Batch::of([text])?.bytes())).await
+        let answer = ask(cluster, &mesh, &key, (SAVE, Batch::of([text])?.bytes())).await;
+        answer.filter(|it| it[0] == SAVED)
     };
     eventually(async || save(&cluster, "before").await).await;
 

@@ -57,12 +57,14 @@ async fn a_leaver_that_forgets_how_far_it_has_come_adds_no_copy_at_another_membe
     copy(&cluster, "data", "before");
     cluster.wait_until_sound(4).await;
     run_leaver_until_released(&mut cluster).await;
-    // It has begun with its successor, as at every start, and must now turn to the next seat.
+    // It has begun with its successor, as with every disk that has no lease, and must now turn to the next seat.
     assert!(cluster.nodes.data_folder(4).join("leaver-3").exists());
     cluster.nodes.stop(4);
     copy(&cluster, "before", "data");
     cluster.nodes.run(3);
     eventually(async || cluster.nodes.data_folder(0).join("leaver-3").exists().then_some(())).await;
+    cluster.nodes.run(4);
+    cluster.wait_for(3, |it| it.membership() == Membership::Left).await;
     assert_eq!(copies(&cluster, &sent).await, [1; 3]);
 }
 

@@ -1,6 +1,6 @@
 //! What goes with an honest validator that gives up its seat (rules H5, H6, H10 and H14).
 
-use tidelog_core::ValidatorId;
+use tidelog_core::{Batch, Lease, NodeId, Protocol, ValidatorId};
 use tidelog_protocol::Refusal;
 use tidelog_protocol::wire::HandoverMessage;
 use tidelog_sim::{Cluster, Request, Shape};
@@ -86,4 +86,37 @@ fn a_newcomer_is_not_restored_while_a_batch_needs_its_leavers_chunk() {
     cluster.seat_newcomer(3, &terms).start(3).run_for(60 * SECOND);
     assert!(cluster.summary(3).epoch == 1 && !cluster.is_restored(3));
     cluster.start(0).run_until("it to be restored", |it| it.is_restored(3));
+}
+
+/// The member is heard again at each block around the end of its lease, with and without leaders.
+#[test]
+fn a_stalled_members_piece_is_ordered_within_its_lease_or_never_and_its_lane_goes_on() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for seed in 0..48 {
+        let mut shape = Shape { seed, ..Shape::of(4) };
+        (shape.rules.protocol, shape.rules.leader_views) =
+            (Protocol::EXPELLING, seed as u8 % 2 * 3);
+        let mut cluster = founded(shape);
+        all_save(&mut cluster, [3]).hold(|it| it.to.0 == 3 && it.is_lane_vote());
+        let last = cluster.newest_block().plus(Lease::LEAST_BLOCKS + 10);
+        let lease = Lease { leaver: NodeId(9), last };
+        let piece = cluster.lease(3, Batch::of(["a leaver's"]).unwrap(), lease);
+        let behind = cluster.run_for(SECOND / 10).submit_any(3, 100);
+        for end in [last.minus(20).plus(seed / 2), last.plus(10)] {
+            for _ in 0..10_000 {
+                if cluster.newest_block() < end {
+                    (0..3).for_each(|at| _ = cluster.submit_any(at, 100));
+                    cluster.run_for(SECOND / 200);
+                }
+            }
+            assert!(cluster.release().newest_block() >= end, "seed {seed} has stalled");
+        }
+        cluster.run_until("the lane to go on", |it| it.is_saved(behind)).run_until_quiet();
+        let blocks = cluster.stores(0).store().blocks();
+        let late = (last.0 + 1..=cluster.newest_block().0).map(tidelog_core::BlockNumber);
+        let mut late = late.flat_map(|it| blocks.get(it).unwrap().unwrap().headers.clone());
+        assert!(late.all(|it| it.nonce != lease.nonce()), "seed {seed}");
+        outcomes.insert(cluster.outcome(piece).refused.is_some());
+    }
+    assert_eq!(outcomes.len(), 2);
 }

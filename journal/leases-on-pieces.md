@@ -1,0 +1,37 @@
+# Leases on a leaver's pieces
+
+**A piece names the last block that may order it, and a leaver turns to another member only once the log has passed that block.**
+
+## The problem
+
+A member [looks for a piece in the log](bug-leaver-logged-twice.md) before it seals it, but cannot see a copy that another member is still dispersing. Independent tests got a second copy three times:
+with a restart of a leaver that picked members at random, with a member that stalled for 30 s, and with a restart that went back to a seat that had been passed over, after a stall of 3 s.
+Each patch had only made the leaver's guess better. No leaver can tell a slow member from a dead or lying one, so the first copy must be made void.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Store the member, and stay with it. | A silent liar would keep the piece out of the log for ever, against G6. |
+| The ledger marks a second copy as stale. | Each block would need a table of pieces, since a validator that fast-forwards has only the last blocks. Each verifier would need another kind of slot. |
+| The ledger gives an expired piece no slot. | It looked like one line. But a laggard follows parent digests through the headers of its peers' blocks, and would never get that header. |
+| A lease that ends at an agreed minute. | Wrong clocks can stop that time, and saving must not depend on them. |
+| **Nobody vouches for a piece in an instance after its lease.** | Chosen. Fences already make vouching depend on the instance. No block, proof or client changes. |
+
+The leaver believes no single member about the number of blocks. A lease counts from a block that its own holder has named, and a liar can replay bytes anyway. To wait one out, f + 1 members must each have seen the log grow by its length.
+Their barriers make the blocks in an idle cluster. The leaver stores the holder and the length before it gives out a piece, so a restart goes back to that member.
+
+A lease starts at 128 blocks, and doubles after every f + 1 failures, so no bound on delays need be known and liars alone cannot lengthen it.
+A piece that expires blocks its lane until the owner opens a generation. So no member seals one with under 64 blocks left, or a thief of the key could void its lane at will.
+
+## What it costs
+
+Each piece takes two barriers, and each change of member a lease's worth of blocks. Voters compare 16 bytes of each header's nonce. A former key that is not expelled can learn the number of blocks.
+
+Validators of 0.3.0 would propose cuts that the others refuse, so the rule needs protocol 4. Under an earlier one the leaver does the same and nothing expires: a member that seals a piece and then stalls through the whole wait can still add a copy.
+Nor does a leaver whose disk is put back know of a lease that is still running.
+
+## Tests
+
+`leases.rs` among the protocol's tests, `a_stalled_members_piece_is_ordered_within_its_lease_or_never_and_its_lane_goes_on` in the simulator, and
+`a_restarted_leaver_turns_to_another_member_only_once_the_first_lease_has_expired` on real nodes.
