@@ -32,6 +32,12 @@ fn listing(node: usize) -> (Addresses, Operator) {
     (Addresses { peer, client }, Operator { name: format!("v{node}"), contact: String::new() })
 }
 
+/// The founders' keys came from the same seed as the world's `rng`, so keys that came straight from that could repeat them.
+fn key_source(rng: &mut ChaCha8Rng) -> ChaCha8Rng {
+    let [seed, _] = rng.random();
+    ChaCha8Rng::from_seed(seed)
+}
+
 /// The mirrors of the founders' cluster file.
 pub(crate) fn founding_mirrors(shape: &Shape) -> Mirrors {
     let mirror = |id: NodeId| {
@@ -67,7 +73,7 @@ impl Vault {
     pub fn replace_keys(&self, former: &Member, has_share: bool, rng: &mut ChaCha8Rng) -> Member {
         let mut made = self.made.lock();
         let held = Vec::from_iter(made.iter().filter(|it| it.0 == *former).map(|it| it.1.clone()));
-        let secrets = held[0].rotated(self.founding.hash(), rng);
+        let secrets = held[0].rotated(self.founding.hash(), &mut key_source(rng));
         let member = secrets.member();
         for coin in held.iter().map(|it| if has_share { it.coin } else { SecretKeys::NO_COIN }) {
             made.push((member.clone(), SecretKeys { coin, ..secrets.clone() }));
@@ -77,7 +83,7 @@ impl Vault {
 
     /// Gives `terms` one more seat, for a new node that has no share of the coin yet.
     pub fn add_seat(&self, terms: &mut Terms, rng: &mut ChaCha8Rng) {
-        let (signing, voting) = rng.random();
+        let (signing, voting) = key_source(rng).random();
         let secrets = SecretKeys { signing, voting, coin: SecretKeys::NO_COIN, archive: None };
         terms.last_node = terms.last_node.next();
         let (addresses, operator) = listing(terms.last_node.0.into());

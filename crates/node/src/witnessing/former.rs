@@ -47,7 +47,11 @@ impl Former {
                         vouches = said.as_ref().is_some_and(|it| !it.is_lost);
                         _ = answer.send(said);
                     }
-                    _ => drop(first_attempt.take()),
+                    Some(_) if first_attempt.take().is_some() => tracing::warn!(
+                        "finds no note at its former witness, {:?}: delete that note if it still exists",
+                        gate.site()
+                    ),
+                    _ => {}
                 }
                 match orders.recv_timeout(INTERVAL) {
                     Ok((new, attempt)) => (stamp, first_attempt) = (Some(new), Some(attempt)),

@@ -87,12 +87,19 @@ fn seat_newcomers(cluster: &mut Cluster, may_go: fn(&Host) -> bool) {
     let has_entered = |id| cluster.world.truth.reached(id) >= epoch.first_block.block.number;
     let stayers =
         cluster.world.honest().filter(|it| has_entered(it.id) && !has_left(cluster, it.id.0));
-    if stayers.count() <= f {
+    let stayers = Vec::from_iter(stayers);
+    if stayers.len() <= f {
         return;
     }
+    // A seat has one machine here. Its leaver cannot hand on while the log stands for want of its newcomer.
+    let stands = |it: &&Host| it.summary().is_some_and(|it| it.stalled > Duration::from_secs(60));
+    let is_needed = stayers.len() < cluster.verifier().thresholds().q && stayers.iter().all(stands);
     for host in 0..cluster.world.hosts.len() as u16 {
         let it = &cluster.world.hosts[usize::from(host)];
-        if epoch.verifier.thresholds().contains(it.id) && has_left(cluster, host) && may_go(it) {
+        if epoch.verifier.thresholds().contains(it.id)
+            && has_left(cluster, host)
+            && (is_needed || may_go(it))
+        {
             tracing::info!(at = ?cluster.now(), "host {host} is replaced by a newcomer");
             cluster.seat_newcomer(host, epoch.charter.terms()).start(host);
             cluster.world.audit.chains.note("newcomer");

@@ -28,7 +28,9 @@ use tidelog_core::{
     Aggregate, Ballot, BlockNumber, Coin, Digest, FullBlock, Header, Height, Rules, Signer, Slot,
     Statement, Thresholds, Tip, ValidatorId, ValidatorSet, View,
 };
-use tidelog_protocol::wire::{AgreementMessage, LedgerMessage, Message, ViewMessage};
+use tidelog_protocol::wire::{
+    AgreementMessage, LedgerMessage, Message, RecoveryMessage, ViewMessage,
+};
 use tidelog_protocol::{Event, retrieval};
 
 pub(crate) use self::epochs::Epochs;
@@ -106,24 +108,44 @@ impl Truth {
 
     /// Notes a message of anybody's as it leaves.
     pub fn overhear(&mut self, message: &Message) {
-        let Message::Agreement(AgreementMessage { instance, body, .. }) = message else { return };
-        match body {
-            ViewMessage::Cut(cut, _) => {
-                let cuts = &mut self.instances.entry(*instance).or_default().cuts;
-                cuts.insert(cut.digest(), cut.tips.clone());
-            }
-            ViewMessage::CommitCertificate(it)
-                if self.is_quorum(Statement::Commit(it.ballot), &it.votes) =>
-            {
-                let (ballot, has_won) = (it.ballot, self.has_won(&it.ballot));
-                let instance = self.instances.entry(ballot.instance).or_default();
-                instance.committed.entry(ballot.view).or_default().insert(ballot.proposer);
-                if has_won && instance.decided.is_none_or(|earliest| ballot.view < earliest.view) {
-                    instance.decided = Some(ballot);
+        match message {
+            Message::Agreement(AgreementMessage { instance, body, .. }) => match body {
+                ViewMessage::Cut(cut, _) => {
+                    let cuts = &mut self.instances.entry(*instance).or_default().cuts;
+                    cuts.insert(cut.digest(), cut.tips.clone());
+                }
+                ViewMessage::CommitCertificate(it) => {
+                    if let Some(instance) = self.note_commit(it.ballot, &it.votes) {
+                        instance
+                            .committed
+                            .entry(it.ballot.view)
+                            .or_default()
+                            .insert(it.ballot.proposer);
+                    }
+                }
+                _ => {}
+            },
+            // A liar can make a decision from copies of the votes, and show it to nobody else.
+            Message::Recovery(RecoveryMessage::Newest(_, newest)) => {
+                if let Some(it) = &newest.decision {
+                    self.note_commit(*it.ballot(), &it.certificate.votes);
                 }
             }
             _ => {}
         }
+    }
+
+    /// Notes a commit certificate, and returns its instance if it is true.
+    fn note_commit(&mut self, ballot: Ballot, votes: &Aggregate) -> Option<&mut Instance> {
+        if !self.is_quorum(Statement::Commit(ballot), votes) {
+            return None;
+        }
+        let has_won = self.has_won(&ballot);
+        let instance = self.instances.entry(ballot.instance).or_default();
+        if has_won && instance.decided.is_none_or(|earliest| ballot.view < earliest.view) {
+            instance.decided = Some(ballot);
+        }
+        Some(instance)
     }
 
     /// Checks a message of an honest validator as it leaves.

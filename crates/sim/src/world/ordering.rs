@@ -100,6 +100,7 @@ impl World {
         let is_synced = host.process.as_ref().is_some_and(|process| process.unsynced.is_empty());
         match host.summary().filter(|_| host.misbehaviour.is_none()).map(|summary| summary.state) {
             Some(VotingState::Recovering { horizon: None }) if is_synced => {
+                host.rolled_back = false;
                 host.witness.on_recovering()
             }
             Some(VotingState::Recovering { horizon: Some(it) }) => {

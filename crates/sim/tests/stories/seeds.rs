@@ -88,10 +88,14 @@ fn histories_of_disks_that_are_replaced_while_few_download_keep_every_promise() 
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn the_simulator_drafts_only_sound_charters_at_a_resize() {
-    let outcome = std::panic::catch_unwind(|| _ = play_resizes(728_871_976));
-    assert!(outcome.is_ok(), "known issue: it gives two seats one node id");
+fn no_new_key_repeats_a_founders() {
+    play_resizes(728_871_583);
+    play_resizes(728_871_976);
+}
+
+#[test]
+fn a_horizon_may_count_from_a_decision_that_only_a_liar_has_shown() {
+    play(728_925_496, None);
 }
 
 #[test]
