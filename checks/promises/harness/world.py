@@ -68,6 +68,8 @@ class World(Processes):
         self.ports, self.accounts = {}, {}
         # The token that validators want, and the words that come before their command.
         self.token, self.launcher = None, []
+        # The line that gives validators a witness, and the nodes and gateways that run another release.
+        self.witness, self.program_of = "witness.same_disk = true\n", {}
         # `nodes` has the validators by seat.
         self.nodes, self.mirrors, self.liars = list(NODES), [], set()
         # The ids that charters will give out, and the validators whose seats they have taken.
@@ -181,7 +183,7 @@ class World(Processes):
         if "[witness]" in text:
             text = text.replace("[witness]\n", "[witness]\nsame_disk = true\n")
         elif not (is_mirror or node in self.mirrors):
-            text = "witness.same_disk = true\n" + text
+            text = self.witness + text
         self.config(node).write_text(text)
 
     def url(self, node: int) -> str:
@@ -219,7 +221,9 @@ class World(Processes):
             self.note("start", node=node)
             words = ["mirror" if node in self.mirrors else "node", "--config", self.config(node)]
             words += ["--charter", self.charters[node]] if node in self.charters else []
-            self.spawn(node, *self.launcher, self.tidelog, *words, *flags)
+            self.spawn(
+                node, *self.launcher, self.program_of.get(node, self.tidelog), *words, *flags
+            )
 
     def restart(self, *nodes: int):
         self.kill(*nodes)
@@ -366,7 +370,7 @@ class World(Processes):
         words = ["gateway", "--cluster", cluster or self.cluster, "--listen", f"127.0.0.1:{port}"]
         words += ["--dir", folder or self.root / name, "--payer-key", self.payer_key(account, key)]
         words += [*flags, node] if "--via" in flags else [*flags, "--node", node]
-        return self.spawn(name, self.tidelog, *words, env=env)
+        return self.spawn(name, self.program_of.get(name, self.tidelog), *words, env=env)
 
     def payer_key(self, account: int, key="payer") -> Path:
         return self.cluster.parent / f"payer-{account}/{key}.key"

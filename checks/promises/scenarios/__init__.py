@@ -31,6 +31,7 @@ from promises.scenarios import (
     operators,
     ordeals,
     pace,
+    releases,
     retired_keys,
     seats,
     strangers,
@@ -73,7 +74,7 @@ _OTHERS = _named(
         liars.renamed_payers,
     ),
     *(lying_mirrors.miscoded_for_mirrors, liars.stale_answers, applications.applications),
-    retired_keys.retired_keys,
+    *(retired_keys.retired_keys, releases.roll),
     *(keys.keys, keys.python_restarts, strangers.strangers, strangers.rude, strangers.doors),
 )
 BY_NAME = _ORDEALS | _HEAVY | _OTHERS
@@ -91,6 +92,8 @@ ENDS_WITHIN, ORDEAL_ENDS_WITHIN = 660, 1200
 
 
 def run(name: str, options) -> Verdict:
+    if name == "roll" and not releases.PREVIOUS.exists():
+        return Verdict(mishaps=[f"put the previous release at {releases.PREVIOUS}"])
     folder = options.out / name
     folder.mkdir()
     program = [sys.executable, "-m", "promises.scenarios"]
