@@ -45,9 +45,14 @@ impl World {
         {
             self.tell_orderer(host, Input::HandedOn(done.root));
         }
-        handing_on
-            .take_if(|it| it.until <= self.now || self.audit.outcome(it.request).refused.is_some());
-        let member = self.now.as_secs() as usize % self.verifier().thresholds().n;
+        let n = self.verifier().thresholds().n;
+        let member = self.now.as_secs() as usize % n;
+        handing_on.take_if(|it| {
+            let outcome = self.audit.outcome(it.request);
+            // By the clock alone, it could come back to one liar for ever.
+            let is_next = member == (outcome.validator.index() + 1) % n;
+            outcome.refused.is_some() || (it.until <= self.now && is_next)
+        });
         let it = &self.hosts[host];
         let lacks_seat =
             it.epoch.as_ref().is_some_and(|epoch| !epoch.verifier.thresholds().contains(it.id));
