@@ -47,7 +47,8 @@ pub const OVERLOAD_AFTER: Duration = Duration::from_millis(300);
 pub const LATE_ORDER: Duration = Duration::from_secs(2);
 /// Advice of a shorter interval than this is not believed, when carriers are compared.
 pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
-/// When keys have piled up for this long, another carrier is tried whatever this one says. That doubles each time.
+/// When keys have piled up for this long, another carrier is tried whatever this one says. That doubles each time,
+/// but for the first few moves.
 pub const DISTRUST_AFTER: Duration = Duration::from_secs(20);
 /// After so many stays in a row that were shorter than this, a validator's offers are ignored for as long. That doubles with each further one.
 pub const MOST_BRIEF_STAYS: u32 = 3;

@@ -2,6 +2,7 @@
 //! while, or several near ones while keys pile up or the carrier is crowded. Those are asked at once, since neighbours'
 //! links often fail together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_core::ValidatorId;
@@ -45,6 +46,8 @@ enum Reason {
     Crowded,
     /// Keys pile up.
     Overloaded,
+    /// They have done so for long, whatever the carrier advises.
+    Distrusted,
     /// The way to the carrier is what is slow. Whichever of the two is not chosen is then struck off.
     SlowWay,
     /// The carrier has just admitted that it cannot take the load.
@@ -67,6 +70,8 @@ pub struct Probes {
     tried_home_at: Duration,
     home_after: Duration,
     distrust_after: Duration,
+    /// Those that it has left for distrust, and until when it does not probe them.
+    distrusted: BTreeMap<ValidatorId, Duration>,
 }
 
 impl Probes {
@@ -82,6 +87,7 @@ impl Probes {
             tried_home_at: now,
             home_after: HOME_AFTER,
             distrust_after: DISTRUST_AFTER,
+            distrusted: BTreeMap::new(),
         }
     }
 
@@ -120,7 +126,9 @@ impl Probes {
             let chosen = chosen
                 .or_else(|| self.seek_room(now, survey, carrier, unsigned))
                 .unwrap_or_default();
-            self.open.extend(chosen.into_iter().map(|it| Stream::open(now, network, it)));
+            self.distrusted.retain(|_, until| now < *until);
+            let trusted = chosen.into_iter().filter(|it| !self.distrusted.contains_key(it));
+            self.open.extend(trusted.map(|it| Stream::open(now, network, it)));
             return None;
         }
         // What is wanted can be far below the load, as when few keys have come since the last batch.
@@ -140,6 +148,13 @@ impl Probes {
         let better = ample.or(best.map(|it| it.0)).map(|place| self.open.remove(place));
         if self.wanted.reason == Reason::SlowWay {
             survey.strike_off(self.open.first().unwrap_or(carrier).validator);
+        }
+        if self.wanted.reason == Reason::Distrusted && better.is_some() {
+            self.distrusted.insert(carrier.validator, now + LONGEST_AWAY);
+            // The next may lie too. If many fail alike, the load is more likely too much for any.
+            if self.distrusted.len() <= CANDIDATES {
+                self.distrust_after /= 2;
+            }
         }
         self.close(network);
         better
@@ -243,6 +258,7 @@ impl Probes {
         let reason = match () {
             _ if is_urgent => Reason::Collapsed,
             _ if is_link_full => Reason::SlowWay,
+            _ if distrusts => Reason::Distrusted,
             _ => Reason::Overloaded,
         };
         self.wanted = Wanted { bytes_per_s, mean_bytes, reason };
