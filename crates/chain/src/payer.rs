@@ -10,8 +10,8 @@ use crate::calls::{Action, Answer, CallId, Question};
 use crate::data::{Link, Number, Request, Signing, Tip};
 use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned};
 use crate::rules::{
-    Admission, Backlog, Horizon, Outbox, Pending, Predecessors, Reach, Reader, Retention, Size,
-    Writer,
+    Admission, Backlog, Horizon, Outbox, Pending, Postponed, Predecessors, Reach, Reader,
+    Retention, Size, Writer,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -45,6 +45,8 @@ pub enum Output {
     Link(Box<Link>),
     /// Store this batch, with the pending keys that it names.
     Signed(Box<Signing>),
+    /// Store this key again, like one that has just been taken.
+    Postponed(Box<Postponed>),
     /// Do this on the network.
     Act(Action),
 }
@@ -309,6 +311,11 @@ impl Payer {
         self.reader.horizon.keep()
     }
 
+    /// Whether [`Retention::lowers`] has yet to be spent.
+    pub fn lowers(&self) -> bool {
+        self.reader.horizon.lowers()
+    }
+
     /// The age at which its folder may forget keys, if it may forget any.
     pub fn least_age(&self) -> Option<Duration> {
         self.reader.horizon.least_age()
@@ -397,7 +404,7 @@ impl Payer {
         }
         if let (None, Some(tip)) = (self.tip(), self.reader.beginning()) {
             self.writer.begin(tip);
-            self.reader.horizon.begin(self.now, tip.next_slot, None);
+            self.reader.horizon.refill(self.now, tip.next_slot);
             self.to_store.push_back(Output::Begin(tip));
         }
         while let Some(tip) = self.writer.tip()
@@ -405,7 +412,10 @@ impl Payer {
                 self.reader.next(tip, self.room > 0, |it| self.writer.has_signed(it))
         {
             let header = proven.counted.header;
+            let obstruction = self.obstruction();
             let link = self.writer.extend(self.now, proven);
+            let postponed = obstruction.into_iter().flat_map(|it| self.writer.postpone(it));
+            self.to_store.extend(postponed.map(|it| Output::Postponed(Box::new(it))));
             self.reader.horizon.hear(header.part.term, link.tip.is_own);
             self.reader.horizon.date(self.now, link.age);
             let bytes = u64::from(header.length) + KEY_BYTES * u64::from(header.count);
@@ -422,9 +432,10 @@ impl Payer {
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
         }
-        if self.room == 0 || self.reader.is_idle() {
-            let newest = self.reader.newest().map(|it| it.header);
-            self.reader.horizon.look_ahead(newest);
+        match self.reader.newest().map(|it| it.header) {
+            Some(newest) if self.room == 0 => self.reader.horizon.look_ahead(&newest),
+            None if self.polled_at().is_some() => self.reader.horizon.catch_up(),
+            _ => {}
         }
         self.is_starting &= self.tip().is_none() || !self.reader.is_idle();
         if self.reader.is_idle() && !self.is_starting && self.lacks_earlier_for().is_some() {
@@ -510,10 +521,21 @@ impl Payer {
                 |(first, deadline)| self.pending().overdue_until(first, self.now, deadline) > first;
             let must_cancel =
                 self.oldest_signed_payment().zip(self.deadline).is_some_and(is_overdue);
-            return must_cancel || self.writer.is_miscoded() || self.carriers.wants_takeover();
+            return must_cancel
+                || self.writer.is_miscoded()
+                || self.obstruction().is_some()
+                || self.carriers.wants_takeover();
         }
         let must_announce = has_polled && has_news && !self.has_announced;
         (self.is_asked_to_write || has_keys || must_announce) && self.yields_until <= self.now
+    }
+
+    /// A payment that reaches no validator even by itself, while smaller ones wait behind it (rule X8).
+    fn obstruction(&self) -> Option<Number> {
+        let oldest = self.writer.unanswered().front()?;
+        let is_stuck =
+            oldest.signed.header.count == 1 && self.carriers.keeps_breaking(oldest.digest);
+        Some(oldest.numbers.start).filter(|it| is_stuck && self.pending().holds_up_others(*it))
     }
 
     /// The key whose deadline calls for a takeover. There is none while cancellations are unanswered,

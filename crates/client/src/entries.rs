@@ -91,7 +91,7 @@ pub struct Entries {
     /// What a verified read has proven at its furthest slot, if this has any slots.
     pub landmark: Option<Landmark>,
     /// Tells the request that has brought them from all others.
-    pub(crate) stream: u64,
+    pub stream: u64,
 }
 
 /// A read of entries in progress. Every reader finds the same ones in a slot, wherever it started.

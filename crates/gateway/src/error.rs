@@ -73,7 +73,7 @@ pub enum Error {
     OtherAccount { found: Account, expected: Account },
 
     #[error(
-        "the log has forked: the validators contradict a saved batch that --dir has proof of\n\
+        "the log has forked: the validators contradict a slot that the gateway of this --dir had proof of\n\
          remedy: keep this folder as evidence, and tell the other members. Once they have restored the true \
          log, delete its file `forked`; to pay in the forked log, use another --dir"
     )]

@@ -1,15 +1,17 @@
 //! Noticing that the validators contradict a position which this gateway has proof of (rule X12).
 //!
-//! That takes more than f faulty validators. The gateway then ends, and does not start on that folder again, since
-//! payments that it has called saved are missing from the log.
+//! That takes more than f faulty validators. The gateway then serves no more, and does not start on that folder again,
+//! since payments that it has called saved, or shown to a reader, are missing from the log.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidelog_chain::Tip;
-use tidelog_client::{Chains, Client};
-use tidelog_core::{Account, CountedBatch};
+use tidelog_client::{Chains, Client, Entries, Landmark};
+use tidelog_core::{Account, CountedBatch, Slot};
 use tidelog_store::Disk;
+use tokio::sync::SetOnce;
 
 use crate::Error;
 
@@ -17,6 +19,61 @@ use crate::Error;
 const MARK: &str = "forked";
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 
+/// Watches the furthest slot that any read has proven. Clones share it.
+#[derive(Clone)]
+pub struct ReadWatch {
+    client: Client,
+    furthest: Arc<Mutex<Option<Landmark>>>,
+    contradicted: Arc<SetOnce<Slot>>,
+}
+
+impl ReadWatch {
+    pub fn new(client: Client) -> Self {
+        Self { client, furthest: Arc::default(), contradicted: Arc::default() }
+    }
+
+    /// Fails if `page` goes beyond that slot in another log. All pages of one request are of one log, so a read has
+    /// to remember only which of its requests is `checked`.
+    pub async fn admit(
+        &self,
+        page: &Entries,
+        follows: bool,
+        checked: &mut Option<u64>,
+    ) -> Result<(), tidelog_client::Error> {
+        let slot = |landmark: Option<Landmark>| landmark.map(|it| it.slot);
+        let is_beyond = |furthest| slot(page.landmark) > slot(furthest);
+        if *checked != Some(page.stream) && is_beyond(*self.furthest.lock()) {
+            self.check(follows).await?;
+            *checked = Some(page.stream);
+        }
+        let mut furthest = self.furthest.lock();
+        if is_beyond(*furthest) {
+            *furthest = page.landmark;
+        }
+        Ok(())
+    }
+
+    /// Returns that slot once the validators contradict it.
+    pub async fn run(&self) -> Slot {
+        loop {
+            match tokio::time::timeout(CHECK_EVERY, self.contradicted.wait()).await {
+                Ok(slot) => return *slot,
+                Err(_) => drop(self.check(false).await),
+            }
+        }
+    }
+
+    async fn check(&self, follows: bool) -> Result<(), tidelog_client::Error> {
+        let watch = self.client.fork_watch(*self.furthest.lock(), follows);
+        watch.check().await.inspect_err(|error| {
+            if let tidelog_client::Error::Forked(slot) = error {
+                _ = self.contradicted.set(*slot);
+            }
+        })
+    }
+}
+
+/// Watches the tip of a paying gateway's folder.
 pub struct ForkWatch {
     disk: Arc<dyn Disk>,
     client: Client,
@@ -39,23 +96,26 @@ impl ForkWatch {
         Ok(Self { disk, client, chains, account })
     }
 
-    /// Returns once the validators contradict what was the folder's `tip`.
-    pub async fn run(self, tip: impl Fn() -> Option<Tip>) -> Error {
+    /// Returns the slot of what was the folder's `tip`, once the validators contradict that.
+    pub async fn run(&self, tip: impl Fn() -> Option<Tip>) -> Slot {
         loop {
             if let Some(tip) = tip().filter(|it| it.term.is_some())
                 && self.is_contradicted(tip).await
             {
-                let slot = tip.next_slot.minus(1);
-                tracing::error!("the log has forked: it lacks this account's batch at slot {slot}");
-                let mark = move || {
-                    self.disk.write(MARK, 0, format!("slot {slot}\n").as_bytes())?;
-                    self.disk.sync(MARK).and_then(|()| self.disk.sync_folder(""))
-                };
-                // Without the mark, the next start finds the fork again.
-                drop(tokio::task::spawn_blocking(mark).await);
-                return Error::Forked;
+                return tip.next_slot.minus(1);
             }
             tokio::time::sleep(CHECK_EVERY).await;
+        }
+    }
+
+    /// Keeps a gateway from starting on the folder.
+    pub async fn mark(self, slot: Slot) {
+        let mark = move || {
+            self.disk.write(MARK, 0, format!("slot {slot}\n").as_bytes())?;
+            self.disk.sync(MARK).and_then(|()| self.disk.sync_folder(""))
+        };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(mark).await {
+            tracing::error!("cannot mark the folder, so do not start on it again: {error}");
         }
     }
 

@@ -1,10 +1,12 @@
 //! Puts the parts together.
 
+use std::future::pending;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tidelog_chain::Retention;
 use tidelog_client::Client;
 use tidelog_core::{Charter, Counting, Digest, PayerKey, PayerSigner, Verifier};
@@ -15,9 +17,10 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::chain_end::ChainEnd;
-use crate::driver::{ForkWatch, Handle, Setup};
+use crate::driver::{Handle, Setup};
 use crate::earlier::{Earlier, Import};
 use crate::folder::Evidence;
+use crate::forks::ForkWatch;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
@@ -93,13 +96,33 @@ impl Gateway {
     /// Serves until it is dropped, or the log has forked. To end it at any moment, in any way, is safe. At each of
     /// `reloads` it reads the files of [`Listen`] again.
     pub async fn serve(self, reloads: Signal) -> Error {
-        let paying = self.shared.payments().ok().cloned().zip(self.forks);
-        let serve = self.listener.serve(port::routes(self.shared), reloads);
-        let Some((payments, forks)) = paying else { match serve.await {} };
-        tokio::select! {
-            never = async { tokio::join!(serve, payments.import()).0 } => match never {},
-            forked = forks.run(|| payments.driver.condition().ok()?.tip) => forked,
+        let shared = Arc::new(self.shared);
+        let serve = self.listener.serve(port::routes(shared.clone()), reloads);
+        let pay = async {
+            let Some((payments, forks)) = shared.payments().ok().zip(self.forks.as_ref()) else {
+                return pending().await;
+            };
+            tokio::select! {
+                slot = payments.import().then(|()| pending()) => slot,
+                slot = forks.run(|| payments.driver.condition().ok()?.tip) => slot,
+            }
+        };
+        let slot = tokio::select! {
+            never = serve => match never {},
+            never = shared.watch_rights() => match never {},
+            slot = pay => slot,
+            slot = shared.reads.forks.run() => slot,
+        };
+        tracing::error!(
+            "the log has forked: the validators contradict what they had proven of slot {slot}. This gateway \
+             has closed its port. Tell the other members, and restart it once they have restored the true log"
+        );
+        match self.forks {
+            Some(forks) => forks.mark(slot).await,
+            // It has no folder to mark. If it ended, a supervisor would start it again with no memory of the fork.
+            None => pending().await,
         }
+        Error::Forked
     }
 }
 

@@ -18,6 +18,7 @@ mod driver;
 mod earlier;
 mod error;
 pub mod folder;
+mod forks;
 mod gateway;
 mod key_header;
 mod metrics;

@@ -10,11 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Reached, Read, Select};
+use tidelog_client::{
+    CROWDED_ENTRIES, Client, Entries, Entry, EntryReader, Origin, Reached, Read, Select,
+};
 use tidelog_core::{Envelope, Minute, Position, Slot};
 use tokio::time::Instant;
 
 use crate::Refusal;
+use crate::forks::ReadWatch;
 
 /// Cursors that are kept between reads, and the memory that they may take between them. The newest is
 /// kept in any case.
@@ -53,12 +56,18 @@ struct Ahead {
 #[derive(Clone)]
 pub struct Reads {
     pub client: Client,
+    pub forks: ReadWatch,
     /// The newest first, each with its bytes.
     kept: Arc<Mutex<VecDeque<(Cursor, usize)>>>,
 }
 
 pub struct Cursor {
     reader: EntryReader,
+    follows: bool,
+    forks: ReadWatch,
+    /// What the reader has returned, until `forks` admits it.
+    unchecked: Option<Entries>,
+    checked_request: Option<u64>,
     topic: Option<Bytes>,
     unsigned: bool,
     period: [Option<Minute>; 2],
@@ -73,7 +82,13 @@ pub struct Cursor {
 
 impl Reads {
     pub fn new(client: Client) -> Self {
-        Self { client, kept: Arc::default() }
+        Self { forks: ReadWatch::new(client.clone()), client, kept: Arc::default() }
+    }
+
+    /// How far a node says that it has the log.
+    pub async fn prefix(&self) -> Result<Slot, tidelog_client::Error> {
+        let mut reader = self.client.read(Read { from: BEYOND_THE_LOG, ..Read::default() });
+        Ok(reader.next().await.unwrap_or(Err(tidelog_client::Error::Stopped))?.retrieved)
     }
 
     /// Asks for the validator's prefix, if a kept cursor would fill this page and name an old one. An
@@ -95,17 +110,16 @@ impl Reads {
         if select.current || !self.kept.lock().iter().any(is_old) {
             return;
         }
-        let mut reader = self.client.read(Read { from: BEYOND_THE_LOG, ..Read::default() });
-        let Some(Ok(page)) = reader.next().await else {
+        let Ok(prefix) = self.prefix().await else {
             return self.kept.lock().retain(|it| !is_old(it));
         };
         for (cursor, _) in self.kept.lock().iter_mut().filter(|(it, _)| is_meant(it)) {
-            cursor.ahead.retrieved = cursor.ahead.retrieved.max(page.retrieved);
+            cursor.ahead.retrieved = cursor.ahead.retrieved.max(prefix);
             cursor.told_at = Instant::now();
         }
     }
 
-    /// A cursor for a page of `limit` entries: one that was kept, if one fits, or else a [new](Cursor::new) one.
+    /// A cursor for a page of `limit` entries: one that was kept, if one fits, or else a [new](Self::open) one.
     pub fn resume(&self, select: Select, limit: u64) -> Result<Cursor, Refusal> {
         // Entries that were read ahead could fill a page before anything shows it to be current.
         let fits = |(cursor, _): &(Cursor, usize)| {
@@ -114,10 +128,11 @@ impl Reads {
         let mut kept = self.kept.lock();
         let Some((mut cursor, _)) = kept.iter().position(fits).and_then(|at| kept.remove(at))
         else {
-            return Cursor::new(&self.client, select, 0);
+            return self.open(&self.client, select, 0);
         };
         cursor.reader.resume(select.follow, select.current);
         (cursor.ahead.current, cursor.has_ended) = (false, false);
+        cursor.unchecked.iter_mut().for_each(|it| it.current = false);
         Ok(cursor)
     }
 
@@ -132,18 +147,20 @@ impl Reads {
         });
         kept.push_front((cursor, bytes));
     }
-}
 
-impl Cursor {
-    /// It begins at `index` in the first slot of `select`.
-    pub fn new(client: &Client, select: Select, index: u32) -> Result<Self, Refusal> {
+    /// A cursor that reads through `client`, from `index` in the first slot of `select`.
+    pub fn open(&self, client: &Client, select: Select, index: u32) -> Result<Cursor, Refusal> {
         let Select { from, since, until, ref topic, unsigned, .. } = select;
         let checked = topic.as_deref().map_or(Ok(()), Envelope::check_topic);
         checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let ahead = Ahead { entries: Vec::new(), next: from, retrieved: from, current: false };
         let from = Position { slot: from, index };
         let (topic, told_at) = (topic.clone(), Instant::now());
-        Ok(Self {
+        Ok(Cursor {
+            follows: select.follow,
+            forks: self.forks.clone(),
+            unchecked: None,
+            checked_request: None,
             topic,
             unsigned,
             period: [since, until],
@@ -154,7 +171,9 @@ impl Cursor {
             reader: client.entries(select),
         })
     }
+}
 
+impl Cursor {
     fn is_at(&self, select: &Select) -> bool {
         (self.from.slot, &self.topic, self.unsigned, self.period)
             == (select.from, &select.topic, select.unsigned, [select.since, select.until])
@@ -163,7 +182,13 @@ impl Cursor {
     /// Reads on, and returns false at the end. Cancelling this loses nothing.
     pub async fn advance(&mut self) -> Result<bool, Refusal> {
         let ahead = &mut self.ahead;
-        let Some(more) = self.reader.next().await.transpose()? else {
+        if self.unchecked.is_none() {
+            self.unchecked = self.reader.next().await.transpose()?;
+        }
+        if let Some(page) = &self.unchecked {
+            self.forks.admit(page, self.follows, &mut self.checked_request).await?;
+        }
+        let Some(more) = self.unchecked.take() else {
             // Whatever the validator claims to have, this is all that it gives.
             ahead.retrieved = ahead.retrieved.min(ahead.next);
             self.has_ended = true;
@@ -261,7 +286,9 @@ impl Cursor {
 
     /// The memory that it holds. What it has read ahead can be a batch of millions of tiny transactions.
     fn bytes(&self) -> usize {
-        let ahead = self.ahead.entries.iter().map(|it| size_of::<Entry>() + it.transaction.len());
+        let unchecked = self.unchecked.iter().flat_map(|it| &it.entries);
+        let ahead = self.ahead.entries.iter().chain(unchecked);
+        let ahead = ahead.map(|it| size_of::<Entry>() + it.transaction.len());
         self.reader.remembered() * REMEMBERED_BYTES + ahead.sum::<usize>()
     }
 

@@ -7,12 +7,14 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tidelog_client::{Chains, Client};
 use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::Refusal;
 use crate::folder::{Evidence, Record};
@@ -30,6 +32,8 @@ struct Coded {
 }
 
 type Cell = Arc<OnceCell<Arc<Coded>>>;
+/// A batch on its way from the log. That goes on when its callers give up, or on a thin link no retry would get further.
+type Download = Shared<BoxFuture<'static, Result<Arc<Coded>, Refusal>>>;
 /// Room for one batch, from before it is read until it is coded. Blocking work shares it, since that goes on
 /// when its caller hangs up.
 type Turn = Arc<OwnedSemaphorePermit>;
@@ -41,6 +45,7 @@ pub struct Receipts {
     client: Client,
     chains: Chains,
     kept: Arc<Mutex<LruCache<Slot, Cell>>>,
+    downloads: Arc<Mutex<LruCache<Slot, Download>>>,
     reading: Arc<Semaphore>,
     fetching: Arc<Semaphore>,
 }
@@ -49,7 +54,8 @@ impl Receipts {
     pub fn new(evidence: Evidence, client: Client) -> Self {
         let (chains, kept) = (client.chains(), Arc::new(Mutex::new(LruCache::new(KEPT))));
         let [reading, fetching] = [(); 2].map(|()| Arc::new(Semaphore::new(LOADING)));
-        Self { evidence, client, chains, kept, reading, fetching }
+        let downloads = Arc::new(Mutex::new(LruCache::new(KEPT)));
+        Self { evidence, client, chains, kept, downloads, reading, fetching }
     }
 
     pub async fn of(&self, record: Record) -> Result<Receipt, Refusal> {
@@ -70,6 +76,11 @@ impl Receipts {
     }
 
     async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
+        let slot = record.position.slot;
+        let begun = self.downloads.lock().get(&slot).cloned();
+        if let Some(download) = begun {
+            return self.finish(slot, download).await;
+        }
         let reading = turn(&self.reading).await;
         // Bytes that give no pages may be another batch's, which has taken the place of a lost one.
         if let (Some(order), Some(batch)) = self.read(record, reading.clone()).await?
@@ -80,7 +91,7 @@ impl Receipts {
         }
         // A request that needs the log waits with no batch in hand, and holds up none that the folder can answer.
         drop(reading);
-        let (fetching, slot) = (turn(&self.fetching).await, record.position.slot);
+        let fetching = turn(&self.fetching).await;
         let (stored, batch) = self.read(record, fetching.clone()).await?;
         let order = match stored {
             Some(order) => order,
@@ -92,8 +103,20 @@ impl Receipts {
         {
             return Ok(coded);
         }
-        let fetched = self.chains.fetch_batch(slot).await?;
-        self.code(order, fetched.batch.unwrap_or_default(), fetching).await
+        let this = self.clone();
+        let task = tokio::spawn(async move {
+            let fetched = this.chains.fetch_batch(slot).await?;
+            this.code(order, fetched.batch.unwrap_or_default(), fetching).await
+        });
+        let download = async { joined(task).await? }.boxed().shared();
+        self.downloads.lock().put(slot, download.clone());
+        self.finish(slot, download).await
+    }
+
+    async fn finish(&self, slot: Slot, download: Download) -> Result<Arc<Coded>, Refusal> {
+        let coded = download.await;
+        self.downloads.lock().pop(&slot);
+        coded
     }
 
     /// What the folder has of a key: its order proof with the acks of the first answer, and its batch.
@@ -142,5 +165,9 @@ async fn turn(turns: &Arc<Semaphore>) -> Turn {
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, Refusal> {
-    spawn_blocking(work).await.map_err(|_| Refusal::Interrupted("the gateway is stopping".into()))
+    joined(spawn_blocking(work)).await
+}
+
+async fn joined<T>(task: JoinHandle<T>) -> Result<T, Refusal> {
+    task.await.map_err(|_| Refusal::Interrupted("the gateway is stopping".into()))
 }

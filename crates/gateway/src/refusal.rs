@@ -120,6 +120,8 @@ pub enum Refusal {
          gateway's batches. The last trouble: {1}"
     )]
     Stuck(u64, String),
+    #[error("{0}, and no other node admits this gateway; see to its entry in their access lists")]
+    Denied(String),
     #[error("this gateway cannot pay: {0}")]
     NotReady(Box<Self>),
     #[error("the folder is halted; try again later with the same key. The reason: {0}")]
@@ -167,6 +169,7 @@ impl Refusal {
             | Self::CutOff
             | Self::StruckOff
             | Self::Stuck(..)
+            | Self::Denied(_)
             | Self::NotReady(_)
             | Self::Halted(_)
             | Self::ReadFailed(_)

@@ -31,6 +31,19 @@ fn a_newcomer_gets_its_share_from_the_approval_of_its_leaver_alone() {
 }
 
 #[test]
+fn an_approval_that_cannot_be_read_is_named_and_not_taken_for_one_without_a_share() {
+    let firms = Consortium::new();
+    let proposal = firms.draft(&firms.newcomer(2, "bank")).unwrap();
+    let inherit = || inherit(&proposal, &firms.node("bank"), &[firms.path("approvals")]);
+    firms.approve(&proposal, "node-0").unwrap();
+    fs::write(firms.path("approvals/garbled.approval"), "garbled").unwrap();
+    assert_refused(inherit(), "garbled.approval");
+
+    firms.approve(&proposal, "node-2").unwrap();
+    inherit().unwrap();
+}
+
+#[test]
 fn a_repeated_ceremony_gives_the_next_members_a_new_coin_without_the_leaver() {
     let firms = Consortium::new();
     let drafted = firms.draft(&firms.newcomer(2, "bank")).unwrap();

@@ -13,22 +13,37 @@ pub struct BrokenUploads {
     /// The batch whose upload has broken last, and how often in a row.
     batch: Option<Digest>,
     breaks: u32,
+    is_repeated: bool,
     /// The most that a batch should have, and until when.
     limit: Option<(usize, Duration)>,
 }
 
 impl BrokenUploads {
-    /// Notes that the upload of a `batch` of so many `bytes` has broken, and says whether to pack it afresh.
-    pub fn note(&mut self, now: Duration, batch: Digest, bytes: usize) -> bool {
-        let is_same = self.batch.replace(batch) == Some(batch);
-        self.breaks = if is_same { self.breaks.saturating_add(1) } else { 1 };
+    /// Notes that the upload of a `batch` of so many `bytes` has broken, and says whether to pack it afresh. A stream
+    /// that was never answered shows only an outage.
+    pub fn note(&mut self, now: Duration, batch: Digest, bytes: usize, is_answered: bool) -> bool {
+        if bytes <= LEAST_UPLOAD_BYTES {
+            return false;
+        }
+        self.is_repeated = self.batch.replace(batch) == Some(batch);
+        self.breaks =
+            if self.is_repeated { self.breaks } else { 0 }.saturating_add(is_answered.into());
         // One payment that is over the limit by itself would get no smaller.
         let half = (bytes / 2).max(LEAST_UPLOAD_BYTES);
-        let helps = self.breaks >= MOST_BROKEN_UPLOADS && half < bytes.min(self.most_bytes(now));
+        let helps = self.keeps_breaking(batch) && half < self.most_bytes(now);
         if helps {
             self.limit = Some((half, now + SMALL_BATCHES_FOR));
         }
         helps
+    }
+
+    /// Whether `batch` should wait until its stream is answered. It could otherwise break that first, and look like an outage.
+    pub fn awaits_answer(&self, batch: Digest) -> bool {
+        self.batch == Some(batch) && self.is_repeated
+    }
+
+    pub fn keeps_breaking(&self, batch: Digest) -> bool {
+        self.batch == Some(batch) && self.breaks >= MOST_BROKEN_UPLOADS
     }
 
     pub fn most_bytes(&self, now: Duration) -> usize {

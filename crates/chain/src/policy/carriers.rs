@@ -110,6 +110,11 @@ impl Carriers {
         self.wants_takeover
     }
 
+    /// Whether every upload of `batch` breaks.
+    pub fn keeps_breaking(&self, batch: Digest) -> bool {
+        self.broken_uploads.keeps_breaking(batch)
+    }
+
     /// The shortest time that a save has lately taken.
     pub fn usual_save(&self) -> Duration {
         self.patience.usual_wait()
@@ -193,7 +198,8 @@ impl Carriers {
             self.note_move(now, network, carrier.as_ref().map(|it| it.validator));
         }
         if let Some((batch, bytes)) = carrier.as_ref().and_then(Stream::stuck_upload) {
-            self.wants_takeover |= self.broken_uploads.note(now, batch, bytes);
+            let is_answered = carrier.as_ref().is_some_and(|it| it.advice.is_some());
+            self.wants_takeover |= self.broken_uploads.note(now, batch, bytes, is_answered);
         }
         let other = self.rival.take_if(is_it).or(self.probes.open.extract_if(.., is_it).next());
         let candidate = self.failover.candidates.extract_if(.., is_it).next();
@@ -247,6 +253,9 @@ impl Carriers {
             carrier.retry();
         }
         for (digest, batch) in batches {
+            if carrier.advice.is_none() && self.broken_uploads.awaits_answer(*digest) {
+                break;
+            }
             if carrier.has_room() && !carrier.carries(digest) {
                 carrier.send(now, network, *digest, batch);
             }

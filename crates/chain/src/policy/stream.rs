@@ -198,10 +198,10 @@ impl Stream {
         self.sendings.iter().any(|it| it.state == State::Sent)
     }
 
-    /// Its oldest batch and the length of that, if the carrier has answered and yet not dispersed it.
+    /// Its oldest batch and the length of that, if the carrier has not dispersed it.
     pub fn stuck_upload(&self) -> Option<(Digest, usize)> {
         let oldest = self.sendings.front().filter(|it| it.state == State::Sent)?;
-        self.advice.map(|_| (oldest.digest, oldest.bytes))
+        Some((oldest.digest, oldest.bytes))
     }
 
     fn on_the_way(&self) -> usize {

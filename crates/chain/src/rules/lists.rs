@@ -24,6 +24,10 @@ impl Lists {
         }
     }
 
+    pub(super) fn predecessors(&self, number: Number) -> Predecessors {
+        self.0.get(&number).cloned().unwrap_or_default()
+    }
+
     /// The `failed` keys, and all that are behind one of them.
     pub(super) fn with_successors(&self, mut failed: BTreeSet<Number>) -> BTreeSet<Number> {
         for (number, predecessors) in self.0.range(failed.first().map_or(Number::MAX, |it| *it)..) {

@@ -8,7 +8,7 @@ mod retention;
 mod writer;
 
 pub use lists::{Lists, Predecessors};
-pub use pending::{Backlog, Pending};
+pub use pending::{Backlog, Pending, Postponed};
 pub use promise::Promise;
 pub(crate) use reader::Reader;
 pub(crate) use retention::Horizon;

@@ -46,6 +46,19 @@ impl Backlog {
     }
 }
 
+/// A pending key that has been put behind all others.
+#[derive(Clone, Debug)]
+pub struct Postponed {
+    /// What is to be paid.
+    pub request: Request,
+    /// Its former number.
+    pub from: Number,
+    /// Its number now.
+    pub to: Number,
+    /// Those that it has now.
+    pub predecessors: Predecessors,
+}
+
 /// The pending keys.
 #[derive(Clone, Debug, Default)]
 pub struct Pending {
@@ -181,6 +194,39 @@ impl Pending {
         self.lists.insert(number, predecessors);
     }
 
+    /// Whether a smaller payment waits behind the key with `number`, and is not of its list.
+    pub(crate) fn holds_up_others(&self, number: Number) -> bool {
+        let bytes = |request: &Request| request.envelope().bytes().len();
+        let (own, list) =
+            (self.get(number).map(bytes), self.lists.with_successors([number].into()));
+        let mut later = self.within(number..Number::MAX);
+        later.any(|(other, request)| Some(bytes(request)) < own && !list.contains(&other))
+    }
+
+    /// Puts the key with `number` and the rest of its list behind all others. No batch that may still count must hold them.
+    pub(super) fn postpone(&mut self, number: Number) -> Vec<Postponed> {
+        // What stands for each former number. For a settled key, that is its predecessors.
+        let (mut moved, mut postponed) = (BTreeMap::<Number, Predecessors>::new(), Vec::new());
+        for from in self.lists.with_successors([number].into()) {
+            let mut predecessors = self.lists.predecessors(from);
+            let now = predecessors.iter().flat_map(|it| moved.range(it.clone()));
+            let now = Vec::from_iter(now.flat_map(|(_, numbers)| numbers.clone()));
+            predecessors.retain(|it| it.end > self.first);
+            predecessors.extend(now);
+            let Some(Entry { request, taken_at }) = self.entry(from).cloned() else {
+                moved.insert(from, predecessors);
+                continue;
+            };
+            self.take_out([request.key()]);
+            let to = self.push(request.clone(), taken_at);
+            self.lists.insert(to, predecessors.clone());
+            moved.entry(from).or_default().push(to..to + 1);
+            postponed.push(Postponed { request, from, to, predecessors });
+        }
+        self.settle([]);
+        postponed
+    }
+
     /// Takes out the keys to which `records` give other content, and all behind them in their lists. No batch
     /// that may still count must hold them.
     pub(super) fn withdraw_behind_conflict(&mut self, records: &[KeyRecord]) {
@@ -194,16 +240,20 @@ impl Pending {
 
     /// Takes out those of `keys` that are pending.
     pub(super) fn settle(&mut self, keys: impl IntoIterator<Item = KeyHash>) {
+        self.take_out(keys);
+        while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
+            self.first += 1;
+        }
+        self.lists.forget_before(self.first);
+    }
+
+    fn take_out(&mut self, keys: impl IntoIterator<Item = KeyHash>) {
         // In a loop of their own, the table's cache misses overlap.
         for number in Vec::from_iter(keys.into_iter().filter_map(|key| self.numbers.remove(&key))) {
             let entry = self.entries[(number - self.first) as usize].take();
             self.bytes -=
                 entry.map_or(0, |it| it.request.envelope().bytes().len() + OVERHEAD_BYTES);
         }
-        while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
-            self.first += 1;
-        }
-        self.lists.forget_before(self.first);
     }
 
     fn entry(&self, number: Number) -> Option<&Entry> {

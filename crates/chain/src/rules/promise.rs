@@ -44,23 +44,43 @@ pub struct Promise {
     /// The highest signing key to say that no key from before the chain will be retried.
     pub(crate) expired_by: Option<KeyNumber>,
     pub(crate) unsaid: Unsaid,
+    /// The signing key that has lowered the retention, and the longest that it has replaced.
+    pub(crate) lowered: Option<(KeyNumber, Duration)>,
 }
 
 impl Promise {
     /// What a chain has promised after one more batch in `term`. That grows, unless the term says otherwise.
     pub fn after(self, term: Term, is_own: bool) -> Self {
-        let said = Self::in_counter(term);
-        let longer = self.keep.max(said.keep);
-        let (keep, unsaid) = match Self::of(term) {
-            Some(_) if term.counter & REPLACES == 0 => (longer, self.unsaid.max(said.unsaid)),
-            Some(_) if self.unsaid == Unsaid::Another => (said.keep, Unsaid::None),
-            Some(_) => (said.keep, self.unsaid),
-            None if is_own => (longer, Unsaid::Own(term)),
-            // A folder that is filled again meets its own batches as another's.
-            None if self.unsaid >= Unsaid::Own(term) => (longer.max(UNSAID_KEEP), self.unsaid),
-            None => (longer.max(UNSAID_KEEP), Unsaid::Another),
-        };
-        Self { keep, expired_by: self.expired_by.max(said.expired_by), unsaid }
+        let (mut after, said) = (self.for_key(term.key), Self::in_counter(term));
+        after.keep = after.keep.max(said.keep);
+        after.expired_by = after.expired_by.max(said.expired_by);
+        match Self::of(term) {
+            Some(_) if term.counter & REPLACES == 0 => after.unsaid = self.unsaid.max(said.unsaid),
+            Some(_) => {
+                after.lowered = after.lowered.max(Some((term.key, after.keep)));
+                after.keep = said.keep;
+                if self.unsaid == Unsaid::Another {
+                    after.unsaid = Unsaid::None;
+                }
+            }
+            None if is_own => after.unsaid = Unsaid::Own(term),
+            None => {
+                after.keep = after.keep.max(UNSAID_KEEP);
+                // A folder that is filled again meets its own batches as another's.
+                if self.unsaid < Unsaid::Own(term) {
+                    after.unsaid = Unsaid::Another;
+                }
+            }
+        }
+        after
+    }
+
+    /// The same without the lowerings of a signing key below `key`, which a thief may have had.
+    pub(super) fn for_key(mut self, key: KeyNumber) -> Self {
+        if let Some((_, replaced)) = self.lowered.take_if(|(by, _)| *by < key) {
+            self.keep = self.keep.max(replaced);
+        }
+        self
     }
 
     /// What the writer of `term` has said itself.
@@ -75,6 +95,7 @@ impl Promise {
             keep: keep_of(bits / KEEP),
             expired_by: (bits & EXPIRED != 0).then_some(key),
             unsaid: if bits & UNSAID == 0 { Unsaid::None } else { Unsaid::Another },
+            lowered: None,
         }
     }
 
@@ -140,7 +161,8 @@ mod tests {
     #[test]
     fn a_promise_shrinks_only_in_a_term_that_says_so() {
         let after = |lowers| hours(24).after(term(TAKEOVER + hours(1).bits(lowers)), false);
-        assert_eq!((after(false), after(true)), (hours(24), hours(1)));
+        assert_eq!((after(false), after(true).keep), (hours(24), hours(1).keep));
+        assert_eq!(after(true).for_key(KeyNumber(1)), hours(24));
     }
 
     #[test]

@@ -90,10 +90,7 @@ impl Reader {
         let Some(counted) = CountedBatch::of(&proof).filter(is_ours) else { return false };
         if tip.is_none_or(|tip| counted.slot >= tip.next_slot) {
             let listed = self.listed.iter().find(|it| it.counted.before == counted.before);
-            let mut age = listed.map(|it| it.age.clone()).unwrap_or_default();
-            if let Some(newest) = self.proven.values().next_back() {
-                age.confirm(&proof.block, &newest.proof.block);
-            }
+            let age = listed.map(|it| it.age.clone()).unwrap_or_default();
             let batch = batch.or_else(|| (counted.header.length == 0).then(Batch::default));
             let new = Proven { proof, counted, batch: None, age };
             let proven = self.proven.entry(counted.slot).or_insert(new);

@@ -5,21 +5,20 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Block, KeyNumber, PayerHeader, Slot, Term};
+use tidelog_core::{KeyNumber, PayerHeader, Slot, Term};
 
 use super::promise::{Promise, Unsaid, keep_shown_by, sayable};
 
 /// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
 pub const WINDOW: usize = 32;
-/// Allows for a block's time, which is in whole minutes and lags.
-const TIME_LAG: Duration = Duration::from_mins(10);
 
 /// For how long one copy is told to remember keys.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Retention {
     /// The least time from a key's outcome. If the chain has promised more, that holds instead.
     pub keep: Duration,
-    /// The operator's word that `keep` holds for the whole account, whatever was promised.
+    /// The operator's word that `keep` holds for the whole account, whatever was promised. It is spent once the
+    /// chain says so.
     pub lowers: bool,
     /// Whether the account may have keys from before its chain, which only an earlier release's outbox knows. Nothing
     /// in the log ties an outbox to an account, so that holds for every account of a log that had unsigned payments.
@@ -76,7 +75,7 @@ pub(crate) struct Horizon {
     aged_at: Duration,
     /// A history that has yet to be accepted or begun must have every batch from this slot on.
     floor: Option<Slot>,
-    /// The retention at the end of the chain, while a folder that was full reads up to there.
+    /// The retention at the end of the chain, while a folder that was empty or full reads up to there.
     keep_ahead: Option<Duration>,
 }
 
@@ -124,13 +123,32 @@ impl Horizon {
     /// The account's retention.
     pub fn keep(&self) -> Duration {
         let Retention { keep, lowers, .. } = self.retention;
-        let promised = self.reach.promised.keep.min(self.keep_ahead.unwrap_or(Duration::MAX));
-        if lowers { keep } else { keep.max(promised) }
+        if lowers { keep } else { keep.max(self.keep_ahead.unwrap_or(self.promised_keep())) }
+    }
+
+    fn promised_keep(&self) -> Duration {
+        self.reach.promised.for_key(self.key).keep
+    }
+
+    pub fn lowers(&self) -> bool {
+        self.retention.lowers
+    }
+
+    /// Whether the operator's word to lower would change what the chain has promised.
+    fn must_lower(&self) -> bool {
+        let is_unsaid = self.reach.promised.unsaid == Unsaid::Another;
+        self.lowers() && (is_unsaid || self.promised_keep() > sayable(self.keep()))
+    }
+
+    /// Notes that it has read to the end of the chain.
+    pub fn catch_up(&mut self) {
+        (self.retention.lowers, self.keep_ahead) = (self.must_lower(), None);
     }
 
     /// Lets the `newest` batch lower the retention before it is read. A full folder would never get there.
-    pub fn look_ahead(&mut self, newest: Option<PayerHeader>) {
-        self.keep_ahead = newest.and_then(|it| keep_shown_by(&it).or(self.keep_ahead));
+    pub fn look_ahead(&mut self, newest: &PayerHeader) {
+        let shown = keep_shown_by(newest).filter(|_| newest.part.term.key >= self.key);
+        self.keep_ahead = shown.or(self.keep_ahead);
     }
 
     /// Whether the history may lack a pending key, which no waiting mends.
@@ -153,19 +171,21 @@ impl Horizon {
             keep: sayable(self.keep()),
             expired_by: has_expired.then_some(self.key),
             unsaid: if is_unsaid { Unsaid::Another } else { Unsaid::None },
+            lowered: None,
         }
     }
 
     /// Whether `term` promises just what this copy must.
     pub fn is_said_by(&self, now: Duration, term: Term) -> bool {
-        Promise::of(term) == Some(self.promise(now))
+        Promise::of(term) == Some(self.promise(now)) && !self.must_lower()
     }
 
     /// Whether this copy promises more than others can learn from a chain that ends in `term`.
     pub fn has_news(&self, now: Duration, term: Option<Term>) -> bool {
         // An outbox begins the chain, since its keys age with that.
         term.map_or(self.retention.outbox.is_some(), |term| {
-            self.promise(now).keep > self.reach.promised.keep || self.states_unsaid(term)
+            let is_more = self.promise(now).keep > Promise::default().after(term, false).keep;
+            is_more || self.must_lower() || self.states_unsaid(term)
         })
     }
 
@@ -174,15 +194,14 @@ impl Horizon {
         let is_unsaid = Promise::default().after(term, false).unsaid == Unsaid::Another;
         // A spare takes over before it has read the chain, and must replace nothing then.
         let was_own = matches!(self.reach.promised.unsaid, Unsaid::Own(_)) && term.key == self.key;
-        is_unsaid && (self.retention.lowers || was_own)
+        is_unsaid && was_own
     }
 
     /// The low bits of the counter with which this copy takes over from `term`.
     pub fn bits(&self, now: Duration, term: Option<Term>) -> u64 {
         let own = self.promise(now);
         let Some(term) = term else { return own.bits(false) };
-        let is_less = own.keep < self.reach.promised.after(term, false).keep;
-        if self.states_unsaid(term) || (self.retention.lowers && is_less) {
+        if self.states_unsaid(term) || self.must_lower() {
             return own.bits(true);
         }
         Promise { unsaid: own.after(term, false).unsaid, ..own }.bits(false)
@@ -210,6 +229,12 @@ impl Horizon {
         self.reach.promised = self.reach.promised.after(term, is_own);
     }
 
+    /// Notes that an empty folder begins at `first_slot`. The terms on its way are older than those that it has heard.
+    pub fn refill(&mut self, now: Duration, first_slot: Slot) {
+        self.begin(now, first_slot, None);
+        self.keep_ahead = Some(self.promised_keep());
+    }
+
     /// Notes where the history begins now.
     pub fn begin(&mut self, now: Duration, first_slot: Slot, age: Option<Duration>) {
         (self.reach, self.aged_at, self.floor) =
@@ -228,6 +253,7 @@ impl Horizon {
         let first_slot = self.reach.first_slot;
         self.floor = Some(self.floor.map_or(first_slot, |it| it.min(first_slot)));
         self.reach = Reach { promised: self.reach.promised, ..Reach::default() };
+        self.keep_ahead = None;
     }
 
     pub fn set_outbox(&mut self, outbox: Outbox) {
@@ -241,10 +267,7 @@ impl Horizon {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Age {
     counted: Duration,
-    /// The same with the times that are in doubt.
-    claimed: Duration,
-    /// Each `elapsed`, as far as it is believed and as it was signed.
-    uncounted: VecDeque<(Duration, Duration)>,
+    uncounted: VecDeque<Duration>,
 }
 
 impl Age {
@@ -254,25 +277,16 @@ impl Age {
 
     /// The age if the batch is a takeover, behind which nothing is signed until it is answered (rule X8).
     pub fn of_takeover(&self) -> Duration {
-        self.uncounted.iter().fold(self.counted, |sum, (believed, _)| sum.saturating_add(*believed))
+        self.uncounted.iter().fold(self.counted, |sum, elapsed| sum.saturating_add(*elapsed))
     }
 
     /// Turns the age of the batch with `header` into that of the batch before it.
     pub fn step_back(&mut self, header: &PayerHeader, is_doubted: bool) {
-        let signed = Duration::from_millis(header.part.elapsed);
-        self.uncounted.push_back((if is_doubted { Duration::ZERO } else { signed }, signed));
+        let elapsed = if is_doubted { 0 } else { header.part.elapsed };
+        self.uncounted.push_back(Duration::from_millis(elapsed));
         if self.uncounted.len() > WINDOW {
-            let (believed, signed) = self.uncounted.pop_front().unwrap_or_default();
-            self.counted = self.counted.saturating_add(believed);
-            self.claimed = self.claimed.saturating_add(signed);
-        }
-    }
-
-    /// Believes doubted times as far as the agreed times of the batch's `block` and a `later` one bear them out.
-    pub fn confirm(&mut self, block: &Block, later: &Block) {
-        if let Some((then, now)) = block.time().zip(later.time()) {
-            let agreed = now.start().saturating_sub(then.start());
-            self.counted = self.counted.max(self.claimed.min(agreed.saturating_sub(TIME_LAG)));
+            let oldest = self.uncounted.pop_front().unwrap_or_default();
+            self.counted = self.counted.saturating_add(oldest);
         }
     }
 }

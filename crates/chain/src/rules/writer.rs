@@ -19,7 +19,7 @@ use tidelog_core::{
 };
 
 use super::lists::Predecessors;
-use super::pending::{Backlog, Pending};
+use super::pending::{Backlog, Pending, Postponed};
 use super::promise::next_takeover;
 use super::reader::Proven;
 use super::retention::WINDOW;
@@ -220,6 +220,12 @@ impl Writer {
 
     pub fn place_behind(&mut self, number: Number, predecessors: Predecessors) {
         self.pending.place_behind(number, predecessors);
+    }
+
+    /// Puts the key with `number` behind all others, if it is pending and nothing is unanswered.
+    pub fn postpone(&mut self, number: Number) -> Vec<Postponed> {
+        let is_free = self.unanswered.is_empty() && self.pending.get(number).is_some();
+        if is_free { self.pending.postpone(number) } else { Vec::new() }
     }
 
     pub fn may_sign(&self) -> bool {

@@ -125,6 +125,7 @@ impl Copy {
                     self.tip = Some(link.tip);
                 }
                 Output::Signed(signing) => self.signings.push(*signing),
+                Output::Postponed(_) => {}
                 Output::Act(action) => self.act(action),
             }
         }

@@ -169,18 +169,15 @@ fn a_key_that_was_taken_before_the_chain_told_of_an_outbox_is_never_paid() {
     assert_eq!(world.log.count("old"), 0);
 }
 
+/// A block's time can be far older than the block, as after an outage.
 #[test]
-fn an_earlier_keys_times_are_believed_as_far_as_the_logs_time_bears_them_out() {
-    for (signed_ms, agreed_minutes, knows) in [(60_000, 1, false), (60_000, 0, true), (1, 1, true)]
-    {
-        let (mut world, _) = paid_a_while_ago(config(0));
-        (0..1100).for_each(|it| append(&mut world, signed_ms, &batch_of(&it.to_string()), |_| ()));
-        for (slot, ordered) in (0..).zip(&mut world.log.slots) {
-            ordered.proof.block.minute =
-                Some(Minute::at(Duration::from_mins(1 + slot * agreed_minutes)));
-        }
-        assert_eq!(world.start(config(1)).is_saved("k"), knows);
+fn an_earlier_keys_times_are_not_believed_whatever_the_logs_time_says() {
+    let (mut world, _) = paid_a_while_ago(config(0));
+    (0..1100).for_each(|it| append(&mut world, 60_000, &batch_of(&it.to_string()), |_| ()));
+    for (slot, ordered) in (1..).zip(&mut world.log.slots) {
+        ordered.proof.block.minute = Some(Minute::at(Duration::from_mins(slot)));
     }
+    assert!(world.start(config(1)).is_saved("k"));
 }
 
 #[test]
@@ -287,4 +284,56 @@ fn a_full_standby_learns_of_a_lowered_retention() {
     standby.payer.handle_folder(world.now, reach, u64::MAX);
     world.run_until(&mut standby, |it| it.is_saved("later"));
     assert!(standby.payer.keep() == BRIEFLY && standby.is_saved("k"), "it has begun anew");
+}
+
+fn lowering(key: u8) -> Config {
+    with(key, |it| (it.keep, it.lowers) = (BRIEFLY, true))
+}
+
+#[test]
+fn the_word_to_lower_is_spent_at_once_and_undoes_no_later_raise() {
+    let (mut world, _) = paid_a_while_ago(config(0));
+    let mut lowered = world.start(lowering(0));
+    world.run_for(&mut lowered, seconds(5));
+    assert_eq!(world.start(forgetful()).payer.keep(), BRIEFLY);
+
+    let mut raised = world.start(config(0));
+    world.pay(&mut raised, "promised");
+    world.pay(&mut lowered, "next");
+    assert_eq!([lowered.payer.keep(), world.start(forgetful()).payer.keep()], [KEEP; 2]);
+}
+
+#[test]
+fn a_lowering_ends_with_the_signing_key_that_made_it() {
+    let (mut world, _) = paid_a_while_ago(config(0));
+    let (mut usual, theft) = (world.start(forgetful()), Slot(world.log.slots.len() as u64));
+    let mut thief = world.start(lowering(0));
+    grow(&mut world, &mut thief, 2);
+    world.run_for(&mut usual, seconds(5));
+
+    usual.config = with(1, |it| (it.keep, it.stolen_since) = (BRIEFLY, theft));
+    usual.restart(world.now);
+    assert_eq!(usual.payer.keep(), KEEP);
+    let mut empty = world.start(usual.config.clone());
+    assert_knows_k(&mut world, &mut empty);
+
+    let mut lowered = world.start(lowering(1));
+    world.run_for(&mut lowered, seconds(5));
+    assert_eq!(world.start(usual.config).payer.keep(), BRIEFLY);
+}
+
+#[test]
+fn a_folder_that_is_filled_again_obeys_no_lowering_that_has_been_undone() {
+    let (mut world, _) = paid_a_while_ago(config(0));
+    let mut writer = world.start(lowering(0));
+    (0..2 * WINDOW).for_each(|it| _ = world.pay(&mut writer, &format!("lowered {it}")));
+    let mut standby = world.start(forgetful());
+    writer.config = config(0);
+    writer.restart(world.now);
+    world.pay(&mut writer, "raised");
+    world.run_until(&mut standby, |it| it.is_saved("k"));
+    world.run_until(&mut standby, |it| {
+        assert_eq!(it.payer.least_age(), Some(KEEP));
+        it.payer.role() == Role::Standby
+    });
 }

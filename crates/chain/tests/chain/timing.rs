@@ -416,14 +416,55 @@ fn liars_that_take_their_offers_back_cannot_pass_a_chain_around_for_ever() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_chain_gets_past_several_near_carriers_that_advise_more_than_they_take() {
     let mut world = World::new();
     world.boasting.extend(LIARS);
     world.advice[..LIARS.len()].iter_mut().for_each(|it| it.interval = seconds(1));
     let most = most_pending_among_liars(world, |it| it);
     // Each liar may have it for 20 s.
-    assert!(most < 1400, "known issue: {most} keys are pending");
+    assert!(most < 1400, "{most} keys are pending");
+}
+
+/// The proxy ends each stream that would have more than `most_bytes`.
+fn tick_behind_a_proxy(world: &mut World, copy: &mut Copy, most_bytes: u64) {
+    let ended = copy.streams.extract_if(.., |_, stream| {
+        let waiting = stream.batches.iter().map(|it| it.bytes.len() as u64);
+        stream.received + waiting.sum::<u64>() > most_bytes
+    });
+    for (call, _) in ended {
+        copy.payer.handle_event(world.now, call, CarryEvent::Advice(world.advice[0]));
+        copy.payer.handle_failure(world.now, call);
+    }
+    world.run_for(copy, TICK);
+}
+
+#[test]
+fn a_payment_that_is_too_large_for_the_proxy_holds_up_only_its_own_list() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, Config { validators: vec![ValidatorId(0)], ..config(0) });
+    let (large, began) = (copy.payer.pending().next_number(), world.now);
+    copy.pay(world.now, "large", &"x".repeat(500_000));
+    for (number, key) in (large + 1..).zip(["second", "third"]) {
+        copy.pay(world.now, key, "data");
+        copy.payer.place_behind(number, Vec::from_iter(Some(number - 1..number)));
+    }
+    for key in ["other", "another"] {
+        copy.pay(world.now, key, "data");
+        while !copy.is_saved(key) {
+            assert!(world.now < began + seconds(20), "{key} is held up");
+            tick_behind_a_proxy(&mut world, &mut copy, 100_000);
+        }
+    }
+    let takeovers = world.log.takeovers();
+    (0..400).for_each(|_| tick_behind_a_proxy(&mut world, &mut copy, 100_000));
+    assert_eq!((copy.payer.pending().len(), world.log.takeovers()), (3, takeovers));
+
+    // The list is still one, so a conflict withdraws what is behind it.
+    let mut rival = world.start(config(0));
+    rival.pay(world.now, "second", "other data");
+    world.run_until(&mut rival, is_done);
+    world.run_until(&mut copy, is_done);
+    assert!(copy.is_saved("large") && !copy.is_saved("third"));
 }
 
 #[test]
@@ -436,15 +477,7 @@ fn a_backlog_gets_past_a_proxy_that_ends_each_stream_after_so_many_bytes() {
         (0..400).for_each(|number| _ = copy.pay(world.now, &number.to_string(), &data));
         while !is_done(&copy) {
             assert!(world.now < began + seconds(300), "it is stuck behind a limit of {most_bytes}");
-            let ended = copy.streams.extract_if(.., |_, stream| {
-                let waiting = stream.batches.iter().map(|it| it.bytes.len() as u64);
-                stream.received + waiting.sum::<u64>() > most_bytes
-            });
-            for (call, _) in ended {
-                copy.payer.handle_event(world.now, call, CarryEvent::Advice(world.advice[0]));
-                copy.payer.handle_failure(world.now, call);
-            }
-            world.run_for(&mut copy, TICK);
+            tick_behind_a_proxy(&mut world, &mut copy, most_bytes);
         }
         assert_eq!(world.log.envelopes().len(), 401);
     }

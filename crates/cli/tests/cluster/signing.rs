@@ -66,6 +66,8 @@ pub struct Writer {
     file: tidelog_core::Cluster,
     signer: PayerSigner,
     chain: Digest,
+    /// The milliseconds that each batch claims to follow the one before.
+    pub elapsed: u64,
 }
 
 impl Writer {
@@ -74,7 +76,7 @@ impl Writer {
         let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
         let key = read_toml(&cluster.path(&format!(".tidelog/payer-{number}/payer.key")), "");
         let signer = PayerSigner::new(&Counting::of(&*file.committee), &key.unwrap()).unwrap();
-        let mut writer = Self { file, signer, chain: Digest::ZERO };
+        let mut writer = Self { file, signer, chain: Digest::ZERO, elapsed: 0 };
         writer.extend(&[]);
         writer
     }
@@ -102,7 +104,7 @@ impl Writer {
     fn order(&self, previous: Digest, transactions: &[Bytes], shown: &[Bytes]) -> OrderProof {
         let (committee, batch) = (&self.file.committee, Batch::of(transactions).unwrap());
         let counting = Counting::of(&**committee);
-        let sign = |batch: &Batch| self.signer.sign(&counting, 1, previous, 0, batch);
+        let sign = |batch: &Batch| self.signer.sign(&counting, 1, previous, self.elapsed, batch);
         let mut signed = sign(&batch);
         signed.header.part.topics = sign(&Batch::of(shown).unwrap()).header.part.topics;
         signed.header = self.signer.sign_header(&counting, signed.header);

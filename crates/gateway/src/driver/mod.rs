@@ -6,7 +6,6 @@
 //! [`rounds`]. If the disk fails, everything is refused, and the machine starts again from the folder once that works.
 
 mod calls;
-mod forks;
 mod merging;
 mod messages;
 mod rounds;
@@ -21,7 +20,6 @@ use tidelog_chain::{KeyHash, Request, Role};
 use tidelog_core::Slot;
 use tokio::sync::{mpsc, oneshot, watch};
 
-pub use self::forks::ForkWatch;
 use self::messages::Message;
 pub use self::messages::{Condition, Fit, Known, Offered, Settled, State};
 pub use self::sequence::Sequence;

@@ -1,5 +1,6 @@
 //! One life of the machine: from opening the folder until its disk fails.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -65,10 +66,12 @@ pub struct Session {
     has_shown_pending: bool,
 }
 
-/// What a session leaves to the next one of its process, so that a failure of the disk changes no deadline.
+/// What a session leaves to the next one of its process, so that a failure of the disk changes no deadline,
+/// and lowers no retention again.
 pub struct Remains {
     opened: (Duration, Instant),
     pending: Pending,
+    lowers: bool,
 }
 
 impl Session {
@@ -87,6 +90,7 @@ impl Session {
         let mut config =
             Config { cluster, validators, seed: Digest(rand::random()), ..config.clone() };
         config.retention.outbox = import.as_ref().map(Import::outbox);
+        config.retention.lowers &= before.is_none_or(|it| it.lowers);
         Ok(Self {
             key: (config.signer.account(), config.signer.number()),
             is_struck_off: false,
@@ -112,7 +116,11 @@ impl Session {
     }
 
     pub fn close(self) -> Remains {
-        Remains { opened: self.opened, pending: self.payer.pending().clone() }
+        Remains {
+            opened: self.opened,
+            pending: self.payer.pending().clone(),
+            lowers: self.payer.lowers(),
+        }
     }
 
     /// Returns when the disk fails, or there are no more callers.
@@ -324,6 +332,7 @@ impl Session {
         let (now, were_pending) = (self.now(), self.payer.pending().len());
         self.payer.handle_timeout(now);
         let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
+        let mut postponed = BTreeMap::new();
         while let Some(output) = self.payer.poll_output() {
             match output {
                 Output::Discard => {
@@ -340,9 +349,14 @@ impl Session {
                     records.extend(self.folder.push(now, *link)?);
                 }
                 Output::Signed(signing) => self.folder.sign(*signing),
+                Output::Postponed(key) => {
+                    self.folder.take(&key.request, key.predecessors);
+                    postponed.insert(key.from, key.to);
+                }
                 Output::Act(action) => actions.push(action),
             }
         }
+        self.waiting.renumber(&postponed);
         self.folder.commit(now, self.payer.pending())?;
         if std::mem::take(&mut self.has_shown_pending) {
             self.folder.sync_pending();

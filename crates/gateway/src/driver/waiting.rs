@@ -1,5 +1,7 @@
 //! Groups of requests that wait for their pending keys. A group is woken once, however many keys it has.
 
+use std::collections::BTreeMap;
+
 use tidelog_chain::{KeyHash, Number, Pending, Request};
 use tokio::sync::oneshot;
 
@@ -40,6 +42,19 @@ impl Waiting {
             None => drop(reply.send(Vec::new())),
         }
         receiver
+    }
+
+    /// Follows the keys that have been `postponed` from one number to another.
+    pub fn renumber(&mut self, postponed: &BTreeMap<Number, Number>) {
+        for group in self.0.iter_mut().take_while(|_| !postponed.is_empty()) {
+            for waiter in &mut group.open {
+                if let Some(&number) = postponed.get(&waiter.number) {
+                    waiter.number = number;
+                    group.sequence.iter().for_each(|it| it.push(number));
+                }
+            }
+            group.first = lowest(&group.open).unwrap_or_default();
+        }
     }
 
     /// Takes out the groups whose keys are all settled. If all new batches are this copy's, `own` has their records.

@@ -8,7 +8,7 @@
 //! The proof of another gateway's old batch comes without acks. Those are fetched for its first receipt, and
 //! kept in the same segment of `acks/`, so that later receipts are the same.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use tidelog_chain::{KeyRecord, Link, Promise, Reach, Tip, Trust};
 use tidelog_core::{Ack, KeyNumber, OrderProof, Position, Slot};
 
 use super::ages::{Ages, Time, duration, millis};
+use super::former_acks::{Acks, FormerAcks};
 use super::frames::{Appender, Files, numbered};
 use super::index::Index;
 use super::label::{self, Owner};
@@ -133,8 +134,33 @@ impl History {
         Ok(Some(history))
     }
 
+    /// Deletes it, but for its acks. The newest segment goes first, so that this needs little room, and a crash only
+    /// cuts the history back.
+    pub fn discard(self, former: &mut FormerAcks) -> Result<(), Error> {
+        let Self { files, owner, segments, .. } = self;
+        files.flush()?;
+        for Segment { number, .. } in segments.into_iter().rev() {
+            let paths = [LINKS, ACKS, BATCHES].map(|folder| numbered(folder, number));
+            let (mut links, mut fetched) = (files.scan(&paths[0])?, files.scan(&paths[1])?);
+            let mut fetched: BTreeMap<Slot, Vec<Ack>> =
+                std::iter::from_fn(|| fetched.next()).flatten().collect();
+            links.next::<End>();
+            let (mut acks, mut last) = (Acks::new(), None);
+            for StoredLink { proof, .. } in std::iter::from_fn(|| links.next()).flatten() {
+                let kept = fetched.remove(&proof.slot).unwrap_or(proof.acks);
+                if !kept.is_empty() {
+                    acks.insert((proof.slot, proof.block.hash()), kept);
+                    last = Some(proof.slot);
+                }
+            }
+            last.map_or(Ok(()), |last| former.keep(last, acks))?;
+            paths.iter().try_for_each(|path| files.remove(path))?;
+        }
+        Self::delete(&files, owner)
+    }
+
     /// Leaves the folder without a history.
-    pub fn delete(files: &Files, owner: Owner) -> Result<(), Error> {
+    fn delete(files: &Files, owner: Owner) -> Result<(), Error> {
         label::write(files, owner, None);
         files.flush()?;
         Index::survey(files, |_| false)?;
@@ -324,6 +350,11 @@ pub fn evidence(
         link.proof.acks = find_acks(files, record)?.0.unwrap_or_default();
     }
     Ok((Some(link.proof), files.record(&numbered(BATCHES, segment), link.batch_offset)?))
+}
+
+/// What `acks/` takes. Other threads write there.
+pub fn ack_bytes(files: &Files) -> Result<u64, Error> {
+    files.numbers(ACKS)?.into_iter().map(|it| files.size(&numbered(ACKS, it))).sum()
 }
 
 /// Keeps `acks` for the block of a key, unless others are kept already, and returns those that are. Calls must take turns.

@@ -7,6 +7,7 @@
 //! | `links/` | each batch's order proof and keys | they are read from the log again |
 //! | `keys/` | an index of those keys | it is made again from `links/` |
 //! | `acks/` | the acks that some of those proofs came without | they are fetched again |
+//! | `former-acks/` | those of a history that is being read again | its receipts may get other acks |
 //! | `batches/` | the batches, while there is room | they are fetched when a receipt is asked for |
 //! | `receipts/` | receipts that an earlier outbox lacked | they are fetched again |
 //!
@@ -17,6 +18,7 @@
 //! After any error it must be dropped, and opened again.
 
 mod ages;
+mod former_acks;
 mod frames;
 mod history;
 mod index;
@@ -37,6 +39,7 @@ use tidelog_chain::{
 use tidelog_core::{Ack, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
 
+use self::former_acks::FormerAcks;
 use self::frames::{Appender, Files};
 use self::history::History;
 pub use self::index::{Merge, Merged};
@@ -57,6 +60,8 @@ const JOURNAL: u64 = 8;
 const AMPLE_BYTES: u64 = 2_000_000_000;
 /// How often the clock is written down while nothing happens.
 const CLOCK_STEP: Duration = Duration::from_secs(10);
+/// How often the files that other threads write are measured.
+const ACKS_STEP: Duration = Duration::from_secs(1);
 
 /// How full a folder is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -91,6 +96,9 @@ pub struct Folder {
     trust: Trust,
     journal: Journal,
     history: Option<History>,
+    former_acks: FormerAcks,
+    /// What `acks/` takes, and when that is next measured.
+    ack_bytes: (u64, Duration),
     usage: Usage,
     /// How many changes [`Self::take_writes`] has handed out.
     taken_writes: u64,
@@ -179,9 +187,20 @@ impl Folder {
         let (journal, mut backlog) = Journal::open(files, owner)?;
         let run_bytes = disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
         let history = History::open(files, owner, trust, journal.clock(), run_bytes)?;
-        let (files, usage) = (files.clone(), Usage::default());
-        let mut folder =
-            Self { files, owner, disk_bytes, trust, journal, history, usage, taken_writes: 0 };
+        let (former_acks, files) = (FormerAcks::open(files)?, files.clone());
+        let (ack_bytes, usage, taken_writes) = Default::default();
+        let mut folder = Self {
+            files,
+            owner,
+            disk_bytes,
+            trust,
+            journal,
+            history,
+            former_acks,
+            ack_bytes,
+            usage,
+            taken_writes,
+        };
         // The history can be ahead of the journal, which then lacks the withdrawals too.
         let mut conflicts = BTreeSet::new();
         for (number, request) in std::mem::take(&mut backlog.requests) {
@@ -247,8 +266,7 @@ impl Folder {
 
     /// Deletes the history. No merge may be under way.
     pub fn discard(&mut self) -> Result<(), Error> {
-        self.history = None;
-        History::delete(&self.files, self.owner)
+        self.history.take().map_or(Ok(()), |it| it.discard(&mut self.former_acks))
     }
 
     /// Begins the history of an empty folder.
@@ -259,7 +277,8 @@ impl Folder {
 
     /// Adds the next batch of the chain, and returns its keys with their records. If a thief has repeated a key,
     /// the earlier record holds instead.
-    pub fn push(&mut self, now: Duration, link: Link) -> Result<Vec<(KeyHash, Record)>, Error> {
+    pub fn push(&mut self, now: Duration, mut link: Link) -> Result<Vec<(KeyHash, Record)>, Error> {
+        self.former_acks.restore(&mut link.proof)?;
         let segment_bytes = self.segment_bytes();
         self.history.as_mut().expect("a history begins before its links").push(
             now,
@@ -274,6 +293,7 @@ impl Folder {
         if let Some(history) = &mut self.history {
             history.sync();
             history.tick(now);
+            self.former_acks.forget_before(history.tip().next_slot);
         }
         let last = self.journal.progress();
         let absent_before = self.tip().map_or(last.absent_before, |it| it.next_slot);
@@ -338,7 +358,13 @@ impl Folder {
     }
 
     fn measure(&mut self, now: Duration) -> Result<(), Error> {
-        let bytes = self.journal.bytes() + self.history.as_ref().map_or(0, History::bytes);
+        if now >= self.ack_bytes.1 {
+            self.ack_bytes = (history::ack_bytes(&self.files)?, now + ACKS_STEP);
+        }
+        let bytes = self.journal.bytes()
+            + self.ack_bytes.0
+            + self.former_acks.bytes()
+            + self.history.as_ref().map_or(0, History::bytes);
         let room = || self.files.call("", |disk| disk.room());
         let free_bytes = match room()? {
             ..AMPLE_BYTES => self.files.flush().and_then(|()| room())?,

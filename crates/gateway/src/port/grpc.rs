@@ -145,7 +145,7 @@ async fn read(
     let select =
         Select { from: Slot(from), since, until, topic, follow, current, unsigned, verify: true };
     // An application that stops reading then holds up no connection but this read's own.
-    let cursor = Cursor::new(&shared.reads.client.separate(), select, from_index)?;
+    let cursor = shared.reads.open(&shared.reads.client.separate(), select, from_index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
     let _place = permit.role().reads.try_charge(1).ok_or(Refusal::Busy)?;
     let read = Read {

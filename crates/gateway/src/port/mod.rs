@@ -16,7 +16,6 @@ pub(crate) use self::listener::Listener;
 pub(crate) use self::shared::Shared;
 use crate::Refusal;
 
-pub(crate) fn routes(shared: Shared) -> axum::Router {
-    let shared = Arc::new(shared);
+pub(crate) fn routes(shared: Arc<Shared>) -> axum::Router {
     http::routes(shared.clone()).merge(grpc::routes(shared)).fallback(async || Refusal::UnknownPath)
 }

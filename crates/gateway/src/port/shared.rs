@@ -1,10 +1,13 @@
 //! What all requests use.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
-use tidelog_client::Client;
+use futures::future::select_ok;
+use parking_lot::Mutex;
+use tidelog_client::{Client, Error, Right};
 use tidelog_core::Digest;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::Refusal;
 use crate::metrics::Metrics;
@@ -13,6 +16,9 @@ use crate::reads::Reads;
 
 /// How long a probe waits for the cluster to order something.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often it tries the right that it needs most, and how often while that fails.
+const TRY_RIGHT_EVERY: Duration = Duration::from_secs(10);
+const TRY_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Shared {
     payments: Option<Payments>,
@@ -20,12 +26,20 @@ pub struct Shared {
     pub metrics: Metrics,
     /// For probes, which no reader must hold up.
     client: Client,
+    /// Why no node let it submit at its last try, or read if it only reads.
+    trouble: Mutex<Option<Error>>,
 }
 
 impl Shared {
     /// Without `payments` the gateway only reads.
     pub fn new(payments: Option<Payments>, client: Client, metrics: Metrics) -> Self {
-        Self { payments, reads: Reads::new(client.separate()), metrics, client }
+        Self {
+            payments,
+            reads: Reads::new(client.separate()),
+            metrics,
+            client,
+            trouble: Mutex::default(),
+        }
     }
 
     pub fn payments(&self) -> Result<&Payments, Refusal> {
@@ -35,9 +49,37 @@ impl Shared {
     /// Succeeds if there is proof that the log has moved in the last seconds, and a gateway that pays takes new keys.
     pub async fn readiness(&self) -> Result<(), Refusal> {
         self.payments.as_ref().map_or(Ok(()), Payments::readiness)?;
+        self.denial().map_or(Ok(()), Err)?;
         let head = timeout(PROBE_TIMEOUT, self.client.head()).await;
         head.map_err(|_| Refusal::Cluster("no validator shows that the log moves".into()))??;
         Ok(())
+    }
+
+    /// Lets an idle gateway notice that it has lost its right, or its way to the nodes. This adds nothing to the log.
+    pub async fn watch_rights(&self) -> Infallible {
+        let mut pause = TRY_RIGHT_EVERY;
+        loop {
+            sleep(pause).await;
+            let (before, trouble) = (self.denial(), self.try_right().await.err());
+            pause = if trouble.is_some() { TRY_AGAIN_EVERY } else { TRY_RIGHT_EVERY };
+            *self.trouble.lock() = trouble;
+            self.denial().filter(|_| before.is_none()).inspect(|it| tracing::warn!("{it}"));
+        }
+    }
+
+    async fn try_right(&self) -> Result<(), Error> {
+        if self.payments.is_none() {
+            return self.reads.prefix().await.map(drop);
+        }
+        let ask = |validator| Box::pin(self.client.try_right(validator, Right::Submit));
+        let Err(at_home) = ask(self.client.home()).await else { return Ok(()) };
+        let anywhere = select_ok(self.client.chains().candidates().into_iter().map(ask));
+        anywhere.await.map(drop).map_err(|_| at_home)
+    }
+
+    fn denial(&self) -> Option<Refusal> {
+        let denial = self.trouble.lock().clone().filter(|it| matches!(it, Error::Denied { .. }));
+        denial.map(|it| Refusal::Denied(it.to_string()))
     }
 
     /// The identity of the cluster in which it pays.
@@ -53,6 +95,9 @@ impl Shared {
 
     pub fn render_metrics(&self) -> String {
         self.payments.iter().for_each(Payments::measure);
+        if self.trouble.lock().is_some() {
+            self.metrics.gauges.can_pay.set(0);
+        }
         self.metrics.render()
     }
 }

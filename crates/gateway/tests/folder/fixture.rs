@@ -281,6 +281,7 @@ impl Gateway {
                 Output::Begin(tip) => self.folder.begin(self.now, tip)?,
                 Output::Link(link) => drop(self.folder.push(self.now, *link)?),
                 Output::Signed(signing) => self.folder.sign(*signing),
+                Output::Postponed(key) => self.folder.take(&key.request, key.predecessors),
                 Output::Act(action) => self.actions.push_back(action),
             }
         }

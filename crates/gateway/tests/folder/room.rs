@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidelog_core::{Ack, Signature, ValidatorId};
+use tidelog_gateway::folder::Evidence;
 use tidelog_store::MemoryDisk;
 
 use crate::fixture::*;
@@ -126,4 +128,40 @@ fn a_limit_that_is_lowered_below_the_open_segment_leaves_room_for_new_keys() {
     gateway.round().unwrap();
     assert!(!gateway.folder.usage().is_full && bytes(&disk) <= SMALL.disk_bytes);
     gateway.check(&log).unwrap();
+}
+
+/// The acks of a receipt of `key`, if those of 43 validators in `epoch` have just been fetched for it.
+fn acks(gateway: &Gateway, disk: &Arc<MemoryDisk>, key: u32, epoch: u64) -> Vec<Ack> {
+    let (evidence, record) =
+        (Evidence::new(disk.clone()), gateway.folder.get(hash(key)).unwrap().unwrap());
+    let ack = Ack { signer: ValidatorId(0), signature: Signature([7; 64]), epoch };
+    let stored = evidence.read(&record).unwrap().0.unwrap().acks;
+    if stored.is_empty() { evidence.keep_acks(&record, vec![ack; 43]).unwrap() } else { stored }
+}
+
+#[test]
+fn the_acks_of_receipts_count_towards_the_limit() {
+    let (disk, mut log) = (memory(0), Log::new());
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    for key in 0..500 {
+        gateway.now += Duration::from_secs(1);
+        gateway.pay(&mut log, key..key + 1, 10_000).unwrap();
+        acks(&gateway, &disk, key, 0);
+        assert!(bytes(&disk) <= SMALL.disk_bytes, "it has {} bytes", bytes(&disk));
+    }
+}
+
+#[test]
+fn a_folder_that_is_filled_again_keeps_the_acks_of_its_receipts() {
+    let (disk, mut log) = (memory(0), Log::new());
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    (0..40).for_each(|key| gateway.pay(&mut log, key..key + 1, 10_000).unwrap());
+    let first = Vec::from_iter((0..40).map(|key| acks(&gateway, &disk, key, 0)));
+    for interrupted_at in [10, 39] {
+        gateway.folder.discard().unwrap();
+        gateway = Gateway::open(&disk, SMALL).unwrap();
+        gateway.run_until(&mut log, |it| it.position(interrupted_at).unwrap().is_some()).unwrap();
+    }
+    assert!((0..40).map(|key| acks(&gateway, &disk, key, 1)).eq(first));
+    assert!(disk.files().keys().all(|path| !path.starts_with("former-acks/")));
 }

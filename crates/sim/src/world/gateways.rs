@@ -206,6 +206,7 @@ impl World {
                     (it.tip, it.outcomes, it.links) = Default::default();
                     self.audit.chains.note("refilled-folder");
                 }
+                Some(Output::Postponed(_)) => {}
                 Some(Output::Begin(tip)) => it.tip = Some(tip),
                 Some(Output::Link(link)) => {
                     let (role, pending) = (it.machine.role(), it.machine.pending().len());

@@ -162,7 +162,7 @@ async fn whoever_waits_at_a_gateway_that_is_cut_off_is_sent_to_the_spare() {
         async move { stub.submit(stream::iter([request])).await?.into_inner().message().await }
     });
     app.state("pending").await;
-    old.signal(Signal::STOP);
+    pause(old.0.id());
     cluster.start_all();
     let (_gateway, spare) = start_in(&cluster, "spare", 1, &SPARE);
     spare.pay("other", "", "10").await;

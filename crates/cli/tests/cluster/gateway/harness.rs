@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use reqwest::RequestBuilder;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 use tidelog_client::{Client, Options, Read};
 use tidelog_core::{Committee, Envelope, Meaning, Position, Receipt, Slot, ValidatorId};
@@ -91,6 +92,13 @@ pub fn run_hooked(cluster: &Cluster, node: usize, hooks: Hooks) -> oneshot::Send
 pub fn application(name: &str, rights: &[&str]) -> String {
     let hash = tidelog_core::Digest::of(name.as_bytes());
     format!("[[application]]\nname = {name:?}\ntoken_sha256 = \"{hash}\"\nrights = {rights:?}\n")
+}
+
+/// Pauses a child process, and waits until all its threads stand still. On a busy machine that takes a while.
+pub fn pause(process: u32) {
+    let process = Pid::from_raw(process as i32).unwrap();
+    kill_process(process, Signal::STOP).unwrap();
+    waitid(WaitId::Pid(process), WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT).unwrap();
 }
 
 pub fn copy_folder(cluster: &Cluster, from: &str, to: &str) {

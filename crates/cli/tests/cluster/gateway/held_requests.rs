@@ -2,6 +2,7 @@
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use rustix::process::Signal;
 use tidelog_gateway::api::{Payment, SubmitRequest};
 use tokio::time::timeout;
 
@@ -43,23 +44,21 @@ async fn a_stream_ends_when_a_starting_or_busy_gateway_cannot_take_its_request()
 /// With no hours to keep, a few batches stand for the day for which a machine may be paused.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_that_has_waited_for_a_start_is_not_taken_if_the_history_begins_after_it() {
-    let (mut cluster, flags) = (Cluster::running(4), ["--keep-hours", "0", "--via"]);
-    cluster.kill(0);
-    let (_gateway, app) = start(&cluster, &[&flags[..], &["1"]].concat());
-    let (_empty, empty) = start_in(&cluster, "empty", 1, &[&flags[..], &["0"]].concat());
-    let first = position(&app.pay("0", "?topic=to%2010", "10").await);
-    for key in 1..40 {
+    let (cluster, flags) = (Cluster::running(4), ["--keep-hours", "0", "--via", "0"]);
+    let (_gateway, app) = start(&cluster, &flags);
+    for key in 0..40 {
         app.pay(&key.to_string(), "?topic=to%2010", "10").await;
     }
+    cluster.log(0);
+    pause(cluster.process_id(0));
+    let (_empty, empty) = start_in(&cluster, "empty", 1, &flags);
     let request = SubmitRequest { payments: vec![payment("0", "10")] };
     let mut responses = empty.grpc().submit(stream::iter([request])).await.unwrap().into_inner();
     assert_eq!(send(empty.get("/v1/transactions/0")).await.0, 503);
-    cluster.start(0);
-    match responses.message().await {
-        Err(refusal) => assert_eq!(refusal.code(), tonic::Code::Unavailable),
-        // If its validator is still catching up, the history begins with the chain and has the key.
-        Ok(response) => assert_eq!(response.unwrap().outcomes[0].slot, first.slot.0),
-    }
+    cluster.signal(0, Signal::CONT);
+    let refusal = responses.message().await.unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::Unavailable);
+    assert!(refusal.message().contains("while this request waited"), "{refusal}");
     empty.pay("new", "", "10").await;
     assert_eq!(counted(&cluster, 1).await.len(), 41);
 }

@@ -57,7 +57,7 @@ async fn a_failed_write_brings_no_deadline_forward() {
 async fn a_gateway_that_is_cut_off_calls_no_key_pending() {
     let (mut cluster, old, app) = start_alone(&[]).await;
     leave_pending(&app, "waits").await;
-    old.signal(Signal::STOP);
+    pause(old.0.id());
     cluster.start_all();
     let (_gateway, spare) = start_in(&cluster, "spare", 1, &SPARE);
     spare.pay("other", "", "10").await;
@@ -82,7 +82,7 @@ async fn a_gateway_whose_payment_is_stuck_in_a_moving_log_is_not_ready_and_says_
     cluster.until_ready(0);
     std::fs::write(cluster.path("token"), "secret").unwrap();
     let (_gateway, app) = start(&cluster, &["--via", "0", "--token-file", "token"]);
-    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    assert_eq!(insist(app.get("/v1/transactions/stuck")).await.0, 404);
     leave_pending(&app, "stuck").await;
 
     until("it says that it is stuck", || {

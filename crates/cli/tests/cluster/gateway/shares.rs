@@ -4,10 +4,11 @@ use std::fs;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidelog_gateway::api::{Payment, State, SubmitRequest};
+use tidelog_gateway::api::{Payment, ReadRequest, State, SubmitRequest};
 
 use super::grpc::{payment, states};
 use super::harness::*;
+use super::strangers::allow_many_sockets;
 use crate::harness::Cluster;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -52,4 +53,41 @@ async fn questions_about_many_keys_at_once_hold_few_batches() {
         assert!(answers.iter().all(|it| it["state"] == "saved"));
     }
     assert!(peak_mb(&gateway) < 350, "{} MB", peak_mb(&gateway));
+}
+
+/// The bound adds up the table of docs/gateway.md for batches of 1 MB: 400 for an overloaded gateway, 32 for receipts,
+/// 100 for bodies, 270 for answers, 768 for streams, and 600 for the pages of reads.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes a minute, and 3 GB"]
+async fn all_kinds_of_request_at_their_limits_keep_to_the_documented_memory() {
+    allow_many_sockets();
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    for key in 0..100 {
+        app.pay(&key.to_string(), "", &"x".repeat(990_000)).await;
+    }
+    app.log(0, "").await;
+    (2..4).for_each(|node| pause(cluster.process_id(node)));
+
+    let reads = (0..64).map(async |_| app.grpc().read(ReadRequest::default()).await.unwrap());
+    let _untaken = join_all(reads).await;
+    let streams = (0..64).map(async |stream| {
+        let request = move |number| {
+            let tiny = |key| payment(&format!("{stream} {number} {key}"), "1");
+            SubmitRequest { payments: (0..50_000).map(tiny).collect() }
+        };
+        app.grpc().submit(stream::iter(0..).map(request)).await.unwrap()
+    });
+    let _held = join_all(streams).await;
+    for round in 0..3 {
+        let request = |number: usize| match number % 20 {
+            0 => app.post(&format!("{round} {number}"), "", vec![0; 990_000]),
+            1..10 => app.post(&format!("{round} {number}"), "", vec![0; 16_000]),
+            _ => app.get(&format!("/v1/transactions/{}", number % 97)),
+        };
+        join_all((0..3960).map(|number| send(request(number)))).await;
+    }
+    assert!(app.metric("pending_bytes").await > app.metric("pending_limit_bytes").await);
+    println!("{} MB", peak_mb(&gateway));
+    assert!(peak_mb(&gateway) < 2170);
 }

@@ -42,11 +42,28 @@ fn is_waiting(mut socket: &TcpStream) -> bool {
     socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn idle_sockets_make_way_for_an_application() {
+pub fn allow_many_sockets() {
     let mut descriptors = getrlimit(Resource::Nofile);
     descriptors.current = descriptors.maximum;
     setrlimit(Resource::Nofile, descriptors).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_flood_from_its_own_address_cuts_off_no_connection_before_its_first_request() {
+    allow_many_sockets();
+    let cluster = Cluster::created(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let mut slow = connect(&app);
+    let _flood = Vec::from_iter((0..8400).map(|_| connect(&app)));
+    assert_eq!(insist(app.get("/livez")).await.0, 200);
+    let sent = slow.write_all(b"GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    sent.and_then(|()| slow.read_exact(&mut [0; 12])).expect("known issue: it is cut off");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_sockets_make_way_for_an_application() {
+    allow_many_sockets();
     let (_cluster, _gateway, app) = start_alone(&[]).await;
     // This one is the first to time out, and the last to be evicted, since it is alone at its address.
     let lone = tokio::net::TcpSocket::new_v4().unwrap();

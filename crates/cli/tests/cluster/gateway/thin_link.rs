@@ -77,6 +77,17 @@ async fn an_old_folder_reads_a_batch_that_is_slow_to_come_and_calls_no_key_unkno
     assert_eq!(position(&app.pay("large", "", &data).await), paid);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dropped_batch_that_takes_longer_than_a_request_gives_its_receipt_to_a_retry() {
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    let paid = app.pay("large", "", &"1".repeat(280_000)).await;
+    drop(gateway);
+    std::fs::remove_dir_all(cluster.path("outbox/batches")).unwrap();
+    let (_gateway, app) = start(&cluster, &["--via", &link(&cluster, TRICKLE).await]);
+    assert!(app.state("large").await["receipt"] == paid["receipt"]);
+}
+
 /// Stops the log, and waits until the gateway has signed batches that wait in its validator's lane.
 async fn stall(cluster: &Cluster, app: &App) {
     (2..4).for_each(|node| cluster.signal(node, Signal::STOP));

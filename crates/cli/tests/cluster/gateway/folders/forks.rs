@@ -2,8 +2,15 @@
 
 use std::fs;
 
-use crate::gateway::harness::{PAYER, copy_folder, logged, start, start_in};
+use crate::gateway::harness::{PAYER, copy_folder, logged, send, start, start_in, start_with};
 use crate::harness::{Cluster, until};
+
+fn begin_anew(cluster: &mut Cluster) {
+    (0..4).for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(cluster.path(".tidelog")).unwrap();
+    fs::rename(cluster.path("founding"), cluster.path(".tidelog")).unwrap();
+    cluster.start_all();
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_whose_payment_the_log_has_lost_ends_and_does_not_start_again() {
@@ -14,10 +21,7 @@ async fn a_gateway_whose_payment_the_log_has_lost_ends_and_does_not_start_again(
         let (first, app) = start(&cluster, &[]);
         let lost = app.pay("lost", "", "10").await["slot"].as_u64();
         drop(first);
-        (0..4).for_each(|node| cluster.kill(node));
-        fs::remove_dir_all(cluster.path(".tidelog")).unwrap();
-        fs::rename(cluster.path("founding"), cluster.path(".tidelog")).unwrap();
-        cluster.start_all();
+        begin_anew(&mut cluster);
         if is_longer {
             let (_other, app) = start_in(&cluster, "other", 1, &[]);
             for key in 0.. {
@@ -33,5 +37,25 @@ async fn a_gateway_whose_payment_the_log_has_lost_ends_and_does_not_start_again(
         (0..4).for_each(|node| cluster.kill(node));
         let flags = ["gateway", "--listen", "127.0.0.1:0", "--dir", "outbox", PAYER[0], PAYER[1]];
         assert!(cluster.refusal(&flags).contains("has forked"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_only_reads_follows_no_fork_and_closes_its_port() {
+    for forked_slots in [0, 30] {
+        let mut cluster = Cluster::created(4);
+        copy_folder(&cluster, ".tidelog", "founding");
+        cluster.start_all();
+        (0..5).for_each(|it| drop(cluster.submit(0, &format!("lost {it}"))));
+        let (_gateway, app) = start_with(&cluster, 0, &[]);
+        let (last, _) = app.log(0, "&unsigned=true").await.pop().unwrap();
+        begin_anew(&mut cluster);
+        (0..forked_slots).for_each(|it| drop(cluster.submit(0, &format!("forked {it}"))));
+
+        let read = format!("/v1/log?from={}&unsigned=true&current=true", last.slot.plus(10));
+        let (_, page) = send(app.get(&read)).await;
+        assert!(page["entries"].as_array().is_none_or(Vec::is_empty), "{page}");
+        until("it raises the alarm", || logged(&cluster).contains("has forked"));
+        assert_eq!(send(app.get("/metrics")).await.0, 0);
     }
 }
