@@ -24,6 +24,8 @@ Their barriers make the blocks in an idle cluster. The leaver stores the holder 
 A lease starts at 128 blocks, and doubles after every f + 1 failures, so no bound on delays need be known and liars alone cannot lengthen it.
 A piece that expires blocks its lane until the owner opens a generation. So no member seals one with under 64 blocks left, or a thief of the key could void its lane at will.
 
+One wrong guess was that a leaver could now leave a member at any failed call. A member that is busy with a piece hangs up on a restarted leaver, so before protocol 4 the tests' second copies came back. It is given 30 s again.
+
 ## What it costs
 
 Each piece takes two barriers, and each change of member a lease's worth of blocks. Voters compare 16 bytes of each header's nonce. A former key that is not expelled can learn the number of blocks.

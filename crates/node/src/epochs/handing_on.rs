@@ -7,6 +7,7 @@
 //! leaver turns to another member only once the log has passed that. The next one then finds the piece, or it is void.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -144,9 +145,8 @@ async fn save_all(
             leased.doublings = leased.doublings.saturating_add((failed_leases == 0).into());
         }
         let attempt = async {
-            sleep(PAUSE).await;
-            let head = call_without_limit(epochs, &known.own_key, member, &Request::Head);
-            let Ok((_, Answer::Head(head))) = timeout(patience, head).await? else {
+            let head = reach(epochs, member, &Request::Head);
+            let Some(Answer::Head(head)) = timeout(patience, head).await? else {
                 return Ok(None);
             };
             if leased.to.replace(member.node.id).is_none() {
@@ -169,18 +169,24 @@ async fn save_all(
     }
 }
 
-/// Returns once an honest member has found `piece` in the log. A broken call is repeated, since to turn to another
-/// member costs a whole lease.
-async fn save(epochs: &Epochs, member: &Listing, last: BlockNumber, piece: Batch) -> Option<()> {
-    let (known, me) = (&epochs.known(), epochs.config.me.node);
-    let request = Request::SaveBy(last, piece.bytes().clone());
-    let (slot, chunks) = loop {
+/// The answer of `member`, unless it does not run. Any other failure is repeated, since it may still be busy with a
+/// piece, and to turn to another costs a whole lease.
+async fn reach(epochs: &Epochs, member: &Listing, request: &Request) -> Option<Answer> {
+    loop {
         sleep(PAUSE).await;
-        match call_without_limit(epochs, &known.own_key, member, &request).await {
-            Ok((_, Answer::Saved { slot, chunks })) => break (slot, chunks),
-            Ok(_) => return None,
+        match call_without_limit(epochs, &epochs.known().own_key, member, request).await {
+            Ok((_, answer)) => return Some(answer),
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return None,
             Err(_) => {}
         }
+    }
+}
+
+/// Returns once an honest member has found `piece` in the log, or with `None` if `member` fails it.
+async fn save(epochs: &Epochs, member: &Listing, last: BlockNumber, piece: Batch) -> Option<()> {
+    let (request, me) = (Request::SaveBy(last, piece.bytes().clone()), epochs.config.me.node);
+    let Answer::Saved { slot, chunks } = reach(epochs, member, &request).await? else {
+        return None;
     };
     let code = Thresholds::SIZES.contains(&chunks).then(|| Thresholds::of(chunks))?;
     let contents = spawn_blocking(move || Contents::of_piece(&piece, me, code)).await.ok()?;
