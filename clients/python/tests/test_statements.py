@@ -94,3 +94,17 @@ def test_blocks_and_receipts_cover_their_time(tmp_path: Path) -> None:
 def test_an_entry_unpacks_into_four_values_and_keeps_its_time_when_pickled() -> None:
     entry = pickle.loads(pickle.dumps(Counted(1, 2, b"data", None, NINE)))
     assert ([*entry], entry.time) == ([1, 2, b"data", None], NINE)
+
+
+@pytest.mark.parametrize("change", [{"path": 7}, {"size": 1 << 32}, {"first": 1 << 32}])
+def test_the_unused_fields_of_a_slot_without_topics_must_have_their_form(
+    tmp_path: Path, change: dict[str, int]
+) -> None:
+    def edit(fields: dict[str, Any]) -> dict[str, Any]:
+        return fields | change if fields.get("size") == 0 else fields
+
+    cluster, path = files(tmp_path, "three pages")
+    lines = [json.loads(it, object_hook=edit) for it in path.read_text().splitlines()]
+    path.write_text("\n".join(json.dumps(it) for it in lines))
+    with pytest.raises(Unproven, match="list is missing|out of range"):
+        verify_statement(cluster, path)

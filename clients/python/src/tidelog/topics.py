@@ -52,7 +52,8 @@ def _list_hash(entries: Iterable[Entry]) -> bytes:
 def topics_root(slot: int, topic: bytes, proof: Json) -> tuple[bytes, list[Entry]]:
     """The root of an index that lists just the payments of `proof` under `topic`, and those."""
     as_object(proof, ["payments", "neighbours", "size", "first", "path"])
-    size, first = as_number(proof["size"]), as_number(proof["first"])
+    size, first = as_number(proof["size"], 32), as_number(proof["first"], 32)
+    path = as_path(proof["path"])
     listed = [as_object(it, ["index", "transaction"]) for it in as_list(proof["payments"])]
     entries = [Entry(slot, as_number(it["index"]), as_base64(it["transaction"])) for it in listed]
     others = [as_object(it, ["topic", "list"]) for it in as_list(proof["neighbours"])]
@@ -72,7 +73,5 @@ def topics_root(slot: int, topic: bytes, proof: Json) -> tuple[bytes, list[Entry
         require(absent, "the neighbours leave room for the topic")
     else:
         return NO_TOPICS, []
-    branch = whole_branch(
-        {at: join(*it) for at, it in enumerate(leaves, first)}, size, as_path(proof["path"])
-    )
+    branch = whole_branch({at: join(*it) for at, it in enumerate(leaves, first)}, size, path)
     return digest(b"tidelog/topics/", size, branch.root), entries

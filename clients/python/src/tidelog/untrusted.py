@@ -68,8 +68,8 @@ def parse(text: str | bytes | bytearray) -> Any:
     return json.loads(text, object_pairs_hook=unique, parse_int=natural)
 
 
-def as_number(value: Any) -> int:
-    require(type(value) is int and 0 <= value < 1 << 64, "a number is missing, or out of range")
+def as_number(value: Any, bits: int = 64) -> int:
+    require(type(value) is int and 0 <= value < 1 << bits, "a number is missing, or out of range")
     return int(value)
 
 
