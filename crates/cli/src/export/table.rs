@@ -28,6 +28,7 @@ const MAX_NAME_BYTES: usize = 63;
 const CREATION_LOCK: i64 = 0x74_69_64_65_6c_6f_67;
 /// That of the tables' columns. Version 1 names none, 2 has added `payer`, 3 `time`, and 4 `landmark`.
 const VERSION: i32 = 4;
+const COLUMN_NAMES: &str = "slot, index, key, topics, expiry, data, payer, time";
 const COLUMNS: [Type; 8] = [
     Type::INT8,
     Type::INT4,
@@ -152,6 +153,13 @@ impl Table<'_> {
         // Waiting for another exporter's write must not hold up those of other tables.
         transaction.commit().await?;
         let first = self.migrate(client).await?;
+        // This writes nothing, but fails without the right to add rows.
+        let values = ["NULL"; COLUMNS.len()].join(", ");
+        client
+            .batch_execute(&format!(
+                "EXPLAIN INSERT INTO {rows} ({COLUMN_NAMES}) VALUES ({values})"
+            ))
+            .await?;
         Ok((first, self.find_position(client).await?))
     }
 
@@ -266,9 +274,7 @@ impl Table<'_> {
         on_progress: impl Fn(),
     ) -> Result<u64> {
         let rows = &self.names.rows;
-        let copy = format!(
-            "COPY {rows} (slot, index, key, topics, expiry, data, payer, time) FROM STDIN BINARY"
-        );
+        let copy = format!("COPY {rows} ({COLUMN_NAMES}) FROM STDIN BINARY");
         let (mut sink, mut piece) =
             (pin!(transaction.copy_in(&copy).await?), BytesMut::from(COPY_HEADER));
         for entry in entries {

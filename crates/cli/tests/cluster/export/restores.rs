@@ -53,3 +53,17 @@ fn an_exporter_waits_for_the_rights_that_a_restore_grants_last() {
     cluster.submit(0, "after");
     exporter.until_beyond(&postgres, "tidelog", before);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_follower_exits_for_a_right_that_it_lacks_at_its_start() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    super::export(&cluster, &postgres, &[]);
+    postgres.query("CREATE ROLE robot LOGIN; GRANT ALL ON tidelog_position TO robot");
+    cluster.submit(0, "one");
+    let mut exporter =
+        Exporter::at(&cluster, &postgres.address().replace("postgres@", "robot@"), &[]);
+    until("it exits", || exporter.process.0.try_wait().unwrap().is_some());
+    assert!(exporter.logged().contains("remedy: grant"), "{}", exporter.logged());
+}
