@@ -10,7 +10,11 @@
 //! Retries have a budget, which saved transactions fill. So even if all this evidence misleads,
 //! they add little to the load. Two things go without it: what has waited for [`LONGEST_WAIT`], and what
 //! a lost validator *withholds*, by talking on and saving nothing. Or a liar could swallow more than the budget.
+//!
+//! A large transaction that is not accepted may still be on the client's own link, which its copies would share. So
+//! only the oldest such upload goes on beside the next copy, and each copy gets a quarter as long as that had had before it.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use super::choice::needs_probe;
@@ -86,8 +90,21 @@ impl LossDetection {
 
 /// Where no new transaction comes to serve as a probe, abandons one old one for the purpose.
 fn repeat_as_probe(state: &mut State, now: Instant) {
+    let uploads = state
+        .routes
+        .iter()
+        .enumerate()
+        .filter_map(|(rank, it)| Some((it.large_upload(now)?, rank)));
+    let mut uploads = BTreeSet::from_iter(uploads);
+    let patience = uploads.pop_first().map(|(sent, _)| (now - sent) / 5).unwrap_or_default();
     let mut used = state.routes.iter().filter_map(|route| route.used);
-    if used.any(|used| now - used < 2 * LATE) {
+    if used.any(|used| now - used < patience.max(2 * LATE)) {
+        return;
+    }
+    for (_, rank) in uploads {
+        state.take_back(rank, now);
+    }
+    if !state.waiting.is_empty() {
         return;
     }
     let probe = state.routes.iter_mut().find_map(|route| {
@@ -108,7 +125,8 @@ pub(super) fn tend_streams(state: &mut State, now: Instant) {
             Stream::Open { since } => {
                 // An honest validator accepts or refuses far sooner, and is asked again. This also
                 // bounds what is kept for one that never answers what others have saved long since.
-                let stuck = now - since > LONGEST_WAIT && route.is_stuck(now, since);
+                let stuck = now - since > LONGEST_WAIT
+                    && route.is_stuck(now, since, (!state.is_pinned()).into());
                 let idle = now - since.max(route.used.unwrap_or(since)) > IDLE;
                 if stuck || (idle && !needed) {
                     state.close(rank, now);

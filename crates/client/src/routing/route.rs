@@ -157,12 +157,21 @@ impl Route {
     }
 
     /// Whether the stream that is open `since` then has left something unanswered for too long. A new stream
-    /// sends all again, so a large transaction gets as long as the full messages that it stands for.
-    pub fn is_stuck(&self, now: Instant, since: Instant) -> bool {
+    /// sends all again, so a large transaction gets as long as the full messages that it stands for, on a link that
+    /// carries so many `copies` beside it.
+    pub fn is_stuck(&self, now: Instant, since: Instant, copies: u32) -> bool {
         let unanswered = self.owed.iter().filter(|(_, it)| it.abandoned || !it.accepted);
         let Some(sent) = unanswered.map(|(_, it)| it.sent).min() else { return false };
         let waited = now - sent.max(since);
-        self.owed.iter().all(|(run, _)| waited > LONGEST_WAIT * run.messages_of_largest())
+        let mut sizes = self.owed.iter().map(|(run, _)| run.messages_of_largest());
+        sizes.all(|it| waited > LONGEST_WAIT * (it + copies * (it - 1)))
+    }
+
+    /// When it was sent a large transaction, if it talks and has accepted nothing of what it owes.
+    pub fn large_upload(&self, now: Instant) -> Option<Instant> {
+        let large = self.owed.iter().filter(|(run, _)| run.messages_of_largest() > 1);
+        let is_under_way = self.is_heard(now) && self.owed.iter().all(|(_, it)| !it.accepted);
+        large.map(|(_, it)| it.sent).min().filter(|_| is_under_way)
     }
 
     /// For how long it may fail to deliver before that means anything.

@@ -97,12 +97,8 @@ impl Router {
             self.state.routes[rank].fail(now);
             return self.state.commands.push(Command::Close(validator));
         }
-        let route = &mut self.state.routes[rank];
-        route.ban_for(now, LONGEST_BAN);
-        for (run, _) in route.settle(0..u64::MAX).iter().filter(|it| !it.1.abandoned) {
-            self.state.requeue(run.numbers());
-        }
-        self.state.close(rank, now + LONGEST_BAN);
+        self.state.routes[rank].ban_for(now, LONGEST_BAN);
+        self.state.take_back(rank, now + LONGEST_BAN);
     }
 
     /// `validator` says how much it may be sent, and so that it is alive.

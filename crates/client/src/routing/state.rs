@@ -80,6 +80,14 @@ impl State {
         self.commands.push(Command::Close(self.validators[rank]));
     }
 
+    /// Closes the stream, and expects nothing more of what was sent on it.
+    pub fn take_back(&mut self, rank: usize, until: Instant) {
+        for (run, _) in self.routes[rank].settle(0..u64::MAX).iter().filter(|it| !it.1.abandoned) {
+            self.requeue(run.numbers());
+        }
+        self.close(rank, until);
+    }
+
     pub fn send(&mut self, now: Instant, rank: usize, run: Run) {
         self.waiting.take(run.numbers());
         self.routes[rank].sent(now, run.clone());
