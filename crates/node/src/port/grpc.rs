@@ -192,13 +192,18 @@ async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Res
         let page = read_stream.next().await?;
         Ok::<_, Rejection>(page.map(|page| ((page, read_stream.take_bill()), read_stream)))
     });
+    let rate = permit.bill().bytes_per_s;
     let paced = pages.map_ok(move |((mut page, _charge), bill)| {
         if let Some(tamper) = &tamper {
             tamper.page(&asked, &mut page);
         }
         bill.pace(encode(&page), permit.answers()).map(Ok::<_, Rejection>)
     });
-    Ok(respond_encoded(paced.try_flatten()))
+    let mut response = respond_encoded(paced.try_flatten());
+    if let Some(rate) = rate {
+        response.headers_mut().insert(tidelog_api::READ_RATE_HEADER, rate.into());
+    }
+    Ok(response)
 }
 
 async fn find_time(

@@ -50,7 +50,16 @@ pub async fn receipt(
     let behind =
         |_| Rejection::Unavailable(format!("this {} has not reached slot {slot}", services.role()));
     timeout(TIMEOUT, services.epochs.while_member(find)).await.map_err(behind)??;
-    let late = |_| Rejection::Unavailable(format!("slot {slot} could not be proven in time"));
+    let over_rate = |longest| {
+        let debt = Some(permit.bill().receipts_debt()).filter(|it| *it > longest)?;
+        Some(Rejection::Busy(format!(
+            "earlier receipts take this client's `read_bytes_per_s` for {} s more",
+            debt.as_secs() + 1
+        )))
+    };
+    over_rate(TIMEOUT).map_or(Ok(()), Err)?;
+    let unproven = || Rejection::Unavailable(format!("slot {slot} could not be proven in time"));
+    let late = |_| over_rate(Duration::ZERO).unwrap_or_else(unproven);
     timeout(TIMEOUT, prove(&services, permit, position)).await.map_err(late)?
 }
 

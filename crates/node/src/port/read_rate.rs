@@ -7,6 +7,7 @@
 //! waits for its turn trickles out meanwhile. Those bytes are charged as they go.
 //!
 //! A receipt is too small to trickle for long. So it waits only for earlier receipts, and pages wait for it.
+//! One that would wait for long is refused, with the time that is left.
 //!
 //! What was read for an answer and never sent is *waste*, and has a rate of its own. A client that is
 //! beyond that waits before anything more is read for it.
@@ -81,7 +82,7 @@ impl Turns {
 pub struct Bill {
     accounts: Arc<ReadRate>,
     /// `None` for a client without a rate, which never waits.
-    bytes_per_s: Option<u64>,
+    pub bytes_per_s: Option<u64>,
     unpaid: usize,
     /// The cost of a part that is still being made, as far as that is known.
     begun: usize,
@@ -137,6 +138,11 @@ impl Bill {
     /// Whether the answer has as much as the rate allows at once.
     pub fn is_full(&self) -> bool {
         self.time_for(self.unpaid) >= BURST
+    }
+
+    /// For how long the client's earlier receipts are still being paid for.
+    pub fn receipts_debt(&self) -> Duration {
+        self.accounts.receipts.sent.overdraw(Duration::ZERO).saturating_sub(BURST)
     }
 
     /// Waits for its turn among the client's receipts, and pays.

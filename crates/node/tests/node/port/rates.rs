@@ -115,13 +115,31 @@ async fn a_client_that_waits_for_its_rate_for_a_receipt_does_not_time_out() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_receipt_that_waits_for_an_earlier_one_does_not_time_out() {
+async fn a_receipt_that_would_time_out_behind_an_earlier_one_is_told_of_its_rate_until_it_comes() {
     let (cluster, position) = with_large_batch(20_000).await;
+    let auditor = |seconds| {
+        cluster.client(Options { timeout: Duration::from_secs(seconds), ..known_as("auditor") })
+    };
+    auditor(5).receipt(position).await.unwrap();
+    let mut refusal = Some(auditor(5).receipt(position).await.unwrap_err());
+    while let Some(error) = refusal {
+        assert!(
+            error.may_pass() && error.to_string().contains("`read_bytes_per_s` for"),
+            "{error}"
+        );
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        refusal = auditor(30).receipt(position).await.err();
+    }
+}
+
+#[tokio::test]
+async fn a_reader_whose_rate_is_too_low_for_a_trickle_is_told_of_it() {
+    let (cluster, from) = with_large_batch(200).await;
     let auditor =
         cluster.client(Options { timeout: Duration::from_secs(5), ..known_as("auditor") });
-    auditor.receipt(position).await.unwrap();
-    auditor.receipt(position).await.expect("known issue: it waits for its turn in silence");
+    entries(ask(&cluster, "auditor", from.slot).await).await;
+    let error = read(&auditor, Read { from, ..Read::default() }).await.unwrap_err();
+    assert!(error.to_string().contains("`read_bytes_per_s` of 200"), "{error}");
 }
 
 #[tokio::test]
