@@ -13,7 +13,7 @@ FROM debian:bookworm-slim
 RUN apt-get update \
     && apt-get install --yes --no-install-recommends ca-certificates \
     && rm -rf /var/lib/apt/lists/* \
-    && useradd --uid 7400 --no-create-home --shell /usr/sbin/nologin tidelog \
+    && useradd --uid 7400 --create-home --shell /usr/sbin/nologin tidelog \
     && install --directory --owner tidelog --mode 0700 /var/lib/tidelog
 COPY --from=build /source/target/release/tidelog /usr/local/bin/
 USER 7400:7400

@@ -4,6 +4,9 @@
 //! is contacted. Without it, a command that has a certificate asks all validators which one gives it
 //! the rights that it needs, and goes on asking until one does.
 //! Whoever has seen a token can use it, so a token goes only to the validator that `--via` or `--node` names.
+//!
+//! Those two are resolved in the newest epoch that matters to them. One that names a node which has left counts as
+//! not given, and so does its token.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,10 +14,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{
-    Client, Credentials, Error, Options, ProofStore, Right, STALE_FILE_ADVICE, Via, has_left,
-    mirror_number,
+    Client, Credentials, Error, LOST_PROOF_ADVICE, Options, ProofStore, Right, STALE_FILE_ADVICE,
+    Via, has_left, mirror_number, nodes_called,
 };
-use tidelog_core::{Cluster, ValidatorId};
+use tidelog_core::{Cluster, NodeId, ValidatorId};
 use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep};
 
@@ -70,27 +73,102 @@ impl Access {
 
     /// As [`Self::load`], for a command that verifies by itself. A stored proof that is damaged is fetched again.
     pub async fn load_undamaged(&self) -> Result<Cluster> {
-        self.repair(Cluster::load(&self.cluster)?, None).await
-    }
-
-    async fn repair(&self, mut cluster: Cluster, proofs: Option<ProofStore>) -> Result<Cluster> {
-        let proofs = proofs.or_else(|| state::proofs(None));
-        let stored = proofs.as_ref().map_or(Ok(0), |it| it.load(&mut cluster))?;
+        let mut cluster = Cluster::load(&self.cluster)?;
+        let stored = state::proofs(None).map_or(Ok(0), |it| it.load(&mut cluster))?;
         if cluster.epoch() < stored {
-            // Until then a name or a number may stand for a leaver, which must not see the token.
-            let mut access = self.clone();
-            if !self.via.as_ref().is_some_and(|it| it.contains("://")) {
-                (access.node, access.via, access.token_file) = (None, None, None);
-            }
             let fetch = async {
-                let options = Options { proofs, ..Options::default() };
-                let client = access.choose_client(&cluster, options, &[], false).await?;
+                let client = self.client(&cluster, Options::default(), &[], false).await?;
                 client.look_for(|it| it.epoch() >= stored).await.map_err(with_remedy)
             };
             let fetched = fetch.await.context(Error::LostProof(cluster.epoch() + 1))?;
             cluster.catch_up_with(&fetched);
         }
         Ok(cluster)
+    }
+
+    /// These options as they count in `cluster`. That is first taken through later handovers if it lacks the named
+    /// node, or if a damaged one in `proofs` may have replaced that.
+    pub async fn resolve(
+        &self,
+        cluster: &mut Cluster,
+        proofs: Option<ProofStore>,
+        stays: bool,
+    ) -> Result<Self> {
+        let name = self.via.clone().or(self.node.map(|it| it.to_string()));
+        let Some(name) = name else { return Ok(self.clone()) };
+        ensure!(
+            !name.contains('@'),
+            "--via takes no user name or password\nremedy: leave those out, and give a token with --token-file"
+        );
+        if name.contains("://") {
+            return Ok(self.clone());
+        }
+        let proofs = proofs.or_else(|| state::proofs(None));
+        let stored = proofs.as_ref().map_or(Ok(0), |it| it.load(cluster))?;
+        let is_clear = |cluster: &Cluster| {
+            let is_in_place = |id| {
+                cluster.epoch() >= stored || proofs.iter().all(|it| it.leaves_in_place(cluster, id))
+            };
+            nodes_called(cluster, &name).iter().any(|(_, node)| is_in_place(node.id))
+                || (cluster.epoch() >= stored && has_left(cluster, &name))
+        };
+        let (mut failure, mut has_waited) = (None, false);
+        while !is_clear(cluster) {
+            let search = async {
+                let options = Options { proofs: proofs.clone(), ..Options::default() };
+                let scout = self.unnamed().choose_client(cluster, options, &[], false).await?;
+                anyhow::Ok(scout.look_for(is_clear).await?)
+            };
+            failure = search.await.map(|it| cluster.catch_up_with(&it)).err();
+            let Some(why) = failure.as_ref().filter(|_| cluster.epoch() < stored) else { break };
+            let lost = Error::LostProof(cluster.epoch() + 1);
+            let lost = format!("{lost} without a token: {why:#}\nremedy: {LOST_PROOF_ADVICE}");
+            ensure!(stays, lost);
+            if !std::mem::replace(&mut has_waited, true) {
+                STDERR.line(format_args!("waiting, since {lost}"));
+            }
+            sleep(ASK_AGAIN).await;
+        }
+        if let Some((_, node)) = nodes_called(cluster, &name).first() {
+            // A mirror keeps its id when a seat with that number is added.
+            let mirrors = cluster.present_mirrors();
+            let rival =
+                mirrors.iter().find(|it| it.node.id != node.id && name.parse() == Ok(it.node.id.0));
+            if let Some(mirror) = rival.filter(|_| self.token_file.is_some()) {
+                bail!(
+                    "{name} is both the seat of {} and the id of the mirror {}, and either could misuse the other's token\n\
+                     remedy: give --via the name of the one that the token is for",
+                    node.operator.name,
+                    mirror.node.operator.name
+                );
+            }
+            return Ok(self.clone());
+        }
+        // A cluster file keeps only the ids of the mirrors that were taken off it.
+        if is_clear(cluster) || (name.parse::<u16>().is_err() && !cluster.former_mirrors.is_empty())
+        {
+            return Ok(self.without_leaver(&name));
+        }
+        let doubt = failure.map(|why| {
+            format!(", unless a later charter has added it, which cannot be learned: {why:#}")
+        });
+        bail!(
+            "no validator or mirror is called {name}{}\nremedy: give an `id` or a `name` from {}; as for the seats, they are 0 to {}",
+            doubt.unwrap_or_default(),
+            self.cluster.display(),
+            cluster.thresholds().n - 1
+        )
+    }
+
+    fn unnamed(&self) -> Self {
+        Self { node: None, via: None, token_file: None, ..self.clone() }
+    }
+
+    fn without_leaver(&self, name: &str) -> Self {
+        STDERR.line(format_args!(
+            "warning: node {name} has left the cluster, so others are used; change --node or --via"
+        ));
+        self.unnamed()
     }
 
     /// Whether the user has chosen the node to ask.
@@ -112,22 +190,25 @@ impl Access {
         needs: &'static [Right],
         stays: bool,
     ) -> Result<Client> {
-        // Any other client fetches a damaged proof again while it runs.
-        let cluster = &match self.via.is_some() || self.token_file.is_some() {
-            true => self.repair(cluster.clone(), options.proofs.clone()).await?,
-            false => cluster.clone(),
+        let mut cluster = cluster.clone();
+        let mut access = self.resolve(&mut cluster, options.proofs.clone(), stays).await?;
+        // A leaver still serves its status and its proofs, which need no right.
+        let leaver = |access: &Self, cluster: &Cluster| {
+            access.via.clone().filter(|it| !needs.is_empty() && has_left(cluster, it))
         };
-        let mut access = self.clone();
-        let named = self.via.clone().or(self.node.map(|it| it.to_string()));
-        if let Some(name) = named.filter(|it| has_left(cluster, it)) {
-            STDERR.line(format_args!(
-                "warning: node {name} has left the cluster, so others are used; change --node or --via"
-            ));
-            // The token was for that node alone.
-            (access.node, access.via, access.token_file) = (None, None, None);
-            options.failover |= !needs.contains(&Right::Submit);
-        }
-        let client = access.choose_client(cluster, options, needs, stays).await?;
+        let client = loop {
+            if let Some(url) = leaver(&access, &cluster) {
+                access = access.without_leaver(&url);
+            }
+            options.failover |=
+                self.names_a_node() && !access.names_a_node() && !needs.contains(&Right::Submit);
+            let client = access.choose_client(&cluster, options.clone(), needs, stays).await?;
+            // The node at a URL may just have proven that it has left.
+            cluster.catch_up_with(&client.cluster());
+            if leaver(&access, &cluster).is_none() {
+                break client;
+            }
+        };
         if stays {
             client.keep_up();
         }
@@ -150,6 +231,7 @@ impl Access {
             );
             ensure!(
                 cluster.thresholds().contains(via)
+                    || client.fails_over()
                     || !needs.iter().any(|it| matches!(it, Right::Submit)),
                 "node {via} is a mirror, which only serves reads\nremedy: name a validator with --node or --via"
             );
@@ -195,13 +277,7 @@ impl Access {
                          remedy: if that validator runs, check the URL; a port with TLS takes https"
                     ));
                     // All requests go to the URL, so the id only says what it is called, and whether it is a mirror.
-                    let mirrors = cluster.present_mirrors();
-                    let mut nodes = cluster
-                        .validators()
-                        .into_iter()
-                        .chain(mirrors.iter().map(|it| it.node.clone()));
-                    let listed = nodes.find(|it| it.addresses.client == *via);
-                    let listed = listed.map(|it| number_of(cluster, it.id.0.into()));
+                    let listed = nodes_called(cluster, via).first().map(|(id, _)| *id);
                     self.node.map(ValidatorId).or(listed).unwrap_or(ValidatorId(0))
                 }
                 Err(error) => return Err(with_remedy(error).context(format!("cannot use {via}"))),
@@ -226,14 +302,8 @@ impl Access {
     /// The only node that has `via` as its id or its name. Other firms choose their own names, so where
     /// it fits two, a guess could hand one the token of the other.
     fn named(&self, cluster: &Cluster, via: &str) -> Result<ValidatorId> {
-        let (validators, mirrors) = (cluster.validators(), cluster.present_mirrors());
-        let validators = (0..).map(ValidatorId).zip(validators.iter().map(|it| &it.operator));
-        let mirrors =
-            mirrors.iter().map(|it| (mirror_number(cluster, it.node.id), &it.node.operator));
-        let fitting =
-            validators.chain(mirrors).filter(|(id, it)| id.to_string() == via || it.name == via);
         let file = self.cluster.display();
-        match Vec::from_iter(fitting.map(|(id, _)| id))[..] {
+        match Vec::from_iter(nodes_called(cluster, via).into_iter().map(|(id, _)| id))[..] {
             [only] => Ok(only),
             [] => bail!(
                 "no validator is called {via}\nremedy: give --via an `id` or a `name` from {file}"
@@ -487,11 +557,8 @@ fn number_of(cluster: &Cluster, id: u32) -> ValidatorId {
     let charters = cluster.charters();
     let seat =
         charters.iter().find_map(|it| it.terms().seats.iter().position(|it| is_it(&it.node)));
-    let mirror = cluster
-        .present_mirrors()
-        .iter()
-        .find(|it| is_it(&it.node))
-        .map(|it| mirror_number(cluster, it.node.id).0);
-    let seat = seat.filter(|&it| it < cluster.thresholds().n);
-    ValidatorId(seat.map(|it| it as u16).or(mirror).unwrap_or(0))
+    let mirror = mirror_number(cluster, NodeId(id as u16));
+    let is_mirror = cluster.present_mirrors().iter().any(|it| is_it(&it.node))
+        || has_left(cluster, &mirror.to_string());
+    ValidatorId(seat.map(|it| it as u16).or(is_mirror.then_some(mirror.0)).unwrap_or(0))
 }

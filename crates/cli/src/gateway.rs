@@ -103,7 +103,7 @@ pub fn workers() -> usize {
 
 pub async fn run(args: Args) -> Result<()> {
     args.daemon.start(args.access.json)?;
-    let stop = tidelog_node::stop_signal()?;
+    let mut stop = std::pin::pin!(tidelog_node::stop_signal()?);
     // A file that reaches the limit on its size is then an error of the disk, like any other.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let reloads = signal(SignalKind::hangup())?;
@@ -119,7 +119,10 @@ pub async fn run(args: Args) -> Result<()> {
     let options = Options { remembered_payments, memos, proofs, ..Options::default() };
     let needs: &[Right] =
         if key.is_some() { &[Right::Submit, Right::Read] } else { &[Right::Read] };
-    let client = args.mirrors.client(&args.access, &cluster, options, needs, true).await?;
+    let client = tokio::select! {
+        () = &mut stop => return Ok(()),
+        client = args.mirrors.client(&args.access, &cluster, options, needs, true) => client?,
+    };
     let listen = Listen {
         address: args.listen,
         identity: args.listen_identity,

@@ -66,9 +66,11 @@ impl MirrorChoice {
     }
 
     fn is_known_to(&self, cluster: &Cluster) -> bool {
-        let is_unknown =
-            |name| matches!(Signers::named(cluster, &[name], None), Err(SignersError::Unknown(_)));
-        !self.mirror.iter().chain(&self.signers.signers).any(is_unknown)
+        let is_known = |name| match Signers::named(cluster, &[name], None) {
+            Ok(signer) => signer.unlisted().next().is_none(),
+            Err(error) => !matches!(error, SignersError::Unknown(_)),
+        };
+        self.mirror.iter().chain(&self.signers.signers).all(is_known)
     }
 }
 

@@ -16,9 +16,11 @@ pub fn usual() -> Option<PathBuf> {
     folder(std::env::var_os("TIDELOG_STATE").filter(|it| !it.is_empty()).map(PathBuf::from))
 }
 
-/// The handover proofs in the `chosen` folder, which may be a gateway's, or else in the usual one.
+/// The handover proofs in the `chosen` folder, which may be a gateway's, or else in the usual one. A service may
+/// have no `HOME`, and must not forget its proofs for that.
 pub fn proofs(chosen: Option<PathBuf>) -> Option<ProofStore> {
-    chosen.or_else(usual).map(|folder| ProofStore(folder.join("handovers")))
+    let at_home = || Some(std::env::home_dir().unwrap_or("/".into()).join(".local/state/tidelog"));
+    chosen.or_else(usual).or_else(at_home).map(|folder| ProofStore(folder.join("handovers")))
 }
 
 /// The folder in there, or in a gateway's, for the progress of long looks back.

@@ -11,9 +11,9 @@ use bytes::Bytes;
 use tidelog_api::{self as api, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Accounts, Ack, AttestedStream, Body, ChainProof, CheckpointProof, Committee, Digest, Meaning,
-    OrderProof, PageProof, Position, ProofError, Receipt, Slot, SlotKind, SlotProof, Statement,
-    TopicPage, Verifier, verify_acks,
+    Accounts, Ack, AttestedStream, Body, ChainProof, Checkpoint, CheckpointProof, Committee,
+    Digest, Meaning, OrderProof, PageProof, Position, ProofError, Receipt, Slot, SlotKind,
+    SlotProof, Statement, TopicPage, Verifier, verify_acks,
 };
 
 use crate::error::Lie;
@@ -135,17 +135,18 @@ impl Auditor {
         blocks.find(|it| (it.first_slot..it.end_slot()).contains(&slot)).map(|it| it.hash())
     }
 
-    /// All that the slots from `first` on list under `topic`.
+    /// All that the slots from `first` on list under `topic`, and the checkpoint of the log up to the last of them
+    /// that is before `end`.
     pub fn topic(
         &mut self,
-        first: Slot,
+        (first, end): (Slot, Slot),
         topic: &[u8],
         page: api::TopicPage,
-    ) -> Result<TopicPage, Lie> {
+    ) -> Result<(TopicPage, Checkpoint), Lie> {
         let mut page = TopicPage::try_from(page)?;
-        page.verify_paths(first, topic)?;
+        let prefix = page.root_before(end, first, topic)?;
         self.acks(page.checkpoint.statement(), &mut page.acks)?;
-        Ok(page)
+        Ok((page, prefix))
     }
 
     /// What the next page of `stream` claims that those slots list. Only their order and marks are proven.

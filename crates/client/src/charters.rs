@@ -64,16 +64,21 @@ pub(crate) async fn look_for(
     if !has_it(&cluster()) {
         prove_epoch(validators, follows).await?;
     }
-    Ok(cluster())
+    let cluster = cluster();
+    validators.epochs.require_durable(cluster.epoch()).map(|()| cluster)
 }
 
 /// Ends once the client and all its clones are gone.
 pub(crate) async fn keep_up(epochs: Weak<Epochs>) {
-    let mut has_warned = false;
+    let (mut has_warned, mut has_named_leaver) = (false, false);
     for poll in (1..=POLLS_PER_SEARCH).cycle() {
         sleep(POLL_EVERY).await;
         let Some(epochs): Option<Arc<_>> = epochs.upgrade() else { return };
-        epochs.store_again().await;
+        if let Some(name) = &epochs.members().leaver
+            && !std::mem::replace(&mut has_named_leaver, true)
+        {
+            tracing::warn!("node {name} has left the cluster, so others are used; name another");
+        }
         let home = NodeId(epochs.home().0);
         match (epochs.ask(home, epochs.members().connection(home)).await, poll == POLLS_PER_SEARCH)
         {

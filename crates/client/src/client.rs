@@ -255,6 +255,12 @@ impl Client {
         self.validators.home()
     }
 
+    /// Whether it asks others than home. Without [`Options::failover`] it does so once its chosen node has left, though
+    /// not for plain submissions.
+    pub fn fails_over(&self) -> bool {
+        self.validators.fails_over()
+    }
+
     /// Makes `home` the validator that it and its clones ask first from now on, for a client that had to be made
     /// before that was known. Only the first call counts, and only with failover. The token does not move.
     pub fn settle_home(&self, home: ValidatorId) {

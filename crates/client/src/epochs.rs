@@ -5,10 +5,11 @@
 //! - A source names a later epoch. Its answers are then held until it has been asked for the proofs, so a false
 //!   claim delays only the liar's own answers.
 //! - A source cannot be reached, and so may have left. Another is then asked, at most once in [`SEARCH_EVERY`].
+//!
+//! A client with a store takes answers only in an epoch that its next start would know of.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -31,7 +32,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a caller waits for one source's word that there is nothing new.
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A disk that hangs keeps the client in the old epoch no longer than this.
-const STORE_TIMEOUT: Duration = Duration::from_millis(250);
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least time between two searches in one epoch.
 const SEARCH_EVERY: Duration = Duration::from_secs(5);
 /// After how long a search asks one more source.
@@ -49,6 +50,8 @@ pub(crate) struct Epochs {
     pub later_home: OnceLock<ValidatorId>,
     /// The newest epoch for which the store had a file at the start, sound or not.
     stored: u64,
+    /// The newest epoch that the cluster file has, or that the store has a file for by now.
+    durable: Arc<AtomicU64>,
     /// Whether an attempt to store the proofs has failed, and has not been repeated.
     is_unstored: Arc<AtomicBool>,
     /// Held while proofs are verified, so that none is verified twice.
@@ -65,13 +68,19 @@ impl Epochs {
         // The next start may have an older cluster file.
         let has_failed = options.proofs.as_ref().is_some_and(|store| store.save(&cluster).is_err());
         let is_unstored = Arc::new(has_failed.into());
-        let members = watch::Sender::new(Arc::new(Members::first(cluster, &options)?));
+        let durable = Arc::new(stored.max(cluster.epoch()).into());
+        let members = Members::first(cluster, &options)?;
+        if members.epoch() < stored {
+            members.require_safe_token(&options)?;
+        }
+        let members = watch::Sender::new(Arc::new(members));
         let (later_home, entering, fetching, searching) = Default::default();
         Ok(Arc::new(Self {
             members,
             options,
             later_home,
             stored,
+            durable,
             is_unstored,
             entering,
             fetching,
@@ -98,6 +107,7 @@ impl Epochs {
         if members.epoch() < self.stored {
             return Err(Error::LostProof(members.epoch() + 1));
         }
+        self.require_durable(members.epoch())?;
         match members.unknown_protocol() {
             Some(protocol) => Err(Error::Setup(format!(
                 "the cluster has moved to protocol {}, which this release does not speak; upgrade it",
@@ -105,6 +115,12 @@ impl Epochs {
             ))),
             None => Ok(members.committee.clone()),
         }
+    }
+
+    /// Fails if the next start would forget `epoch`, though the client has a store.
+    pub fn require_durable(&self, epoch: u64) -> Result<(), Error> {
+        let store = self.options.proofs.as_ref().filter(|_| epoch > self.durable.load(Relaxed));
+        store.map_or(Ok(()), |it| Err(Error::Unstored(it.0.clone())))
     }
 
     /// Returns once the client is in an epoch whose members `are_wanted`.
@@ -155,7 +171,7 @@ impl Epochs {
         let Ok(mut last) = self.searching.clone().try_lock_owned() else { return };
         let is_recent =
             |(epoch, at): (u64, Instant)| epoch == self.newest() && at.elapsed() < SEARCH_EVERY;
-        if self.options.via.is_none() && !last.is_some_and(is_recent) {
+        if !self.members().has_one_port && !last.is_some_and(is_recent) {
             let epochs = self.clone();
             tokio::spawn(async move {
                 // One that has left knows only the handovers up to its own.
@@ -218,7 +234,7 @@ impl Epochs {
     ) -> Vec<impl Future<Output = (NodeId, Result<(), Error>)> + use<>> {
         let (members, home) = (self.members(), self.home());
         let mut sources = Vec::from_iter(members.sources().map(|(it, way)| (it, way.separate())));
-        sources.retain(|(it, _)| self.options.via.is_none() || numbered(*it) == home);
+        sources.retain(|(it, _)| !members.has_one_port || numbered(*it) == home);
         sources.shuffle(&mut rand::rng());
         let question = |(source, connection): (NodeId, Connection)| {
             let epochs = self.clone();
@@ -229,6 +245,9 @@ impl Epochs {
 
     /// Follows all the proofs that `source` has.
     async fn fetch(&self, source: NodeId, connection: &Connection) -> Result<(), Error> {
+        if self.is_unstored.swap(false, Relaxed) {
+            drop(self.store(self.members().cluster.clone()).await);
+        }
         let source = numbered(source);
         let mut stub = connection.open(None).0.max_decoding_message_size(Handovers::MAX_BYTES);
         loop {
@@ -269,25 +288,26 @@ impl Epochs {
         };
         let members = spawn_blocking(verify).await.map_err(|_| Error::Stopped)?;
         let members = members.map_err(|lie| lie.by(source))?;
-        if let Some(error) = self.store(members.cluster.clone()).await {
+        if let Err(error) = self.store(members.cluster.clone()).await {
             let folder = self.options.proofs.as_ref().map(|it| it.0.display().to_string());
-            tracing::warn!(%error, folder, "cannot store a handover proof; mend that, or run `tidelog charter update` on the cluster file, or a restart may trust the former keys");
+            tracing::warn!(%error, folder, "cannot store a handover proof");
         }
         tracing::info!(epoch = members.epoch(), "the cluster has entered a new epoch");
         self.members.send_replace(Arc::new(members));
         Ok(())
     }
 
-    /// Tries again to store the proofs, if that has failed.
-    pub async fn store_again(&self) {
-        if self.is_unstored.swap(false, Relaxed) {
-            self.store(self.members().cluster.clone()).await;
-        }
-    }
-
-    async fn store(&self, cluster: Arc<Cluster>) -> Option<io::Error> {
-        let (store, is_unstored) = (self.options.proofs.clone()?, self.is_unstored.clone());
-        let save = move || store.save(&cluster).inspect_err(|_| is_unstored.store(true, Relaxed));
-        timeout(STORE_TIMEOUT, spawn_blocking(save)).await.ok()?.ok()?.err()
+    async fn store(&self, cluster: Arc<Cluster>) -> std::io::Result<()> {
+        let Some(store) = self.options.proofs.clone() else { return Ok(()) };
+        let (durable, is_unstored) = (self.durable.clone(), self.is_unstored.clone());
+        let save = move || {
+            let saved = store.save(&cluster).inspect_err(|_| is_unstored.store(true, Relaxed));
+            // A save that fails may still have left an empty file.
+            let newest =
+                saved.as_ref().map(|()| cluster.epoch()).or_else(|_| store.newest(&cluster));
+            durable.fetch_max(newest.unwrap_or(0), Relaxed);
+            saved
+        };
+        timeout(STORE_TIMEOUT, spawn_blocking(save)).await??
     }
 }

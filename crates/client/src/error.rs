@@ -1,5 +1,6 @@
 //! What can go wrong, in words that say what to do about it.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
@@ -15,6 +16,10 @@ use crate::text;
 /// What to do about a cluster file all of whose validators have left.
 pub const STALE_FILE_ADVICE: &str = "if the cluster file's validators have all left, run `tidelog \
                                      charter update` on it, with a present one's URL as --via";
+
+/// What to do about a damaged proof that cannot be fetched again without a token.
+pub const LOST_PROOF_ADVICE: &str =
+    "run `tidelog charter update` on the cluster file, with a present validator's URL as --via";
 
 /// Why a request failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -99,6 +104,14 @@ pub enum Error {
     /// The client has been in this epoch before, and takes no answer until it has fetched the proof again.
     #[error("the stored proof of epoch {0} is damaged, and no validator has sent it again")]
     LostProof(u64),
+    /// A restart would forget the newest epoch, so the client takes no answer until this folder has its proof.
+    #[error(
+        "cannot store a handover proof in {}, so a restart could trust retired keys\n\
+         remedy: let this user write there, or name a state folder of its own, or run `tidelog \
+         charter update` on the cluster file and start again",
+        .0.display()
+    )]
+    Unstored(PathBuf),
     /// The present validators prove that a receipt is false.
     #[error("the log has something else at {0}, so the receipt is forged")]
     Forged(Position),
@@ -179,10 +192,15 @@ impl PeriodError {
 impl Error {
     /// Whether the same call may succeed later, with no change to the client: its sources were down or behind.
     pub fn may_pass(&self) -> bool {
-        use Error::{LostProof, OtherEpoch, TimeNotAgreed, Unavailable, Unserved};
+        use Error::{LostProof, OtherEpoch, TimeNotAgreed, Unavailable, Unserved, Unstored};
         matches!(
             self,
-            Unavailable { .. } | Unserved(_) | OtherEpoch { .. } | LostProof(_) | TimeNotAgreed
+            Unavailable { .. }
+                | Unserved(_)
+                | OtherEpoch { .. }
+                | LostProof(_)
+                | Unstored(_)
+                | TimeNotAgreed
         )
     }
 

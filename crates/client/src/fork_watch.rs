@@ -6,15 +6,16 @@
 use std::future::pending;
 use std::time::Duration;
 
-use tidelog_core::NodeId;
+use tidelog_core::{Digest, NodeId, Position, Slot};
 use tokio::time::sleep;
 
 use crate::chains::{asking_all, order};
 use crate::members::numbered;
 use crate::race::first_answer;
+use crate::read::Scope;
 use crate::recent_head::prove_epoch;
 use crate::validators::Validators;
-use crate::{Entries, Error, Landmark};
+use crate::{Entries, Error, Landmark, Read, Reader};
 
 /// A slot that nobody has proven after this long may lie beyond the end of a fork.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -49,7 +50,7 @@ impl ForkWatch {
     }
 
     async fn check_at(&self, first: Option<NodeId>) -> Result<(), Error> {
-        let Some(Landmark { slot, hash }) = self.last else { return Ok(()) };
+        let Some(Landmark { slot, hash, root }) = self.last else { return Ok(()) };
         let Self { validators, follows, .. } = self;
         let ask = |source, stub| order(&validators.epochs, numbered(source), stub, slot);
         let plan = || asking_all(validators.plan_of_read(first, *follows));
@@ -66,9 +67,37 @@ impl ForkWatch {
             () = ends_before => return Err(Error::Forked(slot)),
         };
         match proven {
-            Ok(order) if [order.block.hash(), order.header.digest()].contains(&hash) => Ok(()),
-            Err(error) if !is_shorter().await => Err(error),
-            _ => Err(Error::Forked(slot)),
+            Ok(order) if [order.block.hash(), order.header.digest()].contains(&hash) => {}
+            Err(error) if !is_shorter().await => return Err(error),
+            _ => return Err(Error::Forked(slot)),
+        }
+        let Some(root) = root else { return Ok(()) };
+        // Where reads rest on attestations, checkpoints may have ceased.
+        tokio::select! {
+            biased;
+            () = validators.epochs.wait_for(|it| !matches!(it.findings, Ok(None))) => Ok(()),
+            now = self.root_up_to(slot, first) => (now? == root).then_some(()).ok_or(Error::Forked(slot)),
+        }
+    }
+
+    /// A fork can have the same batch in `slot`, but not the same tree up to there. The page of any topic proves that tree.
+    async fn root_up_to(&self, slot: Slot, first: Option<NodeId>) -> Result<Digest, Error> {
+        let (topic, until) = (Some("no such topic".into()), Some(slot.next()));
+        let scope = Scope {
+            topic,
+            until,
+            first: first.map(numbered),
+            needs_checkpoints: true,
+            ..Scope::default()
+        };
+        let read =
+            Read { from: Position { slot, index: 0 }, follow: self.follows, ..Read::default() };
+        let mut reader = Reader::new(self.validators.clone(), read, scope);
+        loop {
+            let page = reader.next().await.unwrap_or(Err(Error::Stopped))?;
+            if let Some(root) = page.landmark.and_then(|it| it.root) {
+                return Ok(root);
+            }
         }
     }
 }

@@ -52,8 +52,12 @@ async fn page_of(validators: &Validators, slot: Slot) -> Result<TopicPage, Error
         // Only the first page may be empty.
         for _ in 0..2 {
             if let Some(page) = pages.message().await.map_err(failed)?.and_then(|it| it.topic) {
-                let page = Auditor::new(validators.epochs.committee()?).topic(slot, &TOPIC, page);
-                let alone = |it: TopicPage| {
+                let page = Auditor::new(validators.epochs.committee()?).topic(
+                    (slot, slot.next()),
+                    &TOPIC,
+                    page,
+                );
+                let alone = |(it, _): (TopicPage, _)| {
                     (it.slots.len() == 1).then_some(it).ok_or(ProofError::Elsewhere.into())
                 };
                 return page.and_then(alone).map_err(|lie: Lie| lie.by(source));

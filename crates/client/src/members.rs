@@ -3,6 +3,8 @@
 //! A client names a **source** by one number: a validator's seat, or a mirror's node id. So whatever it has
 //! chosen, such as its home, passes to the next holder of the seat. Its token and its certificates go by node id,
 //! and never pass to another node.
+//!
+//! A choice of one node ends when that node leaves: the client then asks all others, as if it had made none.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use tokio::time::Instant;
 use crate::connection::{Connection, hosts};
 use crate::findings::SharedFindings;
 use crate::options::Via;
-use crate::{Error, Options, Traffic};
+use crate::{Error, LOST_PROOF_ADVICE, Options, Traffic};
 
 /// All that changes with the epoch.
 pub(crate) struct Members {
@@ -32,6 +34,10 @@ pub(crate) struct Members {
     connections: BTreeMap<NodeId, Connection>,
     /// `None` if reads by topic rely on checkpoints, and an error if too few of the chosen signers are left.
     pub findings: Result<Option<SharedFindings>, Error>,
+    /// Whether all that is for validators goes to [`Options::via`].
+    pub has_one_port: bool,
+    /// The name of the node that the client was to keep to, if that has left.
+    pub leaver: Option<String>,
     /// The node that was home when the client was made. Only that is shown the token.
     first_home: Node,
 }
@@ -71,10 +77,27 @@ impl Members {
             }
             tracing::warn!("the cluster no longer lists {name}, so reads begin at other nodes");
         }
+        for name in options.signers.iter().flat_map(|it| gone(it, &nodes(&members.cluster))) {
+            tracing::warn!("the cluster no longer lists {name}, so that signer attests to nothing");
+        }
         if let Err(error) = &members.findings {
             tracing::warn!("reads by topic will fail until other signers are named: {error}");
         }
         Ok(members)
+    }
+
+    /// Fails if a stored proof that is damaged may have given home's seat to the node that the token is for.
+    pub fn require_safe_token(&self, options: &Options) -> Result<(), Error> {
+        let is_safe = options.credentials.token.is_none()
+            || matches!(options.via, Some(Via::Url(_)))
+            || options
+                .proofs
+                .iter()
+                .all(|it| it.leaves_in_place(&self.cluster, self.first_home.id));
+        is_safe.then_some(()).ok_or_else(|| Error::Setup(format!(
+            "the stored proof of epoch {} is damaged, so it is unknown which node the token is for; {LOST_PROOF_ADVICE}",
+            self.epoch() + 1
+        )))
     }
 
     /// Those of a `cluster` that knows later epochs. The connections to the nodes that stay are kept.
@@ -91,23 +114,32 @@ impl Members {
     ) -> (Self, Vec<(NodeId, Error)>) {
         let (nodes, n) = (nodes(&cluster), cluster.thresholds().n);
         let listed = nodes.values().map(|(node, _)| node).find(|it| it.id == first_home.id);
+        // Without `via` it has chosen a seat, which outlasts its holder.
+        let is_adrift = listed.is_none()
+            && options.spares != Some(Vec::new())
+            && (options.via.is_some() || !nodes.contains_key(&NodeId(options.home.0)));
+        let has_one_port = options.via.is_some() && !is_adrift;
         let first_home = listed.cloned().unwrap_or(first_home);
         // Where readers rely on mirrors, a mirror may have no checkpoints to serve a topic with.
         let is_at_mirror = cluster.present_mirrors().iter().any(|it| it.node.id == first_home.id);
-        let takes_mirrors = options.via.is_none()
-            || options.mirror.is_some()
-            || options.signers.is_some()
-            || is_at_mirror;
+        let takes_mirrors =
+            !has_one_port || options.mirror.is_some() || options.signers.is_some() || is_at_mirror;
         let is_mirror = |source: &NodeId| usize::from(source.0) >= n;
         let is_home = |source: &NodeId| source.0 == options.home.0;
+        // A URL that is not the leaver's own may be a proxy's, behind which a successor takes over.
+        let may_lead_on = |source: &NodeId, url| {
+            source.0 == options.home.0 % n as u16 && !has_left(&cluster, url)
+        };
 
         let mut ways = BTreeMap::new();
         for (source, (node, _)) in &nodes {
             let way = match options.via.as_ref().filter(|_| !is_mirror(source) || is_home(source)) {
-                Some(Via::Home) => (first_home.id, &*first_home.addresses.client),
-                Some(Via::Url(url)) => (first_home.id, &**url),
-                None if takes_mirrors => (node.id, &*node.addresses.client),
-                None => continue,
+                Some(Via::Home) if has_one_port => (first_home.id, &*first_home.addresses.client),
+                Some(Via::Url(url)) if has_one_port || may_lead_on(source, url) => {
+                    (first_home.id, &**url)
+                }
+                _ if takes_mirrors => (node.id, &*node.addresses.client),
+                _ => continue,
             };
             ways.insert(*source, way);
         }
@@ -118,7 +150,7 @@ impl Members {
         let mirrors = BTreeMap::from_iter(ways.keys().filter(|it| is_mirror(it)).map(name));
         let listed = Signers::listed(&cluster.present_mirrors()).filter(|_| takes_mirrors);
         let is_read = |source: &NodeId| {
-            (options.failover && listed.is_some())
+            ((options.failover || is_adrift) && listed.is_some())
                 || options.mirror.as_ref() == mirrors.get(source)
                 || options
                     .signers
@@ -140,6 +172,8 @@ impl Members {
             mirrors,
             read_at,
             connections,
+            has_one_port,
+            leaver: is_adrift.then(|| first_home.operator.name.clone()),
             first_home,
         };
         (members, faults)
@@ -218,18 +252,25 @@ pub fn mirror_number(cluster: &Cluster, NodeId(id): NodeId) -> ValidatorId {
     ValidatorId(numbers.find(|it| others.iter().all(|other| other.id.0 != *it)).unwrap_or(u16::MAX))
 }
 
-/// Whether a node of an earlier epoch had `name` as its name or its number, and no present one has.
+/// The present nodes that have `name` as their number, their name or their URL.
+pub fn nodes_called(cluster: &Cluster, name: &str) -> Vec<(ValidatorId, Node)> {
+    let nodes = nodes(cluster).into_iter().map(|(source, (node, _))| (numbered(source), node));
+    nodes.filter(|(number, node)| name.parse() == Ok(number.0) || is_called(node, name)).collect()
+}
+
+fn is_called(node: &Node, name: &str) -> bool {
+    node.operator.name == name || node.addresses.client == name.trim_end_matches('/')
+}
+
+/// Whether a node of an earlier epoch was [called](nodes_called) `name`, and no present one is.
 pub fn has_left(cluster: &Cluster, name: &str) -> bool {
     let (number, charters) = (name.parse().ok().map(ValidatorId), cluster.charters());
-    let has_name = |node: &Node| node.operator.name == name;
+    let has_name = |node: &Node| is_called(&cluster.locate(node), name);
     let was_listed = number.is_some_and(|it| last_holder(cluster, it).is_some())
         || number.is_some_and(|it| cluster.former_mirrors.contains(&NodeId(it.0)))
         || charters.iter().flat_map(|it| &it.terms().seats).any(|it| has_name(&it.node))
         || mirrors_ever(cluster).iter().any(has_name);
-    was_listed
-        && !nodes(cluster)
-            .iter()
-            .any(|(it, (node, _))| Some(numbered(*it)) == number || has_name(node))
+    was_listed && nodes_called(cluster, name).is_empty()
 }
 
 /// The node that the source with this `number` last stood for.
@@ -281,13 +322,17 @@ fn present(signers: &Signers, nodes: &Nodes) -> Result<Signers, Error> {
         Some(Attester { id: *source, key: *key, ..signer.clone() })
     };
     Signers::new(signers.iter().filter_map(find).collect(), signers.agree()).map_err(|_| {
-        let gone =
-            Vec::from_iter(signers.iter().filter(|it| find(it).is_none()).map(|it| &*it.name));
-        let (agree, gone) = (signers.agree(), gone.join(", "));
+        let (agree, gone) = (signers.agree(), gone(signers, nodes).join(", "));
         Error::Unattested(format!(
             "{agree} of the signers must attest, and the cluster no longer lists {gone}"
         ))
     })
+}
+
+/// The names of the others.
+fn gone<'a>(signers: &'a Signers, nodes: &Nodes) -> Vec<&'a str> {
+    let leavers = signers.iter().filter(|it| nodes.values().all(|(node, _)| node.id != it.id));
+    leavers.map(|it| &*it.name).chain(signers.unlisted()).collect()
 }
 
 pub(crate) fn no_validator(validator: ValidatorId, n: usize) -> Error {

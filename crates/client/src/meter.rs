@@ -1,14 +1,14 @@
 //! Counts the bytes of an answer as they arrive, since gRPC shows nothing of a message until it is whole. The epoch
 //! that each answer names is noticed here too, so that no call has to think of it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use futures::future::{BoxFuture, FutureExt};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use tidelog_api::EPOCH_HEADER;
+use tidelog_api::{EPOCH_HEADER, READ_RATE_HEADER};
 use tonic::body::Body;
 use tonic::codegen::http::{Request, Response};
 use tonic::transport::{Channel, Error};
@@ -24,11 +24,13 @@ pub(crate) struct Arrived {
     socket: Arc<AtomicU64>,
     /// Once an answer has begun: the bytes of whole frames, and what `socket` was after the last of them.
     frames: Arc<Mutex<Option<(u64, u64)>>>,
+    /// The `read_bytes_per_s` to which the source says that it holds this client.
+    pub rate: Arc<OnceLock<u64>>,
 }
 
 impl Arrived {
     pub fn new(socket: Arc<AtomicU64>) -> Self {
-        Self { socket, frames: Arc::default() }
+        Self { socket, frames: Arc::default(), rate: Arc::default() }
     }
 
     /// On a very thin link one frame takes many seconds. So up to a frame of what the sockets have read since the
@@ -75,18 +77,21 @@ impl Service<Request<Body>> for Metered {
             }))
         };
         let (call, observer) = (self.channel.call(request), self.observer.clone());
+        let rate = self.arrived.rate.clone();
         async move {
             let response = call.await;
             if let Some(observer) = observer {
-                observer(response.as_ref().ok().map(named_epoch)).await;
+                observer(response.as_ref().ok().map(|it| number(it, EPOCH_HEADER).unwrap_or(0)))
+                    .await;
             }
-            Ok(response?.map(count))
+            let response = response?;
+            number(&response, READ_RATE_HEADER).inspect(|it| _ = rate.set(*it));
+            Ok(response.map(count))
         }
         .boxed()
     }
 }
 
-fn named_epoch(response: &Response<Body>) -> u64 {
-    let named = response.headers().get(EPOCH_HEADER);
-    named.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(0)
+fn number(response: &Response<Body>, header: &str) -> Option<u64> {
+    response.headers().get(header)?.to_str().ok()?.parse().ok()
 }

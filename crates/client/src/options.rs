@@ -24,10 +24,11 @@ pub enum Receipts {
     Compact,
 }
 
-/// The one port to which a client sends all that is for validators.
+/// The one port to which a client sends all that is for validators. Once home has left the cluster, it uses the
+/// present members too, and shows them no token. An empty list of [`Options::spares`] forbids that.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Via {
-    /// That of the node which is home at the start, wherever a charter moves it, and even if it leaves.
+    /// That of the node which is home at the start, wherever a charter moves it.
     Home,
     /// That at this URL, which is taken for home's.
     Url(String),
@@ -83,6 +84,7 @@ pub struct Options {
     pub memos: Option<PathBuf>,
     /// Where it keeps the handover proofs that it has followed. Without this, each new client begins in the
     /// newest epoch of its cluster file, and trusts that epoch's keys until an honest node tells it of a later one.
+    /// With this, it takes no answer in an epoch until that is noted there.
     // Gains that a restart never trusts retired keys again. Off because a library should write nowhere unasked;
     // the commands and the gateway turn it on. See journal/clients-across-epochs.md.
     pub proofs: Option<ProofStore>,

@@ -73,6 +73,9 @@ pub struct Landmark {
     pub slot: Slot,
     /// The hash of its block, which covers all earlier ones. A page that rests on a checkpoint shows only its header's.
     pub hash: Digest,
+    /// For such a page, the root of the log's tree up to this slot, which covers all earlier ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub root: Option<Digest>,
 }
 
 /// A transaction that is listed under the topic of a read.

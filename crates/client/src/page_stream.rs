@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use tidelog_api::{self as api, ReadRequest, digest, kind, present};
 use tidelog_core::{
-    Ack, AttestedPage, AttestedStream, Block, ClaimedSlot, Digest, Listed, Minute, NodeId,
-    Position, Slot, StatementLine, ValidatorId,
+    Ack, AttestedPage, AttestedStream, Block, ClaimedSlot, Listed, Minute, NodeId, Position, Slot,
+    StatementLine, ValidatorId,
 };
 use tonic::Streaming;
 
@@ -48,8 +48,7 @@ pub(crate) struct PageStream {
     /// Those of the page that is being verified.
     times: Vec<(Slot, Minute)>,
     evidence: Option<Box<StatementLine>>,
-    /// The hash for that page's landmark.
-    last_hash: Option<Digest>,
+    landmark: Option<Landmark>,
     id: u64,
     /// Only if pages keep their evidence: the blocks of the last attested page that had any, with their acks.
     kept_chain: Option<(Vec<Block>, Vec<Ack>)>,
@@ -79,7 +78,7 @@ impl PageStream {
             barrier: None,
             times: Vec::new(),
             evidence: None,
-            last_hash: None,
+            landmark: None,
             id: rand::random(),
             kept_chain: keeps_evidence.then(Default::default),
             request: ReadRequest { challenge, attested: vetting.is_some(), ..request },
@@ -153,7 +152,7 @@ impl PageStream {
             matches,
             times: std::mem::take(&mut self.times),
             evidence: self.evidence.take(),
-            landmark: self.last_hash.take().map(|hash| Landmark { slot: self.next.minus(1), hash }),
+            landmark: self.landmark.take(),
             stream: self.id,
             next: self.next,
             retrieved: Slot(page.retrieved),
@@ -171,14 +170,17 @@ impl PageStream {
         let mut matches = Vec::new();
         let (next, has_legacy) = if self.request.proofs {
             let Some(proof) = page.topic.take() else { return Ok((matches, false)) };
-            let proven = self.auditor.topic(self.next, topic, proof)?;
+            let end = Slot(if self.request.until == 0 { u64::MAX } else { self.request.until });
+            let (proven, prefix) = self.auditor.topic((self.next, end), topic, proof)?;
             for (offset, slot) in (0..).zip(&proven.slots) {
                 note(&mut self.times, self.next.plus(offset), slot.minute);
                 for (position, bytes) in slot.payments(self.next.plus(offset)) {
                     matches.push(Match { position, transaction: bytes.clone(), kind: slot.kind });
                 }
             }
-            self.last_hash = proven.slots.last().map(|it| it.header);
+            let slot = prefix.slots.minus(1);
+            let hash = proven.slots[(slot.0 - self.next.0) as usize].header;
+            self.landmark = Some(Landmark { slot, hash, root: Some(prefix.root) });
             let has_legacy = proven.slots.iter().any(|it| it.kind.is_legacy());
             let next = self.next.plus(proven.slots.len() as u64);
             if self.kept_chain.is_some() {
@@ -224,7 +226,9 @@ impl PageStream {
         let claims = self.auditor.claims(stream, self.next, topic, page);
         for claim in claims.map_err(|lie| lie.by(self.source))? {
             let (block, root) = (*claim.block(), claim.root());
-            (self.next, self.last_hash) = (claim.end(), Some(block.hash()));
+            self.next = claim.end();
+            self.landmark =
+                Some(Landmark { slot: self.next.minus(1), hash: block.hash(), root: None });
             let slots = vetting.vet(NodeId(self.source.0), claim).await?;
             if slots.is_empty() {
                 // Another source has given all slots so far, with their evidence.
@@ -259,7 +263,9 @@ impl PageStream {
             Ok(content)
         };
         let slots = page.slots.drain(..).map(accept).collect::<Result<Vec<_>, _>>()?;
-        self.last_hash = slots.last().and_then(|it| self.auditor.block_hash(it.slot));
+        let landmark =
+            |slot| Some(Landmark { slot, hash: self.auditor.block_hash(slot)?, root: None });
+        self.landmark = slots.last().and_then(|it| landmark(it.slot));
         Ok(slots)
     }
 

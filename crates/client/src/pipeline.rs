@@ -19,7 +19,8 @@ use crate::{Error, Saved};
 /// Counted for each transaction beside its bytes, so that tiny ones are bounded too.
 const OVERHEAD_BYTES: usize = size_of::<Bytes>();
 
-pub(crate) fn start(validators: Validators) -> (Sender, Saves) {
+pub(crate) fn start(mut validators: Validators) -> (Sender, Saves) {
+    validators.leaves_copies = true;
     let (runs, submitted) = mpsc::unbounded_channel();
     let (report, saved) = mpsc::unbounded_channel();
     let capacity = (validators.options.pipeline_bytes as usize).max(4 * MAX_TRANSACTION_BYTES);

@@ -2,13 +2,17 @@
 //!
 //! Each proof has a file of its own, which is named after its cluster and its epoch and is written whole or not at
 //! all. So any number of processes can share a folder with no lock, and none can undo what another has learned.
+//!
+//! Beside each is an empty *note*, whose name lists the nodes that its handover has removed or moved. So a client can
+//! tell where its token may go while that proof is damaged.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidelog_core::{Cluster, codec};
+use tidelog_core::{Charter, Cluster, NodeId, codec};
 
 use crate::Error;
 
@@ -37,20 +41,33 @@ impl ProofStore {
         Ok(newest)
     }
 
-    fn newest(&self, cluster: &Cluster) -> io::Result<u64> {
+    /// Whether `node` is known to stay where it is through all stored epochs that `cluster` falls short of.
+    pub fn leaves_in_place(&self, cluster: &Cluster, node: NodeId) -> bool {
+        let (Ok(newest), Ok(names)) = (self.newest(cluster), self.names()) else { return false };
+        (cluster.epoch() + 1..=newest).all(|epoch| {
+            let prefix = note_prefix(cluster, epoch);
+            let notes = Vec::from_iter(names.iter().filter_map(|it| it.strip_prefix(&prefix)));
+            !notes.is_empty() && notes.concat().split('-').all(|it| it != node.to_string())
+        })
+    }
+
+    pub(crate) fn newest(&self, cluster: &Cluster) -> io::Result<u64> {
+        let prefix = prefix(cluster);
+        let epoch = |name: &String| name.strip_prefix(&prefix)?.parse().ok();
+        Ok(self.names()?.iter().filter_map(epoch).max().unwrap_or(0))
+    }
+
+    fn names(&self) -> io::Result<Vec<String>> {
         // A link that leads nowhere may be one into a volume that is not mounted.
         let is_dangling = |it: &std::path::Path| it.is_symlink() && !it.exists();
         let files = match fs::read_dir(&self.0) {
             Err(error) if self.0.ancestors().any(is_dangling) => return Err(error),
             Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-                return Ok(0);
+                return Ok(Vec::new());
             }
             listing => listing?.collect::<io::Result<Vec<_>>>()?,
         };
-        let prefix = prefix(cluster);
-        let epoch =
-            |file: fs::DirEntry| file.file_name().to_str()?.strip_prefix(&prefix)?.parse().ok();
-        Ok(files.into_iter().filter_map(epoch).max().unwrap_or(0))
+        Ok(files.iter().filter_map(|it| it.file_name().into_string().ok()).collect())
     }
 
     /// Makes the proofs of `cluster` durable, except those that are stored already.
@@ -64,7 +81,17 @@ impl ProofStore {
     }
 
     fn write(&self, cluster: &Cluster) -> io::Result<()> {
-        for (epoch, handover) in (1..).zip(cluster.handovers()) {
+        let charters = cluster.charters();
+        let places = |charter: &Charter| {
+            let mirrors =
+                cluster.mirrors.iter().filter(|_| charter.terms().epoch == 0).map(|it| &it.node);
+            let nodes =
+                charter.terms().nodes().map(|it| it.0).chain(mirrors).map(|it| cluster.locate(it));
+            BTreeSet::from_iter(nodes.map(|it| (it.id, it.addresses.client)))
+        };
+        for ((epoch, handover), [before, after]) in
+            (1..).zip(cluster.handovers()).zip(charters.array_windows())
+        {
             let (path, bytes) = (self.path(cluster, epoch), codec::encode(&**handover));
             if !fs::read(&path).is_ok_and(|stored| stored == bytes) {
                 fs::create_dir_all(&self.0)?;
@@ -76,6 +103,10 @@ impl ProofStore {
                 #[cfg(unix)]
                 File::open(&self.0)?.sync_all()?;
             }
+            let mut note = note_prefix(cluster, epoch);
+            note.extend(places(before).difference(&places(after)).map(|(id, _)| format!("-{id}")));
+            // Without its note, a handover counts as having changed every node.
+            drop(File::create_new(self.0.join(note)));
         }
         Ok(())
     }
@@ -83,6 +114,10 @@ impl ProofStore {
     fn path(&self, cluster: &Cluster, epoch: u64) -> PathBuf {
         self.0.join(format!("{}{epoch}", prefix(cluster)))
     }
+}
+
+fn note_prefix(cluster: &Cluster, epoch: u64) -> String {
+    format!(".{}{epoch}-changes", prefix(cluster))
 }
 
 fn prefix(cluster: &Cluster) -> String {

@@ -16,6 +16,9 @@ use crate::sources::{Action, Plan, Role, Sources};
 use crate::unserved::Causes;
 use crate::validators::Validators;
 
+/// A follower says what it waits for once no source has served it for this long.
+const QUIET_WAIT: Duration = Duration::from_secs(10);
+
 /// The verified answers of one request.
 pub(crate) type Answers<'a, T> = BoxStream<'a, Result<T, Error>>;
 
@@ -38,6 +41,9 @@ pub(crate) struct Race<'a, T> {
     turn: usize,
     causes: Causes,
     waited: Duration,
+    follows: bool,
+    /// When a follower says that, unless a source serves it before.
+    warn_at: Duration,
 }
 
 /// The time of a read, which passes only while its caller waits. No source is blamed for a caller that pauses.
@@ -62,7 +68,8 @@ impl<'a, T> Race<'a, T> {
     pub fn new(validators: &Validators, plan: &Plan) -> Self {
         let (open, turn, causes, waited) = Default::default();
         let (validators, sources) = (validators.clone(), Sources::new(plan));
-        Self { validators, sources, open, turn, causes, waited }
+        let follows = plan.patience.is_none();
+        Self { validators, sources, open, turn, causes, waited, follows, warn_at: QUIET_WAIT }
     }
 
     /// The next answer of any source, or `None` at the end of the log. `ask` makes a request for what the caller
@@ -71,7 +78,7 @@ impl<'a, T> Race<'a, T> {
         &mut self,
         mut ask: impl FnMut(NodeId, Stub) -> Answers<'a, T>,
     ) -> Result<Option<(NodeId, T)>, Error> {
-        let Self { validators, sources, open, turn, causes, waited } = self;
+        let Self { validators, sources, open, turn, causes, waited, follows, warn_at } = self;
         let (clock, ranking) = (Stopwatch { waited, resumed: Instant::now() }, &validators.ranking);
         loop {
             let until = match sources.poll(clock.now()) {
@@ -87,14 +94,14 @@ impl<'a, T> Race<'a, T> {
                     if open[0].source == source {
                         ranking.on_setback(source);
                     }
-                    open.retain(|it| it.source != source);
-                    causes.note_slow(source);
+                    let cancelled = open.extract_if(.., |it| it.source == source);
+                    cancelled.for_each(|it| causes.note_slow(source, &it.arrived));
                     continue;
                 }
                 Action::Wait(until) => until,
                 Action::End => return Ok(None),
                 Action::GiveUp => {
-                    open.drain(..).for_each(|it| causes.note_slow(it.source));
+                    open.drain(..).for_each(|it| causes.note_slow(it.source, &it.arrived));
                     return Err(causes.summary(validators));
                 }
             };
@@ -102,6 +109,12 @@ impl<'a, T> Race<'a, T> {
             let outcome = timeout(until.saturating_sub(clock.now()), outcome).await;
             let now = clock.now();
             open.iter().for_each(|it| sources.handle_bytes(now, it.source, it.arrived.bytes()));
+            if open.iter().any(|it| it.has_answered) {
+                *warn_at = now + QUIET_WAIT;
+            } else if *follows && now >= *warn_at && open.is_empty() {
+                tracing::warn!("waiting for the log: {}", causes.clone().summary(validators));
+                *warn_at = Duration::MAX;
+            }
             let Ok((rank, outcome)) = outcome else { continue };
             let source = open[rank].source;
             match outcome {

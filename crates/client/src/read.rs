@@ -267,7 +267,7 @@ impl Reader {
         if self.scope.until.is_some() || self.read.follow {
             return self.scope.until;
         }
-        if (self.read.current && self.read.verify) || !self.validators.options.failover {
+        if (self.read.current && self.read.verify) || !self.validators.fails_over() {
             return self.barrier;
         }
         if self.latest_end.is_none() && self.race.is_some() && self.began.elapsed() > LONG_READ {
@@ -295,10 +295,15 @@ impl Reader {
             },
             follow: self.read.follow,
             proofs: self.read.verify,
-            // One barrier is enough for a follower, however many sources it asks later.
-            current: self.read.current && !(self.read.follow && self.barrier.is_some()),
+            // One barrier is enough, however many sources it asks later. Another would need a quorum again.
+            current: self.read.current && self.barrier.is_none(),
             topic: self.scope.topic.clone().filter(|_| !self.reads_whole),
-            until: self.scope.until.unwrap_or_default().0,
+            until: self
+                .scope
+                .until
+                .or(self.barrier.filter(|_| !self.read.follow))
+                .unwrap_or_default()
+                .0,
             ..ReadRequest::default()
         }
     }

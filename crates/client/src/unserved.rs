@@ -6,6 +6,7 @@ use tidelog_core::NodeId;
 
 use crate::Error;
 use crate::members::numbered;
+use crate::meter::Arrived;
 use crate::sources::{Failure, Role};
 use crate::validators::Validators;
 
@@ -13,7 +14,7 @@ use crate::validators::Validators;
 const MOST_CAUSES: usize = 8;
 
 /// What has last gone wrong at each source, in the order of their first failures.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Causes(Vec<(NodeId, Error)>);
 
 impl Causes {
@@ -25,9 +26,13 @@ impl Causes {
     }
 
     /// A request to `source` was given up. Whatever it has said before tells more than that.
-    pub fn note_slow(&mut self, source: NodeId) {
+    pub fn note_slow(&mut self, source: NodeId, arrived: &Arrived) {
         if self.0.iter().all(|(it, _)| *it != source) {
-            self.note(source, Error::unavailable(numbered(source), "no answer in time"));
+            let rate = arrived.rate.get().map(|it| {
+                format!(", and all reads of this client share a `read_bytes_per_s` of {it} there")
+            });
+            let why = format!("no answer in time{}", rate.unwrap_or_default());
+            self.note(source, Error::unavailable(numbered(source), why));
         }
     }
 

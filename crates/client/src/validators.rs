@@ -50,14 +50,25 @@ pub(crate) struct Validators {
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
     pub ranking: Ranking,
+    /// Set by a user whose requests can leave a copy in the log at each validator.
+    pub leaves_copies: bool,
 }
 
 impl Validators {
     pub fn new(cluster: Cluster, options: Options) -> Result<Self, Error> {
         let options = Arc::new(options);
-        let (pool, beside_pages, recent, remembered, ranking) = Default::default();
+        let (pool, beside_pages, recent, remembered, ranking, leaves_copies) = Default::default();
         let epochs = Epochs::new(cluster, options.clone())?;
-        let validators = Self { epochs, options, pool, beside_pages, recent, remembered, ranking };
+        let validators = Self {
+            epochs,
+            options,
+            pool,
+            beside_pages,
+            recent,
+            remembered,
+            ranking,
+            leaves_copies,
+        };
         // A client that keeps to one node may keep to a mirror.
         let require =
             if validators.options.failover { Self::require_member } else { Self::require_node };
@@ -116,6 +127,11 @@ impl Validators {
 
     pub fn home(&self) -> ValidatorId {
         self.epochs.home()
+    }
+
+    /// Whether it may ask others than home.
+    pub fn fails_over(&self) -> bool {
+        self.options.failover || (!self.leaves_copies && self.epochs.members().leaver.is_some())
     }
 
     /// Whether a charter has taken `seat` away (rule H12).
@@ -200,7 +216,7 @@ impl Validators {
 
     /// Home, and then the others that this client may use, in random order.
     pub fn candidates(&self) -> Vec<ValidatorId> {
-        let (home, failover) = (self.home(), self.options.failover);
+        let (home, failover) = (self.home(), self.fails_over());
         let mut all: Vec<_> = self.thresholds().validators().collect();
         all.shuffle(&mut rand::rng());
         let mut candidates = self.options.spares.clone().unwrap_or(all);
@@ -252,7 +268,7 @@ impl Validators {
     /// How many validators to ask before giving up: with failover f + 1, of which one is honest, or all that were named.
     pub fn tries(&self) -> usize {
         let spares = self.options.spares.as_ref().map_or(self.thresholds().f, Vec::len);
-        if self.options.failover { spares + 1 } else { 1 }
+        if self.fails_over() { spares + 1 } else { 1 }
     }
 
     /// Fails unless `node` is a validator or a listed mirror.

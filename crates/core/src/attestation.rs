@@ -58,11 +58,19 @@ pub struct Attester {
     pub key: [u8; 32],
 }
 
+impl Attester {
+    fn is_called(&self, name: &str) -> bool {
+        self.name == name || name.parse() == Ok(self.id.0)
+    }
+}
+
 /// The nodes that a payee relies on, and how many of them must attest to a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signers {
     list: Vec<Attester>,
     agree: usize,
+    /// The names and ids by which they were chosen, if they were.
+    names: Vec<String>,
 }
 
 /// Why a choice of signers is refused.
@@ -87,24 +95,33 @@ pub enum SignersError {
 impl Signers {
     /// Checks that `agree` of `list` can attest, and that none of them would count twice.
     pub fn new(list: Vec<Attester>, agree: usize) -> Result<Self, SignersError> {
+        Self { list, agree, names: Vec::new() }.checked()
+    }
+
+    fn checked(self) -> Result<Self, SignersError> {
+        let (list, count) = (&self.list, self.list.len().max(self.names.len()));
         for (at, signer) in list.iter().enumerate() {
             if list[..at].iter().any(|it| it.id == signer.id || it.key == signer.key) {
                 return Err(SignersError::Repeated(signer.name.clone()));
             }
         }
-        if !(1..=list.len()).contains(&agree) {
-            return Err(SignersError::Agree(list.len()));
-        }
-        Ok(Self { list, agree })
+        (1..=count).contains(&self.agree).then_some(self).ok_or(SignersError::Agree(count))
     }
 
     /// A payee's default: all listed mirrors. `None` if the cluster does not set `agree`.
     pub fn listed(mirrors: &Mirrors) -> Option<Self> {
-        Some(Self { list: attesters(mirrors).collect(), agree: mirrors.agree()? })
+        Some(Self {
+            list: attesters(mirrors).collect(),
+            agree: mirrors.agree()?,
+            names: Vec::new(),
+        })
     }
 
     /// The nodes of `cluster` with these names or node ids, each as of the newest epoch that lists it. Unless `agree`
     /// is given, all must attest.
+    ///
+    /// A cluster file keeps only the ids of the mirrors that were taken off it. If it has any, a name that fits no node
+    /// may be one of theirs, and stands for a signer that never attests.
     pub fn named(
         cluster: &Cluster,
         names: &[impl AsRef<str>],
@@ -117,19 +134,43 @@ impl Signers {
         };
         let epochs = Vec::from_iter(cluster.charters().iter().map(|it| nodes(it)));
         let find = |name: &str| {
-            let fits = |it: &Attester| it.name == name || name.parse() == Ok(it.id.0);
+            let fits = |it: &Attester| it.is_called(name);
+            let may_fit = |id: &NodeId| name.parse().ok().is_none_or(|it| id.0 == it);
             let newest = epochs.iter().rfind(|nodes| nodes.iter().any(fits));
             let mut found = newest.into_iter().flatten().filter(|it| fits(it));
             match (found.next(), found.next()) {
-                (Some(only), None) => Ok(only.clone()),
+                (Some(only), None) => Ok(Some(only.clone())),
                 (Some(one), Some(other)) => {
                     Err(SignersError::Ambiguous(name.into(), one.id, other.id))
                 }
+                (None, _) if cluster.former_mirrors.iter().any(may_fit) => Ok(None),
                 (None, _) => Err(SignersError::Unknown(name.into())),
             }
         };
-        let list = names.iter().map(|name| find(name.as_ref())).collect::<Result<_, _>>()?;
-        Self::new(list, agree.unwrap_or(names.len()))
+        let names = Vec::from_iter(names.iter().map(|it| it.as_ref().to_owned()));
+        let list = names.iter().filter_map(|it| find(it).transpose()).collect::<Result<_, _>>()?;
+        Self { list, agree: agree.unwrap_or(names.len()), names }.checked()
+    }
+
+    /// The same choice among the `nodes` of one epoch. A name whose newest holder is not among them stands for its
+    /// only holder there.
+    pub(crate) fn among(&self, nodes: &[Attester]) -> Result<Self, SignersError> {
+        let is_chosen = |node: &&Attester| {
+            let had_name = |it: &Attester| {
+                it.name == node.name
+                    && self.names.contains(&it.name)
+                    && nodes.iter().all(|other| {
+                        other == *node || (other.id != it.id && !other.is_called(&it.name))
+                    })
+            };
+            self.iter().any(|it| it.id == node.id || had_name(it))
+        };
+        Self::new(nodes.iter().filter(is_chosen).cloned().collect(), self.agree)
+    }
+
+    /// The chosen names that fit no node of any known epoch.
+    pub fn unlisted(&self) -> impl Iterator<Item = &str> {
+        self.names.iter().map(|it| &**it).filter(|name| !self.iter().any(|it| it.is_called(name)))
     }
 
     /// The `mirrors`, and then the validators of `charter`.

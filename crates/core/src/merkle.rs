@@ -148,6 +148,15 @@ impl Branch {
         self.root
     }
 
+    /// The root of the tree that ends with `leaf`, which must be the branch's at `index`.
+    pub fn root_up_to(&self, index: usize, leaf: Digest) -> Digest {
+        let left_siblings = (0..).zip(&self.levels).filter_map(|(height, level)| {
+            let above: usize = index >> height;
+            level.iter().find(|(at, _)| above % 2 == 1 && at + 1 == above)
+        });
+        left_siblings.fold(leaf, |right, (_, left)| node(left, &right))
+    }
+
     /// The ordinary path of leaf `index` of the whole tree, which must be one of the branch's.
     pub fn path(&self, index: usize) -> Vec<Digest> {
         self.joint_path([index]).unwrap_or_default()

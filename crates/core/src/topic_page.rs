@@ -87,14 +87,27 @@ impl TopicPage {
     /// Checks that these are the slots from `first` on, and all that they list under `topic`. The caller
     /// must verify the acks.
     pub fn verify_paths(&self, first: Slot, topic: &[u8]) -> Result<(), ProofError> {
+        self.root_before(Slot(u64::MAX), first, topic).map(drop)
+    }
+
+    /// The same, and returns the checkpoint of the log before `end`, or else before the nearest slot that follows one of these.
+    pub fn root_before(
+        &self,
+        end: Slot,
+        first: Slot,
+        topic: &[u8],
+    ) -> Result<Checkpoint, ProofError> {
         let leaves = (0..).zip(&self.slots).map(|(offset, it)| it.leaf(first.plus(offset), topic));
-        let leaves = leaves.map(|leaf| Ok(leaf?.hash())).collect::<Result<_, ProofError>>()?;
+        let leaves = leaves.map(|leaf| Ok(leaf?.hash())).collect::<Result<Vec<_>, ProofError>>()?;
         let place = usize::try_from(first.0).ok().zip(self.checkpoint.slots.0.try_into().ok());
-        let branch = place.and_then(|(first, size)| Branch::new(first, leaves, size, &self.path));
-        branch
+        let branch =
+            place.and_then(|(first, size)| Branch::new(first, leaves.clone(), size, &self.path));
+        let branch = branch
             .filter(|it| it.root() == self.checkpoint.root)
-            .map(drop)
-            .ok_or(ProofError::Path("slots"))
+            .ok_or(ProofError::Path("slots"))?;
+        let last = end.minus(1).clamp(first, first.plus(leaves.len() as u64 - 1));
+        let root = branch.root_up_to(last.0 as usize, leaves[(last.0 - first.0) as usize]);
+        Ok(Checkpoint { slots: last.next(), root })
     }
 
     /// Its payments with their positions, if it starts at `first`.

@@ -351,9 +351,7 @@ impl StatementChecker {
             let proven = self.proven_mirrors.clone().filter(|_| terms.epoch == 0);
             return proven.or_else(|| Signers::listed(mirrors)).ok_or(StatementError::NoSigners);
         };
-        let nodes = Signers::candidates(charter, mirrors);
-        let nodes = nodes.filter(|node| chosen.iter().any(|it| it.id == node.id));
-        Ok(Signers::new(nodes.collect(), chosen.agree())?)
+        Ok(chosen.among(&Vec::from_iter(Signers::candidates(charter, mirrors)))?)
     }
 
     fn convict(&mut self, slot: Slot, proof: SlotProof) -> Result<(), StatementError> {

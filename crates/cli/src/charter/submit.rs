@@ -65,7 +65,7 @@ impl Args {
         approved: &ApprovedCharter,
         epoch: u64,
     ) -> Result<()> {
-        let has_begun = async || client.update().await.is_ok_and(|it| it.epoch() >= epoch);
+        let has_begun = async || client.update().await.unwrap_or(client.cluster()).epoch() >= epoch;
         let mut trouble = String::new();
         let proposing = async {
             loop {

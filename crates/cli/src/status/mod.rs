@@ -47,8 +47,10 @@ async fn survey(access: &Access, cluster: &Cluster) -> Result<Survey> {
     let mirrors = mirrors.iter().map(|it| tidelog_client::mirror_number(cluster, it.node.id));
     let nodes = thresholds.validators().chain(mirrors);
     let shown: Vec<_> = nodes.filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
-    let (client, asked, others) = match access.via(cluster, Options::default(), false).await? {
-        Some((via, client)) => (client, vec![via], Vec::new()),
+    // A leaver is asked too, since it says when it may be switched off.
+    let only_that = Options { spares: Some(Vec::new()), ..Options::default() };
+    let (client, asked, others) = match access.via(cluster, only_that, false).await? {
+        Some((_, client)) => (client.clone(), vec![client.home()], Vec::new()),
         None => {
             let options =
                 Options { home: ValidatorId(access.node.unwrap_or(0)), ..Options::default() };
@@ -60,10 +62,10 @@ async fn survey(access: &Access, cluster: &Cluster) -> Result<Survey> {
     Ok(Survey { client, answers, shown, others })
 }
 
-pub async fn run(Args { access }: Args) -> Result<()> {
-    let mut cluster =
-        if access.names_a_node() { access.load_undamaged().await? } else { access.load()? };
+pub async fn run(Args { mut access }: Args) -> Result<()> {
+    let mut cluster = access.load()?;
     let Survey { client, answers, shown, others } = loop {
+        access = access.resolve(&mut cluster, None, false).await?;
         let survey = survey(&access, &cluster).await?;
         if survey
             .answers

@@ -147,10 +147,9 @@ fn a_client_with_the_name_of_a_mirror_is_out_once_set_mirrors_removes_that() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn no_error_quotes_a_password_in_via() {
     let cluster = Cluster::created(4);
     let via = format!("http://me:hunter2@127.0.0.1:{}", cluster.client_port(0));
     let refusal = cluster.refusal(&["status", "--via", &via]);
-    assert!(!refusal.contains("hunter2"), "known issue: {refusal}");
+    assert!(!refusal.contains("hunter2"), "{refusal}");
 }

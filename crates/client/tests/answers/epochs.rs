@@ -251,7 +251,7 @@ async fn a_proof_that_could_not_be_stored_is_stored_once_the_disk_works() {
     std::fs::write(folder.path().join("new"), "in the way").unwrap();
     let client = cluster.client(0, options.clone());
     client.keep_up();
-    client.receipt(NOTE).await.unwrap();
+    assert!(matches!(client.receipt(NOTE).await, Err(Error::Unstored(_))));
     std::fs::remove_file(folder.path().join("new")).unwrap();
     let stored = async {
         while cluster.client(0, options.clone()).cluster().epoch() < 2 {
@@ -273,9 +273,23 @@ async fn the_next_holder_of_the_home_seat_is_not_shown_the_token() {
 #[tokio::test]
 async fn a_client_that_may_contact_only_one_node_keeps_to_it_after_it_has_left() {
     let cluster = ChangingCluster::start(1);
-    let client = cluster.client(0, Options { via: Some(Via::Home), ..pinned(0) });
+    let client =
+        cluster.client(0, Options { via: Some(Via::Home), spares: Some(Vec::new()), ..pinned(0) });
     assert!(client.receipt(NOTE).await.unwrap_err().to_string().contains("it has left"));
     assert!(cluster.nodes[1..].iter().all(|node| node.lock().calls.is_empty()));
+}
+
+#[tokio::test]
+async fn a_client_whose_only_node_has_left_goes_on_at_the_others_without_its_token() {
+    let cluster = ChangingCluster::start(1);
+    cluster.nodes[NEWCOMERS[0]].lock().is_off = true;
+    let url = &cluster.files[0].addresses[0].client;
+    for via in [Via::Home, Via::Url(url.clone()), Via::Url(url.replace("http://", ""))] {
+        let credentials = Credentials { token: Some("secret".into()), ..Credentials::default() };
+        let client = cluster.client(0, Options { via: Some(via), credentials, ..pinned(0) });
+        assert_eq!(client.receipt(NOTE).await.unwrap().epoch(), 1);
+    }
+    assert!(cluster.nodes[1..].iter().all(|node| !node.lock().has_seen_token));
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_client::{Client, Error, Options, ProofStore, Select};
 
-use crate::changing_cluster::{ChangingCluster, NOTE};
+use crate::changing_cluster::ChangingCluster;
 use crate::mirrors::{batch, client_with_timeout, log_of, reporting, truth};
 use crate::signed_log::TOPIC;
 
@@ -35,17 +35,4 @@ async fn a_folder_of_proofs_that_cannot_be_read_is_not_taken_for_an_empty_one() 
     let options = Options { proofs: Some(ProofStore(path)), ..Options::default() };
     let refusal = Client::of(cluster.files[0].clone(), options).err().expect("it has started");
     assert!(refusal.to_string().contains("cannot read the handover proofs"), "{refusal}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_client_that_could_make_no_file_of_a_proof_does_not_go_back() {
-    let (cluster, folder) = (ChangingCluster::start(2), tempfile::tempdir().unwrap());
-    let path = folder.path().join("handovers");
-    std::fs::write(&path, "in the way").unwrap();
-    let options = Options { proofs: Some(ProofStore(path)), ..Options::default() };
-    assert_eq!(cluster.client(0, options.clone()).update().await.unwrap().epoch(), 2);
-    cluster.enter(0);
-    let answer = cluster.client(0, options).receipt(NOTE).await;
-    assert!(answer.is_err(), "known issue: it takes an answer of retired keys");
 }

@@ -54,6 +54,7 @@ pub struct Session {
     is_struck_off: bool,
     /// Of how many changes in the number of seats the machine knows.
     resizes: usize,
+    fails_over: bool,
     metrics: Metrics,
     pending_limit: u64,
     /// The folder's clock at the instant at which this process first opened it.
@@ -95,6 +96,7 @@ impl Session {
             key: (config.signer.account(), config.signer.number()),
             is_struck_off: false,
             resizes: config.cluster.sizes().changes(),
+            fails_over: config.validators.len() > 1,
             payer: Payer::new(now, config, folder.tip().zip(folder.reach(now)), backlog),
             folder,
             import: import.clone(),
@@ -194,7 +196,10 @@ impl Session {
     /// The client has verified all news, so it knows the code of every slot in it.
     fn follow_resizes(&mut self) {
         let cluster = self.client.cluster();
-        if std::mem::replace(&mut self.resizes, cluster.sizes().changes()) != self.resizes {
+        // A client also gets other validators when its only one has left.
+        let now = (cluster.sizes().changes(), self.client.fails_over());
+        if (self.resizes, self.fails_over) != now {
+            (self.resizes, self.fails_over) = now;
             self.payer.handle_resize(
                 self.now(),
                 cluster.charter().signers().clone(),

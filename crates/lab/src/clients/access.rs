@@ -63,7 +63,13 @@ impl Access {
     pub fn pinned(&self, node: Node) -> Result<Client, Error> {
         let via = Some(Via::Url(self.addresses[usize::from(node)].clone()));
         let home = ValidatorId(node.min(self.cluster.addresses.len() as Node - 1));
-        self.client(Options { home, via, failover: false, ..Options::default() })
+        self.client(Options {
+            home,
+            via,
+            failover: false,
+            spares: Some(Vec::new()),
+            ..Options::default()
+        })
     }
 
     /// A request for `path` at the port of `node`. Its clones share a connection.

@@ -5,3 +5,4 @@ mod gateway_limits;
 mod lagging;
 mod named_nodes;
 mod retired_keys;
+mod slow_reads;

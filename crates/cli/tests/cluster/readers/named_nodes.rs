@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use crate::gateway::harness::{logged, start};
-use crate::harness::{Cluster, until};
+use crate::gateway::harness::{application, logged, start};
+use crate::harness::{Cluster, Process, until};
 use crate::signing::{Writer, block_on, payment};
 
 const READ: [&str; 4] = ["read", "--current", "--topic", "bob"];
@@ -13,15 +13,20 @@ fn read(cluster: &Cluster, flags: &[&str]) -> String {
 }
 
 fn remove_seat_4(cluster: &Cluster) {
-    let draft = cluster.ok(&["charter", "draft", "--remove-seat", "4"]);
+    resize(cluster, &["--remove-seat", "4"], None);
+}
+
+/// Passes a charter that keeps the first four seats, and needs a new coin.
+fn resize(cluster: &Cluster, flags: &[&str], newcomer: Option<&str>) {
+    let draft = cluster.ok(&[&["charter", "draft"], flags].concat());
     for step in ["deal", "check", "close", "finish"] {
-        for seat in 0..4 {
+        let founders = (0..4).map(|seat| format!(".tidelog/node-{seat}"));
+        for folder in founders.chain(newcomer.map(String::from)) {
             fs::write(cluster.path("next.charter"), &draft).unwrap();
-            let folder = format!(".tidelog/node-{seat}");
             cluster.ok(&["found", step, "--dir", &folder, "--charter", "next.charter"]);
         }
     }
-    for seat in 0..5 {
+    for seat in 0..4 + usize::from(newcomer.is_none()) {
         cluster.ok(&["charter", "approve", "next.charter", "--config", &cluster.config(seat)]);
     }
     assert!(cluster.submit_charter().0.wait().unwrap().success());
@@ -38,6 +43,9 @@ fn a_gateway_and_a_reader_start_after_their_seat_is_removed() {
     until("it warns", || logged(&cluster).contains("has left the cluster"));
     for flags in [["--node", "4"], ["--via", "4"], ["--via", "node-4"]] {
         assert!(read(&cluster, &flags).ends_with("/one 10\n"));
+        until("`status` sees the quorum", || {
+            cluster.run(&["status", flags[0], flags[1]], b"").status.success()
+        });
     }
 
     // An idle client of the library hears of the next charter only by polling its home.
@@ -81,12 +89,136 @@ fn a_damaged_stored_proof_does_not_make_a_seat_stand_for_its_leaver() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_signer_that_was_taken_off_the_cluster_file_counts_as_gone() {
-    let mut file = crate::gateway::harness::cluster_file(&Cluster::created_with_mirrors(4, 1));
-    file.former_mirrors.insert(tidelog_core::NodeId(5));
-    let signers = tidelog_core::Signers::named(&file, &["4", "5"], Some(1));
-    assert!(signers.is_ok(), "known issue: {signers:?}");
+    let mut cluster = Cluster::mirrored(3);
+    Writer::new(&cluster, 0).extend(&[payment("one", "bob", "10")]);
+    cluster.ok(&["found", "set-mirrors", ".tidelog/cluster.toml", "--remove", "mirror-6"]);
+    cluster.kill(6);
+    for signers in ["4,5,6", "mirror-4,mirror-5,mirror-6"] {
+        assert!(read(&cluster, &["--signers", signers, "--agree", "2"]).ends_with("/one 10\n"));
+        let refusal = cluster.refusal(&[&READ[..], &["--signers", signers]].concat());
+        assert!(refusal.contains("3 of the signers must attest"), "{refusal}");
+    }
+    assert!(read(&cluster, &["--via", "mirror-6"]).ends_with("/one 10\n"));
+}
+
+/// A follower, and a function that returns all that it has printed.
+fn follow(cluster: &Cluster, name: &str, flags: &[&str]) -> (Process, impl Fn() -> String + use<>) {
+    let path = cluster.path(name);
+    let file = || fs::File::options().create(true).append(true).open(&path).unwrap();
+    let mut command = cluster.command(&["read", "--follow"]);
+    let process = Process(command.args(flags).stdout(file()).stderr(file()).spawn().unwrap());
+    (process, move || fs::read_to_string(&path).unwrap())
+}
+
+#[test]
+fn followers_whose_only_mirror_is_removed_say_so_and_go_on() {
+    let cluster = Cluster::mirrored(2);
+    let url = format!("http://127.0.0.1:{}", cluster.client_port(5));
+    let choices =
+        [("name", ["--via", "mirror-5"]), ("id", ["--node", "5"]), ("url", ["--via", &url])];
+    let followers = choices.map(|(name, flags)| follow(&cluster, name, &flags));
+    cluster.submit(0, "before");
+    until("all follow", || followers.iter().all(|(_, said)| said().contains("before")));
+    cluster.change_charter(&["--remove-mirror", "mirror-5", "--agree", "1"]);
+    cluster.submit(0, "after");
+    for text in [" after\n", "mirror-5 has left the cluster"] {
+        until(text, || followers.iter().all(|(_, said)| said().contains(text)));
+    }
+    assert!(cluster.ok(&["read", "--current", "--via", &url]).ends_with(" after\n"));
+}
+
+#[test]
+fn a_follower_that_nobody_serves_says_what_it_waits_for() {
+    let cluster = Cluster::created(4);
+    let (_follower, said) = follow(&cluster, "follower", &["--via", "2"]);
+    until("it warns", || said().contains("waiting for the log: validator 2 is unavailable"));
+}
+
+#[test]
+fn a_running_gateway_pays_on_after_its_only_seat_is_removed() {
+    let mut cluster = Cluster::running(5);
+    let (_gateway, app) = start(&cluster, &["--via", "4"]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(app.pay("one", "", "10"));
+    remove_seat_4(&cluster);
+    until("it warns", || logged(&cluster).contains("has left the cluster"));
+    cluster.kill(4);
+    runtime.block_on(app.pay("two", "", "20"));
+}
+
+#[test]
+fn a_running_gateway_whose_only_validator_was_replaced_does_not_depend_on_the_newcomer() {
+    let mut cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &["--via", "node-3"]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(app.pay("one", "", "10"));
+    cluster.replace(3);
+    until("it warns", || logged(&cluster).contains("node-3 has left the cluster"));
+    cluster.kill(3);
+    runtime.block_on(app.pay("two", "", "20"));
+}
+
+#[test]
+fn a_mirrors_token_does_not_go_to_the_seat_that_gets_its_number() {
+    let cluster = Cluster::mirrored(1);
+    let [client, peer] = [0, 1].map(|it| format!("127.0.0.1:{}", cluster.spare_port() + it));
+    cluster.ok(&[
+        "charter",
+        "enrol",
+        "fifth",
+        "--peer",
+        &peer,
+        "--client",
+        &format!("http://{client}"),
+    ]);
+    resize(&cluster, &["--add-seat", "fifth.member"], Some("fifth"));
+    until("the handover is known", || {
+        cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]) == "1\n"
+    });
+    fs::write(cluster.path("token"), "secret").unwrap();
+    for flag in ["--via", "--node"] {
+        let refusal = cluster.refusal(&["read", flag, "4", "--token-file", "token"]);
+        assert!(refusal.contains("both the seat of fifth and the id of the mirror"), "{refusal}");
+    }
+    cluster.ok(&[
+        "charter",
+        "update",
+        ".tidelog/cluster.toml",
+        "--via",
+        "mirror-4",
+        "--token-file",
+        "token",
+    ]);
+}
+
+#[test]
+fn a_damaged_stored_proof_locks_no_token_out() {
+    let mut cluster = Cluster::running(4);
+    cluster.change_charter(&[]);
+    fs::write(cluster.path("token"), "gateway").unwrap();
+    let flags = ["--via", "2", "--token-file", "token"];
+    let (gateway, app) = start(&cluster, &flags);
+    block_on(app.pay("one", "?topic=bob", "10"));
+    read(&cluster, &flags);
+    drop(gateway);
+    let folders = fs::read_dir(cluster.path("")).unwrap().flatten();
+    for file in folders.flat_map(|it| fs::read_dir(it.path().join("handovers"))).flatten() {
+        fs::write(file.unwrap().path(), "damaged").unwrap();
+    }
+    let listed = application("gateway", &["submit", "read"]).replace("application", "port.clients");
+    for node in 0..4 {
+        cluster.kill(node);
+        let config = cluster.path(&cluster.config(node));
+        fs::write(&config, fs::read_to_string(&config).unwrap() + &listed).unwrap();
+    }
+    let (_gateway, app) = start(&cluster, &flags);
+    block_on(async {
+        crate::gateway::harness::insist(app.get("/livez")).await;
+        (0..4).for_each(|node| cluster.start(node));
+        app.pay("two", "?topic=bob", "20").await;
+    });
+    assert!(read(&cluster, &flags).ends_with("/two 20\n"));
 }
 
 #[test]
@@ -95,7 +227,7 @@ fn the_founding_file_is_enough_to_name_a_mirror_that_a_charter_has_added() {
     let clocks = crate::clocks::Clocked::start(&cluster);
     clocks.reach(&cluster, "09:00");
     Writer::new(&cluster, 0).extend(&[payment("one", "bob", "10")]);
-    let _mirror = cluster.add_mirror();
+    let mirror = cluster.add_mirror();
     clocks.reach(&cluster, "09:01");
     until("the mirror serves", || cluster.run(&READ, b"").status.success());
     let without_proofs = |args: &[&str]| {
@@ -103,10 +235,24 @@ fn the_founding_file_is_enough_to_name_a_mirror_that_a_charter_has_added() {
         cluster.ok(&[args, &["--signers", "added"]].concat())
     };
     assert!(without_proofs(&[&READ[..], &["--mirror", "added"]].concat()).ends_with("/one 10\n"));
+    for flags in [["--via", "added"], ["--node", "4"]] {
+        assert!(without_proofs(&[&READ[..], &flags].concat()).ends_with("/one 10\n"));
+    }
+    assert!(cluster.refusal(&["read", "--via", "nobody"]).contains("is called nobody"));
     let end = crate::clocks::at("09:01");
     let period = ["statement", "--topic", "bob", "--since", "2027-01-08", "--until", &end];
     fs::write(cluster.path("statement"), without_proofs(&period)).unwrap();
     assert!(without_proofs(&["verify", "statement"]).contains("has 1 payment"));
+
+    // Another mirror takes the name.
+    cluster.change_charter(&["--remove-mirror", "added", "--agree", "0"]);
+    drop(mirror);
+    fs::remove_dir_all(cluster.path("added")).unwrap();
+    fs::remove_file(cluster.path("added.member")).unwrap();
+    let _namesake = cluster.add_mirror();
+    cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]);
+    assert!(without_proofs(&["verify", "statement"]).contains("has 1 payment"));
+    cluster.refusal(&["verify", "statement", "--signers", "5"]);
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use tidelog_core::{Ack, Keyring, Proof, Receipt, Signer, StatementLine};
+use tidelog_core::{
+    Account, Ack, Batch, Checkpoint, CheckpointProof, Contents, Digest, Keyring, Leaf, Proof,
+    Receipt, Signer, Slot, SlotKind, StatementLine,
+};
 use tidelog_node::config::{KeyFile, read_secret};
 
 use crate::clocks::{Clocked, at};
@@ -70,6 +73,36 @@ fn a_receipt_of_retired_keys_counts_only_once_the_present_members_confirm_it() {
     for flag in ["--json", "--renew"] {
         assert!(cluster.refusal(&["verify", "forged.json", flag]).contains("is forged"));
     }
+}
+
+/// A compact receipt has no payer's signature, so only the acks can vouch for its payer.
+#[test]
+fn retired_keys_cannot_make_up_a_payment_that_its_payer_never_signed() {
+    let cluster = Cluster::running(4);
+    cluster.submit(0, "first");
+    let stolen = retire_two_keys(&cluster, || ());
+    let (transaction, kind) = (payment("never", "mallory", "1000"), SlotKind::Counted(Account(0)));
+    let contents = Some(Contents::of(&Batch::of([&transaction]).unwrap(), kind));
+    let leaf = Leaf { slot: Slot(0), header: Digest::ZERO, contents, kind, minute: None };
+    let checkpoint = Checkpoint { slots: Slot(1), root: leaf.hash() };
+    let log = CheckpointProof {
+        checkpoint,
+        acks: acks(&stolen, &checkpoint.statement()),
+        leaf,
+        path: Vec::new(),
+    };
+    let forged = Receipt {
+        slot: Slot(0),
+        index: 0,
+        transaction,
+        proof: Proof::Compact { log, path: Vec::new() },
+    };
+    fs::write(cluster.path("forged.json"), serde_json::to_vec(&forged).unwrap()).unwrap();
+    assert!(
+        cluster.ok(&["verify", "forged.json", "--accept-retired-keys"]).contains("paid by payer-0")
+    );
+    cluster.refusal(&["verify", "forged.json"]);
+    cluster.refusal(&["verify", "forged.json", &offline(&cluster)]);
 }
 
 #[test]
