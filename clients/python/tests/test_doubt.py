@@ -55,6 +55,8 @@ def test_so_does_one_beside_a_validator_that_took_it_and_lied():
 def test_a_denial_of_the_first_attempt_is_a_refusal():
     with http_port(lambda _: problem(401)) as gateway, pytest.raises(Refused):
         Gateway(gateway).pay("invoice", b"x")
+    with denying_port([]) as port, pytest.raises(Refused):
+        client_of(port).submit(b"x")
 
 
 def test_so_is_that_of_a_read():

@@ -100,6 +100,9 @@ fn seat_newcomers(cluster: &mut Cluster, may_go: fn(&Host) -> bool) {
             && has_left(cluster, host)
             && (is_needed || may_go(it))
         {
+            if !may_go(it) {
+                cluster.world.audit.chains.note("leaver-cut-short");
+            }
             tracing::info!(at = ?cluster.now(), "host {host} is replaced by a newcomer");
             cluster.seat_newcomer(host, epoch.charter.terms()).start(host);
             cluster.world.audit.chains.note("newcomer");

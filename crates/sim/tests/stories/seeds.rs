@@ -14,6 +14,7 @@ const LIES: usize = 16;
 fn assert_passed(tally: &Tally) {
     println!("{tally}");
     assert!(tally.failures.is_empty(), "replay with:\n{}", tally.failures.join("\n"));
+    assert!(!tally.troubles.contains_key("leaver-cut-short"), "a leaver was excused");
 }
 
 #[test]

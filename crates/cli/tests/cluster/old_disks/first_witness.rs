@@ -6,7 +6,7 @@ use super::{
     ALL, Restore, back_up, configure, folder, give_bucket_to, replace, trusts_its_disk,
     until_exposed,
 };
-use crate::harness::Cluster;
+use crate::harness::{Cluster, until};
 use crate::s3_server::{Objects, serve};
 
 /// Four validators that have never run, each with a bucket for its witness.
@@ -53,4 +53,27 @@ fn founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote() {
     assert!(!trusts_its_disk(&mut cluster));
     cluster.start(0);
     [2, 3].into_iter().for_each(|node| until_exposed(&cluster, node));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn founding_folders_do_not_vote_if_all_are_put_back_and_all_witnesses_emptied() {
+    let (mut cluster, buckets) = founded();
+    let backups = ALL.map(|node| back_up(&cluster, node, Restore::ByCp));
+    cluster.start_all();
+    cluster.submit(0, "saved");
+    ALL.into_iter().for_each(|node| cluster.kill(node));
+    for node in ALL {
+        replace(&folder(&cluster, node), &backups[node]);
+        *buckets[node].lock().unwrap() = Objects::default();
+        cluster.start(node);
+    }
+    let (votes, knows) = (
+        |it| cluster.status(it)["state"] == "voting",
+        |it| cluster.status(it)["disk_was_old"] == true,
+    );
+    until("they have judged their disks", || {
+        ALL.into_iter().any(votes) || ALL.into_iter().all(knows)
+    });
+    assert!(ALL.into_iter().all(knows), "known issue: nothing tells this from the founding");
 }

@@ -107,6 +107,8 @@ async fn a_copy_that_comes_too_early_voids_nothing() {
     let early = copy(&client, std::slice::from_ref(&payment)).await[0];
     assert!(early.slot < validity.first());
     pass(&client, validity.first()).await;
+    let retried = client.submit(payment.bytes().clone()).await.unwrap().position;
+    assert!(retried.slot < validity.first(), "a retry keeps its position (G8)");
     let position = valid_copy(&cluster.pinned(1), &payment).await;
     assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [position]);
 }
