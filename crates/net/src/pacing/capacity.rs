@@ -8,6 +8,9 @@
 //! Many peers may happen to have a queue at once, and that looks like one here. But it soon passes,
 //! while a link that has fallen far below its estimate stays full for seconds. So after a brief queue
 //! the estimate returns to what the link had shown, unless another came just before.
+//!
+//! A flood of all peers begins with seconds of such queues, one after the other. The peers then say that they are
+//! full too, so for that long the estimate returns after each queue that nearly all of them share.
 
 use std::time::Duration;
 
@@ -20,6 +23,10 @@ pub(super) struct Capacity {
     pub queue: Duration,
     /// How long ago there last was a queue. It is very long if there never was one.
     pub since_full: Duration,
+    /// Whether all but f peers say that they are full.
+    pub are_peers_full: bool,
+    /// What the link had shown before the present run of queues, and for how many more seconds that counts.
+    before_run: (f64, f64),
     /// For how many seconds there has been no queue.
     clear_for: f64,
     full: Option<Full>,
@@ -31,6 +38,8 @@ struct Full {
     /// The estimate before it, and the least that is left of that if the queue is brief.
     before: f64,
     kept: f64,
+    /// For how long the peers were not full too.
+    alone: f64,
     delivery: Delivery,
 }
 
@@ -71,6 +80,8 @@ impl Capacity {
             untested: UNTESTED,
             queue: Duration::ZERO,
             since_full: Duration::MAX,
+            are_peers_full: false,
+            before_run: (0.0, 0.0),
             clear_for: 0.0,
             full: None,
         }
@@ -81,6 +92,7 @@ impl Capacity {
     pub fn learn(&mut self, seconds: f64, queue: Duration, latest: f64, average: f64) {
         let is_used_up = average > USED_UP * self.rate;
         self.queue = queue;
+        self.before_run.1 -= seconds;
         self.since_full = match queue > FULL {
             true => Duration::ZERO,
             false => self.since_full.saturating_add(Duration::from_secs_f64(seconds)),
@@ -88,12 +100,16 @@ impl Capacity {
         if queue > FULL && self.full.is_none() {
             let shown = if is_used_up { self.rate.min(BACK_OFF * average) } else { self.rate };
             let kept = if self.clear_for > BRIEF { shown } else { 0.0 };
+            if self.clear_for > RUN.0 {
+                self.before_run = (shown, RUN.1);
+            }
             let delivery = Delivery::default();
-            self.full = Some(Full { seconds: 0.0, before: self.rate, kept, delivery });
+            self.full = Some(Full { seconds: 0.0, before: self.rate, kept, alone: 0.0, delivery });
         }
         // The tick in which the queue has gone still belongs to it, and often has the rush.
         if let Some(full) = &mut self.full {
             full.seconds += seconds;
+            full.alone += if self.are_peers_full { 0.0 } else { seconds };
             let aim = full.delivery.add(seconds, queue, latest, self.rate).min(full.before);
             let slowest = 1.0 - 2.0 * queue.saturating_sub(FULL).div_duration_f64(DRAIN);
             self.rate = aim.max(slowest * self.rate);
@@ -103,6 +119,11 @@ impl Capacity {
                 Some(full) => {
                     if full.seconds < BRIEF {
                         self.rate = self.rate.max(full.kept);
+                    }
+                    if full.alone >= BRIEF {
+                        self.before_run.1 = 0.0;
+                    } else if full.alone < full.seconds && self.before_run.1 > 0.0 {
+                        self.rate = self.rate.max(self.before_run.0);
                     }
                     self.clear_for = 0.0;
                 }

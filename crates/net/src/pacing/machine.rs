@@ -374,6 +374,8 @@ impl Pacing {
         let down =
             queue::combined(down, overflow(|it| it.heavy_loss_back), self.down.is_overrated());
         self.up.capacity.untested = UNTESTED.max(HEADROOM * self.up.unasked.per_second);
+        let full_peers = self.seated_paths().filter(|it| it.is_peer_full).count();
+        self.up.capacity.are_peers_full = full_peers + f + 1 >= self.seats.len();
         self.up.tick(seconds, up);
         self.down.tick(seconds, down);
         self.votes.tick(seconds);

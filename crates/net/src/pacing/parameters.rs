@@ -30,6 +30,8 @@ pub const SOCKET_SHARE: f64 = 0.75;
 pub const DRAIN: Duration = Duration::from_millis(400);
 /// In seconds. A queue that passes sooner on a link that was not used up is taken for the peers'.
 pub const BRIEF: f64 = 0.5;
+/// In seconds. A run of queues begins after this long without one, and may be a flood of the peers for that long.
+pub const RUN: (f64, f64) = (1.5, 6.0);
 /// A link that overflows while its estimate is this many times what it delivers has collapsed.
 pub const OVERRATED: f64 = 3.0;
 /// The estimate of a full link is this share of what it delivered.

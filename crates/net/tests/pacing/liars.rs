@@ -212,7 +212,6 @@ fn nor_an_uplink_without_downloads() {
 
 /// This is how `scenarios/liars/floods-16.toml` begins. TCP backs off now and then, so the queues flicker.
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_idle_uplink_has_its_estimate_back_a_second_after_all_its_peers_were_flooded() {
     let mut cluster = Cluster::new(7);
     cluster.link(Up).mbps = 200.0;
@@ -226,7 +225,7 @@ fn an_idle_uplink_has_its_estimate_back_a_second_after_all_its_peers_were_floode
     }
     cluster.watch(Up, 1);
     let mbps = cluster[0].pacing.bandwidth().uplink / MBPS;
-    assert!(mbps > 150.0, "known issue: 200 Mbps are taken for {mbps:.1}");
+    assert!(mbps > 150.0, "200 Mbps are taken for {mbps:.1}");
 }
 
 /// A victim still reports the losses of a flood when it no longer says that its uplink is full.
