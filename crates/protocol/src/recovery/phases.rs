@@ -15,6 +15,8 @@ use crate::step::{Testimony, VotingState, Write};
 use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp, WitnessStamp};
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
+/// A question for a stamp whose nonce has these bits is answered only by a peer that trusts its own disk (rule X18).
+const ONLY_IF_SURE: u64 = u64::MAX << 32;
 
 pub(crate) struct Recovery {
     phase: Phase,
@@ -29,6 +31,10 @@ pub(crate) struct Recovery {
     ask_again: Backoff,
     /// `None` while it waits for its witness.
     testimony: Option<Testimony>,
+    /// The peers that have answered [`ONLY_IF_SURE`] in this incarnation, and itself.
+    sure: ValidatorSet,
+    /// Those to whom it has declined that answer.
+    declined: ValidatorSet,
     /// Whether the folder is a copy that is not bound yet.
     is_copy: bool,
     /// How often a forgotten stamp has begun a recovery.
@@ -94,6 +100,8 @@ impl Recovery {
             chunk_losses: None,
             ask_again: Backoff::new(cx.now(), ASK_AGAIN),
             testimony: None,
+            declined: ValidatorSet::default(),
+            sure: [cx.me()].into_iter().collect(),
             is_copy,
             disk_was_old: 0,
         };
@@ -141,13 +149,23 @@ impl Recovery {
         }
     }
 
-    /// Whether the witness is sound. For a copy it must also have the disk's very last stamp.
     fn is_vouched_for(&self, env: &Env) -> bool {
+        self.is_witness_sound() && self.unsure_peers(env).next().is_none()
+    }
+
+    /// For a copy it must also have the disk's very last stamp.
+    fn is_witness_sound(&self) -> bool {
         self.testimony.as_ref().is_some_and(|it| {
             let has_last = || it.for_a_copy.is_some_and(|stamp| self.counter.ended_with(stamp));
-            let lacks_a_peer = it.needs_all_peers && self.counter.heard != env.everyone();
-            !it.is_lost && !lacks_a_peer && (!self.is_copy || has_last())
+            !it.is_lost && (!self.is_copy || has_last())
         })
+    }
+
+    /// Those whose word a disk that has never had a witness still needs.
+    fn unsure_peers(&self, env: &Env) -> impl Iterator<Item = ValidatorId> + use<'_> {
+        let is_needed = self.stored_horizon().is_some()
+            && self.testimony.as_ref().is_some_and(|it| it.needs_all_peers);
+        env.thresholds.validators().filter(move |it| is_needed && !self.sure.contains(*it))
     }
 
     pub fn state(&self, head: BlockNumber) -> VotingState {
@@ -219,8 +237,10 @@ impl Recovery {
             // A thief's counter would keep out every stamp of the new key.
             self.peer_stamps.forget(cx, seat);
             self.counter.heard.remove(seat);
+            self.sure.remove(seat);
         }
         self.counter.heard.insert(cx.me());
+        self.sure.insert(cx.me());
         self.ask_again = Backoff::new(cx.now(), ASK_AGAIN);
         if let (true, Restoration::UpTo(last)) = (owes_all, self.restoration) {
             self.set_restoration(cx, Restoration::UpTo(last.max(first)));
@@ -266,7 +286,13 @@ impl Recovery {
     pub fn ask(&self, cx: &mut Context, whom: &ValidatorSet) {
         let unheard = whom.iter().filter(|peer| !self.counter.heard.contains(*peer));
         cx.send_now(unheard, RecoveryMessage::WantStamp(self.counter.incarnation()));
+        self.ask_the_unsure(cx, whom);
         self.ask_for_newest(cx, whom);
+    }
+
+    fn ask_the_unsure(&self, cx: &mut Context, whom: &ValidatorSet) {
+        let unsure = self.unsure_peers(&cx.env).filter(|it| whom.contains(*it));
+        cx.send_now(unsure, RecoveryMessage::WantStamp(self.counter.incarnation() | ONLY_IF_SURE));
     }
 
     /// The answers end the wait, so the question is put only once the witness has been heard.
@@ -284,6 +310,7 @@ impl Recovery {
     pub fn on_witness(&mut self, cx: &mut Context, head: BlockNumber, testimony: Testimony) {
         let stamps = testimony.stamps.clone();
         if self.testimony.replace(testimony).is_none() {
+            self.ask_the_unsure(cx, &cx.env.everyone());
             self.ask_for_newest(cx, &cx.env.everyone());
         }
         for stamp in stamps {
@@ -304,7 +331,17 @@ impl Recovery {
     ) -> Option<Change> {
         match message {
             RecoveryMessage::Stamp(stamp) => self.peer_stamps.keep(cx, from, stamp),
-            RecoveryMessage::WantStamp(nonce) => self.peer_stamps.show(cx, from, nonce),
+            RecoveryMessage::WantStamp(nonce) => {
+                let is_sure = self.horizon().is_some()
+                    || (self.stored_horizon().is_some() && self.is_witness_sound());
+                if is_sure || nonce < ONLY_IF_SURE {
+                    self.peer_stamps.show(cx, from, nonce);
+                } else if !self.awaits_witness() && self.declined.insert(from) {
+                    tracing::info!(
+                        "cannot vouch for the disk of validator {from} until it has recovered"
+                    );
+                }
+            }
             RecoveryMessage::YourStamp(nonce, stamp) => {
                 return self.on_stamp(cx, head.block.number, from, nonce, stamp);
             }
@@ -336,6 +373,9 @@ impl Recovery {
     ) -> Option<Change> {
         if let Some(stamp) = stamp.filter(|stamp| self.counter.is_forgotten(cx, stamp)) {
             self.on_forgotten_stamp(cx, head, stamp.into());
+        }
+        if nonce == self.counter.incarnation() | ONLY_IF_SURE && self.sure.insert(from) {
+            self.end_checking(cx);
         }
         if nonce != self.counter.incarnation() || !self.counter.heard.insert(from) {
             return None;
@@ -396,8 +436,7 @@ impl Recovery {
         let is_complete = answered.len() >= cx.thresholds().q;
         let (horizon, generation) = (horizon_from(cx, *block), *generation);
         self.on_stamp(cx, head, from, self.counter.incarnation(), newest.stamp);
-        // That stamp may have been the last that the disk needed.
-        if !is_complete || self.horizon().is_some() {
+        if !is_complete {
             return None;
         }
         tracing::info!(%horizon, "this validator will vote again after this block");
@@ -418,15 +457,16 @@ impl Recovery {
             && !self.awaits_witness()
         {
             if self.is_unvouched(&cx.env) {
-                let why = match &self.testimony {
-                    _ if self.is_copy => "its folder is a copy",
-                    Some(it) if it.is_lost => "its witness is lost",
-                    _ => "its witness is new, and not all of them have answered yet",
-                };
-                tracing::warn!(
-                    "this validator is recovering from its peers: {why}. If the disk is its newest, \
-                     `tidelog node --config FILE --moved` spares it that"
-                );
+                let why = if self.is_copy { "its folder is a copy" } else { "its witness is lost" };
+                match self.is_witness_sound() {
+                    true => {
+                        tracing::info!("its witness is new, so it waits for all peers, or recovers")
+                    }
+                    false => tracing::warn!(
+                        "this validator is recovering from its peers: {why}. If the disk is its newest, \
+                         `tidelog node --config FILE --moved` spares it that"
+                    ),
+                }
                 self.inquire(cx, Some(horizon));
             } else {
                 self.begin(cx, horizon);

@@ -1,5 +1,6 @@
 //! Disks that have never had a witness, of which only all peers together can tell that they are the newest (rule X18).
 
+use std::fs;
 use std::sync::{Arc, Mutex};
 
 use super::{
@@ -51,6 +52,21 @@ fn founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote() {
         *buckets[node].lock().unwrap() = Objects::default();
     }
     assert!(!trusts_its_disk(&mut cluster));
+
+    // A peer that has lost its own disk cannot say that they never voted.
+    fs::rename(cluster.data(0), cluster.path("true")).unwrap();
+    fs::create_dir(cluster.data(0)).unwrap();
+    cluster.start(0);
+    let has_refused = || {
+        [2, 3].iter().all(|it| {
+            cluster.logged(0).contains(&format!("cannot vouch for the disk of validator {it}"))
+        })
+    };
+    let votes = || [2, 3].iter().any(|it| cluster.status(*it)["state"] == "voting");
+    until("they have asked it", || has_refused() || votes());
+    assert!(!votes());
+    cluster.kill(0);
+    replace(&cluster.data(0), &cluster.path("true"));
     cluster.start(0);
     [2, 3].into_iter().for_each(|node| until_exposed(&cluster, node));
 }
