@@ -20,6 +20,13 @@ A founding folder beside an empty witness is a first start. The same folder, put
 Every vote and ack carries a stamp, so one honest peer that took part in the lost history exposes the disk. A start with a witness cannot wait for all peers, because f may be dead for good. A first start can, since an operator is at hand.
 A newcomer, or one validator in a roll, does not wait for the dead either: it recovers from the n − f that vote, which takes a few blocks.
 
+## What an independent test found
+
+A peer that had lost its journal answered that it kept no stamp, and that counted. With three bad disks of four, the log forked. The question now has a mark in its nonce, and a peer that doubts its own disk leaves it unanswered.
+A new kind of message would have been cleaner, but 0.3.0 could not decode it in a roll. `founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote` has this case.
+
+Every sound upgrade also logged a warning that suggested `--moved`, which would have taught operators to put that into their scripts. Now only `status` suggests it, and only while the wait lasts.
+
 ## What is left
 
 A lost history that no honest peer has a stamp of stays hidden. That takes an old disk, an emptied witness, and either all honest validators put back together or votes that only liars received.
@@ -29,4 +36,4 @@ A cluster on loopback, or with `same_disk`, is spared the rule. It must start wi
 
 ## What it costs
 
-One absent or lying founder makes all the others run `--moved` once. So does a roll from 0.3.0 beside f dead validators.
+One absent or lying founder makes all the others run `--moved` once. So does a roll from 0.3.0, or a newcomer, beside f dead validators.

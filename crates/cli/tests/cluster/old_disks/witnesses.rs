@@ -309,6 +309,19 @@ fn a_former_witness_is_retired_after_the_operators_word_however_late_it_is_in_re
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_former_witness_is_retired_though_the_journal_was_lost_meanwhile() {
+    let mut cluster = running(true);
+    pay_and_stop(&mut cluster, "before");
+    let note = note(&cluster);
+    configure(&cluster, 3, "");
+    fs::remove_file(cluster.data(3).join("safety/journal")).unwrap();
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "after");
+    assert!(!note.exists(), "known issue: only the journal knew of that witness");
+}
+
+#[test]
 fn the_operators_word_holds_if_another_witness_is_named_before_the_start() {
     let mut cluster = running(true);
     pay_and_stop(&mut cluster, "before");
