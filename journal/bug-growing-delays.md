@@ -22,5 +22,8 @@ By reasoning, a scheduler that picks the moment of each late answer can still ha
 To close that, each peer needs a fair queue of all late questions, in bounded memory, which was not built. A fast-forward also drops the answers to an earlier attempt with another target,
 which matters only if no peer still has the decisions. And real connections end after a long silence, with all that was under way.
 
+`a_late_answer_about_each_wanted_batch_counts_in_the_end_however_it_is_timed` plays that scheduler, and is expected to fail. To keep several late requests for each peer only makes it need several such slots.
+To have searches take turns at the one request would end it, but real connections would still drop what is under way. So neither was built.
+
 ## Cost
 Each peer may hold one of its 16 requests, with the credit for it, until it answers, reconnects or is no longer needed. That answer may be a duplicate. The wire is unchanged.

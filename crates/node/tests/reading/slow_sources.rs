@@ -170,3 +170,38 @@ fn peers_that_are_all_slow_to_read_their_batches_are_waited_for_in_the_end() {
     }
     cluster.assert_has_log(0);
 }
+
+/// So it is when the reader or all its peers are starved of processor time. Each new slot once began with the
+/// shortest timeout, and gave up on every peer at that and at each longer one.
+#[test]
+fn a_reader_whose_peers_are_all_slow_remembers_that_from_slot_to_slot() {
+    let mut cluster = Cluster::new(7);
+    cluster.grow(2, 1000).run_for(seconds(2));
+    cluster[0].manner = Manner::Away;
+    cluster.grow(100, 200_000).run_for(seconds(5));
+    (1..7).for_each(|peer| cluster[peer].held_parts = Some(Vec::new()));
+    let (began, mut held, mut sent) = (cluster.bring_back(0).now, Vec::new(), 0);
+    let (mut progress, mut pauses) = ((began, cluster[0].retrieved()), Vec::new());
+    while cluster[0].retrieved() < cluster.end() {
+        let now = cluster.run_for(Duration::from_millis(100)).now;
+        assert!(now - began < seconds(900), "it has {}", cluster[0].retrieved());
+        for peer in 1..7 {
+            for (to, envelope) in cluster[peer].held_parts.iter_mut().flat_map(mem::take) {
+                let Message::Part(part) = &envelope.message else { continue };
+                sent += part.bytes.len();
+                held.push((now + seconds(3), peer, to.index(), envelope));
+            }
+        }
+        for (_, peer, to, envelope) in held.extract_if(.., |(at, ..)| *at <= now) {
+            cluster.network.send(now, peer, to, envelope);
+        }
+        if cluster[0].retrieved() > progress.1 {
+            pauses.extend(Some(now - progress.0).filter(|it| *it > seconds(8)));
+            progress = (now, cluster[0].retrieved());
+        }
+    }
+    assert!(
+        pauses.len() <= 2 && sent < 120_000_000,
+        "{sent} bytes for 80 MB, and pauses of {pauses:?}"
+    );
+}

@@ -16,6 +16,9 @@ pub mod sources {
     pub const TIMEOUT: Duration = Duration::from_secs(1);
     /// Or for this many times the time that the far sources take to begin an answer, if that is longer.
     pub const TIMEOUT_DISTANCES: f64 = 2.0;
+    /// While nearly all sources are slow, each gets this many times what they have needed, but at most
+    /// the second number of times its usual time.
+    pub const STRETCH: (f64, f64) = (2.0, 8.0);
     /// A request whose timeout has grown beyond this is sent again after each silence of this length.
     pub const REPEAT: Duration = Duration::from_secs(20);
     /// A late request whose timeout was doubled so often may stay open. Before that, all are cancelled, since

@@ -6,7 +6,8 @@
 //!
 //! A source that falls below half its share of the pace is *late*. All its requests are cancelled,
 //! and it becomes *suspect*: it is asked only for what nobody else can give. After a rest it is sent a
-//! duplicate of another's request, and if it answers that in time it is trusted again.
+//! duplicate of another's request, and if it answers that in time it is trusted again. While nearly all are slow, as
+//! when this validator is starved of processor time, all get longer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -69,6 +70,8 @@ struct Source {
     /// The bytes that it has lately sent, and the seconds that it took for them.
     sent: f64,
     took: f64,
+    /// How many times their usual time its last requests have taken, or had when they were given up.
+    slowness: f64,
     is_suspect: bool,
     rest: Duration,
     rest_until: Duration,
@@ -439,18 +442,32 @@ impl Sources {
         TIMEOUT.max(Duration::from_secs_f64(TIMEOUT_DISTANCES * *distance))
     }
 
-    /// When each source will be late if no more comes from it, and for requests of what patience.
-    pub fn deadlines(&self) -> impl Iterator<Item = (Duration, Peer, u32)> {
+    /// The usual time for a request, from when it was sent.
+    fn timeouts(&self) -> impl Fn(&Open) -> Duration + use<> {
         let time_to_begin = self.time_to_begin();
         let asked = self.sources.values().filter(|source| !source.open.is_empty()).count();
         let slowest = self.pace() / (2 * asked) as f64;
+        // Only bytes buy time, so that no source can draw a download out with many small answers.
+        move |it| {
+            time_to_begin + Duration::from_secs_f64((it.progress + PART_BYTES) as f64 / slowest)
+        }
+    }
+
+    /// By what factor all those times are lengthened. Giving up on a source helps only if others are faster, so
+    /// it goes by the slowest of the f + 1 fastest validators, which liars alone cannot choose.
+    fn stretch(&self) -> f64 {
+        let others = self.validators().map(Peer::from).filter(|it| *it != self.me);
+        let mut all = Vec::from_iter(others.map(|it| self.sources[&it].slowness));
+        let (_, slowness, _) = all.select_nth_unstable_by(self.thresholds.f, f64::total_cmp);
+        (STRETCH.0 * *slowness).clamp(1.0, STRETCH.1)
+    }
+
+    /// When each source will be late if no more comes from it, and for requests of what patience.
+    pub fn deadlines(&self) -> impl Iterator<Item = (Duration, Peer, u32)> {
+        let (timeout, stretch) = (self.timeouts(), self.stretch());
         self.sources.iter().filter_map(move |(&peer, source)| {
-            // Only bytes buy time, so that no source can draw a download out with many small answers.
-            let deadline = |it: &Open| {
-                let progress = it.progress + PART_BYTES;
-                let timeout = time_to_begin + Duration::from_secs_f64(progress as f64 / slowest);
-                it.asked_at + timeout * (1 << it.patience.min(20))
-            };
+            let factor = |it: &Open| stretch.max(f64::from(1 << it.patience.min(20)));
+            let deadline = |it: &Open| it.asked_at + timeout(it).mul_f64(factor(it));
             source.open.iter().map(|open| (deadline(open), peer, open.patience)).min()
         })
     }
@@ -475,7 +492,11 @@ impl Sources {
     }
 
     fn end(&mut self, now: Duration, peer: Peer, id: RequestId, end: End) {
-        if let Some(Open { question, asked_at, .. }) = self.close(now, peer, id) {
+        let timeout = self.timeouts();
+        if let Some(open) = self.close(now, peer, id) {
+            let slowness = (now - open.asked_at).div_duration_f64(timeout(&open)).min(STRETCH.1);
+            self.sources.entry(peer).and_modify(|it| it.slowness = slowness.max(it.slowness / 2.0));
+            let Open { question, asked_at, .. } = open;
             self.reports.push_back(Report { id, peer, question, end, time: asked_at..now });
         }
     }
