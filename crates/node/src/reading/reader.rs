@@ -341,7 +341,7 @@ impl Reader {
     /// Asks for the slots of `run` until they have arrived or lapsed, and frees them when they lapse.
     async fn tend(self, run: Arc<Run>, turn: Turn) {
         loop {
-            let mut lapsed = run.lapse();
+            let mut lapsed = run.lapse(self.0.recalls.is_in_the_way(&run));
             lapsed.retain(|slot| !self.0.recalls.awaits(*slot));
             if !lapsed.is_empty() {
                 let _ = self.0.requests.send(Input::Forget(lapsed)).await;
@@ -357,7 +357,7 @@ impl Reader {
         drop((self, run, turn));
         while let Some(at) = kept.upgrade().and_then(|run| run.lapses_at()) {
             tokio::time::sleep_until(at).await;
-            kept.upgrade().map(|run| run.lapse());
+            kept.upgrade().map(|run| run.lapse(false));
         }
     }
 

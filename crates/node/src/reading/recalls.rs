@@ -6,6 +6,9 @@
 //! A run has only the slot that was asked for, unless the client has just read to the end of another.
 //! It ends soon after the client has stopped asking for its slots. It cannot end with the request, since
 //! a reader over HTTP makes one for each page, and a large batch on a thin link outlasts a request.
+//!
+//! Slots that nobody can serve must not keep all the room. So only the older half of what is under way may take any
+//! time. A run in the newer half gives up its turn if it stands still while others wait.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -38,6 +41,8 @@ const LEAST_AHEAD: usize = 512 << 10;
 const PROMPT: Duration = Duration::from_secs(2);
 /// How long the slot that it asked for is still fetched, and what has arrived is kept.
 const LINGER: Duration = Duration::from_secs(10);
+/// A run that has got no slot for so long stands still.
+const STANDSTILL: Duration = Duration::from_secs(2);
 /// How far ahead of its rate a client may run.
 const BURST: Duration = Duration::from_secs(1);
 
@@ -127,6 +132,8 @@ struct RunState {
     /// What its client last asked for, and when.
     asked: Slot,
     asked_at: Instant,
+    /// When it began, or last got a slot.
+    moved_at: Instant,
     /// When it ceased to be under way.
     done_at: Option<Instant>,
 }
@@ -156,6 +163,7 @@ impl Run {
         let mut state = self.state.lock();
         if state.wanted.contains(&entry.slot()) {
             state.entries.insert(entry.slot(), Entry { evidence: None, ..entry.clone() });
+            state.moved_at = Instant::now();
             if state.entries.len() as u64 == state.wanted.end.0 - state.wanted.start.0 {
                 state.done_at.get_or_insert_with(Instant::now);
                 self.complete.notify_one();
@@ -163,11 +171,13 @@ impl Run {
         }
     }
 
-    /// Gives up what its client no longer seems to want. Returns those of the slots that have not arrived.
-    pub fn lapse(&self) -> Vec<Slot> {
+    /// Gives up what its client no longer seems to want, or all that is missing if it `is_in_the_way` and stands
+    /// still. Returns those of the slots that have not arrived.
+    pub fn lapse(&self, is_in_the_way: bool) -> Vec<Slot> {
         let mut state = self.state.lock();
         let end = match state.asked_at.elapsed() {
             away if away >= LINGER => Some(state.wanted.start),
+            _ if is_in_the_way && state.moved_at.elapsed() >= STANDSTILL => state.missing().next(),
             away if away >= PROMPT => state.missing().find(|slot| *slot > state.asked),
             _ => None,
         };
@@ -268,6 +278,7 @@ impl Recalls {
             entries: BTreeMap::new(),
             asked: slots.start,
             asked_at: Instant::now(),
+            moved_at: Instant::now(),
             done_at: None,
         };
         let run = Arc::new(Run { slots, bytes, state: Mutex::new(state), complete: Notify::new() });
@@ -291,6 +302,14 @@ impl Recalls {
             state.wanted.end = state.wanted.start;
             state.entries.clear();
         }
+    }
+
+    /// Whether there is no room left, and `run` is not within the older half.
+    pub fn is_in_the_way(&self, run: &Arc<Run>) -> bool {
+        let under_way = self.under_way.lock();
+        let older = under_way.iter().take_while(|it| !Arc::ptr_eq(it, run));
+        let rooms = older.chain([run]).map(|it| it.bytes.clamp(LEAST_OF_ALL, ONE_RECALL_BYTES));
+        self.room.available_permits() == 0 && rooms.sum::<usize>() > RECALL_BYTES - ONE_RECALL_BYTES
     }
 
     pub fn end(&self, run: &Arc<Run>) {

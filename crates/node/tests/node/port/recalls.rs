@@ -142,7 +142,6 @@ async fn recalls_that_cannot_end_hold_up_no_other_client() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn many_clients_recalling_lost_slots_do_not_block_other_reads() {
     let mut log = Thinned::new().await;
     (1..4).for_each(|id| log.cluster.stop(id));
@@ -151,7 +150,7 @@ async fn many_clients_recalling_lost_slots_do_not_block_other_reads() {
         assert_eq!(answer.status(), StatusCode::SERVICE_UNAVAILABLE);
     }
     let (_, light) = tokio::join!(crowd(), log.read("light", log.own));
-    assert_eq!(light.status(), StatusCode::OK, "known issue: they have taken all the room");
+    assert_eq!(light.status(), StatusCode::OK, "they have taken all the room");
 }
 
 #[tokio::test]
