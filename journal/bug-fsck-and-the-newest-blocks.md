@@ -26,3 +26,5 @@ The same goes for the last segment's part of `log/index` and `log/tree`, and for
 Bad marks in the notes that a start reads, and a last segment that is gone, [are now reported](bug-fsck-and-harmless-damage.md). No power cut tears a mark of a closed segment, an object of the archive,
 a file of `evidence/` or a folder's list in `spilled/` either. But a validator never writes those anew for a mark, so the report would outlast its cue. That was not built, and
 `a_bad_mark_in_a_closed_segment_is_reported` is expected to fail. A closed segment of `log/` or `blocks/` that is harmed or gone while nothing is lacking looks just like one that was repaired, and is listed as such.
+
+[Those marks are now reported too](bug-fsck-passed-damaged-framing.md), and neither expected failure is left.

@@ -32,6 +32,6 @@ An independent test added the same junk and deleted `safety/journal`, as the run
 so each 133 bytes count as a lost slot, as before. That loss is saved, so another restart does not help. `fsck` calls those slots and the sound `log/tree` damaged.
 
 It errs on the safe side, and the cue comes once the log has grown past the junk. The fix was not widened, since a real row that is mistaken for junk could give a false cue.
-`junk_behind_the_index_is_not_waited_for_beside_a_lost_journal` is expected to fail.
+[That has since been mended](bug-junk-beside-a-lost-journal.md).
 
 With junk alone, `fsck` also names `log/tree` until the next start. At a validator that only votes, junk counts as lost slots as far as the newest block, so it downloads those.

@@ -6,10 +6,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use tidelog_core::Slot;
+use tidelog_core::{BlockNumber, Cluster, NodeId, Slot};
 use tidelog_node::Config;
+use tidelog_node::config::proofs;
 use tidelog_protocol::wire::shows_unlisted_loss;
 use tidelog_store::{FolderDisk, Inspection, fsck, rebuild};
 
@@ -44,12 +45,22 @@ pub fn run(args: Args) -> Result<()> {
         bar.set_position(done.0);
     };
     let inspection = match args.rebuild {
-        true => rebuild(disk, archive, opening),
-        false => fsck(disk, archive, opening, show),
+        true => rebuild(disk.clone(), archive, opening),
+        false => fsck(disk.clone(), archive, opening, show),
     };
     bar.finish_and_clear();
     let mut inspection = inspection?;
-    inspection.has_unlisted_loss = shows_unlisted_loss(&inspection.records, inspection.owed_up_to);
+    let mut cluster = config.cluster().clone();
+    match proofs::check(disk.clone(), &inspection.records, inspection.epoch, &mut cluster) {
+        Ok(true) => {}
+        Ok(false) if args.rebuild && cluster.epoch() >= inspection.epoch => {
+            proofs::write(config.data(), &cluster).context("cannot write the handover proofs")?;
+        }
+        Ok(false) => inspection.damaged_files.push(proofs::FILE.into()),
+        Err(error) => inspection.read_errors.push(error.to_string()),
+    }
+    let accounted = inspection.owed_up_to.max(departure(&cluster, config.me().node));
+    inspection.has_unlisted_loss = shows_unlisted_loss(&inspection.records, accounted);
 
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&inspection)?)?;
@@ -76,6 +87,11 @@ pub fn run(args: Args) -> Result<()> {
         config.me()
     );
     ensure!(
+        inspection.flawed_files.is_empty(),
+        "{} has damaged files, which have lost nothing\nremedy: check the hardware, and run this with --rebuild",
+        config.me()
+    );
+    ensure!(
         inspection.is_clean(),
         "some of {}'s data could not be read, so it is unchecked\n\
          remedy: see to the cause and run this again; if a file stays unreadable, move it out of \
@@ -83,6 +99,17 @@ pub fn run(args: Args) -> Result<()> {
         config.me()
     );
     Ok(())
+}
+
+/// The first block after `node` has left, or else zero. Its records ask for all shares up to that block, as at any change
+/// of a seat's keys, but it is the seat's next holder that owes them (rule H15).
+fn departure(cluster: &Cluster, node: NodeId) -> BlockNumber {
+    let last_epoch = cluster
+        .charters()
+        .iter()
+        .rposition(|it| it.terms().seats.iter().any(|it| it.node.id == node));
+    let handover = last_epoch.and_then(|epoch| cluster.handovers().get(epoch));
+    handover.map_or(BlockNumber(0), |it| it.proof.block.number.next())
 }
 
 /// Opens the data folder of a validator that is not running. `path` is that of its `config`.
@@ -140,6 +167,9 @@ fn describe(inspection: &Inspection, is_mirror: bool, out: &mut impl Write) -> i
     }
     for file in &inspection.repaired_files {
         writeln!(out, "repaired file   {file}")?;
+    }
+    for file in &inspection.flawed_files {
+        writeln!(out, "FLAWED file     {file}")?;
     }
     for error in &inspection.read_errors {
         writeln!(out, "UNREADABLE      {error}")?;

@@ -14,7 +14,7 @@ use crate::{
     format::note,
 };
 
-const FOLDER: &str = "evidence";
+pub(crate) const FOLDER: &str = "evidence";
 
 /// The key that has signed a lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -22,7 +22,7 @@ use crate::{
     Archive, Disk, Error, Found, Held, Opening, Result, Settings, Store, blocks,
     chunks::{self, Stored},
     disk::{Files, ScratchDisk},
-    format::{Location, Manifest, Segment, segment_path},
+    format::{Location, Manifest, Segment, segment_path, without_flaws},
     log,
     losses::{Loss, Lost},
     openings, safety,
@@ -49,6 +49,9 @@ pub struct Inspection {
     pub has_unlisted_loss: bool,
     /// The number of the newest block.
     pub newest_block: BlockNumber,
+    /// The epoch of that block.
+    #[serde(skip)]
+    pub epoch: u64,
     /// The blocks that are not held, before it or among those that the journal knows. Damage leaves such gaps, and so does a fast-forward
     /// that is not yet backfilled.
     pub missing_blocks: Vec<Range<BlockNumber>>,
@@ -70,6 +73,8 @@ pub struct Inspection {
     pub damaged_files: Vec<String>,
     /// Damaged files whose slots or blocks are all held elsewhere, as they are after a repair.
     pub repaired_files: Vec<String>,
+    /// Damaged files that have lost nothing, since only their framing is hit. A rebuild mends them.
+    pub flawed_files: Vec<String>,
     /// The reads that failed, up to 100. What they were after is unchecked, and may be intact.
     pub read_errors: Vec<String>,
 }
@@ -95,7 +100,7 @@ impl Inspection {
 
     /// Whether everything was read, and is as it should be.
     pub fn is_clean(&self) -> bool {
-        !self.has_losses() && self.read_errors.is_empty()
+        !self.has_losses() && self.flawed_files.is_empty() && self.read_errors.is_empty()
     }
 }
 
@@ -118,7 +123,7 @@ pub(crate) fn inspect(
     mut progress: impl FnMut(Slot, Slot),
 ) -> Result<(Inspection, Lost)> {
     let scratch = Arc::new(ScratchDisk::over(disk.clone()));
-    let (store, found) = Store::open(scratch, archive, opening)?;
+    let (store, found) = Store::open(scratch, archive.clone(), opening)?;
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
         records_intact: settings.me.is_mirror() || matches!(found, Found::Intact(_)),
@@ -134,7 +139,8 @@ pub(crate) fn inspect(
     inspector.blocks(&mut report)?;
     inspector.try_read(store.payers_pin())?;
     inspector.spilled()?;
-    let unmended = inspector.try_read(openings::damaged(&Files::new(disk)))?.unwrap_or_default();
+    let files = Files::new(disk);
+    let unmended = inspector.try_read(openings::damaged(&files))?.unwrap_or_default();
     inspector.try_read(store.log().verify_tree())?;
     store
         .accused()
@@ -170,7 +176,17 @@ pub(crate) fn inspect(
     let damaged = BTreeSet::from_iter(store.files.damaged().into_iter().chain(unmended.clone()));
     (report.repaired_files, report.damaged_files) =
         damaged.into_iter().partition(|path| is_repaired(path) && !unmended.contains(path));
+    let is_flawed = |path: &mut String| mended(&files, &*archive, path).is_some();
+    report.flawed_files = report.repaired_files.extract_if(.., is_flawed).collect();
     Ok((report, lost))
+}
+
+/// What a [flawed](Inspection::flawed_files) file or pack should hold.
+pub(crate) fn mended(files: &Files, archive: &dyn Archive, path: &str) -> Option<Bytes> {
+    match path.strip_prefix("archive/") {
+        Some(name) => without_flaws(name, &archive.get(name).ok()??),
+        None => without_flaws(path, &files.read_whole(path).ok()??),
+    }
 }
 
 struct Inspector<'a> {
@@ -270,6 +286,7 @@ impl Inspector<'_> {
             if !full.as_deref().is_none_or(fits) {
                 self.store.files.report_damage(blocks::FOLDER);
             }
+            report.epoch = full.as_ref().map_or(report.epoch, |full| full.epoch());
             (last, hash) = (number, full.map(|full| full.block.hash()));
         }
         report.newest_block = last;

@@ -13,7 +13,7 @@ use crate::{Result, Store, format::note};
 const BLOCKS_AT_ONCE: u64 = 32;
 
 /// The note with the slot that the operator has named.
-const NAMED_SLOT: &str = "first-slot";
+pub(crate) const NAMED_SLOT: &str = "first-slot";
 
 impl Store {
     /// Writes down the slot that the operator names, or else takes up the one of an earlier start. That is needed

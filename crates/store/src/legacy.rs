@@ -13,7 +13,7 @@ use tidelog_core::{Ack, Checkpoint, FullBlock, Slot};
 use crate::{Result, Store, disk::Files, format::note, losses::Lost};
 
 /// Where 190bdfcc kept the acks of its longest release.
-const RELEASE: &str = "release";
+pub(crate) const RELEASE: &str = "release";
 
 /// A checkpoint with q acks.
 pub type Release = (Checkpoint, Vec<Ack>);

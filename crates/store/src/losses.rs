@@ -199,6 +199,11 @@ impl Losses {
         Ok(())
     }
 
+    /// Whether every loss is on the disk, as it must be before a file is deleted. Other changes may lack room.
+    pub fn are_durable(&self) -> bool {
+        self.save().is_ok() || self.known.lock().news == 0
+    }
+
     /// Writes the list anew if its file is not what was saved.
     pub fn mend(&self) -> Result<()> {
         let saved = self.saved.lock();

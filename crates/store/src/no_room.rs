@@ -2,8 +2,7 @@
 //!
 //! The stores are opened on a view of the disk whose changes stay in memory, and there the oldest segment
 //! of the log is thinned as usual, to the real archive. The real manifest is then overwritten in place, which
-//! takes no room, and only then is the segment deleted. If a power cut tears the manifest, it is made
-//! anew from the segments, which are all still there.
+//! takes no room, and only then is the segment deleted.
 
 use std::sync::Arc;
 
@@ -13,7 +12,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 use crate::{
     Archive, Disk, Result, Settings, Store,
     disk::{Files, ScratchDisk},
-    format::{Manifest, note, segment_path},
+    format::{Manifest, segment_path},
     log::{Closed, FOLDER},
 };
 
@@ -31,21 +30,18 @@ pub(crate) fn thin_without_room(
     let last_thinned = |manifest: &Manifest<Closed>| segment_path(FOLDER, manifest.first - 1);
     // A crash can come between the change of the manifest and the removal that goes with it.
     let is_half_done = manifest.first > 0 && files.size(&last_thinned(&manifest))? > 0;
-    if !is_half_done {
+    if is_half_done {
+        // It is written again, since it may never have been synced.
+        manifest.first -= 1;
+    } else {
         // Earlier releases would take the new packs for lost, and the view keeps them out only in memory.
         if manifest.first == manifest.last || !settings.owner().renew_in_place(&files)? {
             return Ok(false);
         }
         let Some(below) = thin_in_a_view(disk, archive, settings)? else { return Ok(false) };
         manifest.note_thinning(&files, below)?;
-        manifest.first += 1;
     }
-    // Even a manifest that was found like this may never have been synced.
-    note::overwrite(&files, &Manifest::<Closed>::path(FOLDER), &manifest)?;
-    files.remove(&last_thinned(&manifest))?;
-    // Otherwise a power cut could bring it back and not a later one, which would then count as lost.
-    files.sync_folder(FOLDER)?;
-    Ok(true)
+    manifest.delete_first_in_place(&files, FOLDER).map(|()| true)
 }
 
 /// Returns the first slot of the next segment, if the oldest is now in the archive and may go.

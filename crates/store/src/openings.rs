@@ -4,34 +4,45 @@
 //! opening. `fsck` works on a copy that a start has mended, so it must look for these on the disk itself.
 //! A start mends the files that it reads anyway, and a rebuild mends the closed segments too.
 
+use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Result,
     archive::spills,
     blocks, chunks,
-    disk::{Files, draft_for},
-    format::{Draft, Manifest, Scan, note, segment_path, segments_in},
-    log, losses, owner, safety,
+    disk::{Files, draft_for, folder_of},
+    evidence,
+    format::{Draft, Manifest, Scan, note, segment_path, segments_in, without_flaws},
+    late_start::NAMED_SLOT,
+    legacy::RELEASE,
+    log, losses, owner, payers_pin, safety,
 };
 
-/// The notes that have a bad mark, each with its mended content. The log's manifest is left out: it
-/// [may be overwritten in place](crate::no_room), so a power cut can tear its marks.
-fn notes_with_a_bad_mark(files: &Files) -> Result<Vec<(String, Vec<u8>)>> {
-    let manifests = [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER].map(Manifest::<()>::path);
-    let others = [owner::PATH, losses::PATH, spills::INDEX].map(String::from);
-    let mut notes = Vec::new();
-    for path in manifests.into_iter().chain(others) {
+/// Those of `paths` that have one bad mark and no other damage, each with its mended content.
+fn with_a_bad_mark(files: &Files, paths: Vec<String>) -> Result<Vec<(String, Bytes)>> {
+    let mut found = Vec::new();
+    for path in paths {
         let file = files.read_whole(&path)?.unwrap_or_default();
-        notes.extend(note::with_marks_mended(&path, &file).map(|mended| (path, mended)));
+        if Scan::new(&path, &file).is_ok_and(|it| !it.is_damaged()) {
+            found.extend(without_flaws(&path, &file).map(|mended| (path, mended)));
+        }
     }
-    Ok(notes)
+    Ok(found)
+}
+
+/// The notes that a start reads. The log's manifest is left out: a start [may overwrite it in place](crate::no_room),
+/// so a power cut can tear its marks.
+fn notes() -> Vec<String> {
+    let manifests = [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER].map(Manifest::<()>::path);
+    let others = [owner::PATH, losses::PATH, spills::INDEX, payers_pin::PATH, NAMED_SLOT, RELEASE];
+    manifests.into_iter().chain(others.map(String::from)).collect()
 }
 
 /// Writes those notes anew, before anything else uses their folders. A start needs none of that, so a
 /// write that fails neither stops it nor keeps any room.
 pub(crate) fn mend_marks(files: &Files) -> Result<()> {
-    for (path, mended) in notes_with_a_bad_mark(files)? {
+    for (path, mended) in with_a_bad_mark(files, notes())? {
         match files.replace(&path, &mended) {
             Ok(()) => tracing::warn!(path, "found a damaged mark, which has cost nothing"),
             Err(_) => drop(files.remove(&draft_for(&path))),
@@ -40,42 +51,36 @@ pub(crate) fn mend_marks(files: &Files) -> Result<()> {
     Ok(())
 }
 
-/// The closed segments that have one bad mark. Both were synced when the segment was closed.
+/// The proofs, lists of packs and closed segments whose openings have one bad mark. Both were synced.
 fn closed_with_a_bad_mark(files: &Files) -> Result<Vec<String>> {
     let mut paths = Vec::new();
+    for folder in [evidence::FOLDER, folder_of(spills::INDEX)] {
+        paths.extend(files.list(folder)?.iter().map(|name| format!("{folder}/{name}")));
+    }
     for folder in [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER, log::FOLDER] {
         let manifest = note::read::<Manifest<()>>(files, &Manifest::<()>::path(folder))?;
         let closed = manifest.map_or(0..0, |it| it.first..it.last);
-        for segment in segments_in(files, folder)?.into_iter().filter(|it| closed.contains(it)) {
-            let path = segment_path(folder, segment);
-            // Whoever reads the whole segment reports a read that fails.
-            let opening = files.read(&path, 0, Draft::EMPTY as usize).unwrap_or_default();
-            paths.extend(Scan::new(&path, &opening)?.has_one_bad_mark.then_some(path));
-        }
+        let segments = segments_in(files, folder)?.into_iter().filter(|it| closed.contains(it));
+        paths.extend(segments.map(|it| segment_path(folder, it)));
     }
+    // Whoever reads the whole file reports a read that fails.
+    let opening = |path: &str| Scan::new(path, &files.read(path, 0, Draft::EMPTY as usize)?);
+    paths.retain(|path| opening(path).is_ok_and(|it| it.has_one_bad_mark));
     Ok(paths)
 }
 
-/// Writes those segments anew, unless more than the mark is wrong with them.
-pub(crate) fn mend_closed_segments(files: &Files) -> Result<()> {
-    for path in closed_with_a_bad_mark(files)? {
-        let file = files.read_whole(&path)?.unwrap_or_default();
-        note::with_marks_mended(&path, &file).iter().try_for_each(|it| files.replace(&path, it))?;
-    }
-    Ok(())
+/// Writes those files anew, unless more than the mark is wrong with them.
+pub(crate) fn mend_closed_files(files: &Files) -> Result<()> {
+    let mended = with_a_bad_mark(files, closed_with_a_bad_mark(files)?)?;
+    mended.iter().try_for_each(|(path, file)| files.replace(path, file))
 }
 
 /// The files with such damage. A rebuild mends them all.
 pub(crate) fn damaged(files: &Files) -> Result<Vec<String>> {
-    let notes = notes_with_a_bad_mark(files)?.into_iter().map(|(path, _)| path);
+    let marked = with_a_bad_mark(files, [notes(), closed_with_a_bad_mark(files)?].concat())?;
     let of_blocks = last_segment_without_opening::<blocks::Numbers>(files, blocks::FOLDER)?;
     let of_log = last_segment_without_opening::<log::Closed>(files, log::FOLDER)?;
-    let mut damaged = Vec::from_iter(notes.chain(of_blocks).chain(of_log));
-    for path in closed_with_a_bad_mark(files)? {
-        let file = files.read_whole(&path)?.unwrap_or_default();
-        damaged.extend(note::with_marks_mended(&path, &file).map(|_| path));
-    }
-    Ok(damaged)
+    Ok(marked.into_iter().map(|(path, _)| path).chain(of_blocks).chain(of_log).collect())
 }
 
 /// A segment's opening is durable before a manifest names it, and only one of its marks can tear.

@@ -8,7 +8,7 @@ use tidelog_core::Digest;
 use crate::{Result, Store, format::note};
 
 /// It has a folder to itself, since the files of one folder share a draft.
-const PATH: &str = "payers/pin";
+pub(crate) const PATH: &str = "payers/pin";
 
 /// What the disk says of the payers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

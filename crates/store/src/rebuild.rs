@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use crate::{
-    Archive, Blocks, Disk, Inspection, Opening, Result, WholeLog,
-    archive::{ownership::Ownership, packs::Packs},
+    Archive, Blocks, Disk, Error, Inspection, Opening, Result, WholeLog,
+    archive::{
+        ownership::Ownership,
+        packs::{Packs, failure},
+    },
     chunks::Chunks,
     disk::Files,
     foreign::own_frames,
     format::Segment,
-    fsck::inspect,
+    fsck::{inspect, mended},
     losses::Losses,
-    openings::{mend_closed_segments, mend_marks},
+    openings::{mend_closed_files, mend_marks},
     safety,
 };
 
@@ -28,7 +31,7 @@ pub fn rebuild(
     let files = Files::new(disk.clone());
     settings.owner().claim(&files)?;
     mend_marks(&files)?;
-    mend_closed_segments(&files)?;
+    mend_closed_files(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
     losses.learn_sizes(&opening.sizes);
     let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
@@ -41,8 +44,16 @@ pub fn rebuild(
     WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
     losses.save()?;
     packs.claim()?;
-    let (inspection, lost) = inspect(disk, archive, opening, |_, _| ())?;
+    let (mut inspection, lost) = inspect(disk, archive.clone(), opening, |_, _| ())?;
     losses.add_all(lost);
     losses.save()?;
+    for path in std::mem::take(&mut inspection.flawed_files) {
+        let file = mended(&files, &*archive, &path).ok_or_else(|| Error::Damaged(path.clone()))?;
+        match path.strip_prefix("archive/") {
+            Some(name) => archive.put(name, file).map_err(|cause| failure("store", name, cause))?,
+            None => files.replace(&path, &file)?,
+        }
+        inspection.repaired_files.push(path);
+    }
     Ok(inspection)
 }

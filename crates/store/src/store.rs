@@ -169,7 +169,7 @@ impl Store {
             _ => store.losses.strike(|lost| lost.log_end = Slot(0)),
         }
         let found = store.reopen()?;
-        store.log.settle_end(|| store.ordered_at_most(&found))?;
+        store.log.settle_end(|| store.ordered_end())?;
         store.packs.spills.compare_edition(store.chunks.needed_edition())?;
         store.first_length = store.log.len().max(store.losses.look(|lost| lost.log_end));
         store.keep_first_slot()?;
@@ -184,13 +184,13 @@ impl Store {
         Ok((store, found))
     }
 
-    /// How many slots this validator can have known of. That has a bound only if the journal is intact, and
-    /// the newest block that it names is there.
-    fn ordered_at_most(&self, found: &Found) -> Result<Slot> {
+    /// Where the slots end that it has ever known to be ordered, unless its newest block is lost. Without its
+    /// journal it may have known more, but then it restores all slots anyway (rule K6).
+    pub(crate) fn ordered_end(&self) -> Result<Option<Slot>> {
+        let known = self.blocks.newest_number().unwrap_or_default().max(self.safety.newest_block());
         let newest = self.blocks.newest()?.map(|it| (it.block.number, it.block.end_slot()));
         let (number, end) = newest.unwrap_or_default();
-        let is_known = matches!(found, Found::Intact(_)) && number >= self.safety.newest_block();
-        Ok(if is_known { end } else { Slot(u64::MAX) })
+        Ok((number >= known).then_some(end))
     }
 
     /// A disk that cannot tell counts as full.
@@ -362,7 +362,10 @@ impl Store {
 
     /// How long the whole log must grow, even if the validator only votes.
     pub fn must_retrieve_below(&self) -> Slot {
-        self.losses.look(Lost::must_retrieve_below).max(self.log.gap_end())
+        self.log
+            .doubtful_end()
+            .max(self.losses.look(Lost::must_retrieve_below))
+            .max(self.log.gap_end())
     }
 
     /// Does a bounded piece of one kind of maintenance, and says whether to call again at once
@@ -383,6 +386,9 @@ impl Store {
             Maintenance::StartFiles => {
                 self.watch_start_files();
                 self.find_log_start()?;
+                if self.log.doubtful_end() > Slot(0) {
+                    self.ordered_end()?.into_iter().for_each(|end| self.log.end_doubt(end));
+                }
                 false
             }
             Maintenance::UnreadablePacks => self.packs.retry_unreadable_packs(),
@@ -451,6 +457,7 @@ impl Store {
             || self.files.failed_reads.is_in_doubt()
             || self.packs.has_failed_reads() && survey::last_folder(self).is_some();
         let is_archive_in_doubt = self.survey.is_in_doubt(self);
+        let doubtful_end = self.log.doubtful_end();
         let lost = self.losses.look(Lost::clone);
         // This comes after, since it is set before a search ends.
         let has_unmended_files = self.watch.is_failing();
@@ -461,8 +468,8 @@ impl Store {
             archived_bytes: self.packs.size(),
             thinned_below: self.log.thinned_below(),
             owed_up_to: lost.restoration.0,
-            must_retrieve_below: lost.must_retrieve_below(),
-            lost_up_to: lost.log_end,
+            must_retrieve_below: lost.must_retrieve_below().max(doubtful_end),
+            lost_up_to: lost.log_end.max(doubtful_end),
             damaged_slots: lost.slots.count(),
             lost_shares: lost.shares.count(),
             lost_blocks: lost.blocks.count(),

@@ -24,7 +24,7 @@ impl Store {
         }
         // No chunk is spilled before the first eviction.
         if self.chunks.segments().start > 0 {
-            match self.ordered_end()? {
+            match self.ordered_end()?.filter(|_| self.blocks().newest_number().is_some()) {
                 Some(end) => {
                     let released = self.released();
                     let unretrieved = released.max(self.log().len())..end;
@@ -35,13 +35,6 @@ impl Store {
             self.losses.save()?;
         }
         spills.set_accounts_for_all(true)
-    }
-
-    /// Where the slots end that it has ever known to be ordered, unless its newest block is lost.
-    fn ordered_end(&self) -> Result<Option<Slot>> {
-        let known = self.blocks().newest_number().max(Some(self.safety.newest_block()));
-        let newest = self.blocks().newest()?.filter(|it| Some(it.block.number) >= known);
-        Ok(newest.map(|it| it.block.end_slot()))
     }
 
     /// From where on each of `slots` has its chunk in the chunk store, or in a listed pack whose loss

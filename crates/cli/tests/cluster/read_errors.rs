@@ -102,3 +102,33 @@ fn fsck_fails_for_lost_indexes_and_rebuilds_them_when_asked() {
     cluster.until_voting(3);
     assert_eq!(cluster.log(3), log);
 }
+
+#[test]
+fn fsck_passes_a_sound_leaver_and_checks_its_copy_of_the_handover_proofs() {
+    let mut cluster = Cluster::running(4);
+    cluster.submit(3, "pay alice 10");
+    let port = cluster.spare_port();
+    let (client, peer) = (format!("http://127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
+    cluster.ok(&["charter", "enrol", "heir", "--peer", &peer, "--client", &client]);
+    cluster.change_charter(&["--seat", "3=heir.member"]);
+    let copy = cluster.data(3).join("handovers");
+    until("it has left", || {
+        copy.exists() && cluster.get(3, "/v1/status").1.contains(r#""epoch":1"#)
+    });
+    cluster.submit(0, "pay bob 20");
+    cluster.terminate(3);
+    let (is_clean, report) = fsck(&cluster, 3, &[]);
+    assert!(is_clean, "{report}");
+
+    let sound = fs::read(&copy).unwrap();
+    for at in [0, sound.len() / 2, sound.len() - 1] {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1;
+        fs::write(&copy, damaged).unwrap();
+        let (is_clean, report) = fsck(&cluster, 3, &[]);
+        assert!(!is_clean && report.contains("DAMAGED file    handovers"), "{report}");
+        assert!(!report.contains("MISSING"), "{report}");
+        assert!(fsck(&cluster, 3, &["--rebuild"]).0);
+        assert!(fsck(&cluster, 3, &[]).0 && fs::read(&copy).unwrap().len() > sound.len() / 2);
+    }
+}

@@ -7,11 +7,13 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidelog_core::{Cluster, FileError, Handover, HandoverError, codec};
 use tidelog_protocol::Orderer;
 use tidelog_store::{Disk, Store, durable};
 
-const FILE: &str = "handovers";
+/// The name of the copy.
+pub const FILE: &str = "handovers";
 
 /// Takes `cluster` as far as the copy in the folder `data` goes. A missing or damaged one goes nowhere.
 pub fn read(data: &Path, cluster: &mut Cluster) -> Result<(), FileError> {
@@ -42,7 +44,30 @@ pub(crate) fn stored(disk: &Arc<dyn Disk>) -> tidelog_store::Result<Vec<Arc<Hand
     Ok(proofs)
 }
 
-pub(crate) fn write(data: &Path, cluster: &Cluster) -> io::Result<()> {
+/// Takes `cluster` as far as the journal's `records` go too, and says whether the copy is as it was written. A crash
+/// can leave it short or missing, which matters only if nothing else proves the `epoch` of the newest block.
+pub fn check(
+    disk: Arc<dyn Disk>,
+    records: &[Bytes],
+    epoch: u64,
+    cluster: &mut Cluster,
+) -> tidelog_store::Result<bool> {
+    let mut journaled = Vec::from_iter(Orderer::handovers_in(records.to_vec()));
+    journaled.sort_by_key(|it| it.ends());
+    journaled.into_iter().for_each(|it| _ = cluster.follow(it));
+    let (known, charters) = (cluster.handovers(), cluster.charters());
+    let is_true = |(ends, it): (usize, &Handover)| {
+        known.get(ends).is_some_and(|known| known.accounts == it.accounts)
+            && it.proof.verify(&charters[ends]).is_ok()
+    };
+    let is_sound = |file: Bytes| {
+        codec::decode::<Vec<Handover>>(&file).is_ok_and(|it| it.iter().enumerate().all(is_true))
+    };
+    Ok(cluster.epoch() >= epoch && Store::peek_file(disk, FILE)?.is_none_or(is_sound))
+}
+
+/// Makes the copy hold the proofs of `cluster`.
+pub fn write(data: &Path, cluster: &Cluster) -> io::Result<()> {
     let (path, bytes) = (data.join(FILE), codec::encode(&cluster.handovers()));
     match std::fs::read(&path).is_ok_and(|found| found == bytes) {
         true => Ok(()),

@@ -22,7 +22,7 @@ use super::{Archive, name::belongs_in, packs::Section};
 use crate::{
     Owner,
     disk::Files,
-    format::{Frame, Scan, note},
+    format::{Frame, Scan, note, without_flaws},
     losses::{Loss, Losses},
 };
 
@@ -108,6 +108,7 @@ impl Ownership {
         let file = get(archive, NAME)?;
         let decoded = file.as_ref().map(|file| note::decode::<Owner>(NAME, file));
         let (named, is_intact) = decoded.transpose().map_err(io::Error::other)?.unwrap_or_default();
+        let is_intact = is_intact && file.as_ref().and_then(|it| without_flaws(NAME, it)).is_none();
         if let Some(other) = named.filter(|named| *named != self.owner) {
             self.set_harmed(true);
             return Err(io::Error::other(format!("it belongs to {other}: {REMEDY}")));

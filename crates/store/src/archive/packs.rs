@@ -617,7 +617,7 @@ impl Packs {
         }
         let (bytes, changes) = self.read("read", name, || self.archive.get(name))?;
         let scan = Scan::new(name, bytes.as_ref().unwrap_or(&Default::default()))?;
-        let is_damaged = bytes.is_some() && scan.is_damaged();
+        let is_damaged = bytes.is_some() && scan.is_damaged() || scan.has_one_bad_mark;
         let (frames, has_foreign) = (self.ownership.own_frames)(Section::of(name), scan.frames);
         if is_damaged || has_foreign {
             self.files.report_damage(&format!("archive/{name}"));
@@ -700,7 +700,7 @@ fn packs_among(folder: &str, names: &[String]) -> Listing {
     names.iter().filter_map(parse).collect()
 }
 
-fn failure(action: &'static str, name: &str, cause: io::Error) -> Error {
+pub(crate) fn failure(action: &'static str, name: &str, cause: io::Error) -> Error {
     Error::Archive { action, name: name.to_owned(), cause }
 }
 

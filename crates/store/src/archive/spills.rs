@@ -21,7 +21,7 @@ use super::name::{FOLDER_SLOTS, PackName};
 use crate::{
     Result,
     disk::Files,
-    format::{default_if_absent, note},
+    format::{default_if_absent, note, without_flaws},
     losses::{Loss, Losses},
     start_files::Seen,
 };
@@ -146,6 +146,14 @@ impl Spills {
         self.change(&mut self.index.lock(), |index| index.is_partial = is_partial)
     }
 
+    /// Stands in for [`Self::add`] on a full disk, and leaves the listing to the scrub.
+    pub fn set_partial_in_place(&self) -> Result<()> {
+        let mut index = self.index.lock();
+        note::overwrite(&self.files, INDEX, &Index { is_partial: true, ..index.clone() })?;
+        index.is_partial = true;
+        Ok(())
+    }
+
     pub fn accounts_for_all(&self) -> bool {
         self.index.lock().accounts_for_all
     }
@@ -208,7 +216,7 @@ impl Spills {
             self.losses.save()?;
             self.change(index, |index| index.is_partial = true)?;
         }
-        let needs_writing = !is_intact || found.is_none();
+        let needs_writing = !is_intact || found.is_none() || without_flaws(&path, &file).is_some();
         let (edition, mut names) = found.unwrap_or((edition, Names::new()));
         if needs_writing {
             self.files.report_damage(&path);

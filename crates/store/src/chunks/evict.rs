@@ -19,7 +19,7 @@ use crate::{
     Result,
     archive::{name::PackName, packs::Packs},
     blocks::Blocks,
-    format::{Location, Series},
+    format::{Location, Manifest, Series},
     log::WholeLog,
     reserve::Reserve,
 };
@@ -89,13 +89,40 @@ impl Chunks {
                 Fate::Open(unordered_at) => copied.push(Stored { unordered_at, ..stored }),
             }
         }
-        let names = self.spill(spilled, &mut copied, held, packs)?;
-        reserve.lend_to(|| {
-            packs.spills.add(&names)?;
+        // Copying stands in for the archive in two cases: a few chunks are not worth waiting for it, and an archive
+        // that is down should not hold up deleting a quarter of the segment.
+        let (to_keep, open) = (self.charge_all(spilled.values().chain(&copied)), copied.len());
+        let is_worth_it = to_keep > self.budget.segment_bytes / 4;
+        let names = match is_worth_it.then(|| self.spill(&spilled, packs)) {
+            Some(Ok(names)) => names,
+            Some(Err(error)) if to_keep > held.min(self.budget.segment_bytes) / 4 * 3 => {
+                return Err(error);
+            }
+            _ => {
+                copied.extend(spilled.values().cloned());
+                Vec::new()
+            }
+        };
+        let list = |names: &[PackName]| {
+            packs.spills.add(names)?;
             let edition = packs.spills.edition();
             self.index.lock().progress.edition = edition;
+            Ok(())
+        };
+        let replaced = reserve.lend_to(|| {
+            list(&names)?;
             self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))
-        })?;
+        });
+        match replaced {
+            Err(error) if error.is_for_want_of_room() && open == 0 && self.losses.are_durable() => {
+                let names = self.spill(&spilled, packs)?;
+                packs.spills.set_partial_in_place()?;
+                self.delete_in_place(segment)?;
+                list(&names)?;
+                copied.clear();
+            }
+            replaced => replaced?,
+        }
         *self.uploaded.lock() = Uploaded::default();
         Ok(self.charge_all(&copied) < held)
     }
@@ -108,31 +135,28 @@ impl Chunks {
         }
     }
 
-    /// Returns the packs that it has made. Copying stands in for the archive in two cases: a few chunks are not worth waiting
-    /// for it, and an archive that is down should not hold up deleting a quarter of what the segment has `held`.
-    fn spill(
-        &self,
-        chunks: BTreeMap<Slot, Stored>,
-        copied: &mut Vec<Stored>,
-        held: u64,
-        packs: &Packs,
-    ) -> Result<Vec<PackName>> {
+    /// Returns the packs that hold `chunks`.
+    fn spill(&self, chunks: &BTreeMap<Slot, Stored>, packs: &Packs) -> Result<Vec<PackName>> {
         let (mut uploaded, slots) = (self.uploaded.lock(), Vec::from_iter(chunks.keys().copied()));
-        let to_keep = self.charge_all(chunks.values().chain(&*copied));
-        if to_keep > self.budget.segment_bytes / 4 && uploaded.slots != slots {
-            match packs.put_spilled(&chunks) {
-                Ok(packs) => *uploaded = Uploaded { slots: slots.clone(), packs },
-                Err(error) if to_keep > held.min(self.budget.segment_bytes) / 4 * 3 => {
-                    return Err(error);
-                }
-                Err(_) => {}
+        if uploaded.slots != slots {
+            *uploaded = Uploaded { slots, packs: packs.put_spilled(chunks)? };
+        }
+        Ok(uploaded.packs.clone())
+    }
+
+    /// The last resort on a full disk whose reserve is gone or too small. The manifest's state, which may grow,
+    /// follows once there is room. A crash before that makes a start look for all its shares.
+    fn delete_in_place(&self, segment: u32) -> Result<()> {
+        self.writer.reset(|| {
+            let (manifest, is_found) = Manifest::<Progress>::read(&self.files, FOLDER)?;
+            if is_found && manifest.first == segment && segment < manifest.last {
+                self.index.lock().locations.retain(|_, location| location.segment != segment);
+                manifest.delete_first_in_place(&self.files, FOLDER)?;
             }
-        }
-        if uploaded.slots == slots {
-            return Ok(uploaded.packs.clone());
-        }
-        copied.extend(chunks.into_values());
-        Ok(Vec::new())
+            let mut series = self.recover()?;
+            series.manifest.state = self.index.lock().progress;
+            series.save().map(|()| series)
+        })
     }
 
     /// Deletes `segment` once `copied` are durable elsewhere, and so is the news of any loss in it.

@@ -22,10 +22,22 @@ const SYNCED_SINGLY: usize = 1000;
 /// it are durable, whoever made them.
 pub fn create_folders(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(Path::new(".").join(folder))?;
-    fs::create_dir_all(&folder)?;
+    create_dir_all(&folder)?;
     // With a symbolic link on the way, both the link and its target must last.
     let target = Some(folder.canonicalize()?).filter(|target| *target != folder);
     target.iter().chain([&folder]).flat_map(|it| it.ancestors()).try_for_each(sync_if_ours)
+}
+
+/// [`fs::create_dir_all`] says that a folder is in the way if it has failed to look at it. This names the true error.
+pub(super) fn create_dir_all(folder: &Path) -> io::Result<()> {
+    match fs::create_dir_all(folder) {
+        Err(error)
+            if error.kind() == io::ErrorKind::AlreadyExists && folder.metadata()?.is_dir() =>
+        {
+            Ok(())
+        }
+        outcome => outcome,
+    }
 }
 
 /// Puts `bytes` in the place of the file at `path`, durably and with the permissions `mode`. A crash

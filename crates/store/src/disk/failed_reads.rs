@@ -55,7 +55,7 @@ impl Known {
         match folder_of_numbered(path) {
             Some("own" | "evidence") => false,
             Some(folder) => self.read_in_full.get(folder).is_none_or(|news| *news < failed.news),
-            None => true,
+            None => !path.starts_with("sums"),
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::{Error, Result};
 const OPEN_FILES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 /// Several times the number of folders that are written to at once. One that is forgotten is synced again.
 const KNOWN_FOLDERS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
-/// The file that holds the reserve. Its room lies beyond its end, so it is empty and costs a copy nothing.
+/// The file that holds the reserve. Its room lies beyond its end if it can, so it is empty and costs a copy nothing.
 const RESERVE: &str = "reserve";
 /// The unit in which the room that a file takes is given, on any file system.
 const BLOCK_BYTES: u64 = 512;
@@ -42,7 +42,7 @@ impl FolderDisk {
         let root = std::path::absolute(&root).unwrap_or_else(|_| root.as_ref().to_owned());
         let failed =
             |action, cause| Error::Disk { action, path: root.display().to_string(), cause };
-        fs::create_dir_all(&root).map_err(|cause| failed("create", cause))?;
+        durable::create_dir_all(&root).map_err(|cause| failed("create", cause))?;
         let lock = File::open(&root).map_err(|cause| failed("open", cause))?;
         match lock.try_lock() {
             Ok(()) => {}
@@ -107,7 +107,7 @@ impl FolderDisk {
         }
         self.durable_folders.lock().pop(folder);
         self.create_folder(folder_of(folder))?;
-        fs::create_dir_all(full)?;
+        durable::create_dir_all(&full)?;
         self.sync_folder(folder_of(folder))?;
         self.durable_folders.lock().put(folder.to_owned(), ());
         Ok(())
@@ -123,6 +123,10 @@ impl FolderDisk {
 fn is_at(file: &File, path: &Path) -> io::Result<bool> {
     let identity = |found: fs::Metadata| (found.dev(), found.ino());
     Ok(if_present(fs::metadata(path))?.map(identity) == Some(identity(file.metadata()?)))
+}
+
+fn room_of(file: &fs::Metadata) -> u64 {
+    file.len().max(file.blocks() * BLOCK_BYTES)
 }
 
 impl Drop for FolderDisk {
@@ -196,21 +200,31 @@ impl Disk for FolderDisk {
     #[cfg(target_os = "linux")]
     fn reserve(&self, bytes: u64) -> io::Result<()> {
         use rustix::fs::{FallocateFlags, fallocate};
+        use tidelog_core::Digest;
         /// It is taken piece by piece, since some file systems give all that is asked for or nothing.
         const PIECE: u64 = 250_000;
 
         let file = self.writable(RESERVE)?;
         let take = |at| fallocate(&file, FallocateFlags::KEEP_SIZE, at, PIECE.min(bytes - at));
         match (0..bytes).step_by(PIECE as usize).try_for_each(take) {
-            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
-            outcome => Ok(outcome?),
+            Err(rustix::io::Errno::OPNOTSUPP) => {}
+            outcome => outcome?,
         }
+        // Some file systems refuse that, and some only pretend. Those get bytes that cannot be compressed.
+        let taken = room_of(&file.metadata()?);
+        if taken < bytes {
+            let noise =
+                Vec::from_iter((0..PIECE / 32).flat_map(|it| Digest::of(&it.to_le_bytes()).0));
+            (taken..bytes).step_by(noise.len()).try_for_each(|at| {
+                file.write_all_at(&noise[..noise.len().min((bytes - at) as usize)], at)
+            })?;
+        }
+        Ok(())
     }
 
     fn free_reserve(&self) -> io::Result<u64> {
         let Some(found) = if_present(fs::metadata(self.root.join(RESERVE)))? else { return Ok(0) };
-        self.remove(RESERVE)?;
-        Ok(found.blocks() * BLOCK_BYTES)
+        self.remove(RESERVE).map(|()| room_of(&found))
     }
 
     fn room(&self) -> io::Result<u64> {

@@ -32,6 +32,27 @@ pub(super) fn opening(path: &str, synced: u64) -> Vec<u8> {
     [preamble, mark(path, 0, synced).1, mark(path, 1, synced).1].concat()
 }
 
+fn heads_of(path: &str, offset: u64, payload: &[u8]) -> Vec<u8> {
+    let fields = [payload.len() as u32, crc32fast::hash(payload)].map(u32::to_le_bytes);
+    with_checksum(path, offset, fields.as_flattened()).repeat(2)
+}
+
+/// `file` as it should be, if it has *flaws* and nothing worse: damage to its preamble, a mark or a frame's head,
+/// each of which can be made anew from the rest.
+pub(crate) fn without_flaws(path: &str, file: &Bytes) -> Option<Bytes> {
+    let scan = Scan::new(path, file).ok().filter(|it| !it.is_cut_short())?;
+    let end = scan.end();
+    // Behind the good mark, the other may have covered frames that now pass for a torn tail.
+    let has_flaws =
+        if scan.has_one_bad_mark { end == file.len() as u64 } else { scan.is_damaged() };
+    let mut mended = has_flaws.then(|| opening(path, end))?;
+    for frame in scan.untorn() {
+        let payload = frame.payload.as_ref()?;
+        mended.extend(heads_of(path, frame.offset, payload).iter().chain(payload));
+    }
+    Some(mended.into())
+}
+
 /// Frames on their way to a known place in a file.
 pub(crate) struct Draft {
     pub(super) path: String,
@@ -65,8 +86,15 @@ impl Draft {
         self.bytes.extend([0; 2 * HEAD]);
         postcard::to_io(value, &mut self.bytes).expect("stored types serialise");
         let (heads, payload) = self.bytes[at..].split_at_mut(2 * HEAD);
-        let fields = [payload.len() as u32, crc32fast::hash(payload)].map(u32::to_le_bytes);
-        heads.copy_from_slice(&with_checksum(&self.path, offset, fields.as_flattened()).repeat(2));
+        heads.copy_from_slice(&heads_of(&self.path, offset, payload));
+    }
+
+    /// Writes the frames to their place, without a sync, and goes on behind them.
+    pub fn write(&mut self, files: &Files) -> Result<()> {
+        files.write(&self.path, self.start, &self.bytes)?;
+        self.start = self.end();
+        self.bytes.clear();
+        Ok(())
     }
 
     /// The whole of a new file, for writing in a way that cannot tear.

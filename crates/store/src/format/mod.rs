@@ -12,7 +12,7 @@ mod segment;
 mod series;
 mod table;
 
-pub(crate) use frame::{Draft, Frame, MAGIC, PREAMBLE, Scan};
+pub(crate) use frame::{Draft, Frame, MAGIC, PREAMBLE, Scan, without_flaws};
 pub(crate) use runs::Runs;
 pub(crate) use segment::{Reopen, Segment};
 use serde::{Deserialize, Deserializer};

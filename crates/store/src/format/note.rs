@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Draft, Frame, PREAMBLE, Scan, frame::opening};
+use super::{Draft, Frame, Scan};
 use crate::{Result, disk::Files};
 
 /// The content of a note at `path`.
@@ -18,15 +18,6 @@ pub(crate) fn encode(path: &str, value: &impl Serialize) -> Bytes {
 pub(crate) fn decode<T: DeserializeOwned>(path: &str, file: &Bytes) -> Result<(Option<T>, bool)> {
     let scan = Scan::new(path, file)?;
     Ok((scan.frames.iter().find_map(Frame::value), !scan.is_damaged()))
-}
-
-/// What `file` was written with, if all that is wrong with it is one of its marks.
-pub(crate) fn with_marks_mended(path: &str, file: &Bytes) -> Option<Vec<u8>> {
-    let size = file.len() as u64;
-    Scan::new(path, file).ok().filter(|it| !it.is_damaged() && it.end() == size)?;
-    let (marks, mut mended) = (PREAMBLE..Draft::EMPTY as usize, file.to_vec());
-    mended.get_mut(marks.clone())?.copy_from_slice(&opening(path, size)[marks]);
-    (mended != *file).then_some(mended)
 }
 
 /// Makes `value` the durable content of `path`.

@@ -133,18 +133,10 @@ impl Segment {
     pub fn push_large(&mut self, value: &impl Serialize, size: u64) -> Result<()> {
         let waiting = self.unwritten.bytes.len();
         if waiting > 0 && waiting + size as usize > KEPT_BUFFER {
-            self.write()?;
+            self.unwritten.write(&self.files)?;
         }
         self.unwritten.bytes.reserve(size as usize);
         self.push(value);
-        Ok(())
-    }
-
-    fn write(&mut self) -> Result<()> {
-        let Draft { path, start, bytes } = &mut self.unwritten;
-        self.files.write(path, *start, bytes)?;
-        *start += bytes.len() as u64;
-        bytes.clear();
         Ok(())
     }
 
@@ -160,7 +152,7 @@ impl Segment {
         if self.unwritten.bytes.is_empty() {
             return Ok(());
         }
-        self.write()?;
+        self.unwritten.write(&self.files)?;
         let Draft { path, start: end, bytes } = &mut self.unwritten;
         self.files.sync(path)?;
         // The mark needs no sync of its own: it outlives the process at once, and a power cut after

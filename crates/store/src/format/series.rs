@@ -114,6 +114,19 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
         Ok((Self::from_names(files, folder)?, false))
     }
 
+    /// Deletes the first segment without a writer, and with no room for a second manifest. If a power cut tears
+    /// this one, it is made anew from the segments, which are all still there.
+    pub fn delete_first_in_place(mut self, files: &Files, folder: &str) -> Result<()> {
+        let path = segment_path(folder, self.first);
+        self.first += 1;
+        files.remember(&Self::attempt(folder), self.encode(folder));
+        note::overwrite(files, &Self::path(folder), &self)?;
+        self.remember(files, folder);
+        files.remove(&path)?;
+        // Otherwise a power cut could bring it back and not a later one, which would then count as lost.
+        files.sync_folder(folder)
+    }
+
     fn from_names(files: &Files, folder: &str) -> Result<Self> {
         let segments = segments_in(files, folder)?;
         let [first, last] = [segments.first(), segments.last()].map(|it| it.copied().unwrap_or(0));

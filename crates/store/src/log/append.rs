@@ -55,17 +55,16 @@ pub(super) enum Replay {
 }
 
 impl WholeLog {
-    /// Decides what the bytes behind the last sound row of the index are. As far as slots may have been
-    /// `ordered`, they count as the damaged rows of lost slots. The rest is junk, and is cut off.
-    pub(crate) fn settle_end(&self, ordered: impl FnOnce() -> Result<Slot>) -> Result<()> {
+    /// Decides what the bytes behind the last sound row of the index are. As far as slots have been `ordered`, they
+    /// count as the damaged rows of lost slots. The rest is junk, and is cut off. All are in doubt while that end is unknown.
+    pub(crate) fn settle_end(&self, ordered: impl FnOnce() -> Result<Option<Slot>>) -> Result<()> {
         let rows = Slot(self.rows.len()?);
         if rows <= self.len() {
             return Ok(());
         }
-        let end = rows.min(ordered()?);
-        if end > self.len() {
-            self.losses.add(Loss::LogEnd(end));
-        }
+        self.extent.lock().doubtful_end = rows;
+        let Some(ordered) = ordered()? else { return Ok(()) };
+        self.end_doubt(ordered);
         let end = self.losses.look(|lost| lost.log_end).max(self.len());
         if end >= rows {
             return self.losses.save();
@@ -74,6 +73,15 @@ impl WholeLog {
         self.losses.add(Loss::Unknown);
         self.losses.save()?;
         self.rows.truncate(end.0)
+    }
+
+    /// Lists as lost those of the doubtful slots that have been `ordered`.
+    pub(crate) fn end_doubt(&self, ordered: Slot) {
+        let end = self.doubtful_end().min(ordered);
+        if end > self.len() {
+            self.losses.add(Loss::LogEnd(end));
+        }
+        self.extent.lock().doubtful_end = Slot(0);
     }
 
     pub(crate) fn mend_series(&self) -> Result<()> {

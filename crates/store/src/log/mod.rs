@@ -150,6 +150,8 @@ fn rows(files: &Files, origin: Origin) -> Rows {
 #[derive(Default)]
 struct Extent {
     len: Slot,
+    /// It may have been this long, unless its index ends in junk. Each start finds this out anew.
+    doubtful_end: Slot,
     /// The segments below are in the archive.
     first_segment: u32,
     /// The segments below are written no more.
@@ -264,6 +266,10 @@ impl WholeLog {
     /// Where the durable slots end. It falls only if a slot is lost along with its hash.
     pub fn len(&self) -> Slot {
         self.extent.lock().len
+    }
+
+    pub(crate) fn doubtful_end(&self) -> Slot {
+        self.extent.lock().doubtful_end
     }
 
     /// Whether the log is within its budget. If not, retrieval should wait for maintenance.

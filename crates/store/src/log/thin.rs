@@ -9,10 +9,10 @@ use std::{collections::BTreeMap, io};
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Chunk, Encoding, Header, Leaf, Peer, Recoding, Sizes, Slot, Thresholds};
 
-use super::{Appender, Extent, FOLDER, LogEntry, WholeLog};
+use super::{Appender, Closed, Extent, FOLDER, LogEntry, Replay, WholeLog};
 use crate::{
     Error, Result, Settings,
-    format::{Draft, Location, segment_path},
+    format::{Draft, Location, Manifest, segment_path},
     losses::Loss,
     reserve::Reserve,
 };
@@ -143,7 +143,12 @@ impl WholeLog {
             self.write(|appender| appender.delete_first(self, segment, thinned_below))
         };
         let deleted = match put() {
-            Ok(thinned_below) => reserve.lend_to(|| delete(thinned_below)),
+            Ok(thinned_below) => match reserve.lend_to(|| delete(thinned_below)) {
+                Err(error) if error.is_for_want_of_room() && self.losses.are_durable() => {
+                    self.delete_in_place(segment, thinned_below)
+                }
+                deleted => deleted,
+            },
             // Only an archive in a folder fails like this, and that shares the disk.
             Err(Error::Archive { cause, .. })
                 if is_full(&cause) && !self.settings.archives_whole() =>
@@ -154,6 +159,19 @@ impl WholeLog {
         };
         *lacked_room = deleted.as_ref().is_err_and(|error| error.is_for_want_of_room());
         deleted
+    }
+
+    /// The last resort on a full disk whose reserve is gone or too small.
+    fn delete_in_place(&self, segment: u32, thinned_below: Slot) -> Result<()> {
+        self.writer.reset(|| {
+            let (mut manifest, is_found) = Manifest::<Closed>::read(&self.files, FOLDER)?;
+            if is_found && manifest.first == segment && segment < manifest.last {
+                manifest.note_thinning(&self.files, thinned_below)?;
+                self.extent.lock().first_segment = segment + 1;
+                manifest.delete_first_in_place(&self.files, FOLDER)?;
+            }
+            Appender::recover(self, Replay::Needed)
+        })
     }
 
     /// The oldest segment, which is written no more. After a failed append the writer may need room to

@@ -9,6 +9,7 @@
 mod copies;
 pub(crate) mod journal;
 mod mend;
+mod sums;
 
 use std::{
     collections::BTreeMap,
@@ -25,6 +26,7 @@ use tidelog_core::{BlockNumber, Digest, Slot};
 use self::{
     copies::Copies,
     journal::{Binding, Change, Journal, Kept, Loss, State, Witnessed},
+    sums::Sums,
 };
 use crate::{
     Commit, Error, Result, Settings,
@@ -87,6 +89,7 @@ struct Writing {
     journal: Journal,
     own: Series<()>,
     batches_in_segment: usize,
+    sums: Sums,
 }
 
 /// Opens the series of own batches.
@@ -179,7 +182,12 @@ impl Safety {
     fn writing(&self, state: &State, own: Series<()>) -> Result<Writing> {
         let in_last = |kept: &&Kept| kept.location.segment == own.manifest.last;
         let batches_in_segment = state.own.values().filter(in_last).count();
-        Ok(Writing { journal: self.rewrite(state)?, own, batches_in_segment })
+        Ok(Writing {
+            journal: self.rewrite(state)?,
+            own,
+            batches_in_segment,
+            sums: Sums::default(),
+        })
     }
 
     /// Whether the disk has each unordered batch that `state` refers to. Ordering fetches a lost newest
@@ -333,7 +341,9 @@ impl Safety {
                         writing.batches_in_segment = 0;
                     }
                     writing.batches_in_segment += 1;
-                    Some(Kept { location: writing.own.push(&frame), slot: None })
+                    let location = writing.own.push(&frame);
+                    writing.sums.add(&self.files, location, root, bytes);
+                    Some(Kept { location, slot: None })
                 }
                 (OwnChange::Retire(slot), Some(kept)) => Some(Kept { slot: Some(*slot), ..kept }),
                 (OwnChange::Forget, _) => None,
@@ -367,6 +377,8 @@ impl Safety {
         while writing.own.manifest.first < keep_from {
             writing.own.delete_first()?;
         }
+        // If this fails, the next expiry makes up for it.
+        sums::expire(&self.files, keep_from).ok();
         Ok(())
     }
 
@@ -379,7 +391,8 @@ impl Safety {
     pub fn own_batch(&self, root: &Digest) -> Result<Option<Bytes>> {
         let Some(kept) = self.state.read().own.get(root).copied() else { return Ok(None) };
         // Ordering would drop an unordered batch that it does not get. The next look mends the disk.
-        Ok(self.read_own(root, &kept)?.or_else(|| self.unordered.lock().get(root).cloned()))
+        let read = self.read_own(root, &kept);
+        self.unordered.lock().get(root).map_or(read, |bytes| Ok(Some(bytes.clone())))
     }
 
     fn read_own(&self, root: &Digest, kept: &Kept) -> Result<Option<Bytes>> {

@@ -214,7 +214,6 @@ fn junk_behind_the_index_of_an_idle_log_does_not_withhold_the_cue() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn junk_behind_the_index_is_not_waited_for_beside_a_lost_journal() {
     let (history, role) = (clean(), Role::Downloads);
     let has_cue_while_idle = |junk: usize| {
@@ -232,7 +231,19 @@ fn junk_behind_the_index_is_not_waited_for_beside_a_lost_journal() {
         has_cue
     };
     assert!(has_cue_while_idle(0));
-    assert!(has_cue_while_idle(5000), "known issue: it waits for slots that were never ordered");
+    assert!(has_cue_while_idle(5000), "it waits for slots that were never ordered");
+}
+
+#[test]
+fn junk_behind_the_index_is_waited_for_only_until_the_newest_block_is_back() {
+    let (history, role) = (clean(), Role::Downloads);
+    let (machine, _) = aged(role, &history);
+    let end = machine.disk.size("log/index").unwrap();
+    machine.disk.write("log/index", end, &[0xa5; 5000]).unwrap();
+    machine.files_in("blocks/").iter().for_each(|path| inflict(&machine, path, &Harm::Deleted));
+    assert_eq!(machine.fsck().damaged_slots, []);
+    drop(machine.open());
+    await_the_cue(Validator::start(&machine, &history, role, BLOCKS)).unwrap();
 }
 
 /// Lets the log grow by a block, and then puts back the files that `is_old`, but for the index. Its new

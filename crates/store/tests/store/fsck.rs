@@ -114,13 +114,12 @@ fn so_is_the_end_of_the_blocks() {
 
 /// A power cut can leave just the same, since those rows are not synced.
 #[test]
-#[should_panic(expected = "known issue")]
-fn fsck_reports_a_damaged_index_that_has_only_rows_of_the_last_segment() {
+fn the_index_rows_of_the_last_segment_are_not_missed_since_each_start_writes_them() {
     let (machine, history) = (Machine::new(settings()), History::of(1, 100));
     machine.open().commit(&decide(&history.blocks[1])).unwrap();
     machine.disk.remove("blocks/index").unwrap();
     assert!(machine.snapshot().open().blocks().get(BlockNumber(1)).unwrap().is_some());
-    assert!(machine.fsck().has_losses(), "known issue: it passes");
+    assert!(machine.fsck().is_clean());
 }
 
 #[test]

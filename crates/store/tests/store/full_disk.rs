@@ -423,7 +423,7 @@ fn a_segment_is_not_uploaded_again_while_there_is_no_room_to_delete_it() {
     let (machine, history) = filled();
     let (store, _) = halted_by_a_start_without_its_bucket(&machine);
     machine.disk.free_reserve().unwrap();
-    machine.disk.leave_room(0);
+    machine.disk.set_full(true);
     let uploaded = || {
         (0..20).for_each(|_| drop(archive_step(&store)));
         store.health().archived_bytes
@@ -431,6 +431,27 @@ fn a_segment_is_not_uploaded_again_while_there_is_no_room_to_delete_it() {
     let once = uploaded();
     assert!(once > 0);
     assert_eq!(uploaded(), once);
+    machine.disk.set_full(false);
     machine.disk.leave_room(10_000);
     assert_resumes(&store, &history);
+}
+
+#[test]
+fn a_running_validator_thins_its_log_without_a_reserve_and_a_power_cut_meanwhile_loses_nothing() {
+    let (filled, history) = filled();
+    for changes in 0.. {
+        let machine = filled.snapshot();
+        let (store, bucket) = halted_by_a_start_without_its_bucket(&machine);
+        machine.disk.free_reserve().unwrap();
+        machine.disk.leave_room(0);
+        machine.disk.cut_power_after(changes);
+        let has_thinned =
+            (0..3).any(|_| archive_step(&store).is_ok() && store.log().thinned_below() > Slot(0));
+        machine.disk.power_cut();
+        assert_goes_on(&start_with_a_budget(&machine, bucket.archive.clone()).unwrap(), &history);
+        if has_thinned {
+            break;
+        }
+        assert!(changes < 100, "it never thins");
+    }
 }

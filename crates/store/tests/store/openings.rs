@@ -1,6 +1,7 @@
 //! Damage to the first bytes of a file that costs nothing: `fsck` reports what no power cut can have left.
 
-use tidelog_store::{Disk, rebuild};
+use tidelog_core::Digest;
+use tidelog_store::{Accused, Disk, PayersPin, rebuild};
 
 use crate::{
     faults::aged,
@@ -121,4 +122,34 @@ fn a_bad_mark_in_a_closed_segment_is_reported_until_a_rebuild_mends_it() {
         let Machine { disk, archive, settings } = machine;
         assert!(tidelog_store::rebuild(disk, archive, settings).unwrap().is_clean());
     }
+}
+
+/// Only the marks that are overwritten in place, and the tables' newest rows, can be torn.
+#[test]
+fn a_flipped_bit_in_the_framing_of_any_file_fails_fsck_unless_a_power_cut_can_explain_it() {
+    let (sound, mut passed) = (with_all_notes(&Workload::new()), Vec::new());
+    let store = sound.open();
+    store.keep_evidence(Accused::founder(2), b"a lie").unwrap();
+    store.pin_payers(PayersPin { fingerprint: Digest::ZERO, is_in_force: true }).unwrap();
+    let last =
+        ["own/0", "chunks/0", "blocks/0", "log/0"].map(|it| sound.files_in(it).pop().unwrap());
+    let mut paths = sound.files_in("");
+    paths.retain(|it| !["blocks/index", "log/index", "log/tree"].contains(&&**it));
+    paths.dedup_by_key(|it| it.split('0').next().map(String::from));
+    let (preamble, head) = (8, 8 * 41);
+    for path in paths.iter().chain(&last) {
+        let can_tear = last.contains(path) || ["safety/journal", "log/manifest"].contains(&&**path);
+        let bits = [preamble, head].into_iter().chain(MARKS.into_iter().filter(|_| !can_tear));
+        for bit in bits.filter(|bit| bit / 8 < sound.disk.size(path).unwrap()) {
+            let machine = sound.snapshot();
+            machine.disk.flip_bit(path, bit);
+            let found = machine.fsck();
+            passed.extend(found.is_clean().then_some((path, bit)));
+            if !found.has_losses() || MARKS.contains(&bit) {
+                rebuild(machine.disk.clone(), machine.archive.clone(), machine.settings).unwrap();
+                assert_eq!(machine.fsck(), sound.fsck(), "bit {bit} of {path} is not mended");
+            }
+        }
+    }
+    assert_eq!(passed, []);
 }

@@ -49,8 +49,15 @@ fn a_full_chunk_store_empties_whatever_the_size_of_its_chunks() {
 
 #[test]
 fn chunks_leave_a_full_disk_and_a_power_cut_meanwhile_loses_none() {
+    [true, false].into_iter().for_each(cut_the_power_at_each_write_of_an_eviction);
+}
+
+fn cut_the_power_at_each_write_of_an_eviction(has_reserve: bool) {
     for changes in 0.. {
         let (machine, store, history, bucket) = filled(18_000);
+        if !has_reserve {
+            machine.disk.free_reserve().unwrap();
+        }
         machine.disk.leave_room(0);
         store.commit(&record("any", "thing")).unwrap_err();
         bucket.archive.set_down(false);
@@ -59,6 +66,9 @@ fn chunks_leave_a_full_disk_and_a_power_cut_meanwhile_loses_none() {
         let has_evicted = store.maintain(Maintenance::Chunks).unwrap_or(false);
         let has_ended = machine.disk.changes() <= before + changes;
         machine.disk.power_cut();
+        if !has_reserve {
+            machine.disk.leave_room(50_000);
+        }
         let opened = Store::open(machine.disk.clone(), bucket.archive.clone(), machine.settings);
         assert_has_all(&opened.unwrap().0, &history);
         if has_ended {
@@ -70,8 +80,7 @@ fn chunks_leave_a_full_disk_and_a_power_cut_meanwhile_loses_none() {
 #[test]
 fn chunks_are_not_uploaded_again_while_there_is_no_room_to_delete_them() {
     let (machine, store, history, bucket) = filled(18_000);
-    machine.disk.free_reserve().unwrap();
-    machine.disk.leave_room(0);
+    machine.disk.set_full(true);
     bucket.archive.set_down(false);
     let uploaded = || {
         (0..20).for_each(|_| drop(store.maintain(Maintenance::Chunks)));
@@ -79,7 +88,7 @@ fn chunks_are_not_uploaded_again_while_there_is_no_room_to_delete_them() {
     };
     let once = uploaded();
     assert!(once > 0 && uploaded() == once);
-    machine.disk.leave_room(50_000);
+    machine.disk.set_full(false);
     tidy(&store).unwrap();
     assert!(store.has_room_for_chunks());
     assert_has_all(&store, &history);
@@ -100,14 +109,33 @@ fn a_log_is_thinned_into_an_archive_on_the_same_full_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn chunks_leave_a_full_disk_that_has_no_reserve() {
-    let (machine, store, _, bucket) = filled(18_000);
+    let (machine, store, history, bucket) = filled(18_000);
+    machine.disk.free_reserve().unwrap();
+    machine.disk.leave_room(0);
+    store.commit(&record("any", "thing")).unwrap_err();
+    bucket.archive.set_down(false);
+    tidy(&store).unwrap();
+    store.reopen().unwrap();
+    store.commit(&record("any", "thing")).unwrap();
+    assert_has_all(&store, &history);
+
+    let fsck = || {
+        let (disk, archive) = (machine.disk.clone(), bucket.archive.clone());
+        tidelog_store::fsck(disk, archive, machine.settings, |_, _| ()).unwrap()
+    };
+    assert!(store.chunk_losses() == 0 && fsck().is_clean());
+    bucket.disk.remove(&bucket.files_in("archive/spilled/")[0]).unwrap();
+    assert!(fsck().has_losses(), "the catalogue lacks the first pack");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_start_moves_chunks_off_a_full_disk_that_has_no_reserve() {
+    let (machine, _, _, bucket) = filled(18_000);
     machine.disk.free_reserve().unwrap();
     machine.disk.leave_room(0);
     bucket.archive.set_down(false);
-    assert!(
-        tidy(&store).is_ok(),
-        "known issue: nothing can be written down, so nothing is deleted"
-    );
+    let opened = Store::open(machine.disk, bucket.archive, machine.settings);
+    assert!(opened.is_ok(), "known issue: such a start can move only the log");
 }
