@@ -26,6 +26,6 @@ In the node's `port/retry_cache.rs`: `one_that_only_votes_takes_the_batch_from_a
 
 ## What is left
 Without the batch, a validator cannot tell a retry from a new transaction, so it must wait or risk saving one twice (G8). It waits, in the second case until the buckets are back.
-`a_damaged_own_batch_holds_up_no_submission_while_the_archives_of_the_peers_are_down` is expected to fail.
+[Checksums now tell most of them apart](bug-damaged-own-batch-held-up-all.md).
 
 A validator that keeps the log takes the batch only from there. If its log lacks the slot, it also waits for as long as its own download does.

@@ -179,7 +179,8 @@ impl Shared {
         let disk = self.disk.get().map_or(Ok(()), DiskWatch::check);
         disk.map_err(|hang| Rejection::Unavailable(hang.to_string()))?;
         require_no_lagging_mirror(&self.progress()?)?;
-        self.why_submissions_wait().map_or(Ok(()), |why| Err(Rejection::Unavailable(why.into())))
+        let why = self.services.read().as_ref().and_then(|it| it.submissions.why_all_are_held_up());
+        why.map_or(Ok(()), |why| Err(Rejection::Unavailable(why.into())))
     }
 
     /// The node's status if it is at work and making progress, or why it is not.

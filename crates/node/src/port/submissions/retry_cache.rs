@@ -5,7 +5,7 @@
 //! cache is the same after a restart. Time plays no part: an outage does not use it up, and heavy
 //! traffic does so in seconds. [`tidelog_api::RETRY_ADVICE`] tells clients these three numbers.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,50 +62,27 @@ pub struct RetryCache {
 }
 
 impl RetryCache {
-    /// Fills the cache from the store, unless `is_needless` says so first.
-    ///
-    /// A batch that cannot be read or seems damaged is taken from the `log`, or else waited for, or a retry would
-    /// be taken for new and saved twice. A validator that only votes gets it from its peers.
-    pub async fn load(
-        store: &Arc<Store>,
-        log: &Reader,
-        is_needless: impl Fn() -> bool,
-    ) -> Option<Self> {
-        let stored = store.clone();
-        let (mut cache, left) = off_runtime(move || Self::readable_part(&stored)).await.ok()?;
-        let at_once = if log.stores().is_vote_only() { FETCHES } else { 1 };
-        let shares = Vec::from_iter((0..at_once).map(|_| Share::default()));
-        let fetch =
-            |(number, own)| wait_for(store, log, &shares[number % at_once], own, &is_needless);
-        let mut fetched = stream::iter(left).enumerate().map(fetch).buffered(at_once);
-        while let Some(next) = fetched.next().await {
-            let (own, batch) = next?;
-            let take = move || {
-                cache.take(own, batch);
-                cache
-            };
-            cache = off_runtime(take).await.ok()?;
+    /// Fills the cache from the store. The batches that it cannot read or finds damaged keep their places, and are returned.
+    pub fn load(store: &Store) -> (Self, Vec<OwnBatch>) {
+        let (mut cache, mut lacking) = (Self::default(), Vec::new());
+        for own in store.own_batches() {
+            let Some(batch) = from_store(store, own).transpose() else { continue };
+            cache.add(own.root, 0, Vec::new(), 0);
+            match batch {
+                Ok(batch) => cache.fill(own.root, &batch),
+                Err(Unreadable) => lacking.push(own),
+            }
+            own.slot.into_iter().for_each(|slot| cache.ordered(own.root, slot));
         }
-        Some(cache)
+        lacking.retain(|it| cache.serials.contains_key(&it.root));
+        (cache, lacking)
     }
 
-    /// The cache up to the first batch that the store does not give, and the batches from there on.
-    fn readable_part(store: &Store) -> (Self, VecDeque<OwnBatch>) {
-        let (mut cache, mut left) = (Self::default(), VecDeque::from(store.own_batches()));
-        while let Some(&own) = left.front()
-            && let Ok(batch) = from_store(store, own)
-        {
-            cache.take(own, batch);
-            left.pop_front();
-        }
-        (cache, left)
-    }
-
-    fn take(&mut self, own: OwnBatch, batch: Option<Batch>) {
-        let Some(batch) = batch else { return };
-        self.add(own.root, 0, batch.transactions().map(Id::of).collect(), batch.bytes().len());
-        if let Some(slot) = own.slot {
-            self.ordered(own.root, slot);
+    /// Notes the transactions of a batch that has a place in the cache, and has lacked them so far.
+    pub fn fill(&mut self, root: Digest, batch: &Batch) {
+        let entry = |serial: &Serial| &self.batches[serial.wrapping_sub(self.oldest) as usize];
+        if self.serials.get(&root).is_some_and(|it| entry(it).ids.is_empty()) {
+            self.add(root, 0, batch.transactions().map(Id::of).collect(), batch.bytes().len());
         }
     }
 
@@ -121,7 +98,14 @@ impl RetryCache {
             self.batches.push_back(Entry { root, slot: None, ids: Vec::new(), bytes: 0 });
             self.oldest.wrapping_add(self.batches.len() as Serial - 1)
         });
-        self.places.extend(ids.iter().copied().zip((first_index..).map(|index| (serial, index))));
+        let rank = |serial: Serial| serial.wrapping_sub(self.oldest);
+        for (id, index) in ids.iter().zip(first_index..) {
+            // A batch that is filled late must not hide a newer copy, which stays for longer.
+            let place = self.places.entry(*id).or_insert((serial, index));
+            if rank(place.0) < rank(serial) {
+                *place = (serial, index);
+            }
+        }
         let entry = &mut self.batches[serial.wrapping_sub(self.oldest) as usize];
         entry.ids.extend(ids);
         entry.bytes += bytes;
@@ -133,9 +117,9 @@ impl RetryCache {
         if let Some(serial) = self.serials.remove(&former) {
             self.batches[serial.wrapping_sub(self.oldest) as usize].root = root;
             self.serials.insert(root, serial);
-        } else if !self.serials.contains_key(&root) {
-            self.take(OwnBatch { root, slot: None }, Some(batch.clone()));
         }
+        self.add(root, 0, Vec::new(), 0);
+        self.fill(root, batch);
     }
 
     /// Notes a batch's slot.
@@ -161,6 +145,53 @@ impl RetryCache {
             self.oldest = self.oldest.wrapping_add(1);
         }
     }
+}
+
+/// Which transactions may be in the batches that the cache lacks. They must wait, or a retry would be saved twice.
+pub enum Doubted {
+    All,
+    /// Those with these checksums.
+    Some(HashSet<u32>),
+    None,
+}
+
+impl Doubted {
+    pub fn of(store: &Store, lacking: &[OwnBatch]) -> Self {
+        if lacking.is_empty() {
+            return Self::None;
+        }
+        let mut kept = store.own_sums();
+        let sums: Option<Vec<_>> = lacking.iter().map(|it| kept.remove(&it.root)).collect();
+        sums.map_or(Self::All, |sums| Self::Some(sums.into_iter().flatten().collect()))
+    }
+
+    pub fn has(&self, transaction: &[u8]) -> bool {
+        match self {
+            Self::All => true,
+            Self::Some(sums) => sums.contains(&Store::sum_of(transaction)),
+            Self::None => false,
+        }
+    }
+}
+
+/// Waits for the `lacking` batches, unless `is_needless` says so first. They come from the store after all, from
+/// the `log`, or at a validator that only votes from its peers.
+pub async fn fetch(
+    store: &Arc<Store>,
+    log: &Reader,
+    lacking: Vec<OwnBatch>,
+    is_needless: impl Fn() -> bool,
+) -> Option<Vec<(Digest, Batch)>> {
+    let at_once = if log.stores().is_vote_only() { FETCHES } else { 1 };
+    let shares = Vec::from_iter((0..at_once).map(|_| Share::default()));
+    let fetch = |(number, own)| wait_for(store, log, &shares[number % at_once], own, &is_needless);
+    let mut fetched = stream::iter(lacking).enumerate().map(fetch).buffered(at_once);
+    let mut batches = Vec::new();
+    while let Some(next) = fetched.next().await {
+        let (own, batch) = next?;
+        batches.extend(batch.map(|it| (own.root, it)));
+    }
+    Some(batches)
 }
 
 /// The store lists a batch, but cannot read it or finds it damaged.

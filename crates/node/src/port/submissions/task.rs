@@ -2,16 +2,16 @@
 
 use super::barriers::{Barrier, Barriers};
 use super::notice::Mailbox;
-use super::retry_cache::{Id, RetryCache};
+use super::retry_cache::{self, Doubted, Id, RetryCache};
 use super::tracker::{ACKS_OVERDUE, Group, Tracker};
 use super::window::WINDOW_EVERY;
 use crate::port::metrics::{Metrics, StatusSource};
 use crate::port::receipts::Receipts;
 use crate::port::rejection::Rejection;
+use crate::port::storage::off_runtime;
 use bytes::Bytes;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use tidelog_api::Window;
 use tidelog_core::{Batch, Digest, Slot};
@@ -25,14 +25,18 @@ use tokio::time::MissedTickBehavior;
 const INBOX: usize = 64;
 /// How long the retry cache may take to load before that is reported.
 const LOAD_PATIENCE: Duration = Duration::from_secs(5);
-/// It has none of the words by which a status says that the validator is restoring, since the cue does not depend on it.
+/// These have none of the words by which a status says that the validator is restoring, since the cue does not depend on it.
 const HELD_UP: &str =
-    "submissions and current reads wait until it has its recent batches, from own/ or from peers";
+    "all submissions wait until it has its recent batches, from own/ or from peers";
+const RETRIES_HELD_UP: &str =
+    "retries of a batch that is damaged in own/ wait until it has that from peers";
 
 enum Request {
     Submit(Group),
     Barrier(Digest, oneshot::Sender<Result<Barrier, Rejection>>),
     Order(Batch, Digest, oneshot::Sender<Slot>),
+    /// The batches that the retry cache has lacked, by their roots.
+    Fill(Vec<(Digest, Batch)>),
 }
 
 /// A handle on the task.
@@ -40,7 +44,7 @@ pub struct Submissions {
     requests: mpsc::Sender<Request>,
     windows: watch::Receiver<Window>,
     started: Instant,
-    is_loading: Arc<AtomicBool>,
+    doubted: watch::Receiver<Doubted>,
 }
 
 impl Submissions {
@@ -55,17 +59,26 @@ impl Submissions {
     ) -> Self {
         let (submissions, requests) = mpsc::channel(INBOX);
         let (window, windows) = watch::channel(Window::default());
-        let is_loading = Arc::new(AtomicBool::new(true));
-        let handle = Self {
-            requests: submissions,
-            windows,
-            started: Instant::now(),
-            is_loading: is_loading.clone(),
-        };
+        let (doubt, doubted) = watch::channel(Doubted::All);
+        let handle =
+            Self { requests: submissions.clone(), windows, started: Instant::now(), doubted };
         tokio::spawn(async move {
-            let retry_cache = RetryCache::load(&store, receipts.log(), || events.is_closed()).await;
-            is_loading.store(false, SeqCst);
-            let (tracker, barriers) = (Tracker::new(retry_cache?, metrics), Barriers::default());
+            let stored = store.clone();
+            let load = move || {
+                let (cache, lacking) = RetryCache::load(&stored);
+                doubt.send_replace(Doubted::of(&stored, &lacking));
+                (cache, lacking, stored, doubt)
+            };
+            let (cache, lacking, stored, doubt) = off_runtime(load).await.ok()?;
+            let log = receipts.log().clone();
+            tokio::spawn(async move {
+                let batches =
+                    retry_cache::fetch(&stored, &log, lacking, || submissions.is_closed()).await?;
+                // What has waited is queued behind these.
+                submissions.send(Request::Fill(batches)).await.ok()?;
+                doubt.send(Doubted::None).ok()
+            });
+            let (tracker, barriers) = (Tracker::new(cache, metrics), Barriers::default());
             let batches = HashMap::new();
             let task = Task {
                 tracker,
@@ -83,9 +96,19 @@ impl Submissions {
         handle
     }
 
-    /// Why no request has been taken up yet, once that has lasted for some seconds.
+    /// Why some submissions are not taken up, once that has lasted for some seconds.
     pub fn why_held_up(&self) -> Option<&'static str> {
-        (self.is_loading.load(SeqCst) && self.started.elapsed() >= LOAD_PATIENCE).then_some(HELD_UP)
+        match *self.doubted.borrow() {
+            _ if self.started.elapsed() < LOAD_PATIENCE => None,
+            Doubted::All => Some(HELD_UP),
+            Doubted::Some(_) => Some(RETRIES_HELD_UP),
+            Doubted::None => None,
+        }
+    }
+
+    /// The same, if none is.
+    pub fn why_all_are_held_up(&self) -> Option<&'static str> {
+        self.why_held_up().filter(|why| *why == HELD_UP)
     }
 
     /// Yields the present window at once, and then each new one.
@@ -103,6 +126,8 @@ impl Submissions {
         transactions: Vec<Bytes>,
         room: OwnedSemaphorePermit,
     ) -> Result<(), Rejection> {
+        let is_clear = |doubted: &Doubted| !transactions.iter().any(|it| doubted.has(it));
+        self.doubted.clone().wait_for(is_clear).await.map(drop).map_err(|_| Rejection::away())?;
         // Hashed here, so that sessions share the work.
         let transactions = transactions.into_iter().map(|bytes| (Id::of(&bytes), bytes)).collect();
         let group = Group { mailbox: mailbox.clone(), first, transactions, room };
@@ -175,6 +200,9 @@ impl Task {
                         }
                     }
                     Request::Barrier(challenge, reply) => self.barriers.join(challenge, reply),
+                    Request::Fill(batches) => {
+                        batches.iter().for_each(|(root, it)| self.tracker.retry_cache.fill(*root, it));
+                    }
                     Request::Order(batch, nonce, reply) => {
                         let ticket = self.ticket();
                         self.batches.insert(ticket, reply);

@@ -78,7 +78,7 @@ pub struct Tracker {
     queued: HashMap<Ticket, Queued>,
     queued_bytes: usize,
     pub demand: Demand,
-    retry_cache: RetryCache,
+    pub retry_cache: RetryCache,
     /// By their roots.
     awaited: HashMap<Digest, Awaited>,
     metrics: Arc<Metrics>,

@@ -184,7 +184,7 @@ async fn nor_after_a_failed_write_at_a_validator_that_only_votes() {
     assert_eq!(positions(&save(&cluster.pinned(0), &sent).await), saved);
 }
 
-/// Restarts validator 0 with garbage in place of the payment, without its whole log, and unable to
+/// Restarts validator 0 with garbage in place of the payment, without its sums and its whole log, and unable to
 /// add to its log until the flag is cleared.
 async fn restart_with_a_stuck_download(
     cluster: &mut Cluster,
@@ -198,7 +198,9 @@ async fn restart_with_a_stuck_download(
     cluster.restart_as(0, vote_only);
     cluster.stop(0);
     damage(cluster, &[PAYMENT.into()]);
-    std::fs::remove_dir_all(cluster.data_folder(0).join("log")).unwrap();
+    for folder in ["log", "sums"] {
+        std::fs::remove_dir_all(cluster.data_folder(0).join(folder)).unwrap();
+    }
     let is_stuck = Arc::new(AtomicBool::new(true));
     let (fails, has_failed) = (is_stuck.clone(), Once::new());
     let hooks = unless_refused(move |access, path| {
@@ -221,8 +223,7 @@ async fn restart_with_a_stuck_download(
 /// Waits until the status of validator 0 says that submissions wait, or no longer does.
 async fn until_status_says(cluster: &Cluster, they_wait: bool) {
     let client = cluster.pinned(0);
-    let says_so =
-        |it: &Status| it.detail.contains("submissions and current reads wait") == they_wait;
+    let says_so = |it: &Status| it.detail.contains("all submissions wait") == they_wait;
     eventually(async || client.status(ValidatorId(0)).await.ok().filter(says_so)).await;
 }
 
@@ -251,12 +252,11 @@ async fn one_that_only_votes_takes_the_batch_from_a_download_that_cannot_be_stor
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_damaged_own_batch_holds_up_no_submission_while_the_archives_of_the_peers_are_down() {
     let mut cluster = Cluster::start();
     cluster.restart_as(0, true);
     (1..4).for_each(|id| cluster.restart_with_log_budget(id, 16));
-    submit(&cluster, PAYMENT).await;
+    let first = submit(&cluster, PAYMENT).await;
     submit(&cluster, "last").await;
     let end = positions(&save(&cluster.pinned(1), &filler(0..60, 1_000_000)).await)[59].slot;
     let client = cluster.roaming();
@@ -267,12 +267,14 @@ async fn a_damaged_own_batch_holds_up_no_submission_while_the_archives_of_the_pe
     (0..4).for_each(|id| cluster.stop(id));
     damage(&cluster, &[PAYMENT.into()]);
     cluster.run(0);
+    let are_down = Arc::new(AtomicBool::new(true));
     for id in 1..4 {
-        let hooks = unless_refused(|_, path| {
+        let is_down = are_down.clone();
+        let hooks = unless_refused(move |_, path| {
             // In a longer log, the segment with that chunk would be gone by now.
             let is_gone = path.starts_with("chunks/")
                 && std::thread::current().name().is_some_and(|it| it.starts_with("serving"));
-            if is_gone || path.starts_with("archive/log/") {
+            if is_down.load(SeqCst) && (is_gone || path.starts_with("archive/log/")) {
                 Err(io::Error::other("down"))
             } else {
                 Ok(())
@@ -281,8 +283,13 @@ async fn a_damaged_own_batch_holds_up_no_submission_while_the_archives_of_the_pe
         cluster.run_with(id, hooks);
     }
     cluster.wait_until_ready().await;
-    tokio::select! {
-        _ = submit(&cluster, "new") => {}
-        () = until_status_says(&cluster, true) => panic!("known issue: it waits for the archives"),
-    }
+    let client = cluster.pinned(0);
+    let others = async {
+        let says_so = |it: &Status| it.detail.contains("retries of a batch that is damaged");
+        eventually(async || client.status(ValidatorId(0)).await.ok().filter(says_so)).await;
+        assert!(submit(&cluster, "new").await > first);
+        eventually(async || get(&cluster, "/readyz").await.error_for_status().ok()).await;
+        are_down.store(false, SeqCst);
+    };
+    assert_eq!(tokio::join!(submit(&cluster, PAYMENT), others).0, first);
 }
