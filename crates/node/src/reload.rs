@@ -39,7 +39,7 @@ impl Reloader {
         let new = self.started.load_again(&self.epochs.known().cluster)?;
         // This step comes first, since no other fails.
         self.port.reload(&new.file.port)?;
-        new.file.port.record_lock(self.started.data(), self.started.key_path());
+        _ = new.file.port.record_lock(self.started.data(), self.started.key_path());
         self.epochs.reload(new.cluster.clone());
         Ok(self.started.needs_restart_for(&new))
     }

@@ -373,7 +373,7 @@ async fn open_port(
     let overview = Arc::new(move || watched.overview());
     let status = Arc::new(move || board.status());
     let members = members(config, known);
-    let was_locked = settings.record_lock(config.data(), config.key_path());
+    let was_locked = settings.record_lock(config.data(), config.key_path())?;
     let bind = clients.spawn(async move {
         let access = Admission::new(&settings, quota, connections, members)?;
         if was_locked {

@@ -8,6 +8,7 @@ mod crashes;
 mod credentials;
 mod exhaustion;
 mod export;
+mod failing_reads;
 mod founding;
 mod gateway;
 mod harness;

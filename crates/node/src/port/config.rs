@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Digest, Quota};
+use tidelog_core::{Digest, FileError, Quota};
 use tidelog_listener::Credentials;
 use tidelog_store::durable;
 
@@ -83,26 +83,31 @@ impl PortConfig {
 
     /// Notes that the port has a list, if it has, and returns whether it may ever have had one. The note is both in the
     /// folder `data`, which may be replaced, and beside the file `key`, whose folder may be read-only.
-    pub(crate) fn record_lock(&self, data: &Path, key: &Path) -> bool {
+    pub(crate) fn record_lock(&self, data: &Path, key: &Path) -> Result<bool, FileError> {
         let marks = [data.join(LOCKED), key.with_file_name(LOCKED)];
-        let is_there = |mark: &&PathBuf| mark.try_exists().unwrap_or(true);
         if !self.is_locked() {
-            let found = Vec::from_iter(marks.iter().filter(is_there));
+            let mut found = Vec::new();
+            for mark in &marks {
+                let unreadable = |error| {
+                    FileError::new(mark, format!("cannot look for it: {error}"), "start it again")
+                };
+                found.extend(mark.try_exists().map_err(unreadable)?.then_some(mark));
+            }
             if !found.is_empty() {
                 tracing::warn!(
                     "its client port stays locked: to open it to all, delete {found:?} and restart it"
                 );
             }
-            return !found.is_empty();
+            return Ok(!found.is_empty());
         }
         let is_recorded =
-            |mark: &&PathBuf| is_there(mark) || durable::write_file(mark, &[], 0o666).is_ok();
+            |mark: &&PathBuf| mark.exists() || durable::write_file(mark, &[], 0o666).is_ok();
         if marks.iter().filter(is_recorded).count() == 0 {
             tracing::warn!(
                 "cannot write {marks:?}, so its client port would open at a start without its list"
             );
         }
-        true
+        Ok(true)
     }
 
     /// Makes relative paths start at `folder`.
