@@ -36,3 +36,6 @@ A new disk that votes before n − k + 1 peers have named an end still guesses, 
 
 A validator with a new disk counts among the f. If f others lie at that time, they can give it any end, and then confirm that for all. Nothing is lost by it, but new disks then download the log up to that end, even if they only vote. [The cut-over now bounds that](bug-an-expelled-liars-claim.md).
 So a cluster that was founded with signed batches, which no earlier program can have run, does not listen to peers in this matter.
+
+`a_liar_and_a_new_disk_that_repeats_its_end_confirm_no_legacy_slots` shows it, and is expected to fail. The new disk cannot do better. It hears f name an end and all others name none, just as if those f were the honest signers of a release that its lost disk had signed too, with the liars now denying it.
+Nor can the others leave its word out, since disks are replaced in turn until every word is such a repetition, and a true release would then be forgotten. That would lose data, where this costs a download.

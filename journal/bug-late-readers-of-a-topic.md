@@ -29,3 +29,7 @@ looked at, after 10 s, and stayed within 5 slots. Without the fix they fell from
 ## Cost
 Up to a quarter more disk for a batch of payments, within the log's budget, and up to six threads for old slots in place of one. Earlier releases ignore outlines, so the
 disk's version stays. Slots that they wrote, slots in the archive and batches with very many topics are still read whole for each reader. A cold disk was not measured.
+
+## Looked at again
+A validator's archive has only its own chunk, so a thinned batch must be rebuilt and hashed whatever is indexed. A mirror could archive outlines, but packs are fetched and verified whole, so that would also need reads of ranges and another format.
+That is work on speed, and no answer is wrong without it. It was not built.

@@ -37,3 +37,10 @@ To drop the debt gives a false cue to a validator that did lose that chunk, and 
 
 In `node/tests/reading/stand_ins.rs`, `one_that_only_votes_is_rid_of_what_peers_have_released_while_f_are_down` and `so_is_one_that_needs_the_ack_of_another_that_only_votes` are expected to fail.
 `what_peers_have_released_stays_owed_until_q_sign_a_new_release` passes, and shows the way out. No test here has the case that undid the fix, so a new attempt needs one.
+
+## The narrower case, looked at again
+
+A new disk owes the share of an unclean batch whose chunks are gone, and at most f validators know why. It cannot tell that from a batch that was never released, whose holders are slow, and about which f lie. There its share is needed, so it must not give its cue.
+
+Only q validators that have downloaded the slot end the doubt. To have those that know of the release download would pass `a_release_of_77a5a8b_that_only_a_few_have_heard_of_holds_up_no_new_disk`, but not the same story with other validators in the know.
+To have all download on one peer's word would let any liar make those that only vote fetch the old log. So that stays the operators' choice.

@@ -42,3 +42,27 @@ fn the_verdict_of_an_expelled_liar_does_not_help_to_call_a_sound_batch_invalid()
     reader.run(60 * SECOND, holding(|peer, form| stored.voted(peer, form)));
     assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
 }
+
+/// A new disk names the k-th highest end that it has heard, and counts one that it has not as infinite.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_liar_and_a_new_disk_that_repeats_its_end_confirm_no_legacy_slots() {
+    let stored = Stored::of(b"pay alice 10");
+    let rules = Rules { protocol: Protocol::UNSIGNED, ..with_leaders() };
+    let learnt_from = |ends: &[(u16, Slot)]| {
+        let mut reader = Reader::under(rules.clone(), stored.header);
+        reader.run(SECOND, holding(|peer, form| stored.voted(peer, form)));
+        for (seat, end) in ends {
+            let legacy = Legacy { end: Some(*end), ..Legacy::default() };
+            let envelope = Envelope { legacy, ..Message::Progress.into() };
+            reader.input(Input::Message { from: ValidatorId(*seat).into(), envelope });
+        }
+        reader.wait(5 * SECOND);
+        let legacy = |event: &Event| if let Event::Legacy(it) = event { Some(*it) } else { None };
+        reader.events.iter().rev().find_map(legacy).unwrap()
+    };
+    let (true_end, lie) = (Slot(0), Slot(99));
+    let of_new_disk = learnt_from(&[(1, true_end), (2, true_end), (3, lie)]).end.unwrap();
+    let confirmed = learnt_from(&[(1, true_end), (2, of_new_disk), (3, lie)]).confirmed;
+    assert_eq!(confirmed, true_end, "known issue: one lie counts twice");
+}
