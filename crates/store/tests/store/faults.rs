@@ -130,6 +130,11 @@ fn is_noticed(machine: &Machine) -> bool {
     !inspection.is_clean() || !inspection.repaired_files.is_empty()
 }
 
+/// A power cut can leave anything in such a file.
+pub fn is_never_synced(path: &str) -> bool {
+    path.starts_with("sums/")
+}
+
 fn is_table(path: &str) -> bool {
     ["blocks/index", "log/index", "log/tree"].contains(&path)
 }
@@ -157,7 +162,7 @@ fn a_flipped_bit_anywhere_is_noticed_never_served_and_repaired() {
             let machine = aged.snapshot();
             machine.disk.flip_bit(&path, byte * 8 + byte % 8);
             // Opening rewrites the newest rows of a table, and a bad mark passes for a torn one.
-            let may_pass = is_table(&path) || (16..40).contains(&byte);
+            let may_pass = is_never_synced(&path) || is_table(&path) || (16..40).contains(&byte);
             assert!(may_pass || is_noticed(&machine), "byte {byte} of {path}");
             let found = survives(&workload, &machine, &path);
             if path == "safety/journal" {
@@ -184,7 +189,7 @@ fn a_deleted_or_truncated_file_is_noticed_and_repaired() {
                 None => machine.disk.remove(&path).unwrap(),
             }
             // Replaying the last segment may restore a table.
-            let may_pass = is_table(&path) && keep == Some(size - 1);
+            let may_pass = is_never_synced(&path) || is_table(&path) && keep == Some(size - 1);
             assert!(may_pass || is_noticed(&machine), "{path} cut to {keep:?}");
             let found = survives(&workload, &machine, &path);
             if path == "safety/journal" {

@@ -4,7 +4,7 @@ use tidelog_core::Digest;
 use tidelog_store::{Accused, Disk, PayersPin, rebuild};
 
 use crate::{
-    faults::aged,
+    faults::{aged, is_never_synced},
     history::settings,
     machine::{Machine, tidy},
     workload::Workload,
@@ -135,6 +135,7 @@ fn a_flipped_bit_in_the_framing_of_any_file_fails_fsck_unless_a_power_cut_can_ex
         ["own/0", "chunks/0", "blocks/0", "log/0"].map(|it| sound.files_in(it).pop().unwrap());
     let mut paths = sound.files_in("");
     paths.retain(|it| !["blocks/index", "log/index", "log/tree"].contains(&&**it));
+    paths.retain(|it| !is_never_synced(it));
     paths.dedup_by_key(|it| it.split('0').next().map(String::from));
     let (preamble, head) = (8, 8 * 41);
     for path in paths.iter().chain(&last) {

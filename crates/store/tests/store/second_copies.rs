@@ -95,6 +95,8 @@ fn so_they_do_if_the_first_pack_was_deleted_before_a_restart() {
     let (machine, pack) = thinned(&history, Retention::Thin);
     let validator = repaired(&machine, &history, std::slice::from_ref(&pack));
     machine.disk.remove(&pack).unwrap();
+    // Otherwise the power cut may bring it back.
+    machine.disk.sync_folder(pack.rsplit_once('/').unwrap().0).unwrap();
     let mut validator = validator.restart();
     for _ in 0..BLOCKS / 4 {
         validator.take_part_in_a_block();
