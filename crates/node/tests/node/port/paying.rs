@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidelog_client::{Client, Error, Select};
 use tidelog_core::{
     Account, Batch, CarryEvent, CountedBatch, Counting, Digest, Envelope, KeyNumber, NumberedKey,
-    Payer, PayerKey, PayerSigner, Payers, Position, Protocol, Rules, SignedBatch,
+    Payer, PayerKey, PayerSigner, Payers, Position, Rules, SignedBatch,
 };
 use tidelog_node::port::{PortConfig, Tamper};
 
@@ -19,13 +19,9 @@ const UNANSWERED: usize = 16;
 
 /// A cluster with one payer, whose validator 0 has `tamper`.
 pub fn with_payer(tamper: Option<Arc<dyn Tamper>>) -> Cluster {
-    with_payer_under(Protocol::TIMED, tamper)
-}
-
-pub fn with_payer_under(protocol: Protocol, tamper: Option<Arc<dyn Tamper>>) -> Cluster {
     let keys = vec![NumberedKey { number: KeyNumber(0), public: KEY.public() }];
     let payers = Payers::new([Payer { account: Account(0), name: "acme".into(), keys }]).unwrap();
-    let rules = Rules { protocol, payers, ..Rules::for_size(4) };
+    let rules = Rules { payers, ..Rules::for_size(4) };
     Cluster::start_with(rules, own_address(), PortConfig::default(), tamper)
 }
 
