@@ -44,7 +44,7 @@ impl Clocks {
     }
 
     /// The minutes of so many `lanes` once `headers` are ordered.
-    pub(crate) fn after(&self, headers: &[Header], lanes: usize) -> Self {
+    pub fn after(&self, headers: &[Header], lanes: usize) -> Self {
         let mut minutes = self.0.clone();
         for (lane, minute) in headers.iter().filter_map(|it| Some((it.lane, it.minute()?))) {
             minutes.resize(lanes, Minute::UNKNOWN);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidelog_core::Minute;
+
 /// One look at the wall clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClockReading {
@@ -9,4 +11,6 @@ pub struct ClockReading {
     pub time: Duration,
     /// That time less the machine's uptime. It changes only when the clock is set, and by as much.
     pub boot: Duration,
+    /// When the validator was set up, if that is known. It stands in for the log's time until there is one.
+    pub founded: Option<Minute>,
 }

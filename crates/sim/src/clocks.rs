@@ -44,6 +44,7 @@ impl WallClocks {
         ClockReading {
             time: shift(self.true_time(), &self.errors),
             boot: shift(FOUNDED, &self.steps),
+            founded: Some(Minute::at(FOUNDED)),
         }
     }
 

@@ -64,7 +64,7 @@ impl Ordering for OnClock {
     fn handle(&mut self, now: Duration, mut input: Input) {
         if let Input::Clock(reading) = &mut input {
             let time = self.shown.lock().unwrap().start() + Duration::from_secs(1);
-            *reading = ClockReading { time, boot: Duration::ZERO };
+            *reading = ClockReading { time, boot: Duration::ZERO, founded: None };
         }
         self.orderer.handle(now, input);
     }

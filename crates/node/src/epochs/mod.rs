@@ -14,6 +14,7 @@ mod answering;
 mod asking;
 mod calls;
 mod files;
+mod founding;
 mod handing_on;
 mod inheriting;
 mod keys;

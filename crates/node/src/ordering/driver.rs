@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{io, thread};
 
 use tidelog_core::Handover;
+use tidelog_core::Minute;
 use tidelog_net::pacing::Bandwidth;
 use tidelog_net::{Event, Mesh};
 use tidelog_protocol::{Input, Ordering, Testimony, VotingState};
@@ -58,6 +59,7 @@ pub(crate) fn begin(
         epoch: orderer.summary().epoch,
         orderer,
         start: Instant::now(),
+        founded: outlet.epochs.founded(),
         reading: outlet.reading.clone(),
         mesh: outlet.mesh.clone(),
         epochs: outlet.epochs.clone(),
@@ -104,6 +106,7 @@ impl Drop for Incarnation {
 struct Driver {
     orderer: Box<dyn Ordering>,
     start: Instant,
+    founded: Option<Minute>,
     board: Arc<StatusBoard>,
     peers: Inbound,
     clients: mpsc::Receiver<Input>,
@@ -126,7 +129,7 @@ impl Driver {
         self.hear_witness();
         loop {
             self.missed_handover().into_iter().for_each(|it| self.handle(Input::Handover(it)));
-            self.handle(Input::Clock(read_clock()));
+            self.read_clock();
             let step = self.orderer.poll(self.start.elapsed());
             self.epoch = step.epoch;
             if let Some(epoch) = &step.entered {
@@ -150,7 +153,11 @@ impl Driver {
                 Err(failed) = self.committer.failed() => return Err(failed),
                 Ok(()) = self.testimony.changed() => self.hear_witness(),
                 Ok(()) = self.known.changed() => {}
-                event = self.peers.recv_urgent(can_wait) => self.hear(event),
+                event = self.peers.recv_urgent(can_wait) => {
+                    // This may be a proposal, and the machine may have been suspended since the last reading.
+                    self.read_clock();
+                    self.hear(event)
+                }
                 Some(input) = self.clients.recv() => self.handle(input),
                 () = tokio::time::sleep_until((self.start + wake).into()) => {}
             }
@@ -183,6 +190,10 @@ impl Driver {
         {
             self.handle(input);
         }
+    }
+
+    fn read_clock(&mut self) {
+        self.handle(Input::Clock(read_clock(self.founded)));
     }
 
     fn hear_witness(&mut self) {
@@ -222,7 +233,7 @@ impl Driver {
 }
 
 /// The uptime includes any time for which the machine was suspended, so waking up is no step of its clock.
-fn read_clock() -> tidelog_protocol::ClockReading {
+fn read_clock(founded: Option<Minute>) -> tidelog_protocol::ClockReading {
     use rustix::time::{ClockId, clock_gettime};
     #[cfg(target_os = "linux")]
     let uptime = clock_gettime(ClockId::Boottime);
@@ -232,5 +243,6 @@ fn read_clock() -> tidelog_protocol::ClockReading {
     tidelog_protocol::ClockReading {
         time,
         boot: time.saturating_sub(uptime.try_into().unwrap_or_default()),
+        founded,
     }
 }

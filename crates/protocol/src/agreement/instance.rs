@@ -395,7 +395,7 @@ impl Instance {
         waiting.for_each(|proposer| proposer.certify_early_tips(cx, lanes));
     }
 
-    /// Proposes the dictated cut, or else all that is certified and all that it has voted for in
+    /// Proposes the dictated cut, or else all that is orderable and all that it has voted for in
     /// the `early` lanes, with a `leader` to follow.
     pub fn propose(
         &mut self,
@@ -409,10 +409,14 @@ impl Instance {
         let (cut, fresh) = match self.dictated() {
             Some(cut) => (cut, None),
             None => {
-                let (tips, certificates) = lanes.certified(cx, &everyone);
+                let (_, certificates) = lanes.certified(cx, &everyone);
                 let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
-                let tips: BTreeMap<_, _> =
-                    tips.into_iter().chain(early).map(|tip| (tip.lane, tip)).collect();
+                let tips: BTreeMap<_, _> = lanes
+                    .orderable(&cx.env)
+                    .into_iter()
+                    .chain(early)
+                    .map(|tip| (tip.lane, tip))
+                    .collect();
                 let cut = Cut { tips: tips.into_values().collect(), leader };
                 (cut.digest(), Some((cut, certificates)))
             }

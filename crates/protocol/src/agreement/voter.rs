@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::{Ballot, Digest, Statement, ValidatorId, ValidatorSet, Vote};
+use tidelog_core::{Ballot, Digest, Minute, Statement, ValidatorId, ValidatorSet, Vote};
 
 use super::records::Records;
 use crate::context::Context;
@@ -23,8 +23,8 @@ pub(super) struct Voter {
     unverified: BTreeMap<ValidatorId, QuorumCertificate>,
     /// Fresh proposals with a tip that this validator cannot yet vouch for.
     waiting: BTreeMap<ValidatorId, Waiting>,
-    /// The version of the lanes at which those were last tried.
-    tried_at: u64,
+    /// The version of the lanes at which those were last tried, and the minute that entries waited for.
+    tried_at: (u64, Option<Minute>),
     /// The proposers that have sent a full cut.
     answered: ValidatorSet,
     /// Whether a relay's lock certificate has had the commit vote, and the leader's has yet to come.
@@ -155,7 +155,7 @@ impl Voter {
         else {
             return cx.env.ignore(proposer, "a false availability certificate");
         };
-        if lacking.is_empty() {
+        if lacking.is_empty() && lanes.is_timely(&cx.env, ballot.instance, &cut.tips) {
             return self.vote(cx, records, ballot, Some(cut));
         }
         if is_repeat {
@@ -175,7 +175,8 @@ impl Voter {
     /// A leader does not answer a question about early tips alone (rule V5). So if those have come
     /// and something else turns out to be lacking, it asks again.
     pub fn retry(&mut self, cx: &mut Context, lanes: &mut Lanes, records: &mut Records) {
-        if std::mem::replace(&mut self.tried_at, lanes.version()) != lanes.version() {
+        let at = (lanes.version(), cx.env.awaited.as_ref().map(|it| it.minute));
+        if std::mem::replace(&mut self.tried_at, at) != at {
             for proposal in std::mem::take(&mut self.waiting).into_values() {
                 let ballot = proposal.ballot;
                 let had_no_answer = proposal.has_unknown_tip && proposal.cut.is_none();
@@ -189,7 +190,8 @@ impl Voter {
         }
     }
 
-    /// Votes, or else keeps the proposal and returns the lanes that it cannot vouch for.
+    /// Votes, or else keeps the proposal and returns the lanes that it cannot vouch for. It has nothing to ask if the
+    /// cut waits only for the log's time (rule X16).
     fn try_to_vote(
         &mut self,
         cx: &mut Context,
@@ -207,13 +209,15 @@ impl Voter {
                 unknown.map(|(lane, _)| *lane).collect()
             }
         };
-        if cut.is_some() && lacking.is_empty() {
+        let vouched = cut.as_ref().filter(|_| lacking.is_empty());
+        let is_timely = vouched.map(|it| lanes.is_timely(&cx.env, ballot.instance, &it.tips));
+        if is_timely == Some(true) {
             self.vote(cx, records, proposal.ballot, proposal.cut);
             return None;
         }
         proposal.has_unknown_tip = proposal.cut.is_none() && !lacking.is_empty();
         self.waiting.insert(proposal.ballot.proposer, proposal);
-        Some(lacking)
+        is_timely.is_none().then_some(lacking)
     }
 
     /// Takes a proposer's lock certificate, for [`Self::cast_commit_votes`].

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BatchId, BlockNumber, Digest, Encoding, Fences, Minute, ValidatorId, ValidatorSet, Vote,
+    BatchId, BlockNumber, Digest, Encoding, Fences, ValidatorId, ValidatorSet, Vote,
 };
 
 use super::rounds::Rounds;
@@ -134,13 +134,12 @@ impl Disperser {
         self.batches.get(&id)?.signed.header.charter()
     }
 
-    /// The minute of the tick that is on its way, if there is one.
-    pub fn minute(&self) -> Option<Minute> {
-        self.batches.values().find_map(|it| it.signed.header.minute())
-    }
-
     pub fn contains(&self, id: BatchId) -> bool {
         self.batches.contains_key(&id)
+    }
+
+    pub fn is_certified(&self, id: BatchId) -> bool {
+        self.batches.get(&id).is_some_and(|it| it.certificate.is_some())
     }
 
     /// How many votes a batch has, unless it has a certificate or is no longer dispersed.

@@ -555,19 +555,21 @@ impl Owner {
         }
     }
 
-    /// Whether a tick is on its way. One is enough, however long the order stalls.
-    pub fn has_unordered_tick(&self) -> bool {
-        self.live().any(|it| it.signed.header.minute().is_some())
+    /// Those of the batches that a later block may still order, lowest first.
+    pub fn headers(&self) -> impl Iterator<Item = &Header> {
+        self.live().map(|it| &it.signed.header)
     }
 
-    /// Seals a tick that names `minute`, if the quota allows it (rule X16).
+    /// Seals a tick that names `minute` (rule X16). A full lane may be waiting for it, so it can take the one batch
+    /// that voters allow beyond the allowance.
     pub fn seal_tick(
         &mut self,
         cx: &mut Context,
         head: &FullBlock,
         minute: Minute,
     ) -> Option<Header> {
-        let header = Header::tick(&self.room(cx)?.0, minute, cx.env.rng.random());
+        let has_room = self.live().count() <= cx.env.own_quota().unordered_batches();
+        let header = Header::tick(&self.tip.filter(|_| has_room)?, minute, cx.env.rng.random());
         self.seal_empty(cx, head, header);
         Some(header)
     }

@@ -18,6 +18,7 @@ use crate::backoff::Backoff;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
 use crate::context::Context;
 use crate::dispersal::{Lanes, Owner};
+use crate::env::AwaitedTime;
 use crate::handover::{Ending, Epochs};
 use crate::ledger::Ledger;
 use crate::policy::{Policy, Tuning};
@@ -26,7 +27,8 @@ use crate::step::{
     Event, Input, Ordering, Refusal, Step, Storage, Summary, Ticket, Unreadable, VotingState, Write,
 };
 use crate::wire::{
-    Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record, RecoveryMessage,
+    ClockClaim, Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record,
+    RecoveryMessage,
 };
 
 /// A validator repeats its newest ack after this long without a block, and its certificates after
@@ -155,9 +157,29 @@ impl Orderer {
         self.resend_ack.attempts > 0 && self.ledger.cluster_block(&self.cx) <= self.head()
     }
 
+    /// Decides whether entries wait for the log's time. No vote may go by an earlier look or head (rule X16).
+    fn look_at_clock(&mut self) {
+        let (ticker, head) = (&mut self.policy.ticker, self.ledger.head());
+        ticker.look(&mut self.cx.env, head.block.time());
+        let awaited =
+            |minute| AwaitedTime { minute, head: head.block.number, clocks: head.clocks.clone() };
+        self.cx.env.awaited = ticker.awaited(&self.cx.env).map(awaited);
+    }
+
+    /// The nonce to send back. Only a voter tells of its clock, since answers show that the order can move.
+    fn pong_for(&mut self, nonce: u64) -> Option<u64> {
+        let Some(question) = ClockClaim::in_nonce(nonce) else { return Some(nonce) };
+        self.look_at_clock();
+        let is_voting = self.recovery.state(self.head()) == VotingState::Voting;
+        is_voting.then(|| self.policy.ticker.answer(question).nonce())
+    }
+
     fn receive(&mut self, from: ValidatorId, message: Message) {
         if let Some(epochs) = self.epochs.as_mut().filter(|_| !message.spans_epochs()) {
             epochs.on_heard(from);
+        }
+        if matches!(message, Message::Agreement(_)) {
+            self.look_at_clock();
         }
         let has_seat = self.has_seat();
         let Self { cx, policy, recovery, lanes, agreement, ledger, .. } = self;
@@ -210,13 +232,16 @@ impl Orderer {
             }
             LinkMessage::Padding(_) => {}
             LinkMessage::Echo(nonce) => {
-                if self.cx.admits(from, 1) {
+                if self.cx.admits(from, 1)
+                    && let Some(nonce) = self.pong_for(nonce)
+                {
                     self.cx.send_now([from], LinkMessage::Pong { nonce });
                 }
             }
-            LinkMessage::Pong { nonce } => {
-                self.policy.on_pong(&self.cx.env, from, nonce);
-            }
+            LinkMessage::Pong { nonce } => match ClockClaim::in_nonce(nonce) {
+                Some(answer) => self.policy.ticker.on_answer(&self.cx.env, from, answer),
+                None => self.policy.on_pong(&self.cx.env, from, nonce),
+            },
             LinkMessage::Complaint(it) => self.policy.on_complaint(&self.cx.env, from, it),
         }
     }
@@ -309,6 +334,7 @@ impl Orderer {
         let Some(horizon) = self.recovery.horizon() else { return self.ledger.drive(&mut self.cx) };
         self.apply_blocks();
         self.end_epoch();
+        self.look_at_clock();
         let (head, restoration) = (self.head(), self.recovery.restoration());
         let knows_the_order = self.recovery.knows_the_order(&self.cx, head);
         // The horizon may count from a block that only a liar has, and that takes traffic to make.
@@ -318,7 +344,8 @@ impl Orderer {
             }
             // An idle cluster would leave a recovery or an epoch unfinished for good (rules K4, K6 and H4).
             let is_ending = self.ending.last_block().is_some_and(|last| head < last);
-            if knows_the_order && self.keeps_seat() && self.ending.last_block().is_none() {
+            let stays = self.keeps_seat() && self.ending.last_block().is_none();
+            if knows_the_order && (stays || self.cx.env.awaited.is_some()) {
                 self.own_lane().tick();
             }
             self.own_lane().drive(restoration.last_block(head).is_none() || is_ending);
@@ -339,6 +366,12 @@ impl Orderer {
             let complaint = policy.complaint(&mut cx.env, head, true).map(LinkMessage::Complaint);
             for message in complaint.into_iter().chain([LinkMessage::Ping(nonce, report)]) {
                 cx.send_now(cx.thresholds().validators(), message);
+            }
+        }
+        if fit_to_lead && let Some(question) = policy.ticker.question(&mut cx.env) {
+            cx.send_now(cx.thresholds().validators(), LinkMessage::Echo(question.nonce()));
+            if lanes.has_awaited_ticks(&cx.env) {
+                policy.ticker.on_awaited_ticks();
             }
         }
         if let Some(padding) = policy.padding(&mut cx.env) {
@@ -494,9 +527,12 @@ impl Ordering for Orderer {
             first_needed_block: self.head().minus(env.window()).max(env.first_block).next(),
             ordered: head.block.end_slot(),
             time: head.block.time(),
-            awaits_first_time: self.policy.ticker.awaits_first_time(env, head)
+            awaits_first_time: head.block.time().is_none()
+                && env.rules.protocol.has_time()
+                && self.cx.epoch() == 0
                 && (self.owner.has_own_to_seal(false)
-                    || self.owner.carried.streams().next().is_some()),
+                    || self.owner.carried.streams().next().is_some()
+                    || self.owner.headers().any(|it| it.length > 0)),
             is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
             restore_block: self.recovery.restore_block(self.head()),
             restore_to: self.recovery.restore_to(&self.ledger),

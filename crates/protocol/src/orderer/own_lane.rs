@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Advice, BatchId, BlockNumber, FullBlock, ValidatorId, Vote};
+use tidelog_core::{Advice, BatchId, BlockNumber, FullBlock, Minute, ValidatorId, Vote};
 
 use crate::carry::{CarryNews, StreamId};
 use crate::context::Context;
@@ -30,6 +30,11 @@ impl Votes for Disperser {
     fn has_vote(&self, id: BatchId, voter: ValidatorId) -> bool {
         self.has_vote(id, voter)
     }
+}
+
+/// The ticks that are on their way, lowest first.
+fn ticks(owner: &Owner) -> impl Iterator<Item = (BatchId, Minute)> {
+    owner.headers().filter_map(|it| Some((it.id(), it.minute()?)))
 }
 
 pub(super) struct OwnLane<'a> {
@@ -62,7 +67,6 @@ impl OwnLane<'_> {
     /// Seals and disperses what is due, and refuses what has waited too long. If `blocks_wanted`,
     /// it seals batches even if they are empty.
     pub fn drive(&mut self, blocks_wanted: bool) {
-        self.policy.ticker.look(&mut self.cx.env, self.ledger.head());
         self.search_skipped_blocks();
         self.ask_for_slots();
         self.owner.limit_doubt(self.cx);
@@ -71,28 +75,28 @@ impl OwnLane<'_> {
         while self.policy.has_room(&self.owner.disperser) && self.launch(blocks_wanted) {
             self.send_offers();
         }
-        // No other validator would take them sooner.
-        if !self.policy.ticker.awaits_first_time(&self.cx.env, self.ledger.head()) {
-            self.shed();
-        }
+        self.shed();
     }
 
     /// Gives up a tick that the clock has since contradicted. Otherwise the false ticks of a stall would be ordered
     /// together, even if no two clocks were ever wrong at once.
     fn void_false_tick(&mut self) {
         let Self { cx, policy, owner, .. } = self;
-        if owner.disperser.minute().is_some_and(|it| policy.ticker.contradicts(&cx.env, it)) {
+        if ticks(owner).any(|(id, minute)| {
+            owner.disperser.contains(id) && policy.ticker.contradicts(&cx.env, minute)
+        }) {
             owner.leave_generation(cx, owner.generation());
         }
     }
 
     /// Seals a tick if one is due, after whatever must come first. It takes no turn of the lane, so no client waits for it.
     pub fn tick(&mut self) {
-        self.policy.ticker.look(&mut self.cx.env, self.ledger.head());
         let Self { cx, policy, owner, ledger, .. } = self;
-        let (head, ordered) = (ledger.head(), ledger.head().clocks.of(cx.me()));
-        let Some(minute) = policy.ticker.due(&mut cx.env, ordered) else { return };
-        while !owner.has_unordered_tick()
+        let head = ledger.head();
+        let named = ticks(owner).last().map_or(head.clocks.of(cx.me()), |(_, minute)| minute);
+        let Some(minute) = policy.ticker.due(&mut cx.env, head.block.time(), named) else { return };
+        // One tick without a certificate is enough, however long a stall lasts.
+        while ticks(owner).last().is_none_or(|(id, _)| owner.disperser.is_certified(id))
             && policy.has_room(&owner.disperser)
             && let Some(header) = owner.resume(cx, head, true).or_else(|| {
                 owner.seal_tick(cx, head, minute).inspect(|_| policy.ticker.on_sealed(&cx.env))
@@ -112,13 +116,13 @@ impl OwnLane<'_> {
             }
             return true;
         }
-        if !blocks_wanted && policy.ticker.awaits_first_time(&cx.env, ledger.head()) {
+        // Entries that wait for the time must leave room for the ticks that bring it.
+        let most = cx.env.own_quota().unordered_batches() / 2;
+        if cx.env.awaited.is_some() && owner.headers().count() >= most {
             return false;
         }
         let own = owner.has_own_to_seal(blocks_wanted).then(|| owner.pending.bytes());
-        let holds_payments = policy.ticker.holds_payments();
-        let streams = owner.carried.streams().filter(|_| !holds_payments);
-        let Some(turn) = policy.next_turn(&mut cx.env, own, streams) else {
+        let Some(turn) = policy.next_turn(&mut cx.env, own, owner.carried.streams()) else {
             return false;
         };
         let launch = match turn {

@@ -1,4 +1,4 @@
-//! Which time a validator vouches for (rule X16).
+//! What a validator makes of its own clock (rule X16).
 //!
 //! The log's time never falls, so a leap ahead cannot be undone. A clock must therefore keep to a leap for a
 //! while before it is believed, and the longer the farther it has leapt. Meanwhile the validator counts on from the
@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Minute};
+use tidelog_core::Minute;
 
 use super::parameters::ordering::ticker::{
-    LEAP_PER_WAIT, LONGEST_WAIT_AT_START, SMALLEST_STEP, WAIT_AFTER_STEP,
+    LEAP_PER_WAIT, LONGEST_WAIT_AT_START, MOST_STEPS, SETTLING, SMALLEST_STEP, WAIT_AFTER_STEP,
 };
 use crate::clock::ClockReading;
 use crate::env::Env;
@@ -17,20 +17,33 @@ use crate::env::Env;
 pub(super) struct TrustedClock {
     reading: ClockReading,
     read_at: Duration,
+    first_read_at: Duration,
     /// When it was first read, or last stepped.
     steady_since: Duration,
+    /// How often it has stepped since it was last believed.
+    steps: u32,
     /// The [`ClockReading::boot`] of the last reading that was believed.
     believed_boot: Option<Duration>,
 }
 
+/// The Unix time, as far as it is known. The two differ while a leap may as well be true as false.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Bounds {
+    /// What has surely come. Ticks go by this.
+    pub earliest: Option<Duration>,
+    /// What may have come. Entries wait for this.
+    pub latest: Option<Duration>,
+}
+
 impl TrustedClock {
     pub fn new(env: &Env, reading: ClockReading) -> Self {
-        Self { reading, read_at: env.now, steady_since: env.now, believed_boot: None }
+        let [read_at, first_read_at, steady_since] = [env.now; 3];
+        Self { reading, read_at, first_read_at, steady_since, steps: 0, believed_boot: None }
     }
 
     pub fn on_reading(&mut self, env: &Env, reading: ClockReading) {
         if reading.boot.abs_diff(self.reading.boot) >= SMALLEST_STEP {
-            self.steady_since = env.now;
+            (self.steady_since, self.steps) = (env.now, self.steps.saturating_add(1));
         }
         (self.reading, self.read_at) = (reading, env.now);
     }
@@ -40,41 +53,40 @@ impl TrustedClock {
         self.reading.time.saturating_add(env.now.saturating_sub(self.read_at))
     }
 
-    /// The Unix time that has surely come, if it knows one. That is never later than the clock shows.
-    pub fn vouched(&mut self, env: &mut Env, head: &FullBlock) -> Option<Duration> {
-        let agreed = head.block.time();
-        let (shown, boot) = (self.shown(env), self.reading.boot);
+    /// What time it is, if the log has the time `agreed`, and the peers call a later one `undisputed`.
+    pub fn bounds(
+        &mut self,
+        env: &mut Env,
+        agreed: Option<Minute>,
+        undisputed: Option<Minute>,
+    ) -> Bounds {
+        let (shown, ClockReading { boot, founded, .. }) = (self.shown(env), self.reading);
         let counted = self.believed_boot.map(|it| it.saturating_add(shown).saturating_sub(boot));
         // A count that is behind the log's time began at a wrong clock.
         let counted =
             counted.filter(|it| agreed.is_none_or(|log| *it + Minute::LENGTH >= log.start()));
-        let leap = || {
-            let reached = agreed.map(|log| log.max(named_by_an_honest_lane(env, head)));
-            let known = counted.max(reached.map(|it| it.start() + Minute::LENGTH));
-            shown.saturating_sub(known.unwrap_or(shown))
-        };
+        let known =
+            counted.max(agreed.or(founded).max(undisputed).map(|it| it.start() + Minute::LENGTH));
+        let leap = shown.saturating_sub(known.unwrap_or(shown));
+        let (least, most) = WAIT_AFTER_STEP.into_inner();
+        let has_settled = self.steady_since >= self.first_read_at + SETTLING;
         let wait = match counted {
             Some(counted) if counted.abs_diff(shown) < SMALLEST_STEP => Duration::ZERO,
-            Some(_) => {
-                (leap() / LEAP_PER_WAIT).clamp(*WAIT_AFTER_STEP.start(), *WAIT_AFTER_STEP.end())
-            }
-            None => wait_at_start(leap()),
+            Some(_) if has_settled => (leap / LEAP_PER_WAIT).clamp(least, most),
+            Some(_) => wait_at_start(leap).max(least),
+            None => wait_at_start(leap),
         };
-        if !env.reached(self.steady_since + wait) {
-            return counted.map(|it| it.min(shown));
+        if env.reached(self.steady_since + wait) {
+            (self.believed_boot, self.steps) = (Some(boot), 0);
+            return Bounds { earliest: Some(shown), latest: Some(shown) };
         }
-        self.believed_boot = Some(boot);
-        Some(shown)
+        let ends_soon = wait <= LONGEST_WAIT_AT_START && self.steps <= MOST_STEPS;
+        let latest = counted.max(ends_soon.then_some(shown));
+        Bounds { earliest: counted.map(|it| it.min(shown)), latest }
     }
 }
 
 /// How long a validator that has just started doubts a clock which is so far ahead of the log.
 pub(super) fn wait_at_start(leap: Duration) -> Duration {
     (leap / LEAP_PER_WAIT).min(LONGEST_WAIT_AT_START)
-}
-
-fn named_by_an_honest_lane(env: &Env, head: &FullBlock) -> Minute {
-    let mut minutes = Vec::from_iter(head.clocks.iter());
-    minutes.sort_unstable();
-    minutes.into_iter().nth_back(env.thresholds.f).unwrap_or_default()
 }

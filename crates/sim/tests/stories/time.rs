@@ -161,7 +161,7 @@ fn the_ticks_of_idle_lanes_do_not_slow_a_busy_one() {
     assert!(100 * with >= 95 * without, "{with} batches with ticks, and {without} without");
 }
 
-fn is_offer(packet: &Packet) -> bool {
+pub fn is_offer(packet: &Packet) -> bool {
     matches!(packet.lane(), Some(DispersalMessage::Offer(_)))
 }
 
@@ -228,13 +228,13 @@ fn ticks_on_poor_links_do_not_delay_the_payments_of_other_lanes() {
     }
 }
 
-fn time_when_saved(cluster: &mut Cluster, request: Request) -> Option<Minute> {
+pub fn time_when_saved(cluster: &mut Cluster, request: Request) -> Option<Minute> {
     cluster.run_until("a receipt", |it| it.is_saved(request));
     let slot = cluster.outcome(request).saved.unwrap().slot;
     cluster.stores(0).store().blocks().containing(slot).unwrap().unwrap().block.time()
 }
 
-fn founding(n: usize, seed: u64) -> Cluster {
+pub fn founding(n: usize, seed: u64) -> Cluster {
     let mut shape = Shape { seed, ..Shape::of(n) };
     shape.rules.protocol = Protocol::TIMED;
     Cluster::starting(shape)

@@ -7,7 +7,7 @@ use tidelog_core::{BlockNumber, Minute, Protocol};
 use tidelog_sim::{Cluster, Shape};
 
 use crate::SECOND;
-use crate::time::{MINUTE, YEAR, timed};
+use crate::time::{MINUTE, YEAR, founding, is_offer, time_when_saved, timed};
 
 /// A cluster with time, and a gateway at validator 0 that has paid once.
 fn paying(seed: u64) -> (Cluster, u64) {
@@ -45,19 +45,17 @@ fn a_payment_that_is_sent_late_in_a_stall_is_not_backdated() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_carrier_whose_clock_is_behind_cannot_backdate_a_payment_after_a_stall() {
     for seed in 0..10 {
         let (mut cluster, gateway) = paying(seed);
         let sent = cluster.set_clock(0, -YEAR).kill(2).kill(3).run_for(3 * MINUTE).true_time();
         assert!(!cluster.pay(gateway, 1));
         let (_, time) = pay(cluster.start(2).start(3), gateway, 1);
-        assert!(time >= Some(sent), "known issue: only the carrier checks the log's time");
+        assert!(time >= Some(sent), "seed {seed}: {time:?} for {sent}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn clocks_that_are_set_right_just_after_a_start_backdate_no_payment() {
     let (mut cluster, gateway) = paying(0);
     (0..4).fold(&mut cluster, Cluster::kill).skip_time(24 * 60 * MINUTE);
@@ -66,10 +64,7 @@ fn clocks_that_are_set_right_just_after_a_start_backdate_no_payment() {
     (0..4).for_each(|id| _ = cluster.step_clock(id, 0));
     let sent = cluster.run_for(10 * SECOND).true_time();
     let (_, time) = pay(&mut cluster, gateway, 1);
-    assert!(
-        time >= Some(sent),
-        "known issue: a doubted step holds no payment: {time:?} for {sent}"
-    );
+    assert!(time >= Some(sent), "{time:?} for {sent}");
 }
 
 #[test]
@@ -100,6 +95,8 @@ fn clocks_that_hold_the_time_back_cost_payments_one_short_wait() {
 #[test]
 fn all_clocks_can_be_far_ahead_for_minutes_while_payments_get_the_true_time() {
     let (mut cluster, gateway) = paying(0);
+    // Until then, a step is taken for a clock that is being set right.
+    cluster.run_for(10 * MINUTE);
     (0..4).for_each(|id| _ = cluster.step_clock(id, YEAR));
     let now = cluster.run_for(5 * MINUTE).true_time();
     let (took, time) = pay(&mut cluster, gateway, 1);
@@ -147,4 +144,122 @@ fn false_ticks_that_were_sealed_one_after_another_in_a_stall_do_not_add_up() {
         cluster.set_clock(id, YEAR).run_for(3 * SECOND).set_clock(id, 0).run_for(3 * SECOND);
     }
     cluster.release().run_for(MINUTE).run_until_on_time();
+}
+
+#[test]
+fn a_second_restart_after_a_day_off_backdates_no_payment() {
+    let (mut cluster, gateway) = paying(0);
+    (0..4).fold(&mut cluster, Cluster::kill).skip_time(24 * 60 * MINUTE);
+    let sent = cluster.start(0).run_for(45 * SECOND).true_time();
+    assert!(!(1..4).fold(&mut cluster, Cluster::start).pay(gateway, 1));
+    for _ in 0..3 {
+        (1..4).fold(cluster.run_for(30 * SECOND), Cluster::restart);
+    }
+    let (took, time) = pay(&mut cluster, gateway, 1);
+    assert!(took < MINUTE && time >= Some(sent), "{time:?} after {took:?}");
+}
+
+/// Stalls a busy log for minutes, and keeps submitting at every running validator until it has long gone on again.
+fn stall_under_load(mut shape: Shape, down: &[u16], stay_down: usize, lasts: Duration) {
+    shape.rules.protocol = Protocol::TIMED;
+    let (n, seed) = (shape.n as u16, shape.seed);
+    let (mut cluster, mut sent) = (Cluster::of(shape), Vec::new());
+    let mut load = |cluster: &mut Cluster, down: &[u16], rounds: u64| {
+        for _ in 0..rounds {
+            let now = cluster.run_for(SECOND / 10).true_time();
+            let running = (0..n).filter(|id| !down.contains(id));
+            sent.extend(running.map(|id| (cluster.submit_any(id, 100), now)));
+        }
+    };
+    load(cluster.run_until_on_time(), &[], 5);
+    cluster.run_for(Duration::from_millis(3 * seed));
+    down.iter().for_each(|id| _ = cluster.kill(*id));
+    load(cluster.skip_time(lasts).run_for(45 * SECOND), down, 2);
+    down[stay_down..].iter().for_each(|id| _ = cluster.start(*id));
+    load(&mut cluster, &down[..stay_down], 420);
+    cluster.run_for(MINUTE);
+    sent.retain(|(request, _)| cluster.is_saved(*request));
+    assert!(sent.len() > 30, "seed {seed}: only {} were saved", sent.len());
+    for (request, sent) in sent {
+        let time = time_when_saved(&mut cluster, request);
+        assert!(time >= Some(sent), "seed {seed}: {time:?} for {sent}");
+    }
+}
+
+#[test]
+fn no_plain_transaction_is_backdated_by_a_stall_under_load() {
+    for seed in 0..16 {
+        let mut shape = Shape { seed, ..Shape::of(4) };
+        shape.rules.leader_views = if seed & 1 == 0 { 3 } else { 0 };
+        let lasts = if seed & 2 == 0 { 2 * MINUTE } else { 60 * MINUTE };
+        stall_under_load(shape, &[3, 2], usize::from(seed & 4 == 0), lasts);
+    }
+    stall_under_load(Shape::of(7), &[1, 2, 3], 2, 60 * MINUTE);
+}
+
+#[test]
+fn a_validator_that_stops_with_a_wrong_clock_leaves_no_false_tick_behind() {
+    let mut cluster = timed(4);
+    cluster.set_clock(0, YEAR).set_clock(3, YEAR).run_for(50 * SECOND);
+    cluster.kill(0).set_clock(1, YEAR).run_for(3 * MINUTE);
+    (0..4).for_each(|id| _ = cluster.set_clock(id, 0));
+    cluster.start(0).run_until_on_time();
+}
+
+#[test]
+fn a_new_cluster_can_start_on_clocks_that_are_soon_set_right() {
+    for error in [YEAR, -YEAR] {
+        let mut cluster = founding(4, 0);
+        (0..4).for_each(|id| _ = cluster.kill(id).step_clock(id, error).start(id));
+        cluster.run_for(10 * SECOND);
+        (0..4).for_each(|id| _ = cluster.step_clock(id, 0));
+        let (sent, request) = (cluster.true_time(), cluster.submit_any(0, 100));
+        assert!(time_when_saved(&mut cluster, request) >= Some(sent));
+    }
+}
+
+#[test]
+fn nothing_waits_for_a_minute_that_half_of_the_clocks_deny() {
+    for (ahead, down) in [(&[0, 1][..], None), (&[0], Some(3))] {
+        let (mut cluster, gateway) = paying(0);
+        ahead.iter().for_each(|id| _ = cluster.set_clock(*id, YEAR));
+        down.into_iter().fold(&mut cluster, Cluster::kill);
+        let longest = (1..70).map(|key| pay(&mut cluster, gateway, key).0).max();
+        assert!(longest < Some(3 * SECOND), "{longest:?}");
+    }
+}
+
+#[test]
+fn clocks_that_are_ahead_help_the_right_ones_over_a_long_stall() {
+    let (mut cluster, gateway) = paying(0);
+    cluster.set_clock(2, YEAR).set_clock(3, YEAR).run_for(5 * SECOND);
+    let sent = cluster.skip_time(24 * 60 * MINUTE).true_time();
+    let (took, time) = pay(&mut cluster, gateway, 1);
+    assert!(took < 5 * SECOND && time >= Some(sent), "{time:?} after {took:?}");
+}
+
+#[test]
+fn a_tick_that_is_slow_to_disperse_backdates_no_payment() {
+    let (mut cluster, gateway) = paying(0);
+    let sent =
+        cluster.kill(3).hold(|it| it.from.0 == 2 && is_offer(it)).run_for(40 * SECOND).true_time();
+    assert!(!cluster.pay(gateway, 1));
+    let (took, time) = pay(cluster.run_for(30 * SECOND).release(), gateway, 1);
+    assert!(took < 5 * SECOND && time >= Some(sent), "{time:?} after {took:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn clocks_that_are_set_right_long_after_a_start_backdate_no_payment() {
+    let (mut cluster, gateway) = paying(0);
+    (0..4).fold(&mut cluster, Cluster::kill).skip_time(24 * 60 * MINUTE);
+    (0..4).for_each(|id| _ = cluster.step_clock(id, -YEAR / 365).start(id));
+    cluster.run_for(11 * MINUTE);
+    (0..4).for_each(|id| _ = cluster.step_clock(id, 0));
+    let sent = cluster.run_for(10 * SECOND).true_time();
+    let (_, time) = pay(&mut cluster, gateway, 1);
+    assert!(
+        time >= Some(sent),
+        "known issue: no entry waits for a step that is doubted for minutes"
+    );
 }

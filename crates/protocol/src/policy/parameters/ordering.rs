@@ -77,10 +77,18 @@ pub mod ticker {
     pub const TURN: Duration = ms(8);
     /// However its clock jumps, a lane seals ticks no more often than this.
     pub const SHORTEST_INTERVAL: Duration = ms(2000);
-    /// Payments wait if the log lacks a minute that began so long ago.
+    /// Entries wait if the log lacks a minute that began so long ago.
     pub const LONGEST_LAG: Duration = ms(5000);
-    /// They wait until their lane has had one tick after another ordered for so long.
-    pub const TICKING_IN_VAIN: Duration = ms(10_000);
+    /// Peers are then asked this often whether their clocks have reached that minute.
+    pub const ASK_EVERY: Duration = ms(500);
+    /// The wait ends once a quorum has been answering for so long, beyond what the ticks may take.
+    pub const PATIENCE: Duration = ms(10_000);
+    /// They may take this long if most clocks are beyond the log's time.
+    pub const SLOWEST_TICK: Duration = ms(60_000);
+    /// One round of a quorum's answers counts for no more of that than this.
+    pub const LONGEST_ROUND: Duration = ms(1000);
+    /// After a round of this length, the wait begins anew.
+    pub const STALL: Duration = ms(10_000);
 
     /// A clock that moves by less than this against the machine's uptime is only being adjusted.
     pub const SMALLEST_STEP: Duration = ms(2000);
@@ -88,8 +96,12 @@ pub mod ticker {
     pub const LEAP_PER_WAIT: u32 = 20;
     /// The bounds of that wait while the uptime still tells the time.
     pub const WAIT_AFTER_STEP: std::ops::RangeInclusive<Duration> = ms(15_000)..=ms(600_000);
-    /// Its bound at a start, when payments wait too.
+    /// Its bound at a start, when entries wait too.
     pub const LONGEST_WAIT_AT_START: Duration = ms(40_000);
+    /// That bound also holds for a step this soon after a start, which is most likely the clock being set right.
+    pub const SETTLING: Duration = ms(600_000);
+    /// No entry waits for a clock that has stepped more often than this since it was last believed.
+    pub const MOST_STEPS: u32 = 3;
 }
 
 pub mod batch_limit {
