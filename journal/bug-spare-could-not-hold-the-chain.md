@@ -10,7 +10,7 @@ Our own fix counted none of the earlier key's times, so the folder read from the
 
 ## The fix
 
-Those times count as far as the log's agreed time bears them out. A walk proves the first slot below `--stolen-since`, and believes the times from there on. A folder that is over half full of keys is read again when that flag rises.
+Those times were counted as far as the log's agreed time bore them out. That part [paid twice, and was undone](bug-stale-block-time-paid-twice.md). A walk proves the first slot below `--stolen-since`, and believes the times from there on. A folder that is over half full of keys is read again when that flag rises.
 
 ## The test
 

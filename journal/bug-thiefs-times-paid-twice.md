@@ -10,7 +10,7 @@ The times that an earlier key had signed were believed unless the operator said 
 
 ## The fix
 
-An earlier key's times count only as far as the log's agreed time bears them out. The label keeps two dates for each segment: one by signed times, and one by the folder's own clock. A start with a later key falls back to the second, and reads the chain again if the history is then too short. [The design](how-far-back-a-history-reaches.md) says what that costs.
+An earlier key's times count only on the operator's word. The label keeps two dates for each segment: one by signed times, and one by the folder's own clock. A start with a later key falls back to the second, and reads the chain again if the history is then too short. [The design](how-far-back-a-history-reaches.md) says what that costs.
 
 ## The test
 

@@ -30,8 +30,8 @@ A spare signs its takeover before it has read the chain, and may promise too lit
 ## An earlier key's times
 
 The chain does not say when a key was stolen, or whether. We first counted none of its times. A folder that has run for the retention loses nothing by that, because its own clock dates its beginning.
-But an empty folder then had to hold the whole chain, and [a spare could not pay](bug-spare-could-not-hold-the-chain.md). So an earlier key's times now count as far as the log's agreed time bears them out, less ten minutes.
-To age a key early then takes both a thief and wrong clocks at the validators. In a log without time an empty folder still reads the whole chain, unless it has `--stolen-since`.
+But an empty folder then had to hold the whole chain, and [a spare could not pay](bug-spare-could-not-hold-the-chain.md). So an earlier key's times were then counted as far as the log's agreed time bore them out, less ten minutes.
+We guessed that it would take both a thief and wrong clocks to age a key early, but [a thief and an outage were enough](bug-stale-block-time-paid-twice.md). So an empty folder again reads the whole chain, unless it has `--stolen-since`.
 
 ## Keys from before the chain
 
@@ -44,7 +44,7 @@ The wait ends when the chain's first batch is as old as the retention. The write
 - A standby with a longer retention than its writer takes over once, and the writer then refuses new keys for 5 to 10 s. Every folder that is too short for the new promise is read again, and says 503 meanwhile.
 - Another gateway's batches of 0.3.0 are taken to promise at least 24 hours. An account with fewer and several gateways ends up with 24, unless they are upgraded with `--lower-keep-hours`.
 - For a day after an upgrade from before 0.3.0, only the upgraded folder and its copies take new keys.
-- A spare does not take an earlier key's word that those keys have expired. In a log without time, an empty folder of such an account waits for the retention, or for `--stolen-since` or `--forget-earlier-keys`.
+- A spare does not take an earlier key's word that those keys have expired. An empty folder of such an account waits for the retention, or for `--stolen-since` or `--forget-earlier-keys`.
 - An idle gateway writes its label every 10 s, and a busy one once for each segment.
 
 ## What the log cannot show
