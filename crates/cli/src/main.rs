@@ -16,6 +16,7 @@ mod mirror_choice;
 mod node;
 mod present_members;
 mod read;
+mod secrets;
 mod state;
 mod statement;
 mod status;
@@ -53,7 +54,7 @@ enum Command {
     Gateway(gateway::Args),
     /// Submit transactions, and wait until they are saved
     Submit(submit::Args),
-    /// Check a receipt or a statement against the cluster file, offline
+    /// Check a receipt or a statement against the cluster file; offline, unless its keys are unknown or retired
     Verify(verify::Args),
     /// Print verified entries of the log
     Read(read::Args),
@@ -81,7 +82,10 @@ fn main() -> ExitCode {
     tidelog_daemon::release::set_commit(COMMIT);
     // It is built in anyway, and runs on more processors than the client library's own choice.
     let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-    let command = Command::parse();
+    let command = match secrets::parse() {
+        Ok(command) => command,
+        Err(refusal) => return fail(refusal),
+    };
     if matches!(
         command,
         Command::Dev(_)
@@ -94,13 +98,12 @@ fn main() -> ExitCode {
     }
     let outcome = run(command);
     STDERR.drain(Duration::MAX);
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            let _ = writeln!(io::stderr(), "error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    outcome.map_or_else(fail, |()| ExitCode::SUCCESS)
+}
+
+fn fail(error: anyhow::Error) -> ExitCode {
+    let _ = writeln!(io::stderr(), "error: {error:#}");
+    ExitCode::FAILURE
 }
 
 fn run(command: Command) -> Result<()> {

@@ -61,14 +61,25 @@ impl Credentials {
         identity: Option<&Path>,
         ca: Option<&Path>,
     ) -> Result<Self, Error> {
-        let read = |path: &Path| {
-            tidelog_core::read_text(path)
-                .map_err(|why| Error::Setup(format!("cannot read {}: {why}", path.display())))
+        // No error quotes a path, since a secret may have been given in its place.
+        let read = |what| {
+            move |path: &Path| {
+                tidelog_core::read_text(path).map_err(|why| {
+                    Error::Setup(format!("cannot read the file of the {what}: {why}"))
+                })
+            }
         };
         Ok(Self {
-            token: token.map(read).transpose()?.map(|token| token.trim().to_owned()),
-            identity: identity.map(read).transpose()?.map(|pem| Identity::from_pem(&pem, &pem)),
-            ca_pem: ca.filter(|it| !it.is_dir()).map(read).transpose()?.map(String::into_bytes),
+            token: token.map(read("token")).transpose()?.map(|token| token.trim().to_owned()),
+            identity: identity
+                .map(read("identity"))
+                .transpose()?
+                .map(|pem| Identity::from_pem(&pem, &pem)),
+            ca_pem: ca
+                .filter(|it| !it.is_dir())
+                .map(read("certificates to trust"))
+                .transpose()?
+                .map(String::into_bytes),
             ca_folder: ca.filter(|it| it.is_dir()).map(PathBuf::from),
             ..Self::default()
         })
@@ -126,6 +137,10 @@ impl Connection {
         let Credentials { token, identity, ca_pem, ca_pem_by_validator, ca_folder, own_tls } =
             credentials;
         let (token, identity) = (token.as_deref().filter(|_| is_home), identity.as_ref());
+        // No port takes a user or a password, and errors quote the address.
+        let scheme = address.split_inclusive("://").next().filter(|it| it.ends_with("://"));
+        let bare = address.rsplit_once('@').map(|it| [scheme.unwrap_or_default(), it.1].concat());
+        let address = bare.as_deref().unwrap_or(address);
         let foreign = own_tls.as_ref().map(|make| make(node, address));
         let file = ca_folder.as_ref().map(|folder| folder.join(format!("{node}.pem")));
         let trust = (foreign.as_ref().map(Trust::Foreign))

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
+use toml::Value;
 
 use crate::decoded_text::decode_text;
 
@@ -39,9 +40,36 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     })
 }
 
+/// Whether `text` holds a private key in PEM, or a URL with a password. Errors and logs quote paths and URLs, so a
+/// setting with such a value is refused before anything uses it.
+pub fn shows_secret(text: &str) -> bool {
+    let has_password = |word: &str| {
+        let user = word.split_once("://").and_then(|(_, rest)| rest.rsplit_once('@'));
+        user.is_some_and(|(user, _)| user.contains(':'))
+    };
+    text.contains("PRIVATE KEY-----") || text.split_whitespace().any(has_password)
+}
+
+/// The key of a setting in `value` that [`shows_secret`].
+fn key_of_secret(key: &str, value: &Value) -> Option<String> {
+    match value {
+        Value::String(text) => shows_secret(text).then(|| key.trim_start_matches('.').into()),
+        Value::Array(items) => items.iter().find_map(|it| key_of_secret(key, it)),
+        Value::Table(it) => {
+            it.iter().find_map(|(name, it)| key_of_secret(&format!("{key}.{name}"), it))
+        }
+        _ => None,
+    }
+}
+
 /// Reads a TOML file. `if_missing` is the remedy when it cannot be read at all.
 pub fn read_toml<T: DeserializeOwned>(path: &Path, if_missing: &str) -> Result<T, FileError> {
-    parse_toml(path, &require_text(path, if_missing)?)
+    let text = require_text(path, if_missing)?;
+    if let Some(key) = key_of_secret("", &Value::Table(parse_toml(path, &text)?)) {
+        let problem = format!("`{key}` holds a private key, or a URL with a password");
+        return Err(FileError::new(path, problem, "give the key's path, or the URL without that"));
+    }
+    parse_toml(path, &text)
 }
 
 pub(crate) fn require_text(path: &Path, if_missing: &str) -> Result<String, FileError> {

@@ -77,7 +77,11 @@ impl Database {
              remedy: put it in a file, and name that with --database-password-file"
         );
         if let Some(path) = &self.database_password_file {
-            config.password(read(path)?.trim_end_matches(['\r', '\n']));
+            // The error quotes no path, since the password may have been given in its place.
+            let password = tidelog_core::read_text(path).map_err(|why| {
+                anyhow!("cannot read the file of --database-password-file: {why}")
+            })?;
+            config.password(password.trim_end_matches(['\r', '\n']));
         } else if let (None, Ok(password)) = (config.get_password(), env::var("PGPASSWORD")) {
             config.password(password);
         }

@@ -82,7 +82,9 @@ impl Gateway {
             ),
             _ => bail!(malformed()),
         }
-        let token = address.gateway_token_file.as_ref().map(read).transpose()?;
+        let token = address.gateway_token_file.as_deref().map(read_text).transpose();
+        // The error quotes no path, since the token may have been given in its place.
+        let token = token.context("cannot read the file of --gateway-token-file")?;
         let token = token.map(|token| format!("Bearer {}", token.trim()).parse()).transpose();
         let token = token.context("--gateway-token-file holds more than a token")?;
         let endpoint = endpoint

@@ -97,6 +97,7 @@ fn listed(path: &Path, credentials: &mut Credentials) -> Result<Vec<Entry<Rights
 fn read(path: &Path, flag: &str) -> Result<String, FileError> {
     read_text(path).map_err(|error| {
         let remedy = format!("check {flag}, and that the gateway's user may read the file");
-        FileError::new(path, format!("cannot read it: {error}"), remedy)
+        // A secret may have been given in the place of its path.
+        FileError::new(Path::new(flag), format!("cannot read its file: {error}"), remedy)
     })
 }

@@ -237,7 +237,9 @@ fn no_refusal_quotes_a_secret() {
         let refusal = bucket(slip).refusal().to_string();
         assert!(refusal.contains("column") && !refusal.contains("hunter2"), "{refusal}");
     }
-    let config = bucket("options.endpoint = 'https://me:hunter2@127.0.0.1'").load().unwrap();
+    let refusal = bucket("options.endpoint = 'https://me:hunter2@127.0.0.1'").refusal().to_string();
+    assert!(refusal.contains("password") && !refusal.contains("hunter2"), "{refusal}");
+    let config = bucket("options.endpoint = 'https://hunter2@127.0.0.1'").load().unwrap();
     let disk = std::sync::Arc::new(tidelog_store::MemoryDisk::new(0));
     let refusal = config.archive(disk).err().expect("errors would quote that URL").to_string();
     assert!(refusal.contains("password") && !refusal.contains("hunter2"), "{refusal}");

@@ -72,7 +72,7 @@ fn it_verifies_the_server_and_takes_no_password_from_the_command_line() {
         (
             "clerk@localhost",
             "--follow --database-ca ours.pem --database-password-file none",
-            "cannot read none",
+            "cannot read the file of --database-password-file",
         ),
         ("clerk:sesame@localhost", "--follow --database-ca ours.pem", "on the command line"),
         (

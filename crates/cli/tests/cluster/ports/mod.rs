@@ -4,4 +4,6 @@ mod bursts;
 mod certificates;
 mod encodings;
 mod quoted_keys;
+mod revoked_streams;
+mod secrets;
 mod small_frames;
