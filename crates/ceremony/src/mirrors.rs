@@ -155,6 +155,7 @@ fn changed(
     former.retain(|id| list.iter().all(|it| it.node.id != *id));
     let agree = change.agree.unwrap_or(cluster.mirrors.agree().unwrap_or(0) as u8);
     let mirrors = cluster
+        .clone()
         .with_mirrors(list, agree)
         .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))?
         .mirrors;
@@ -172,6 +173,13 @@ fn changed(
             document["former_mirrors"] =
                 value(Array::from_iter(former.iter().map(|id| i64::from(id.0))))
         }
+    }
+    let names = cluster.former_mirror_names.iter().chain(&change.remove);
+    let names =
+        Array::from_iter(names.filter(|it| mirrors.iter().all(|m| m.node.operator.name != **it)));
+    match names.is_empty() {
+        true => drop(document.remove("former_mirror_names")),
+        false => document["former_mirror_names"] = value(names),
     }
     let tables = Tables { mirror: mirrors.iter().cloned().map(MirrorTable::from).collect() };
     let tables = toml::to_string(&tables).map_err(|error| cannot_write(path, error))?;

@@ -107,6 +107,8 @@ pub struct Cluster {
     pub mirrors: Mirrors,
     /// The ids of the mirrors that were taken off that list, which no charter gives out again (rule J2).
     pub former_mirrors: BTreeSet<NodeId>,
+    /// Their names, by which ports shut their clients out.
+    pub former_mirror_names: BTreeSet<String>,
     pub(crate) lineage: Lineage,
 }
 
@@ -127,6 +129,8 @@ struct ClusterFile {
     agree: Option<u8>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     former_mirrors: BTreeSet<NodeId>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    former_mirror_names: BTreeSet<String>,
     rules: SharedRules,
     validator: Vec<Entry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -226,6 +230,7 @@ impl Cluster {
             coin_key,
             agree,
             former_mirrors,
+            former_mirror_names,
             rules,
             validator,
             added_seat,
@@ -304,10 +309,14 @@ impl Cluster {
             return Err(FileError::new(path, problem, FRESH_COPY));
         }
         let mirrors = mirror.into_iter().map(Mirror::from).collect();
-        Self { former_mirrors, ..Self::new(Arc::new(committee), addresses, operators) }
-            .with_mirrors(mirrors, agree.unwrap_or(0))
-            .and_then(|cluster| cluster.with_tables(handover, address))
-            .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))
+        Self {
+            former_mirrors,
+            former_mirror_names,
+            ..Self::new(Arc::new(committee), addresses, operators)
+        }
+        .with_mirrors(mirrors, agree.unwrap_or(0))
+        .and_then(|cluster| cluster.with_tables(handover, address))
+        .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))
     }
 
     /// A cluster without mirrors.
@@ -322,6 +331,7 @@ impl Cluster {
             operators,
             mirrors: Mirrors::default(),
             former_mirrors: BTreeSet::new(),
+            former_mirror_names: BTreeSet::new(),
             lineage: Lineage::default(),
         }
     }
@@ -400,6 +410,7 @@ impl Cluster {
             coin_key,
             agree,
             former_mirrors: self.former_mirrors.clone(),
+            former_mirror_names: self.former_mirror_names.clone(),
             rules,
             validator,
             added_seat,

@@ -47,6 +47,9 @@ pub enum SuccessionError {
     /// A new node has an id that may have been in use.
     #[error("node {0} is new, so its id must be above {1}")]
     ReusedId(NodeId, NodeId),
+    /// An id comes back that an earlier charter has dropped.
+    #[error("the id {0} is that of a node that has left")]
+    RetiredId(NodeId),
     /// A node has a key that another node had.
     #[error("node {0} has a key of another node")]
     ReusedKey(NodeId),
@@ -93,8 +96,13 @@ impl Charter {
         old.payers.iter().try_for_each(|payer| check_payer(payer, new))
     }
 
-    /// Checks that `next` brings back no key of the `earlier` terms that this charter lacks.
+    /// Checks that `next` brings back no key or node id of the `earlier` terms that this charter lacks.
     pub fn check_retired(&self, earlier: &Terms, next: &Charter) -> Result<(), SuccessionError> {
+        let lists = |terms: &Terms, id| terms.nodes().any(|(node, _)| node.id == id);
+        let mut ids = next.terms().nodes().map(|(node, _)| node.id);
+        if let Some(id) = ids.find(|id| !lists(self.terms(), *id) && lists(earlier, *id)) {
+            return Err(SuccessionError::RetiredId(id));
+        }
         let (earlier_keys, present) = (all_keys(earlier), all_keys(self.terms()));
         match all_keys(next.terms()).difference(&present).any(|key| earlier_keys.contains(key)) {
             true => Err(SuccessionError::RetiredKey(earlier.epoch)),
@@ -116,8 +124,10 @@ fn all_keys(terms: &Terms) -> BTreeSet<&[u8]> {
 fn check_nodes(old: &Terms, new: &Terms) -> Result<(), SuccessionError> {
     let owners = BTreeMap::from_iter(node_keys(old));
     let ids = BTreeSet::from_iter(owners.values());
+    // Nothing is above the last id, so after that only `check_retired` tells a new one from a used one.
+    let has_wrapped = old.last_node == NodeId(u16::MAX) && new.protocol >= Protocol::EXPELLING;
     for (key, id) in node_keys(new) {
-        if id <= old.last_node && !ids.contains(&id) {
+        if id <= old.last_node && !ids.contains(&id) && !has_wrapped {
             return Err(SuccessionError::ReusedId(id, old.last_node));
         }
         if owners.get(key).is_some_and(|owner| *owner != id) {

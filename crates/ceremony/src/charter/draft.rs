@@ -61,9 +61,11 @@ pub fn draft(
     }
     // No charter's `last_node` need cover a mirror of epoch 0 that no charter has listed.
     let ids = cluster.mirrors.iter().map(|it| it.node.id).chain(cluster.former_mirrors.clone());
-    let last_id = ids.filter(|id| *id <= HIGHEST_CHOSEN_ID).fold(terms.last_node, NodeId::max);
+    let mut used_ids = BTreeSet::from_iter(ids);
+    let last_id = used_ids.range(..=HIGHEST_CHOSEN_ID).copied().fold(terms.last_node, NodeId::max);
+    used_ids.extend(cluster.charters().iter().flat_map(|it| it.terms().nodes()).map(|it| it.0.id));
     let mirrors = terms.mirrors.iter().cloned().collect();
-    let mut draft = Draft { cluster_file, terms, mirrors, last_id };
+    let mut draft = Draft { cluster_file, terms, mirrors, last_id, used_ids };
     draft.remove_seats(change)?;
     draft.change_seats(&change.seats)?;
     draft.add_seats(&change.add_seats)?;
@@ -78,7 +80,8 @@ pub fn draft(
         draft.node_to_move(name)?.operator.contact.clone_from(contact);
     }
 
-    let Draft { mut terms, mirrors, .. } = draft;
+    let Draft { mut terms, mut mirrors, .. } = draft;
+    mirrors.sort_by_key(|it| it.node.id);
     let refuse = |error: &dyn std::error::Error| {
         FileError::new(cluster_file, format!("the charter is refused: {error}"), CORRECT)
     };
@@ -137,6 +140,7 @@ struct Draft<'a> {
     terms: Terms,
     mirrors: Vec<Mirror>,
     last_id: NodeId,
+    used_ids: BTreeSet<NodeId>,
 }
 
 impl Draft<'_> {
@@ -259,7 +263,12 @@ impl Draft<'_> {
     fn new_id(&mut self) -> Result<NodeId, FileError> {
         let used_up =
             || FileError::new(self.cluster_file, "no node id is left", "found a new cluster");
-        self.last_id = NodeId(self.last_id.0.checked_add(1).ok_or_else(used_up)?);
+        if self.last_id == NodeId(u16::MAX) {
+            (self.last_id, self.terms.protocol) =
+                (NodeId(0), self.terms.protocol.max(Protocol::EXPELLING));
+        }
+        let mut later = (self.last_id.0 + 1..=u16::MAX).map(NodeId);
+        self.last_id = later.find(|id| !self.used_ids.contains(id)).ok_or_else(used_up)?;
         Ok(self.last_id)
     }
 }

@@ -181,7 +181,7 @@ impl Proposal {
         let mut before = validators.chain(self.present_mirrors().iter().map(|it| &it.node));
         let was_anothers = self.cluster.former_mirrors.contains(id)
             || self.cluster.mirrors.iter().any(|it| it.node.id == *id && it.signing_key != *key);
-        if was_anothers && *id > self.present.terms().last_node {
+        if was_anothers && self.present.terms().nodes().all(|it| it.0.id != *id) {
             return Err(format!("{name} has the id {id}, which a mirror has had before"));
         }
         if before.any(|it| it == node) {

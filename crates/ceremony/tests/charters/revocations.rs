@@ -109,12 +109,25 @@ fn a_change_of_mirrors_keeps_the_mode_of_the_cluster_file_and_a_link_to_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_node_can_join_after_a_charter_with_the_last_id() {
     let firms = Consortium::new();
     let first = firms.draft(&firms.newcomer(3, "bank")).unwrap();
     let mut terms = first.next.terms().clone();
     (terms.seats[3].node.id, terms.last_node) = (NodeId(u16::MAX), NodeId(u16::MAX));
     firms.begin(&Proposal { next: Charter::new(terms).unwrap(), ..first });
-    assert!(firms.draft(&firms.newcomer(2, "other")).is_ok(), "known issue: no id is left");
+
+    let second = firms.draft(&firms.newcomer(2, "other")).unwrap();
+    let terms = second.next.terms();
+    assert_eq!((terms.seats[2].node.id, terms.protocol), (NodeId(6), Protocol::EXPELLING));
+    for (id, protocol, cause) in
+        [(3, Protocol::EXPELLING, "has left"), (6, Protocol::TIMED, "must")]
+    {
+        let mut terms = terms.clone();
+        (terms.seats[2].node.id, terms.protocol) = (NodeId(id), protocol);
+        let next = Charter::new(terms).unwrap();
+        let retired = second.present.check_retired(second.cluster.charters()[0].terms(), &next);
+        let refusal = second.present.check_successor(&next).and(retired).unwrap_err();
+        assert!(refusal.to_string().contains(cause), "{refusal}");
+    }
+    firms.begin(&second);
 }

@@ -133,7 +133,6 @@ fn a_mirror_that_has_lost_its_proofs_waits_for_those_of_its_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_client_with_the_name_of_a_mirror_is_out_once_set_mirrors_removes_that() {
     let mut cluster = Cluster::created_with_mirrors(4, 3);
     let (path, hash) = (cluster.path(&cluster.config(0)), Digest::of(b"token"));
@@ -143,7 +142,7 @@ fn a_client_with_the_name_of_a_mirror_is_out_once_set_mirrors_removes_that() {
     cluster.ok(&["found", "set-mirrors", ".tidelog/cluster.toml", "--remove=mirror-6"]);
     cluster.start(0);
     until("it listens", || cluster.get(0, "/livez").0 == 200);
-    assert_eq!(ask(cluster.client_port(0), "token", "GET /v1/status"), 401, "known issue");
+    assert_eq!(ask(cluster.client_port(0), "token", "GET /v1/status"), 401);
 }
 
 #[test]

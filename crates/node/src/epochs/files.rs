@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 
-use super::known::Role;
+use super::known::{Known, Role};
 use super::tracker::Epochs;
 use crate::config::{KeyFile, proofs};
 use crate::status::StatusBoard;
@@ -24,12 +24,29 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>) {
         {
             tracing::warn!("{warning}: {cause}");
         }
+        let warning = unremoved_mirror(&epochs.known());
+        if !board.set_warning("mirrors", warning.clone())
+            && let Some(warning) = warning
+        {
+            tracing::warn!("{warning}");
+        }
         tokio::select! {
             _ = known.changed() => {}
             _ = durable.changed() => {}
             () = tokio::time::sleep(RETRY), if failure.is_some() => {}
         }
     }
+}
+
+/// `set-mirrors` cannot tell that a copy of the cluster file lacks the handovers, and so has no say any more.
+fn unremoved_mirror(known: &Known) -> Option<String> {
+    let mirror =
+        known.mirrors.iter().find(|it| known.cluster.former_mirrors.contains(&it.node.id))?;
+    let name = &mirror.node.operator.name;
+    Some(format!(
+        "{name} was taken off its cluster file, but is still served, since the charter lists it: use \
+         `tidelog charter draft --remove-mirror {name}`"
+    ))
 }
 
 /// A failure comes with a warning, which every client may see, and its cause.

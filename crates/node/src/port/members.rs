@@ -24,7 +24,7 @@ impl Members {
         let newest = charters.last().expect("the founding charter is one").terms();
         let present = newest.nodes().map(|it| it.0).chain(mirrors.iter().map(|it| &it.node));
         let stay = BTreeSet::from_iter(present.map(|node| node.id).chain([me]));
-        let mut members = Self::default();
+        let mut members = Self { former: cluster.former_mirror_names.clone(), ..Self::default() };
         for payer in newest.payers.iter() {
             let names = if payer.can_pay() { &mut members.present } else { &mut members.former };
             names.insert(payer.name.clone());

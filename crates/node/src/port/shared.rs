@@ -178,7 +178,11 @@ impl Shared {
     pub fn readiness(&self) -> Result<(), Rejection> {
         let disk = self.disk.get().map_or(Ok(()), DiskWatch::check);
         disk.map_err(|hang| Rejection::Unavailable(hang.to_string()))?;
-        require_no_lagging_mirror(&self.progress()?)?;
+        let status = self.progress()?;
+        if status.membership() != Membership::Member {
+            return Err(Rejection::Unavailable(status.detail));
+        }
+        require_no_lagging_mirror(&status)?;
         let why = self.services.read().as_ref().and_then(|it| it.submissions.why_all_are_held_up());
         why.map_or(Ok(()), |why| Err(Rejection::Unavailable(why.into())))
     }

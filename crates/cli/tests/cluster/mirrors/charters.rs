@@ -110,6 +110,7 @@ fn validators_only_vote_from_the_charter_that_sets_agree_to_the_one_that_clears_
     until("the mirror to have left", || {
         get(port, "/v1/status").1.contains(r#""membership":"left""#)
     });
+    assert_eq!(get(port, "/readyz").0, 503);
     until("it to refuse", || {
         get(port, &format!("/v1/log?from={from}&proofs=true")).1.contains("does not list")
     });

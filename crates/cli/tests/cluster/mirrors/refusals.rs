@@ -123,7 +123,8 @@ fn a_refused_change_of_the_list_leaves_the_cluster_file_as_it_was() {
     let fingerprint = cluster.ok(&add);
     assert_eq!(cluster.ok(&add), fingerprint);
     assert_ne!(cluster.ok(&set("--remove", "new")), fingerprint);
-    assert_eq!(text(), before.replace("agree = 2\n", "agree = 2\nformer_mirrors = [6]\n"));
+    let after = "agree = 2\nformer_mirrors = [6]\nformer_mirror_names = [\"new\"]\n";
+    assert_eq!(text(), before.replace("agree = 2\n", after));
 }
 
 #[test]
