@@ -30,8 +30,11 @@ One wrong guess was that a leaver could now leave a member at any failed call. A
 
 Each piece takes two barriers, and each change of member a lease's worth of blocks. Voters compare 16 bytes of each header's nonce. A former key that is not expelled can learn the number of blocks.
 
-Validators of 0.3.0 would propose cuts that the others refuse, so the rule needs protocol 4. Under an earlier one the leaver does the same and nothing expires: a member that seals a piece and then stalls through the whole wait can still add a copy.
-Nor does a leaver whose disk is put back know of a lease that is still running.
+The rule first held only under protocol 4. Validators of 0.3.0 do propose expired pieces, and an asynchronous view needs q proposals to get their votes, so to refuse theirs could halt a mixed cluster for good.
+But only the refusal needs protocol 4. Under any protocol, this release never proposes an expired piece. That leaves a second copy to a validator of 0.3.0, or to a liar, which can replay bytes anyway.
+
+An independent test then let a leaver of 0.3.0 hand on to upgraded members, and got about 40 second copies. Members no longer answer its question, so it keeps its batches until it is upgraded.
+A leaver whose disk is put back does not know of a lease that is still running.
 
 ## Tests
 

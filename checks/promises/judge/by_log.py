@@ -8,9 +8,10 @@ from operator import attrgetter
 from zlib import crc32
 
 from promises.harness.record import body, row, summary
-from promises.judge.proofs import COUNTED, KINDS, digest_of, kind_proven
+from promises.judge.proofs import COUNTED, KINDS, kind_proven
 
 SLOT = attrgetter("slot")
+LEASE = b"tidelog/leavers/"
 # Verifying is slow in Python, so receipts are sampled.
 MOST_RECEIPTS = 150
 # For each view that a page was read in: the promises at stake, those that a topic adds, and what it
@@ -30,9 +31,8 @@ VIEWS = {
 
 
 def is_piece_of(leaver: int, header: dict) -> bool:
-    """From protocol 4 on, the nonce ends with the last block of a lease (rule H14)."""
-    leased = (b"tidelog/leavers/" + leaver.to_bytes(8, "big")).hex()
-    return header["nonce"].startswith((leased, digest_of(b"tidelog/leaver/", leaver)))
+    """The nonce ends with the last block of a lease (rule H14)."""
+    return header["nonce"].startswith((LEASE + leaver.to_bytes(8, "big")).hex())
 
 
 def saved_stays(history):
@@ -89,6 +89,8 @@ def plain_answers_are_true(history):
         for slot in [slot for slot, _ in copies if slot >= left_at]:
             is_marked = is_piece_of(node, history.headers[slot])
             yield "N59", not is_marked and f"slot {slot} is not marked as handed on by {node}"
+            is_copy = is_sound and len(copies) > 1
+            yield "N59", is_copy and f"{name} was handed on, and is at {copies}"
         if outcomes == {"refused"}:
             yield "G7", copies and f"{name} was only refused, and is at {copies}"
         was_retried = len(every) > 1 and "accepted" not in outcomes

@@ -28,20 +28,19 @@ pub struct StatementWriter {
     validators: Validators,
     reader: Reader,
     checker: StatementChecker,
-    until: Minute,
     unsent: VecDeque<StatementLine>,
     /// How many handovers it has so far. It has them all, so that the founders' cluster file is enough to check it.
     handovers: usize,
     /// The blocks of the last attested page that has any, with their acks.
     chain: (Vec<Block>, Vec<Ack>),
-    /// Whether it needs no more proof of who the mirrors of epoch 0 are.
-    has_signers: bool,
+    /// The proof of who the mirrors of epoch 0 are, until a page needs it.
+    mirrors: Option<MirrorList>,
     payments: u64,
 }
 
 impl StatementWriter {
     pub(crate) async fn start(
-        validators: Validators,
+        mut validators: Validators,
         topic: Bytes,
         period: Range<Minute>,
     ) -> Result<Self, Error> {
@@ -55,6 +54,7 @@ impl StatementWriter {
         )?;
         // One slot on either side shows that the period is covered.
         let (from, end) = (Position { slot: start.slot()?.minus(1), index: 0 }, end.next());
+        let mirrors = rely_on_listed_mirrors(&mut validators, until).await?;
         let cluster = (*validators.epochs.members().cluster).clone();
         let heading =
             Heading { cluster: cluster.committee.id(), topic: topic.clone(), since, until };
@@ -72,10 +72,9 @@ impl StatementWriter {
             )?,
             reader: Reader::new(validators.clone(), Read { from, ..Read::default() }, scope),
             unsent: [StatementLine::Statement(heading)].into(),
-            until,
             handovers: 0,
             chain: Default::default(),
-            has_signers: validators.options.signers.is_some(),
+            mirrors,
             payments: 0,
             validators,
         })
@@ -104,10 +103,8 @@ impl StatementWriter {
 
     async fn add_page(&mut self, mut line: StatementLine) -> Result<(), Error> {
         if let StatementLine::Attested { page, .. } = &mut line {
-            if !self.has_signers && page.acks.first().is_some_and(|it| it.epoch == 0) {
-                let list = mirror_list(&self.validators, self.until).await?;
-                self.add(list)?;
-                self.has_signers = true;
+            if let Some(list) = self.mirrors.take_if(|_| page.acks.iter().any(|it| it.epoch == 0)) {
+                self.add(StatementLine::Mirrors(list))?;
             }
             if (&page.blocks, &page.acks) == (&self.chain.0, &self.chain.1) {
                 (page.blocks, page.acks) = Default::default();
@@ -162,8 +159,39 @@ async fn whole_slot(validators: &Validators, slot: Slot) -> Result<SlotProof, Er
     first_answer(validators, || validators.readers(None), ask).await
 }
 
+/// Before the first charter, the cluster file may have other mirrors or another `agree` than the founders have now.
+/// A statement is judged by their list, so this has `validators` read by it too, and returns it.
+async fn rely_on_listed_mirrors(
+    validators: &mut Validators,
+    until: Minute,
+) -> Result<Option<MirrorList>, Error> {
+    let members = validators.epochs.members();
+    if validators.options.signers.is_some() || matches!(members.findings, Ok(None)) {
+        return Ok(None);
+    }
+    let Some(list) = validators.within(0, mirror_list(validators, until)).await.transpose()? else {
+        return Ok(None);
+    };
+    let mut known = Vec::from_iter(members.cluster.mirrors.iter().cloned());
+    known.retain(|it| list.keys.contains(&(it.node.id, Digest(it.signing_key))));
+    let mirrors = Mirrors::new(known, list.agree).map_err(|_| {
+        let agree = list.agree;
+        Error::Setup(format!(
+            "{agree} mirrors must now attest, and the cluster file has too few of them; get the members' present file"
+        ))
+    })?;
+    if mirrors != members.cluster.mirrors {
+        let (mut cluster, mut options) =
+            ((*members.cluster).clone(), (*validators.options).clone());
+        options.mirror.take_if(|name| mirrors.iter().all(|it| it.node.operator.name != *name));
+        cluster.mirrors = mirrors;
+        *validators = Validators::new(cluster, options)?;
+    }
+    Ok(Some(list))
+}
+
 /// The founders' word, from `until` or later, on who the mirrors are. Every node hears it from them.
-async fn mirror_list(validators: &Validators, until: Minute) -> Result<StatementLine, Error> {
+async fn mirror_list(validators: &Validators, until: Minute) -> Result<MirrorList, Error> {
     let cluster = &validators.epochs.members().cluster.clone();
     let ask = |source, mut stub: Stub| async move {
         let validator = numbered(source);
@@ -182,12 +210,12 @@ async fn mirror_list(validators: &Validators, until: Minute) -> Result<Statement
 }
 
 /// The mirrors in `overview`, which the cluster file may lack, if f + 1 founders have signed them for one minute from `until` on.
-fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Minute) -> Option<StatementLine> {
+fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Minute) -> Option<MirrorList> {
     let key = |it: &Member| {
         Some((NodeId(it.id.try_into().ok()?), Digest(it.signing_key[..].try_into().ok()?)))
     };
-    let keys: Vec<_> =
-        overview.mirrors.iter().take(Mirrors::MAX).map(key).collect::<Option<_>>()?;
+    let listed = overview.mirrors.iter().filter(|_| overview.agree > 0);
+    let keys: Vec<_> = listed.take(Mirrors::MAX).map(key).collect::<Option<_>>()?;
     let agree = overview.agree.try_into().ok()?;
     let (founders, mut lists) = (&cluster.committee, BTreeMap::new());
     founders.thresholds().validators().zip(&overview.members).find_map(|(signer, member)| {
@@ -203,6 +231,6 @@ fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Minute) -> Opti
         if minute >= until && founders.verify(signer, &list.statement(), &signature) {
             list.acks.push(Ack { signer, signature, epoch: 0 });
         }
-        (list.acks.len() > founders.thresholds().f).then(|| StatementLine::Mirrors(list.clone()))
+        (list.acks.len() > founders.thresholds().f).then(|| list.clone())
     })
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    BlockNumber, Digest, Epoch, Lease, Protocol, Rules, Signer, Thresholds, ValidatorId,
-    ValidatorSet, Verifier, codec,
+    BlockNumber, Digest, Epoch, Lease, Rules, Signer, Thresholds, ValidatorId, ValidatorSet,
+    Verifier, codec,
 };
 
 use crate::answer_budget::AnswerBudget;
@@ -71,7 +71,6 @@ impl Context {
     /// Whether a batch with this `nonce` is a leaver's piece whose lease ends before `block` (rule L5).
     pub fn has_expired(&self, nonce: &Digest, block: BlockNumber) -> bool {
         Lease::of(nonce).is_some_and(|it| it.last < block)
-            && self.rules().protocol >= Protocol::EXPELLING
     }
 
     /// Whether it has expired in any of the instances that `head` opens.

@@ -9,7 +9,7 @@ use tidelog_core::{
     Ack, ApprovedCharter, Digest, FileError, Keyring, Protocol, SecretKeys, Signer, Statement,
     ValidatorId, Verifier,
 };
-use tidelog_node::config::KeyFile;
+use tidelog_node::config::{KeyFile, applicants};
 use tidelog_node::found::{Armored, write_file};
 
 use super::node_files::NodeFiles;
@@ -58,6 +58,8 @@ pub fn approve(proposal: &Proposal, node: &NodeFiles, out: &Path) -> Result<Path
         .and_then(|key| encryption::encrypt(&key, &charter.0, &secrets.coin));
     let signature = keyring.sign(&Statement::Approve { charter });
     let ack = Ack { signer, signature, epoch: present.terms().epoch };
+    // A folder of keys that is mounted read-only must not stand in the way of a charter. One approver's note is enough.
+    _ = applicants::note(&node.key_file, present, next);
     write_file(&path, Approval { charter, ack, coin_share }.armor())?;
     Ok(path)
 }

@@ -83,3 +83,49 @@ impl Cluster {
         command
     }
 }
+
+#[test]
+fn a_newcomer_is_told_that_its_charter_has_lost_to_a_rival_and_joins_by_the_next() {
+    let cluster = Cluster::running(4);
+    let port = cluster.enrol("bank", 1, &[]);
+    let apply = || {
+        cluster.approve_charter(&["--seat=3=bank.member"]);
+        let mut node =
+            cluster.command(&["node", "--config=bank/node.toml", "--charter=next.charter"]);
+        let log = fs::File::create(cluster.path("bank.log")).unwrap();
+        let process = Process(node.stderr(log).spawn().unwrap());
+        until("it waits", || get(port, "/v1/status").1.contains("waits for the handover"));
+        process
+    };
+    let loser = apply();
+    // The rival gives its id to another node.
+    let _mirror = cluster.add_mirror();
+    until("it is told", || {
+        let said =
+            [get(port, "/v1/status").1, fs::read_to_string(cluster.path("bank.log")).unwrap()];
+        said.iter().all(|it| it.contains("another charter has been passed"))
+    });
+
+    drop(loser);
+    let _newcomer = apply();
+    assert!(cluster.submit_charter().0.wait().unwrap().success());
+    until("it is ready", || get(port, "/readyz").0 == 200);
+}
+
+#[test]
+fn a_validator_says_that_set_mirrors_has_removed_nobody_after_the_first_charter() {
+    let cluster = Cluster::mirrored(1);
+    cluster.change_charter(&[]);
+    cluster.ok(&[
+        "found",
+        "set-mirrors",
+        ".tidelog/cluster.toml",
+        "--remove=mirror-4",
+        "--agree=0",
+    ]);
+    cluster.signal(0, rustix::process::Signal::HUP);
+    let is_noted = || cluster.get(0, "/v1/status").1.contains("--remove-mirror mirror-4");
+    until("it says so", || is_noted() && cluster.logged(0).contains("is still served"));
+    cluster.change_charter(&["--remove-mirror=mirror-4", "--agree=0"]);
+    until("the note has gone", || !is_noted());
+}

@@ -210,6 +210,22 @@ fn a_statement_from_before_the_first_charter_verifies_with_a_file_that_lacks_its
 }
 
 #[test]
+fn a_payee_whose_file_has_another_agree_than_the_founders_gets_its_statement() {
+    for agree in ["--agree=3", "--agree=0"] {
+        let mut cluster = Cluster::created_with_mirrors(4, 3);
+        cluster.ok(&["found", "set-mirrors", ".tidelog/cluster.toml", agree]);
+        let clocks = Clocked::start(&cluster);
+        (4..7).for_each(|node| cluster.start(node));
+        a_day(&cluster, &clocks, |_| ());
+        (4..7).for_each(|node| cluster.until_ready(node));
+        cluster.ok(&["found", "set-mirrors", ".tidelog/cluster.toml", "--agree=1"]);
+        (0..10).for_each(|_| _ = statement(&cluster, "09:01", "17:00"));
+        go_offline(&cluster);
+        assert_eq!(printed(&cluster, &VERIFY), ["0901 09:01", "1200 12:00"]);
+    }
+}
+
+#[test]
 fn a_log_without_time_is_refused_with_a_remedy_that_works() {
     let cluster = created_unsigned();
     let clocks = Clocked::start(&cluster);

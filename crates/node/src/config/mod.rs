@@ -3,6 +3,7 @@
 //! All three are checked against each other before anything starts, and a refusal names the file,
 //! the key and the remedy.
 
+pub mod applicants;
 mod check;
 mod file;
 mod identity;

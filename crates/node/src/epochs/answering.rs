@@ -4,7 +4,7 @@
 //! were ordered, the number of blocks, and the slots of the pieces that it has handed on. It learns nothing else.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use tidelog_core::{Batch, BlockNumber, Chunk, Digest, FullBlock, Slot, Tip, ValidatorId, codec};
@@ -17,6 +17,7 @@ use super::known::{Known, Listing, Role};
 use super::piece::{self, Contents};
 use super::taking_on::TakingOn;
 use super::tracker::Epochs;
+use crate::config::applicants;
 use crate::reading::LogStores;
 use crate::status::StatusBoard;
 
@@ -36,28 +37,27 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on:
         let seconds_a_byte = known.listings.len() as f64 / PROOF_BYTES_PER_S;
         let taking_on = taking_on.clone();
         tokio::spawn(async move {
-            let caller = known.listing_of(&key)?.clone();
-            let save = async |last, piece| {
-                let slot = taking_on.save(&epochs, board.log_stores()?, &caller, piece, last).await;
-                let chunks = |slot| epochs.known().cluster.sizes().at(slot).n;
-                Some(
-                    slot.map_or(Answer::NotSaved, |slot| Answer::Saved {
-                        slot,
-                        chunks: chunks(slot),
-                    }),
-                )
-            };
-            let decided = match request {
-                Request::Save(piece) if known.may_hand_on(&caller) => save(None, piece).await?,
-                Request::SaveBy(last, piece) if known.may_hand_on(&caller) => {
-                    save(Some(last), piece).await?
+            let caller = known.listing_of(&key).cloned();
+            let leaver = caller.clone().filter(|it| known.may_hand_on(it));
+            let decided = match (request, leaver) {
+                (Request::SaveBy(last, piece), Some(leaver)) => {
+                    match taking_on.save(&epochs, board.log_stores()?, &leaver, piece, last).await {
+                        Some(slot) => Answer::Saved {
+                            slot,
+                            chunks: epochs.known().cluster.sizes().at(slot).n,
+                        },
+                        None => Answer::NotSaved,
+                    }
                 }
-                Request::Head if known.may_hand_on(&caller) => {
+                (Request::Head, Some(_)) => {
                     Answer::Head(taking_on.head(board.log_stores()?, &Batch::default()).await?)
                 }
-                _ => spawn_blocking(move || decide(&epochs, &board, &known, &caller, request))
-                    .await
-                    .ok()??,
+                (request, _) => spawn_blocking(move || match caller {
+                    Some(caller) => decide(&epochs, &board, &known, &caller, request),
+                    None => tell_applicant(&epochs, &known, &key, request),
+                })
+                .await
+                .ok()??,
             };
             let bytes = codec::encode(&decided);
             let charged = if matches!(decided, Answer::Proof(_)) { bytes.len() } else { 0 };
@@ -67,6 +67,22 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on:
             Some(())
         });
     }
+}
+
+/// A newcomer whose charter has lost to another is given the proof of that one.
+fn tell_applicant(
+    epochs: &Epochs,
+    known: &Known,
+    key: &[u8; 32],
+    request: Request,
+) -> Option<Answer> {
+    let Request::News(epoch) = request else { return None };
+    let proof = known.cluster.handovers().get(usize::try_from(epoch).ok()?)?;
+    let applicants = applicants::read(epochs.config.key_path());
+    applicants
+        .iter()
+        .any(|it| (&it.key, it.epoch) == (key, epoch))
+        .then(|| Answer::Proof(proof.clone()))
 }
 
 fn decide(
@@ -126,7 +142,15 @@ fn decide(
             };
             batches.into_iter().map(was_ordered).collect::<Option<_>>().map(Answer::Ordered)
         }
-        Request::Save(_) | Request::SaveBy(..) | Request::Head | Request::Confirm(..) => None,
+        Request::Save(_) => {
+            static SAID: Once = Once::new();
+            let name = &caller.node.operator.name;
+            SAID.call_once(|| {
+                tracing::warn!("{name} must be upgraded from 0.3.0 to hand on what it has accepted")
+            });
+            None
+        }
+        Request::SaveBy(..) | Request::Head | Request::Confirm(..) => None,
         Request::Shares(slots, bytes) => {
             let own = known.listing_of(known.own_key.verifying_key().as_bytes())?;
             let is_successor = known.role == Role::Leaver

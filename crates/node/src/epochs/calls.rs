@@ -33,7 +33,7 @@ pub(super) enum Request {
     /// I hold the seat that you held, or that is removed. Give me your chunks of the first of these slots, up to about so many bytes.
     /// Each comes with the digest of its header, in case you lack its block.
     Shares(Vec<(Slot, Digest)>, u32),
-    /// What 0.3.0 asks in place of [`Self::SaveBy`].
+    /// What 0.3.0 asks in place of [`Self::SaveBy`], even for ordered batches. So it gets no answer.
     Save(Bytes),
     /// Is that piece of mine in this slot?
     Confirm(Slot, Contents),

@@ -169,13 +169,13 @@ async fn save_all(
     }
 }
 
-/// The answer of `member`, unless it does not run. Any other failure is repeated, since it may still be busy with a
+/// The answer of `member`, unless it does not run with that key. Any other failure is repeated, since it may still be busy with a
 /// piece, and to turn to another costs a whole lease.
 async fn reach(epochs: &Epochs, member: &Listing, request: &Request) -> Option<Answer> {
     loop {
         sleep(PAUSE).await;
         match call_without_limit(epochs, &epochs.known().own_key, member, request).await {
-            Ok((_, answer)) => return Some(answer),
+            Ok((key, answer)) => return (key == *member.key.as_bytes()).then_some(answer),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => return None,
             Err(_) => {}
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Batch, BlockNumber, Digest, Lease, NodeId, Protocol, Quota, Slot, Verifier};
+use tidelog_core::{Batch, BlockNumber, Digest, Lease, NodeId, Quota, Slot, Verifier};
 use tidelog_net::RateLimiter;
 use tokio::task::spawn_blocking;
 
@@ -67,7 +67,7 @@ impl TakingOn {
         stores: &LogStores,
         caller: &Listing,
         bytes: Bytes,
-        last: Option<BlockNumber>,
+        last: BlockNumber,
     ) -> Option<Slot> {
         let leaver = caller.node.id;
         let path = self.config.data().join(format!("leaver-{}", leaver.0));
@@ -92,9 +92,7 @@ impl TakingOn {
         };
         let (found, search) = spawn_blocking(find).await.ok()?;
         self.searches.lock().insert(leaver, search);
-        let known = epochs.known();
-        let last = last.filter(|_| known.cluster.charter().terms().protocol >= Protocol::EXPELLING);
-        let nonce = last.map_or(piece::nonce(leaver), |last| Lease { leaver, last }.nonce());
+        let (known, nonce) = (epochs.known(), Lease { leaver, last }.nonce());
         let slot = match found? {
             Some(slot) => slot,
             None if known.may_hand_on(caller) => self.port.order(piece.clone(), nonce).await?,

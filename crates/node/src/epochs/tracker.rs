@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ed25519_dalek::VerifyingKey;
 use parking_lot::Mutex;
 use tidelog_api::{Membership, Status};
 use tidelog_core::{
-    Cluster, Epoch, FileError, Handover, HandoverError, Keychain, Keyring, Minute, Protocol, Signer,
+    Cluster, Epoch, FileError, Handover, HandoverError, Keychain, Keyring, Minute, MirrorList,
+    Protocol, Signer,
 };
 use tidelog_net::{Inboxes, Mesh, UnusableKey};
 use tidelog_protocol::Summary;
@@ -18,10 +20,12 @@ use tokio::sync::watch;
 
 use super::keys::HeldKeys;
 use super::known::{Known, Role};
+use crate::config::applicants::{self, Applicant};
 use crate::{Config, Error, peers};
 
 /// An empty file in a leaver's data folder. The members may get keys that it does not know, and could not release it again.
 const RELEASED: &str = "may-be-switched-off";
+const OVERTAKEN: &str = "another charter has been passed in place of its own: draft that again, and restart it with the new one";
 
 pub(crate) struct Epochs {
     /// What the node was started with.
@@ -54,7 +58,7 @@ impl Epochs {
             is_released: (config.me.is_mirror() || config.data().join(RELEASED).exists()).into(),
             keys,
         };
-        epochs.tell_mesh(&known)?;
+        epochs.tell_mesh(&known, &applicants::read(config.key_path()))?;
         Ok((Arc::new(epochs), inboxes))
     }
 
@@ -86,14 +90,25 @@ impl Epochs {
     /// Before the first charter, a validator's signature on its mirrors and the log's time in `status` (rule X20).
     pub fn sign_mirrors(&self, status: &Status) -> Option<Bytes> {
         let known = Some(self.known()).filter(|it| it.epoch() == 0 && status.log_time_s > 0)?;
-        let list = known.mirrors.list_at(Minute::at(Duration::from_secs(status.log_time_s)))?;
+        if known.mirrors.iter().next().is_none() && known.cluster.former_mirrors.is_empty() {
+            return None;
+        }
+        // A payee's file may still have an `agree`, so it needs their word that there is none.
+        let minute = Minute::at(Duration::from_secs(status.log_time_s));
+        let none = MirrorList { keys: Vec::new(), agree: 0, minute, acks: Vec::new() };
+        let list = known.mirrors.list_at(minute).unwrap_or(none);
         let signer = self.durable.borrow().signer.clone()?;
         Some(Bytes::copy_from_slice(&signer.sign(&list.statement()).0))
     }
 
     /// Waits until some charter is known to have listed this node's keys.
     pub async fn listed(&self) -> Result<(), FileError> {
-        _ = self.watch_known().wait_for(|known| known.role != Role::Waiting).await;
+        let mut known = self.watch_known();
+        _ = known.wait_for(|it| it.role != Role::Waiting || self.is_overtaken(it)).await;
+        if self.known().role == Role::Waiting {
+            tracing::warn!("{OVERTAKEN}");
+        }
+        _ = known.wait_for(|known| known.role != Role::Waiting).await;
         let (known, me) = (self.known(), &self.config.me);
         let listed = known.listing_of(known.own_key.verifying_key().as_bytes());
         if listed.is_none_or(|it| (it.node.id, it.seat) == (me.node, me.seat())) {
@@ -101,6 +116,10 @@ impl Epochs {
         }
         let problem = "another charter than that of `--charter` has given it another id or seat";
         Err(self.config.refuse(problem, "start it again with the charter that was passed"))
+    }
+
+    fn is_overtaken(&self, known: &Known) -> bool {
+        self.config.coming.as_ref().is_some_and(|it| it.terms().epoch <= known.epoch())
     }
 
     /// Checks and takes what is said to end the newest known epoch. That of an earlier one is no news.
@@ -162,21 +181,28 @@ impl Epochs {
             // The orderer takes up keys only as it enters an epoch, and the status must show those. This may wait, and so
             // holds no lock.
             self.keys.take_up(&cluster.charter());
+            let applicants = applicants::read(self.config.key_path());
             let _in_turn = self.changing.lock();
             if Arc::ptr_eq(&before, &self.known()) {
                 let known = Arc::new(Known::new(cluster, self.config.me.node, &self.keys));
                 // In this order, so that the orderer hears no new key while it is in an earlier epoch.
                 self.known.send_replace(known.clone());
-                return self.tell_mesh(&known).unwrap_or_else(|error| tracing::error!("{error}"));
+                return self
+                    .tell_mesh(&known, &applicants)
+                    .unwrap_or_else(|error| tracing::error!("{error}"));
             }
         }
     }
 
-    fn tell_mesh(&self, known: &Known) -> Result<(), UnusableKey> {
+    fn tell_mesh(&self, known: &Known, applicants: &[Applicant]) -> Result<(), UnusableKey> {
         if known.epoch() > 0 {
             self.mesh.stop_comparing_payers();
         }
-        let callers = Vec::from_iter(known.listings.iter().map(|it| (it.node.id, it.key)));
+        let unlisted = applicants.iter().filter(|it| known.listing_of(&it.key).is_none());
+        let unlisted =
+            unlisted.filter_map(|it| Some((it.id, VerifyingKey::from_bytes(&it.key).ok()?)));
+        let callers =
+            Vec::from_iter(unlisted.chain(known.listings.iter().map(|it| (it.node.id, it.key))));
         let (former, present) = callers.split_at(callers.len() - known.present().count());
         self.mesh.set_roster(&known.roster(&self.config))?;
         self.mesh.calls().set_keys(&known.own_key, former, present)
@@ -219,7 +245,6 @@ impl Epochs {
 
     pub(super) fn membership(&self, known: &Known) -> (Membership, Option<String>) {
         let epoch = known.epoch();
-        let is_overtaken = self.config.coming.as_ref().is_some_and(|it| it.terms().epoch <= epoch);
         let (membership, detail) = match known.role {
             Role::Member => return (Membership::Member, None),
             Role::Outdated => (
@@ -236,9 +261,9 @@ impl Epochs {
                 "it is asking its former peers for the handovers that it has lost: if they have all gone, run \
                  `tidelog charter update` on its cluster file, and reload it".into(),
             ),
-            Role::Waiting if is_overtaken => (
+            Role::Waiting if self.is_overtaken(known) => (
                 Membership::Newcomer,
-                "another charter has been passed in place of its own: draft that again".into(),
+                OVERTAKEN.into(),
             ),
             Role::Waiting => (
                 Membership::Newcomer,

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{
-    BatchId, BlockNumber, Digest, Fences, FullBlock, Header, Height, Lease, Tip, ValidatorId,
-    ValidatorSet,
+    BatchId, BlockNumber, Digest, Fences, FullBlock, Header, Height, Lease, Protocol, Tip,
+    ValidatorId, ValidatorSet,
 };
 
 use super::certificates::{Certificates, Held};
@@ -325,12 +325,16 @@ impl Lanes {
         certified: impl Fn(&Tip) -> Option<Header>,
     ) -> (Vec<Tip>, bool) {
         let Lane { voter, certificates, .. } = &self.lanes[tip.lane.index()];
+        // A validator of 0.3.0 does propose an expired piece, and a view that refuses honest proposals may never end.
+        let is_in_time = |it: &Header| {
+            !cx.has_expired(&it.nonce, instance) || cx.rules().protocol < Protocol::EXPELLING
+        };
         let (ordered, mut links) = (voter.ordered.id(), Vec::new());
         let mut next = Some(*tip).filter(|tip| tip.id() > ordered);
         while let Some(tip) = next {
             let voted = voter.voted(tip.id()).filter(|it| *it.0 == tip).map(|it| *it.1);
             let header = voted.or_else(|| certified(&tip).inspect(|_| links.push(tip)));
-            let Some(header) = header.filter(|it| !cx.has_expired(&it.nonce, instance)) else {
+            let Some(header) = header.filter(is_in_time) else {
                 return (links, false);
             };
             next = certificates.unordered_parent(&header);

@@ -103,6 +103,14 @@ mod tests {
         assert_eq!(limiter.ready_at(&batch(200)), 66 * SECOND);
     }
 
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_batch_from_before_a_quota_was_lowered_does_not_hold_up_the_next() {
+        let mut limiter = limiter();
+        limiter.on_voted(SECOND, &batch(20_000));
+        assert!(limiter.ready_at(&batch(1)) < 20 * SECOND, "known issue");
+    }
+
     /// The liar needs only one of two voters here, which is less than any committee asks.
     #[test]
     fn a_liar_that_asks_two_halves_in_turn_stays_within_the_burst_and_a_batch_for_each() {

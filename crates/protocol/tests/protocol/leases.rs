@@ -47,7 +47,7 @@ fn no_cut_with_an_expired_piece_gets_a_vote_unless_that_is_ordered_already() {
 #[test]
 fn a_piece_is_proposed_only_if_it_is_good_in_every_open_instance() {
     let is_proposed = |last| {
-        let mut solo = under(Protocol::EXPELLING);
+        let mut solo = under(Protocol::TIMED);
         let mut answers = solo.announce(1, certificate(piece(last)));
         answers.add(solo.wait(MOMENT).0);
         answers.proposed().is_some()
@@ -57,7 +57,7 @@ fn a_piece_is_proposed_only_if_it_is_good_in_every_open_instance() {
 
 /// Validator 0 at block 1, and what it does with a piece that is good for so many more `blocks`.
 fn take_on(blocks: u64) -> (Solo, Answers) {
-    let mut solo = under(Protocol::EXPELLING);
+    let mut solo = under(Protocol::TIMED);
     let own = solo.submit(1, &[b"pay alice 10"]).offered();
     solo.order(&own);
     let batch = Batch::of(["a leaver's"]).unwrap();
@@ -84,4 +84,14 @@ fn a_lane_gets_past_an_expired_piece_and_seals_only_what_was_behind_it_again() {
     answers.add(solo.wait(SECOND).0);
     assert!(answers.refusal().is_some());
     assert_eq!(Vec::from_iter(answers.offered().iter().map(|it| it.root)), [behind.root]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn before_protocol_4_a_second_copy_of_a_piece_gets_no_vote() {
+    let (mut solo, late) = (under(Protocol::TIMED), piece(1));
+    (0..3).for_each(|_| _ = solo.order(&[]));
+    solo.order(&[opening(2, 1), Header { nonce: late.nonce, ..child(&opening(2, 1)) }]);
+    solo.make_offer(empty_offer(late));
+    assert!(!solo.propose_in(6, 1, &cut_at(&[late])).has_lock_vote(), "known issue");
 }

@@ -10,8 +10,7 @@ use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Membership, SubmitRequest};
 use tidelog_client::Read;
 use tidelog_core::{
-    Batch, BlockNumber, Digest, Header, Lease, NodeId, Protocol, Quota, Slot, Terms, ValidatorId,
-    codec,
+    Batch, BlockNumber, Digest, Header, Lease, NodeId, Quota, Slot, ValidatorId, codec,
 };
 use tidelog_net::Mesh;
 
@@ -112,7 +111,6 @@ async fn a_leaver_keeps_what_only_a_liar_calls_saved() {
 async fn a_restarted_leaver_turns_to_another_member_only_once_the_first_lease_has_expired() {
     let sent = payments(1000..1001);
     let mut cluster = leave_with(&sent).await;
-    cluster.pass(Terms { protocol: Protocol::EXPELLING, ..cluster.draft() }).await;
     let head = cluster.wait_until_sound(4).await.block;
     cluster.nodes.stop(4);
     let stalled = cluster.stand_in(4, 3).await;
@@ -164,6 +162,14 @@ async fn ask(
     Some(answer.ok()?.1)
 }
 
+/// Validator 0 hangs up on each question with which `key` could hand on.
+async fn assert_unheard(cluster: &Consortium, mesh: &Mesh, key: &SigningKey) {
+    let piece = Batch::of(["forbidden"]).unwrap();
+    assert_eq!(ask(cluster, mesh, key, (SAVE, piece.bytes())).await, None);
+    assert_eq!(ask(cluster, mesh, key, (SAVE_BY, u64::MAX, piece.bytes())).await, None);
+    assert_eq!(ask(cluster, mesh, key, HEAD).await, None);
+}
+
 #[tokio::test]
 async fn only_a_leavers_last_key_hands_on_within_a_lasting_limit_and_it_learns_of_no_other_batch() {
     let mut cluster = Consortium::start().await;
@@ -180,13 +186,17 @@ async fn only_a_leavers_last_key_hands_on_within_a_lasting_limit_and_it_learns_o
 
     let mesh = &cluster.stand_in(3, 3).await;
     let save = async |cluster: &Consortium, key, text: &str| {
-        let answer = ask(cluster, mesh, key, (SAVE, Batch::of([text])?.bytes())).await?;
+        let answer =
+            ask(cluster, mesh, key, (SAVE_BY, u64::MAX, Batch::of([text])?.bytes())).await?;
         Some(codec::decode::<(u8, Slot, usize)>(&answer).ok()?.1)
     };
     let first = eventually(async || save(&cluster, &last, "first").await).await;
     for key in [&replaced, &present] {
-        assert_eq!(save(&cluster, key, "not a leaver's").await, None);
+        assert_unheard(&cluster, mesh, key).await;
     }
+    // A leaver of 0.3.0 would hand on what was ordered too.
+    let old = Batch::of(["from 0.3.0"]).unwrap();
+    assert_eq!(ask(&cluster, mesh, &last, (SAVE, old.bytes())).await, None);
     eventually(async || save(&cluster, &last, "second").await).await;
     cluster.nodes.stop(0);
     cluster.nodes.run(0);
@@ -203,7 +213,9 @@ async fn only_a_leavers_last_key_hands_on_within_a_lasting_limit_and_it_learns_o
         let contents = (4usize, it.length, it.count, it.root, it.prints, it.nonce);
         ask(&cluster, mesh, &last, (CONFIRM, slot, contents)).await
     };
-    let (own, other) = (header(first).await, log.last().unwrap().0.slot);
+    // A leaver names its piece by this, whatever the lease.
+    let nonce = tidelog_core::Hasher::new(b"tidelog/leaver/").number(3u16).finish();
+    let (own, other) = (Header { nonce, ..header(first).await }, log.last().unwrap().0.slot);
     eventually(async || confirm(first, own).await).await;
     let guess = header(other).await;
     for header in [own, guess, Header { nonce: own.nonce, ..guess }] {
@@ -217,7 +229,8 @@ async fn an_expelled_key_writes_nothing_more_whatever_later_charters_say() {
     let mut cluster = leave_with(&sent).await;
     let (key, mesh) = (cluster.newest_key(3), cluster.stand_in(3, 3).await);
     let save = async |cluster: &Consortium, text: &str| {
-        let answer = ask(cluster, &mesh, &key, (SAVE, Batch::of([text])?.bytes())).await;
+        let answer =
+            ask(cluster, &mesh, &key, (SAVE_BY, u64::MAX, Batch::of([text])?.bytes())).await;
         answer.filter(|it| it[0] == SAVED)
     };
     eventually(async || save(&cluster, "before").await).await;
@@ -227,7 +240,7 @@ async fn an_expelled_key_writes_nothing_more_whatever_later_charters_say() {
     cluster.pass(terms).await;
     cluster.pass(cluster.draft()).await;
     cluster.save_at(0).await;
-    assert_eq!(save(&cluster, "after").await, None);
+    assert_unheard(&cluster, &mesh, &key).await;
 
     drop(mesh);
     until_port_is_free(&cluster, 3).await;
