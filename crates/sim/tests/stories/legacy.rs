@@ -153,3 +153,11 @@ fn released_batches_outlast_f_faults_of_a_larger_committee() {
     let end = resize(&mut cluster, 10).ordered();
     cluster.kill(2).kill(3).read_back(9, end).read_back(4, end);
 }
+
+/// Of the signers, only two are left in the end, and it takes three chunks to rebuild a batch.
+#[test]
+fn released_batches_outlast_the_leavers_and_f_faults_of_a_smaller_committee() {
+    let (mut cluster, _) = upgraded(&HONEST, true, false);
+    let end = resize(&mut cluster, 5).ordered();
+    cluster.kill(5).kill(2).read_back(3, end).read_back(4, end);
+}
