@@ -374,14 +374,17 @@ impl Payer {
 
     /// The download that must succeed before the history is given up, since it may lack the right to read another.
     fn trial(&self) -> Option<Question> {
-        let can_wait = !self.may_read && !self.reader.horizon.lacks_pending();
-        let tip = self.tip().filter(|it| can_wait && it.term.is_some() && self.is_too_short())?;
+        let tip =
+            self.tip().filter(|it| !self.may_read && it.term.is_some() && self.is_too_short())?;
         Some(Question::Batch(tip.next_slot.minus(1)))
     }
 
     /// Starts again as an empty folder if the history begins too late.
     fn check_reach(&mut self) {
-        if self.is_too_short() && self.trial().is_none() {
+        // That the folder is from 0.3.0 goes with its history, so it first states its retention.
+        let owes_word = self.reach().promised.is_upgraded && !self.has_announced;
+        let waits = owes_word || self.trial().is_some();
+        if self.is_too_short() && (!waits || self.reader.horizon.lacks_pending()) {
             self.reader.discard_history();
             self.writer.discard_history();
             self.polls = Polls::new(self.network.home());
@@ -400,7 +403,7 @@ impl Payer {
             if !self.has_surveyed {
                 return;
             }
-            self.term().inspect(|it| self.reader.horizon.hear(*it, false));
+            self.term().inspect(|it| self.reader.horizon.hear(*it));
         }
         if let (None, Some(tip)) = (self.tip(), self.reader.beginning()) {
             self.writer.begin(tip);
@@ -416,8 +419,7 @@ impl Payer {
             let link = self.writer.extend(self.now, proven);
             let postponed = obstruction.into_iter().flat_map(|it| self.writer.postpone(it));
             self.to_store.extend(postponed.map(|it| Output::Postponed(Box::new(it))));
-            self.reader.horizon.hear(header.part.term, link.tip.is_own);
-            self.reader.horizon.date(self.now, link.age);
+            self.reader.horizon.extend(self.now, &link);
             let bytes = u64::from(header.length) + KEY_BYTES * u64::from(header.count);
             self.room = self.room.saturating_sub(bytes);
             let had_written = std::mem::replace(&mut self.has_written, link.tip.is_own);

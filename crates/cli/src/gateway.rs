@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{Options, Right};
-use tidelog_core::Slot;
+use tidelog_core::{Slot, Verifier};
 use tidelog_daemon::log::STDOUT;
 use tidelog_gateway::folder::Retention;
 use tidelog_gateway::{Config, Gateway, Listen, Paying};
@@ -23,6 +23,8 @@ use crate::state;
 const MB: u64 = 1_000_000;
 /// The most that a read takes to remember one payment.
 const REMEMBERED_BYTES: u64 = 40;
+/// Memos take at most this part of the folder.
+const MEMO_SHARE: u64 = 16;
 /// More would only wait for the one thread that writes the chain.
 const MOST_WORKERS: usize = 8;
 
@@ -59,14 +61,14 @@ pub struct Args {
     /// A file that holds one token with all rights
     #[arg(long, value_name = "FILE")]
     listen_token_file: Option<PathBuf>,
-    /// The most that its folder takes. It then drops old batches, and after those old keys
+    /// The most that its folder takes, beside an earlier release's outbox. It then drops old batches, and after those old keys
     #[arg(long, default_value_t = 50_000, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(8..))]
     disk_mb: u32,
     /// No key is forgotten sooner, at any gateway of the account; new payments are refused instead
     #[arg(long, default_value_t = 24, value_name = "HOURS")]
     keep_hours: u32,
-    /// Make --keep-hours hold although the account has had more, or may have under 0.3.0. A later retry is then a second payment
+    /// For one start: make --keep-hours hold although the account has had more, or may have under 0.3.0. A later retry is then a second payment
     #[arg(long, requires = "payer_key")]
     lower_keep_hours: bool,
     /// In a cluster from before 0.3.0: your word that the account has no key of that time which will be retried
@@ -116,7 +118,13 @@ pub async fn run(args: Args) -> Result<()> {
     let remembered_payments = (u64::from(args.read_mb) * MB / REMEMBERED_BYTES) as usize;
     let key = args.payer_key.as_deref().map(read_secret).transpose()?;
     let memos = args.dir.as_ref().map(|dir| dir.join(state::MEMOS));
-    let options = Options { remembered_payments, memos, proofs, ..Options::default() };
+    let disk_bytes = u64::from(args.disk_mb) * MB;
+    // Only unsigned payments need memos.
+    let memo_bytes = match cluster.charters()[0].signers().rules().protocol.is_signed_only() {
+        true => 0,
+        false => Options::default().memo_bytes.min(disk_bytes / MEMO_SHARE),
+    };
+    let options = Options { remembered_payments, memos, memo_bytes, proofs, ..Options::default() };
     let needs: &[Right] =
         if key.is_some() { &[Right::Submit, Right::Read] } else { &[Right::Read] };
     let client = tokio::select! {
@@ -133,7 +141,7 @@ pub async fn run(args: Args) -> Result<()> {
     let paying = key.zip(args.dir).map(|(key, folder)| Paying {
         key,
         folder,
-        disk_bytes: u64::from(args.disk_mb) * MB,
+        disk_bytes: disk_bytes - memo_bytes,
         pending_bytes: u64::from(args.pending_mb) * MB,
         deadline: args.deadline,
         retention: Retention {

@@ -128,7 +128,9 @@ impl EntryReader {
     pub(crate) fn new(validators: Validators, select: Select) -> Self {
         let Select { from, since, until, topic, follow, current, unsigned, verify } = select;
         let cluster = validators.epochs.members().committee.id();
-        let memos = |folder| Memos::new(folder, cluster, topic.as_deref(), verify);
+        let memos = |folder| {
+            Memos::new(folder, validators.options.memo_bytes, cluster, topic.as_deref(), verify)
+        };
         let (memos, wanted) = (validators.options.memos.clone().map(memos), Box::new(|_: &_| true));
         let source =
             Source { validators, topic, verify, follow, end: None, wanted, witness: None, memos };

@@ -12,33 +12,42 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut};
+use parking_lot::Mutex;
 use tidelog_core::{Digest, Hasher, Slot, ValidCopy};
 use tokio::task::spawn_blocking;
 
 const COPY_BYTES: usize = 4 + 4 + 32;
-/// What the folder may hold: the longest look back over a whole log of 150,000 payments a second.
-const FOLDER_BYTES: u64 = 1_200_000_000;
 /// A file counts as at least this large, so that the folder stays quick to list.
 const LEAST_FILE_BYTES: u64 = 256 << 10;
+
+/// Readers save in turns, or each would take the same room.
+static SAVING: Mutex<()> = Mutex::new(());
 
 /// The memos about one part of one log.
 #[derive(Clone)]
 pub(crate) struct Memos {
     folder: PathBuf,
+    folder_bytes: u64,
     /// How their names begin.
     subject: String,
 }
 
 impl Memos {
-    pub fn new(folder: PathBuf, cluster: Digest, topic: Option<&[u8]>, verified: bool) -> Self {
+    pub fn new(
+        folder: PathBuf,
+        folder_bytes: u64,
+        cluster: Digest,
+        topic: Option<&[u8]>,
+        verified: bool,
+    ) -> Self {
         let subject = Hasher::new(b"tidelog/memo/").digest(&cluster).number(verified);
         let subject = subject.number(topic.is_some()).bytes(topic.unwrap_or_default()).finish();
-        Self { folder, subject: format!("{subject}-") }
+        Self { folder, folder_bytes, subject: format!("{subject}-") }
     }
 
     /// The slots of each.
     pub async fn list(&self) -> Vec<Range<Slot>> {
-        let Self { folder, subject } = self.clone();
+        let Self { folder, subject, .. } = self.clone();
         let slots = move |file: fs::DirEntry| {
             let name = file.file_name();
             let (first, end) = name.to_str()?.strip_prefix(&subject)?.split_once('-')?;
@@ -69,7 +78,7 @@ impl Memos {
 
     /// Notes in the background that `copies` are all the valid ones in `slots`.
     pub fn save(&self, slots: Range<Slot>, copies: Vec<ValidCopy>) {
-        let (name, folder) = (self.name(&slots), self.folder.clone());
+        let (name, folder, most) = (self.name(&slots), self.folder.clone(), self.folder_bytes);
         spawn_blocking(move || {
             let mut body = Vec::with_capacity(copies.len() * COPY_BYTES);
             for ValidCopy { slot, expiry, id } in copies {
@@ -78,7 +87,11 @@ impl Memos {
                 body.put_slice(&id.0);
             }
             let bytes = [&checksum(&name, &body).0[..], &body].concat();
-            let saved = make_room(&folder).and_then(|()| fs::write(folder.join(name), bytes));
+            let Some(rest) = most.checked_sub(LEAST_FILE_BYTES.max(bytes.len() as u64)) else {
+                return;
+            };
+            let _turn = SAVING.lock();
+            let saved = make_room(&folder, rest).and_then(|()| fs::write(folder.join(name), bytes));
             if let Err(error) = saved {
                 tracing::warn!(%error, ?folder, "cannot keep the progress of a look back");
             }
@@ -94,8 +107,8 @@ fn checksum(name: &str, body: &[u8]) -> Digest {
     Hasher::new(&Digest::of(name.as_bytes()).0).bytes(body).finish()
 }
 
-/// Deletes the oldest files beyond [`FOLDER_BYTES`]. Another reader may be doing the same.
-fn make_room(folder: &Path) -> io::Result<()> {
+/// Deletes the oldest files beyond `most_bytes`. Another process may be doing the same.
+fn make_room(folder: &Path, most_bytes: u64) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     let describe = |file: fs::DirEntry| {
         let about = file.metadata().ok()?;
@@ -106,7 +119,7 @@ fn make_room(folder: &Path) -> io::Result<()> {
     let mut total = 0;
     for (_, bytes, path) in files.into_iter().rev() {
         total += bytes;
-        if total > FOLDER_BYTES {
+        if total > most_bytes {
             let _ = fs::remove_file(path);
         }
     }

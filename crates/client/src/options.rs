@@ -77,11 +77,13 @@ pub struct Options {
     /// once they read parts of the log several times, and so get slower.
     pub remembered_payments: usize,
     /// A folder in which those readers keep what a long look back has found, so that a restart does not begin it
-    /// anew. It holds up to 1.2 GB, must hold nothing else, and may be shared or deleted at any time.
+    /// anew. It must hold nothing else, and may be shared or deleted at any time.
     // Gains a look back over up to 32,768 slots that outlasts restarts; the time saved was not measured. Off
     // because a library should write nowhere unasked. Turn it on for a reader that may be restarted often.
     // See journal/bug-look-back-begins-anew.md.
     pub memos: Option<PathBuf>,
+    /// The most that this folder takes. The default holds the longest look back over 150,000 payments a second.
+    pub memo_bytes: u64,
     /// Where it keeps the handover proofs that it has followed. Without this, each new client begins in the
     /// newest epoch of its cluster file, and trusts that epoch's keys until an honest node tells it of a later one.
     /// With this, it takes no answer in an epoch until that is noted there.
@@ -108,6 +110,7 @@ impl Default for Options {
             retry_bytes: RETRY_BUDGET_BYTES.0,
             remembered_payments: 64_000_000,
             memos: None,
+            memo_bytes: 1_200_000_000,
             proofs: None,
         }
     }

@@ -13,7 +13,7 @@ use tidelog_core::{Account, CountedBatch, Slot};
 use tidelog_store::Disk;
 use tokio::sync::SetOnce;
 
-use crate::Error;
+use crate::{Error, Refusal};
 
 /// The file that marks such a folder.
 const MARK: &str = "forked";
@@ -25,11 +25,22 @@ pub struct ReadWatch {
     client: Client,
     furthest: Arc<Mutex<Option<Landmark>>>,
     contradicted: Arc<SetOnce<Slot>>,
+    /// Why a read could not go beyond it, until it is proven again.
+    doubt: Arc<Mutex<Option<Refusal>>>,
 }
 
 impl ReadWatch {
     pub fn new(client: Client) -> Self {
-        Self { client, furthest: Arc::default(), contradicted: Arc::default() }
+        Self {
+            client,
+            furthest: Arc::default(),
+            contradicted: Arc::default(),
+            doubt: Arc::default(),
+        }
+    }
+
+    pub fn readiness(&self) -> Result<(), Refusal> {
+        self.doubt.lock().clone().map_or(Ok(()), Err)
     }
 
     /// Fails if `page` goes beyond that slot in another log. All pages of one request are of one log, so a read has
@@ -39,11 +50,17 @@ impl ReadWatch {
         page: &Entries,
         follows: bool,
         checked: &mut Option<u64>,
-    ) -> Result<(), tidelog_client::Error> {
+    ) -> Result<(), Refusal> {
         let slot = |landmark: Option<Landmark>| landmark.map(|it| it.slot);
         let is_beyond = |furthest| slot(page.landmark) > slot(furthest);
         if *checked != Some(page.stream) && is_beyond(*self.furthest.lock()) {
-            self.check(follows).await?;
+            if let Err(error) = self.check(follows).await {
+                return Err(self
+                    .doubt
+                    .lock()
+                    .insert(Refusal::Unconfirmed(error.to_string()))
+                    .clone());
+            }
             *checked = Some(page.stream);
         }
         let mut furthest = self.furthest.lock();
@@ -65,7 +82,7 @@ impl ReadWatch {
 
     async fn check(&self, follows: bool) -> Result<(), tidelog_client::Error> {
         let watch = self.client.fork_watch(*self.furthest.lock(), follows);
-        watch.check().await.inspect_err(|error| {
+        watch.check().await.inspect(|()| *self.doubt.lock() = None).inspect_err(|error| {
             if let tidelog_client::Error::Forked(slot) = error {
                 _ = self.contradicted.set(*slot);
             }

@@ -122,6 +122,11 @@ pub enum Refusal {
     Stuck(u64, String),
     #[error("{0}, and no other node admits this gateway; see to its entry in their access lists")]
     Denied(String),
+    #[error(
+        "no node proves that the log still has the last slot which this gateway has read: {0}. Try again \
+         later, or restart the gateway if its node has dropped that slot"
+    )]
+    Unconfirmed(String),
     #[error("this gateway cannot pay: {0}")]
     NotReady(Box<Self>),
     #[error("the folder is halted; try again later with the same key. The reason: {0}")]
@@ -170,6 +175,7 @@ impl Refusal {
             | Self::StruckOff
             | Self::Stuck(..)
             | Self::Denied(_)
+            | Self::Unconfirmed(_)
             | Self::NotReady(_)
             | Self::Halted(_)
             | Self::ReadFailed(_)

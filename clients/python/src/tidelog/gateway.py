@@ -84,11 +84,12 @@ class Gateway:
         self._port, self._timeout = Port(address, token, tls, timeout), timeout
 
     def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
-        """Waits until the payment is saved. Calling this again with the same key is always safe.
+        """Waits until the payment is saved. Calling this again with the same key is safe.
 
+        That holds for the gateway's `--keep-hours`, which is 24 by default.
         It raises `Expired` if the gateway has cancelled it, and `Refused` with the status 422 if the key
-        was used for other data or topics. A key has 1 to 255 bytes in UTF-8, no ASCII control
-        character, and no space at either end. Any other is refused with the status 400.
+        was used for other data, or without one of these topics. A key has 1 to 255 bytes in UTF-8, no
+        ASCII control character, and no space at either end. Any other is refused with the status 400.
         """
         # One string would pass for a list of its letters.
         if isinstance(topics, str | bytes):

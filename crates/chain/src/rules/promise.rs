@@ -8,13 +8,15 @@
 //! | 13 to 28 | the retention: seconds below an hour, and then hours |
 //! | 12 | no key from before the chain will be retried |
 //! | 11 | a gateway of 0.3.0 may have had a longer retention |
-//! | 10 | the retention replaces a longer or an unknown one |
+//! | 10 | the retention replaces a longer one |
 //! | 0 to 9 | are 0. A gateway of 0.3.0 adds 1 to a counter, and so passes on the promise that it found. |
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{KeyNumber, PayerHeader, Term};
+use tidelog_core::{KeyNumber, PayerHeader, Slot, Term};
+
+use crate::data::Link;
 
 const TAKEOVER: u64 = 1 << 29;
 const KEEP: u64 = 1 << 13;
@@ -26,61 +28,59 @@ const HOUR: u64 = 3600;
 /// The least that a gateway of 0.3.0, which does not say, is taken to have promised. It was that release's default.
 const UNSAID_KEEP: Duration = Duration::from_hours(24);
 
-/// Which gateway of 0.3.0 was the last to write. Only its folder knows for how long it kept keys.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Unsaid {
-    /// There was none, or its retention has been stated since.
-    #[default]
-    None,
-    Another,
-    /// This one, in that term.
-    Own(Term),
-}
-
 /// What applications may rely on at every gateway of an account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promise {
     pub(crate) keep: Duration,
     /// The highest signing key to say that no key from before the chain will be retried.
     pub(crate) expired_by: Option<KeyNumber>,
-    pub(crate) unsaid: Unsaid,
-    /// The signing key that has lowered the retention, and the longest that it has replaced.
-    pub(crate) lowered: Option<(KeyNumber, Duration)>,
+    /// Whether the account has had a retention under 0.3.0 that nobody has stated since.
+    pub(crate) is_unsaid: bool,
+    /// Whether this folder is from 0.3.0. That release required one retention of all gateways, so it knows that one.
+    pub(crate) is_upgraded: bool,
+    pub(crate) lowered: Option<Lowering>,
+}
+
+/// What other copies have done to the retention with one signing key. They may have been a thief's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lowering {
+    pub key: KeyNumber,
+    /// Where they last lowered it.
+    pub slot: Slot,
+    /// The longest that they replaced.
+    pub from: Duration,
 }
 
 impl Promise {
-    /// What a chain has promised after one more batch in `term`. That grows, unless the term says otherwise.
-    pub fn after(self, term: Term, is_own: bool) -> Self {
-        let (mut after, said) = (self.for_key(term.key), Self::in_counter(term));
-        after.keep = after.keep.max(said.keep);
-        after.expired_by = after.expired_by.max(said.expired_by);
-        match Self::of(term) {
-            Some(_) if term.counter & REPLACES == 0 => after.unsaid = self.unsaid.max(said.unsaid),
-            Some(_) => {
-                after.lowered = after.lowered.max(Some((term.key, after.keep)));
-                after.keep = said.keep;
-                if self.unsaid == Unsaid::Another {
-                    after.unsaid = Unsaid::None;
-                }
-            }
-            None if is_own => after.unsaid = Unsaid::Own(term),
-            None => {
-                after.keep = after.keep.max(UNSAID_KEEP);
-                // A folder that is filled again meets its own batches as another's.
-                if self.unsaid < Unsaid::Own(term) {
-                    after.unsaid = Unsaid::Another;
-                }
-            }
-        }
-        after
+    /// What a folder of 0.3.0 knows before its first batch.
+    pub fn upgraded() -> Self {
+        Self { is_upgraded: true, ..Self::default() }
     }
 
-    /// The same without the lowerings of a signing key below `key`, which a thief may have had.
-    pub(super) fn for_key(mut self, key: KeyNumber) -> Self {
-        if let Some((_, replaced)) = self.lowered.take_if(|(by, _)| *by < key) {
-            self.keep = self.keep.max(replaced);
+    /// What a chain has promised after one more batch in `term`. That grows, unless the term says otherwise.
+    pub fn after(self, term: Term, is_own: bool) -> Self {
+        let said = Self::in_counter(term);
+        let keep = match Self::of(term) {
+            Some(_) if term.counter & REPLACES != 0 => said.keep,
+            None if !is_own => self.keep.max(said.keep).max(UNSAID_KEEP),
+            _ => self.keep.max(said.keep),
+        };
+        let expired_by = self.expired_by.max(said.expired_by);
+        Self { keep, expired_by, is_unsaid: said.is_unsaid, ..self }
+    }
+
+    /// The same for the next `link` of a history. A lowering is remembered until a later signing key has decided on it.
+    pub fn after_link(self, link: &Link) -> Self {
+        let Some(header) = link.proof.header.payer() else { return self };
+        let (term, is_own) = (header.part.term, link.tip.is_own);
+        let mut after = self.after(term, is_own);
+        after.lowered.take_if(|it| it.key < term.key && keep_shown_by(&header).is_some());
+        if after.keep < self.keep {
+            let from = after.lowered.map_or(self.keep, |it| it.from.max(self.keep));
+            after.lowered =
+                (!is_own).then_some(Lowering { key: term.key, slot: link.proof.slot, from });
         }
-        self
+        after
     }
 
     /// What the writer of `term` has said itself.
@@ -94,8 +94,8 @@ impl Promise {
         Self {
             keep: keep_of(bits / KEEP),
             expired_by: (bits & EXPIRED != 0).then_some(key),
-            unsaid: if bits & UNSAID == 0 { Unsaid::None } else { Unsaid::Another },
-            lowered: None,
+            is_unsaid: counter < TAKEOVER || bits & UNSAID != 0,
+            ..Self::default()
         }
     }
 
@@ -103,7 +103,7 @@ impl Promise {
     pub(super) fn bits(self, replaces: bool) -> u64 {
         code_of(self.keep) * KEEP
             + u64::from(self.expired_by.is_some()) * EXPIRED
-            + u64::from(self.unsaid == Unsaid::Another) * UNSAID
+            + u64::from(self.is_unsaid) * UNSAID
             + u64::from(replaces) * REPLACES
     }
 }
@@ -161,16 +161,15 @@ mod tests {
     #[test]
     fn a_promise_shrinks_only_in_a_term_that_says_so() {
         let after = |lowers| hours(24).after(term(TAKEOVER + hours(1).bits(lowers)), false);
-        assert_eq!((after(false), after(true).keep), (hours(24), hours(1).keep));
-        assert_eq!(after(true).for_key(KeyNumber(1)), hours(24));
+        assert_eq!((after(false), after(true)), (hours(24), hours(1)));
     }
 
     #[test]
     fn a_gateway_of_the_last_release_passes_a_promise_on_and_is_taken_to_promise_a_day() {
         let after =
             |it: Promise| Promise::default().after(term(TAKEOVER + it.bits(true) + 1), false);
-        let at_least = |least| Promise { unsaid: Unsaid::Another, ..hours(least) };
-        assert_eq!((after(hours(72)), after(hours(1))), (at_least(72), at_least(24)));
-        assert_eq!(Promise::default().after(term(TAKEOVER - 1), false), at_least(24));
+        assert_eq!((after(hours(72)), after(hours(1))), (hours(72), hours(24)));
+        let unsaid = Promise::default().after(term(TAKEOVER - 1), false);
+        assert_eq!(unsaid, Promise { is_unsaid: true, ..hours(24) });
     }
 }

@@ -215,14 +215,17 @@ impl Reader {
         let mut listed = VecDeque::from([Listed { counted: later, age: age.clone() }]);
         for counted in page.batches() {
             // Only the anchor's slot is proven, and no listed batch has a higher one.
-            age.step_back(&later.header, self.horizon.doubts(&later.header, anchor.counted.slot));
+            age.step_back(
+                &later.header,
+                self.horizon.doubts(later.header.part.term.key, anchor.counted.slot),
+            );
             listed.push_front(Listed { counted, age: age.clone() });
             if tip.is_some_and(|tip| counted.before == tip.hash) {
                 self.listed = listed;
                 return true;
             }
             // With a proof of its own slot, the times before this batch can be believed.
-            let doubts = |slot| self.horizon.doubts(&counted.header, slot);
+            let doubts = |slot| self.horizon.doubts(counted.header.part.term.key, slot);
             let ends_doubt = doubts(anchor.counted.slot) && !doubts(counted.slot);
             if ends_doubt || (tip.is_none() && self.may_begin_at(&counted, &age)) {
                 break;

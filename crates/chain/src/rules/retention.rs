@@ -7,7 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{KeyNumber, PayerHeader, Slot, Term};
 
-use super::promise::{Promise, Unsaid, keep_shown_by, sayable};
+use super::promise::{Promise, keep_shown_by, sayable};
+use crate::data::Link;
 
 /// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
 pub const WINDOW: usize = 32;
@@ -127,7 +128,9 @@ impl Horizon {
     }
 
     fn promised_keep(&self) -> Duration {
-        self.reach.promised.for_key(self.key).keep
+        let Promise { keep, lowered, .. } = self.reach.promised;
+        let doubted = lowered.filter(|it| self.doubts(it.key, it.slot));
+        doubted.map_or(keep, |it| it.from.max(keep))
     }
 
     pub fn lowers(&self) -> bool {
@@ -136,7 +139,7 @@ impl Horizon {
 
     /// Whether the operator's word to lower would change what the chain has promised.
     fn must_lower(&self) -> bool {
-        let is_unsaid = self.reach.promised.unsaid == Unsaid::Another;
+        let is_unsaid = self.reach.promised.is_unsaid;
         self.lowers() && (is_unsaid || self.promised_keep() > sayable(self.keep()))
     }
 
@@ -166,12 +169,11 @@ impl Horizon {
         let (Retention { has_earlier, lowers, .. }, known) = (self.retention, self.reach.promised);
         let has_expired =
             !has_earlier || known.expired_by >= Some(self.key) || self.age(now) >= self.keep();
-        let is_unsaid = known.unsaid == Unsaid::Another && !lowers;
         Promise {
             keep: sayable(self.keep()),
             expired_by: has_expired.then_some(self.key),
-            unsaid: if is_unsaid { Unsaid::Another } else { Unsaid::None },
-            lowered: None,
+            is_unsaid: known.is_unsaid && !known.is_upgraded && !lowers,
+            ..Promise::default()
         }
     }
 
@@ -184,27 +186,20 @@ impl Horizon {
     pub fn has_news(&self, now: Duration, term: Option<Term>) -> bool {
         // An outbox begins the chain, since its keys age with that.
         term.map_or(self.retention.outbox.is_some(), |term| {
-            let is_more = self.promise(now).keep > Promise::default().after(term, false).keep;
-            is_more || self.must_lower() || self.states_unsaid(term)
+            let own = self.promise(now);
+            own.keep > Promise::default().after(term, false).keep
+                || Promise::of(term).is_some_and(|it| it.is_unsaid && !own.is_unsaid)
+                || self.must_lower()
         })
-    }
-
-    /// Whether a chain that ends in `term` lacks a retention of 0.3.0, and this copy knows that.
-    fn states_unsaid(&self, term: Term) -> bool {
-        let is_unsaid = Promise::default().after(term, false).unsaid == Unsaid::Another;
-        // A spare takes over before it has read the chain, and must replace nothing then.
-        let was_own = matches!(self.reach.promised.unsaid, Unsaid::Own(_)) && term.key == self.key;
-        is_unsaid && was_own
     }
 
     /// The low bits of the counter with which this copy takes over from `term`.
     pub fn bits(&self, now: Duration, term: Option<Term>) -> u64 {
-        let own = self.promise(now);
-        let Some(term) = term else { return own.bits(false) };
-        if self.states_unsaid(term) || self.must_lower() {
-            return own.bits(true);
-        }
-        Promise { unsaid: own.after(term, false).unsaid, ..own }.bits(false)
+        let (own, known) = (self.promise(now), self.reach.promised);
+        // Only the writer of a term that says nothing knows that it has promised less than others assume.
+        let own_unsaid = term.filter(|it| it.key == self.key && Promise::of(*it).is_none());
+        let is_less = own_unsaid.is_some_and(|it| own.keep < known.after(it, false).keep);
+        own.bits(is_less || self.must_lower())
     }
 
     /// For how much longer applications may retry keys from before the chain that this copy lacks.
@@ -216,17 +211,17 @@ impl Horizon {
 
     /// Whether a gateway of 0.3.0 may have promised more than this copy knows.
     pub fn is_keep_unsaid(&self, now: Duration) -> bool {
-        self.promise(now).unsaid == Unsaid::Another
+        self.promise(now).is_unsaid
     }
 
-    /// Whether a thief may have signed the time in `header`, if its slot is at most `slot`.
-    pub(super) fn doubts(&self, header: &PayerHeader, slot: Slot) -> bool {
-        header.part.term.key < self.key && slot >= self.retention.stolen_since
+    /// Whether a thief may have signed a batch with `key`, if its slot is at most `slot`.
+    pub(super) fn doubts(&self, key: KeyNumber, slot: Slot) -> bool {
+        key < self.key && slot >= self.retention.stolen_since
     }
 
-    /// Notes a batch in `term` that is proven to count.
-    pub fn hear(&mut self, term: Term, is_own: bool) {
-        self.reach.promised = self.reach.promised.after(term, is_own);
+    /// Notes the newest `term` that an empty folder has proof of.
+    pub fn hear(&mut self, term: Term) {
+        self.reach.promised = self.reach.promised.after(term, false);
     }
 
     /// Notes that an empty folder begins at `first_slot`. The terms on its way are older than those that it has heard.
@@ -241,10 +236,11 @@ impl Horizon {
             (Reach { first_slot, age, ..self.reach }, now, None);
     }
 
-    /// Notes the `age` of the next batch. The first one dates the beginning.
-    pub fn date(&mut self, now: Duration, age: Duration) {
+    /// Notes the next batch. The first one dates the beginning.
+    pub fn extend(&mut self, now: Duration, link: &Link) {
+        self.reach.promised = self.reach.promised.after_link(link);
         if self.reach.age.is_none() {
-            self.begin(now, self.reach.first_slot, Some(age));
+            self.begin(now, self.reach.first_slot, Some(link.age));
         }
     }
 

@@ -60,10 +60,10 @@ impl Copy {
 
     /// Starts it again from its folder.
     pub fn restart(&mut self, now: Duration) {
-        let mut reach = self.payer.reach();
-        if let Some(Tip { term: Some(term), is_own, .. }) = self.tip {
-            reach.promised = reach.promised.after(term, is_own);
-        }
+        self.restart_with(now, self.payer.reach());
+    }
+
+    fn restart_with(&mut self, now: Duration, reach: Reach) {
         let pending = self.payer.pending();
         let numbers = pending.ranges().into_iter().flatten();
         let backlog = Backlog {
@@ -81,10 +81,12 @@ impl Copy {
         self.drain();
     }
 
-    /// Starts it again as if it had signed the last batch that it has read.
-    pub fn restart_as_writer(&mut self, now: Duration) {
-        self.tip = self.tip.map(|tip| Tip { is_own: true, ..tip });
-        self.restart(now);
+    /// Starts it again as if its folder were from 0.3.0, under which it `was_writer` or a standby.
+    pub fn upgrade(&mut self, now: Duration, was_writer: bool) {
+        let tip = self.tip.as_mut().unwrap();
+        tip.is_own = was_writer;
+        let promised = Promise::upgraded().after(tip.term.unwrap(), was_writer);
+        self.restart_with(now, Reach { promised, ..self.payer.reach() });
     }
 
     /// Starts it again with only the pending keys left of its folder.

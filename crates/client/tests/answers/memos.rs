@@ -23,6 +23,10 @@ const DEADLINE: Duration = Duration::from_secs(120);
 
 /// Its validator serves looks back slowly, and only so many pages of each.
 fn client(log: &Log, memos: &Path, most_pages: usize) -> Client {
+    client_with(log, memos, most_pages, Options::default().memo_bytes)
+}
+
+fn client_with(log: &Log, memos: &Path, most_pages: usize, memo_bytes: u64) -> Client {
     let log = Arc::clone(log);
     let answer = move |request: ReadRequest| {
         let pages = stream::iter(pages(&log, &request, PAGE_SLOTS));
@@ -32,7 +36,8 @@ fn client(log: &Log, memos: &Path, most_pages: usize) -> Client {
         let pages = pages.take(most_pages).then(|page| async { (sleep(PAGE_TIME).await, page).1 });
         pages.chain(stream::pending()).boxed()
     };
-    let options = Options { failover: false, memos: Some(memos.into()), ..Options::default() };
+    let options =
+        Options { failover: false, memos: Some(memos.into()), memo_bytes, ..Options::default() };
     Script::Stream(Box::new(answer)).client_with(options)
 }
 
@@ -95,4 +100,19 @@ async fn memos_mislead_no_reader_wherever_it_starts_and_however_they_are_damaged
         std::fs::write(path, of_other_slots).unwrap();
     }
     assert_eq!(read(&client, FROM).await, first_copies(&log, FROM));
+}
+
+#[test]
+fn memos_keep_to_their_share_of_the_disk() {
+    let kept = |memo_bytes| {
+        let (log, folder) = (flood(0), TempDir::new().unwrap());
+        // A runtime that ends waits for the memos that are being saved.
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = client_with(&log, folder.path(), usize::MAX, memo_bytes);
+            assert_eq!(read(&client, FROM).await, first_copies(&log, FROM));
+        });
+        files(folder.path()).count()
+    };
+    assert_eq!([kept(0), kept(500_000)], [0, 1]);
+    assert!(kept(5_000_000) > 1);
 }

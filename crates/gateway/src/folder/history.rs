@@ -110,13 +110,17 @@ impl History {
         let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
         ages.truncate(segments.len());
         ages.clock = ages.clock.max(end.answered_by);
+        // A gateway of 0.3.0 adds links, and leaves the label as it is.
+        if let Some(term) = end.tip.term {
+            ages.promised = ages.promised.after(term, end.tip.is_own);
+        }
         let has_outdated_doubts = ages.set_trust(trust);
         let open = segments.back().expect("it is not empty");
         let links = Appender::open(files, numbered(LINKS, open.number), open.link_bytes)?;
         let batches = Appender::open(files, numbered(BATCHES, open.number), open.batch_bytes)?;
         let (files, labelled_at, lag) =
             (files.clone(), ages.clock, now.saturating_sub(duration(ages.clock)));
-        let mut history = Self {
+        Ok(Some(Self {
             files,
             owner,
             segments,
@@ -129,9 +133,7 @@ impl History {
             lag,
             has_outdated_doubts,
             index,
-        };
-        history.hear(end.tip);
-        Ok(Some(history))
+        }))
     }
 
     /// Deletes it, but for its acks. The newest segment goes first, so that this needs little room, and a crash only
@@ -231,13 +233,6 @@ impl History {
         self.ages.before(place, self.time(now))
     }
 
-    /// Notes what the batch before `tip` has promised, and says whether that is news.
-    fn hear(&mut self, Tip { term, is_own, .. }: Tip) -> bool {
-        let before = self.ages.promised;
-        self.ages.promised = term.map_or(before, |term| before.after(term, is_own));
-        self.ages.promised != before
-    }
-
     fn write_label(&mut self) {
         let beginning = (self.segments[0].number, self.segments[0].opening.tip.hash);
         label::write(&self.files, self.owner, Some((beginning, &self.ages)));
@@ -261,10 +256,12 @@ impl History {
         segment_bytes: u64,
     ) -> Result<Vec<Entry>, Error> {
         self.close_if_full(now, segment_bytes)?;
+        let promised = self.ages.promised.after_link(&link);
+        let is_news = std::mem::replace(&mut self.ages.promised, promised) != promised;
         let Link { proof, batch, keys, age, tip } = link;
         let answered_by = self.ages.clock.saturating_sub(millis(age)).max(self.end.answered_by);
         self.end = End { tip, answered_by };
-        if self.hear(tip) | self.ages.date(answered_by) | !self.is_labelled {
+        if is_news | self.ages.date(answered_by) | !self.is_labelled {
             self.write_label();
         }
         let batch_offset = if keys.is_empty() { 0 } else { self.batches.push(batch.bytes()) };
@@ -443,7 +440,7 @@ fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Erro
 /// The ages of a history whose label has none. Its gateway believed every time that is signed in it.
 fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<Ages, Error> {
     let bounds = Vec::from_iter(segments.iter().map(|it| it.opening).chain([end]));
-    let (mut first, mut promised) = (None, Promise::default());
+    let (mut first, mut promised) = (None, Promise::upgraded());
     let mut hear = |Tip { term, is_own, .. }| {
         promised = term.map_or(promised, |term| promised.after(term, is_own));
     };

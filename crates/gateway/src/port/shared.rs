@@ -48,7 +48,7 @@ impl Shared {
 
     /// Succeeds if there is proof that the log has moved in the last seconds, and a gateway that pays takes new keys.
     pub async fn readiness(&self) -> Result<(), Refusal> {
-        self.payments.as_ref().map_or(Ok(()), Payments::readiness)?;
+        self.payments.as_ref().map_or_else(|| self.reads.forks.readiness(), Payments::readiness)?;
         self.denial().map_or(Ok(()), Err)?;
         let head = timeout(PROBE_TIMEOUT, self.client.head()).await;
         head.map_err(|_| Refusal::Cluster("no validator shows that the log moves".into()))??;

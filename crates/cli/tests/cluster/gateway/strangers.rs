@@ -180,6 +180,9 @@ async fn a_payment_of_1_mb_gets_in_over_a_link_of_40_kb_a_second() {
         std::thread::sleep(std::time::Duration::from_secs(1));
         assert!(socket.write_all(part).is_ok(), "it was cut off");
     }
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
     // The gateway knows the key only if it has taken the whole body, which a retry then does not conflict with.
     app.state("slow").await;
     app.pay("slow", "", &data).await;

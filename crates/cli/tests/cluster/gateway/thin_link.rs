@@ -125,7 +125,7 @@ async fn at_10_mbps_every_key_counts_once_though_the_lane_is_voided_and_its_quot
         "\nid = 0\nquota = { transactions_per_s = 5 }\n",
     );
     std::fs::remove_dir_all(cluster.data(0)).unwrap();
-    (0..4).for_each(|node| cluster.start(node));
+    cluster.start_all();
     let start = Instant::now();
     // Nothing is left to pack afresh if every held batch was certified in time.
     while app.metric("takeovers_total").await == takeovers
