@@ -153,16 +153,7 @@ impl Payments {
         let (since, requests) = (Instant::now(), Arc::new(requests));
         let started = self.driver.condition().ok().filter(|it| it.role != Role::Starting);
         let read_until = started.map_or(Slot(0), |it| it.next_slot);
-        let offer = || async {
-            // No clock shows how long a request has waited on a machine that was paused. If the history now begins
-            // beyond what had been read then, another gateway may have paid the key in between (rule X11).
-            if self.driver.condition().is_ok_and(|it| it.first_slot > read_until) {
-                return Err(Refusal::Interrupted(
-                    "the gateway has read the log while this request waited".into(),
-                ));
-            }
-            self.driver.offer(requests.clone(), sequence.cloned()).await
-        };
+        let offer = || self.driver.offer(requests.clone(), sequence.cloned(), read_until);
         let offered = self.patiently(wait, offer).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
         let Offered { answers, taken, contested, settled } = offered.inspect_err(refuse_all)?;

@@ -393,3 +393,12 @@ fn a_folder_of_the_last_release_does_not_take_its_own_hours_for_those_of_all() {
     world.run_for(&mut shorter, seconds(5));
     assert!(shorter.is_saved("k") || shorter.payer.is_keep_unsaid(), "known issue: k is new to it");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_pair_of_the_last_release_with_one_hour_needs_no_flag_at_its_upgrade() {
+    let (mut world, _) = paid_by_the_last_release();
+    let mut standby = world.start(with(0, |it| it.keep = Duration::from_hours(1)));
+    standby.upgrade(world.now, false);
+    assert_eq!(standby.payer.keep(), Duration::from_hours(1), "known issue: it must hold a day");
+}

@@ -20,7 +20,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(14);
 pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
 
 pub enum Message {
-    Offer(Arc<Vec<Request>>, Option<Sequence>, Reply<Offered>),
+    Offer(Arc<Vec<Request>>, Option<Sequence>, Slot, Reply<Offered>),
     Status(KeyHash, Reply<Option<Known>>),
     Claim(Reply<()>),
     /// Asks for the chain to be read.

@@ -56,12 +56,14 @@ impl Handle {
     }
 
     /// Takes those of `requests` that have new keys. It takes none if it says that it is busy or starting.
+    /// When they came, the history was whole and had been `read_until` that slot.
     pub async fn offer(
         &self,
         requests: Arc<Vec<Request>>,
         sequence: Option<Sequence>,
+        read_until: Slot,
     ) -> Result<Offered, Refusal> {
-        self.call(|reply| Message::Offer(requests, sequence, reply)).await
+        self.call(|reply| Message::Offer(requests, sequence, read_until, reply)).await
     }
 
     /// What is known of `key`. If that is pending, it is durable.

@@ -229,8 +229,8 @@ impl Session {
         let release: Release = match message {
             // Its application has given up, perhaps long ago, while the disk hung.
             Message::Offer(.., reply) if reply.is_closed() => return Ok(()),
-            Message::Offer(requests, sequence, reply) => {
-                let offered = self.offer(&requests, sequence)?;
+            Message::Offer(requests, sequence, read_until, reply) => {
+                let offered = self.offer(&requests, sequence, read_until)?;
                 if offered.as_ref().is_ok_and(|it| it.taken == requests.len()) {
                     // No application hears of this, and its stream can prepare the next requests meanwhile.
                     drop(reply.send(offered));
@@ -259,6 +259,7 @@ impl Session {
         &mut self,
         requests: &[Request],
         sequence: Option<Sequence>,
+        read_until: Slot,
     ) -> Result<Result<Offered, Refusal>, Error> {
         let (now, state) = (self.now(), self.state());
         let obstacle = state.obstacle().or(state.is_busy().then_some(Refusal::Busy));
@@ -274,6 +275,12 @@ impl Session {
                     }
                     (Ok(None), Some(wait @ (Refusal::Busy | Refusal::Starting(_)))) => {
                         return Ok(Err(wait.clone()));
+                    }
+                    // No clock shows how long a request has waited on a machine that was paused. If the history now
+                    // begins beyond what had been read then, another gateway may have paid the key in between (rule X11).
+                    (Ok(None), None) if state.first_slot > read_until => {
+                        let why = "the gateway has read the log while this request waited";
+                        return Ok(Err(Refusal::Interrupted(why.into())));
                     }
                     (Ok(None), obstacle) => obstacle.clone().map(Err),
                     (found, _) => found.transpose(),

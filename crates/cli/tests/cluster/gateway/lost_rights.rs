@@ -6,31 +6,57 @@ use tidelog_core::Digest;
 use super::harness::*;
 use crate::harness::{Cluster, get, until};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_idle_gateway_is_not_ready_without_its_right_or_its_validator() {
+const LISTED: [&str; 4] = ["--via", "0", "--token-file", "token"];
+
+/// A cluster whose validator 0 gives a gateway with those flags only this `right`.
+fn granting(right: &str) -> Cluster {
     let mut cluster = Cluster::running(4);
     let (config, hash) = (cluster.config(0), Digest::of(b"secret"));
     let client =
-        format!("[[port.clients]]\nname = 'g'\ntoken_sha256 = '{hash}'\nrights = ['read']");
+        format!("[[port.clients]]\nname = 'g'\ntoken_sha256 = '{hash}'\nrights = ['{right}']");
     cluster.kill(0);
     cluster.edit(&config, "[listen]", &format!("{client}\n[listen]"));
     cluster.start(0);
     cluster.until_ready(0);
     std::fs::write(cluster.path("token"), "secret").unwrap();
-    let flags = ["--via", "0", "--token-file", "token"];
-    let (_paying, app) = start(&cluster, &flags);
-    let _reading = start_with(&cluster, 1, &flags);
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_gateway_is_not_ready_without_its_right_or_its_validator() {
+    let mut cluster = granting("read");
+    let (_paying, app) = start(&cluster, &LISTED);
+    let _reading = start_with(&cluster, 1, &LISTED);
     let readiness = |offset| get(cluster.spare_port() + offset, "/readyz");
     let is_denied =
         |offset| matches!(readiness(offset), (503, why) if why.contains("denies access"));
 
     until("only the reader is ready", || is_denied(0) && readiness(1).0 == 200);
     assert_eq!(app.metric("can_pay").await, 0);
-    cluster.edit(&config, "['read']", "['submit']");
+    cluster.edit(&cluster.config(0), "['read']", "['submit']");
     cluster.signal(0, Signal::HUP);
     until("only the payer is ready", || is_denied(1) && readiness(0).0 == 200);
     assert_eq!(app.metric("can_pay").await, 1);
 
     cluster.kill(0);
     app.until_metric("can_pay", 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_may_not_read_further_back_answers_the_keys_that_it_has() {
+    let (cluster, briefly) = (granting("submit"), ["--via", "1", "--keep-hours", "0"]);
+    let (first, app) = start_in(&cluster, "first", 0, &briefly);
+    for key in 0..40 {
+        app.pay(&key.to_string(), "", "10").await;
+    }
+    drop(first);
+    cluster.log(1);
+    let (gateway, app) = start(&cluster, &briefly);
+    let paid = app.pay("known", "", "10").await;
+    drop(gateway);
+
+    let (_gateway, app) = start(&cluster, &LISTED);
+    assert_eq!(send(app.post("known", "", "10")).await, (200, paid));
+    let (status, problem) = send(app.post("0", "", "10")).await;
+    assert!(status == 503 && problem.to_string().contains("lets it read"), "{problem}");
 }

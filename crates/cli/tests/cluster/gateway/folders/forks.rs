@@ -59,3 +59,24 @@ async fn a_gateway_that_only_reads_follows_no_fork_and_closes_its_port() {
         assert_eq!(send(app.get("/metrics")).await.0, 0);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_gateway_reads_on_at_its_only_mirror_after_that_has_dropped_the_last_slot_read() {
+    let mut cluster = Cluster::mirrored(1);
+    let (_gateway, app) = start_with(&cluster, 0, &["--via", "4"]);
+    cluster.submit(0, "early");
+    app.log(0, "&unsigned=true").await;
+    let late = Vec::from_iter((0..20).map(|it| cluster.submit(0, &format!("late {it}"))));
+    let from = late[19].split('.').next().unwrap();
+    cluster.kill(4);
+    fs::remove_dir_all(cluster.data(4)).unwrap();
+    cluster.start_with(4, &["mirror", "--config", &cluster.config(4), "--from", from]);
+    cluster.until_ready(4);
+    cluster.ok(&["read", "--node", "4", "--current", "--from", from]);
+
+    let (status, _) = send(app.get(&format!("/v1/log?from={from}&unsigned=true"))).await;
+    let (_, why) = send(app.get("/readyz")).await;
+    assert!(status == 200 || why.to_string().contains("restart the gateway"), "{why}");
+    assert_eq!(status, 200, "known issue: it cannot rule out a fork");
+}
