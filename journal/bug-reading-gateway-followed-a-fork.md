@@ -16,6 +16,7 @@ One that only reads then stays running, since it has no folder to mark, and a su
 ## What it costs
 
 A read that reaches new slots waits for one more order proof for each request to a node. Over HTTP that is each poll that finds something new, and a gRPC follower waits once. Slots below the furthest can come from a fork for up to 10 s.
+An independent test found a further cost: if its only node drops that slot, as a mirror with `--from` does, the gateway refuses later ones until it is restarted. We kept that, since a fork would look the same. Its error and `/readyz` say what to do.
 
 ## The test
 

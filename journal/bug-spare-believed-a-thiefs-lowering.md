@@ -10,12 +10,14 @@ A spare doubted an earlier key's times, but obeyed its lowering.
 
 ## The fix
 
-A lowering lasts only as long as the signing key that made it. The promise remembers the longest retention that it has replaced, and a higher key goes back to that. The rule needs no slot of the theft, so a used folder and an empty one agree.
+A folder remembers another copy's lowering, with its slot and the longest retention that it replaced. A spare goes back to that, unless `--stolen-since` vouches for the slot. The note is dropped once a later key has paid.
+
+We first took back every lowering at every change of key, since that needed no slot. Another independent test showed the price: a firm's own lowering of long ago was undone, and its spare deleted a good history for one that did not fit.
 
 ## What it costs
 
-A firm that has lowered its retention gives `--lower-keep-hours` again with its next key, or gets the former hours back.
+A spare on a folder that did not make an honest lowering itself needs `--stolen-since` or `--lower-keep-hours`, or gets the former hours back.
 
-## The test
+## The tests
 
-`a_lowering_ends_with_the_signing_key_that_made_it`.
+`a_spare_undoes_a_lowering_that_may_be_a_thiefs`, and `a_spare_undoes_no_lowering_that_was_its_folders_own_or_came_before_the_theft`.

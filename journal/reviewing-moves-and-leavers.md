@@ -28,7 +28,7 @@ These runs are in the chain's model, with three liars, one honest validator furt
 
 ## What is open
 
-- Several liars that advise more than they take keep a gateway for 20 s each, and then twice as long. 2,043 keys piled up. A mend would change how a gateway behind its own full link moves, which needs measuring first.
+- Several liars that advise more than they take keep a gateway for 20 s each, and then twice as long. 2,043 keys piled up, until [a later fix](bug-near-liars-passed-a-chain-around.md). A mend would change how a gateway behind its own full link moves, which needs measuring first.
 - Liars among the neighbours can lower a [tested link](testing-idle-links.md#limits) by more than a third.
 
 ## What was read without a finding
