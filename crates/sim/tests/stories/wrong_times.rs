@@ -263,3 +263,18 @@ fn clocks_that_are_set_right_long_after_a_start_backdate_no_payment() {
         "known issue: no entry waits for a step that is doubted for minutes"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_late_clock_in_a_bare_quorum_backdates_no_entry() {
+    for seed in 0..30 {
+        let mut shape = Shape { seed, ..Shape::of(7) };
+        (shape.rules.protocol, shape.rules.leader_views) = (Protocol::TIMED, 0);
+        let mut cluster = Cluster::of(shape);
+        (0..7).fold(cluster.run_until_on_time(), Cluster::kill).skip_time(60 * MINUTE);
+        let sent = (0..5).fold(cluster.set_clock(0, -YEAR), Cluster::start).true_time();
+        let request = cluster.run_for(5 * SECOND).submit_any(1, 100);
+        let time = time_when_saved(&mut cluster, request);
+        assert!(time >= Some(sent), "known issue: the view needs the late validator's stale cut");
+    }
+}
