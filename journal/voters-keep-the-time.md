@@ -20,7 +20,7 @@ So an entry can be promised a true time only while most clocks are right and hea
 | **No lock vote for a cut that would give an entry a stale time** | Chosen. A block's time includes its own ticks, so an entry and the tick behind it are ordered together. |
 
 A cut needs the votes of f + 1 honest validators, and one with a right clock is enough. A restart now errs on the safe side, since a validator that has just started has all its patience left.
-No format changes, so the rule needs no charter. It holds once no quorum can be made of liars and validators of 0.3.0.
+No format changes, so the rule needs no charter. It holds once n − f running validators have this release and right clocks.
 
 ## When the wait ends
 
@@ -43,6 +43,8 @@ The same answers keep [false ticks](bug-a-stopped-validators-false-tick.md) out 
 - **A proposer can always stop short of a lane's first entry.** If that leaves only an opening, it has no certificate to show for it. Ten of 48 simulated histories with wrong clocks then stood still.
 - **A clock that nobody supports can name the log's next minute.** Two such clocks and a liar then made the time a minute early. It now names the minute that most clocks have reached.
 - **A validator that has just started can always serve its whole doubt.** Two of four that had been down for ten minutes then cost 30 s, although the others had never stopped. It now takes the word of f + 1 peers that are sure, if nobody denies it.
+- **One upgraded validator in each quorum is enough.** With one of four down and one on 0.3.0, a payment after a day off waited for 50 s, and still got the old time. A late clock does the same in the simulator.
+  Such a validator proposes a stale cut, and an asynchronous view cannot end without the cuts of a quorum. So the others must give up, and the coin may pick that cut. This is still open.
 
 ## What it costs
 
