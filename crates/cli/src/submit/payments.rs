@@ -223,7 +223,10 @@ impl Payer {
 
     async fn verify(&self, receipt: &Receipt) -> Result<()> {
         let mut cluster = self.cluster.lock().await;
-        if receipt.epoch() > cluster.epoch() {
+        let mut asked_after = None;
+        while receipt.epoch() > cluster.epoch()
+            && asked_after.replace(cluster.epoch()) != asked_after
+        {
             let text = cluster.to_toml() + &self.gateway.handovers(cluster.epoch()).await?;
             *cluster = Cluster::parse("the gateway's handovers".as_ref(), &text)?;
             // If they cannot be kept, the next run asks for them again.

@@ -115,7 +115,13 @@ async fn get_handovers(
     let api::HandoversRequest { after } = only_message(permit.messages(body)).await?;
     check_room(&permit)?;
     let (epoch, tables) = shared.handovers(after);
-    Ok(respond_with(api::Handovers { epoch, tables }))
+    Ok(respond_with(api::Handovers { epoch, tables: first_page(&tables).into() }))
+}
+
+/// As many whole `[[handover]]` tables as gRPC's libraries take by default. No single one is larger.
+fn first_page(tables: &str) -> &str {
+    let ends = tables.match_indices("\n[[handover]]").map(|(at, _)| at).chain([tables.len()]);
+    &tables[..ends.filter(|end| *end <= PAGE_BYTES).max().unwrap_or(0)]
 }
 
 async fn read(
@@ -269,5 +275,16 @@ impl<T: Into<Refusal>> From<T> for Failed {
 impl IntoResponse for Failed {
     fn into_response(self) -> Response {
         tonic::Status::from(self.0).into_http::<Body>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn handovers_beyond_4_mib_are_left_to_the_next_call() {
+        let table = format!("\n[[handover]]\nepoch = 1\nproof = \"{}\"\n", "A".repeat(56_000));
+        for (epochs, sent) in [(0, 0), (3, 3), (74, 74), (75, 74), (200, 74)] {
+            assert!(super::first_page(&table.repeat(epochs)) == table.repeat(sent), "of {epochs}");
+        }
     }
 }
