@@ -144,10 +144,14 @@ impl Access {
             }
             return Ok(self.clone());
         }
-        // A cluster file keeps only the ids of the mirrors that were taken off it.
-        if is_clear(cluster) || (name.parse::<u16>().is_err() && !cluster.former_mirrors.is_empty())
-        {
+        if is_clear(cluster) {
             return Ok(self.without_leaver(&name));
+        }
+        // A cluster file keeps only the ids of the mirrors that were taken off it.
+        let may_be_former = name.parse::<u16>().is_err() && !cluster.former_mirrors.is_empty();
+        if may_be_former && (failure.is_none() || self.token_file.is_none()) {
+            STDERR.line(format_args!("warning: no known node is called {name}, which may be a former mirror, so others are used; change --via"));
+            return Ok(self.unnamed());
         }
         let doubt = failure.map(|why| {
             format!(", unless a later charter has added it, which cannot be learned: {why:#}")

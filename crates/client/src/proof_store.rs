@@ -89,12 +89,17 @@ impl ProofStore {
                 charter.terms().nodes().map(|it| it.0).chain(mirrors).map(|it| cluster.locate(it));
             BTreeSet::from_iter(nodes.map(|it| (it.id, it.addresses.client)))
         };
-        for ((epoch, handover), [before, after]) in
-            (1..).zip(cluster.handovers()).zip(charters.array_windows())
-        {
+        // The notes come first, since a full disk mostly has room for them.
+        for (epoch, [before, after]) in (1..).zip(charters.array_windows()) {
+            fs::create_dir_all(&self.0)?;
+            let mut note = note_prefix(cluster, epoch);
+            note.extend(places(before).difference(&places(after)).map(|(id, _)| format!("-{id}")));
+            // Without its note, a handover counts as having changed every node.
+            drop(File::create_new(self.0.join(note)));
+        }
+        for (epoch, handover) in (1..).zip(cluster.handovers()) {
             let (path, bytes) = (self.path(cluster, epoch), codec::encode(&**handover));
             if !fs::read(&path).is_ok_and(|stored| stored == bytes) {
-                fs::create_dir_all(&self.0)?;
                 let mut draft =
                     tempfile::Builder::new().make_in(&self.0, |it| File::create_new(it))?;
                 draft.write_all(&bytes)?;
@@ -103,10 +108,6 @@ impl ProofStore {
                 #[cfg(unix)]
                 File::open(&self.0)?.sync_all()?;
             }
-            let mut note = note_prefix(cluster, epoch);
-            note.extend(places(before).difference(&places(after)).map(|(id, _)| format!("-{id}")));
-            // Without its note, a handover counts as having changed every node.
-            drop(File::create_new(self.0.join(note)));
         }
         Ok(())
     }

@@ -48,4 +48,10 @@ async fn beside_a_damaged_proof_a_token_goes_only_to_a_node_that_is_known_to_hav
     let notes = files.iter().filter(|it| it.file_name().to_str().unwrap().starts_with('.'));
     notes.for_each(|it| fs::remove_file(it.path()).unwrap());
     assert!(start(0, 1).is_err());
+
+    // A proof that cannot be written still gets its note.
+    let proof = folder.path().join(format!("{}-1", cluster.files[0].committee.id()));
+    fs::remove_file(&proof).and_then(|()| fs::create_dir(&proof)).unwrap();
+    drop(start(1, 0));
+    assert!(start(0, 0).is_err() && start(0, 1).is_ok());
 }
