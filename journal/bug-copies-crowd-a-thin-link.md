@@ -22,6 +22,8 @@ We had planned to count the bytes that the kernel has delivered. But a proxy swa
 | a third | 31 |
 | a quarter | under 30 |
 
+On real processes, with four validators and an uplink of 80 kbit/s in the kernel, 1 MB now took 227 s, and 108 s when pinned. With 0.3.0 it had not arrived after 480 s. Each ran once, on a busy machine.
+
 Small transactions, and a gateway's payments, go as before.
 
 ## Tests

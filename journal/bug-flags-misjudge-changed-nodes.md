@@ -26,6 +26,8 @@ A choice of a node counts as not made once that node has left. The program warns
 
 To exit and leave the rest to a restart would have been simpler, but a firm could not pay until somebody restarted its gateway. An empty list of spares keeps a library's client at a leaver, as `status` and the lab need.
 
+A client with `--via` contacts nobody else, so it must hear of the handover from the leaver, which it asks every 2 s. A first version of the gateway's test destroyed the leaver as soon as it might go, and failed in a third of its runs.
+
 ## Tests
 
 They are in `cli/tests/cluster/readers/named_nodes.rs`, beside `a_client_whose_only_node_has_left_goes_on_at_the_others_without_its_token` in `client/tests/answers/epochs.rs`.

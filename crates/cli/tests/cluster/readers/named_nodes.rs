@@ -153,8 +153,11 @@ fn a_running_gateway_whose_only_validator_was_replaced_does_not_depend_on_the_ne
     let (_gateway, app) = start(&cluster, &["--via", "node-3"]);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(app.pay("one", "", "10"));
+    // It may contact nobody else, so only the leaver can tell it of the handover.
+    let leaver = cluster.take_process(3);
     cluster.replace(3);
     until("it warns", || logged(&cluster).contains("node-3 has left the cluster"));
+    drop(leaver);
     cluster.kill(3);
     runtime.block_on(app.pay("two", "", "20"));
 }

@@ -43,6 +43,8 @@ async fn every_stage_counts_every_transaction_and_together_they_fit_in_the_clien
 #[tokio::test]
 async fn a_client_and_the_port_both_count_the_bytes_between_them() {
     let cluster = Cluster::start();
+    // A client that finds its port closed asks others for handovers.
+    cluster.wait_until_ready().await;
     let client = cluster.pinned(0);
     save(&client, &payments(0..1000)).await;
     let (traffic, metrics) = (client.traffic(), scrape(&cluster, 0).await);
