@@ -271,6 +271,10 @@ pub fn with_remedy(error: anyhow::Error) -> anyhow::Error {
             "give the server a certificate that names this host in its subjectAltName, and is no \
              authority's; docs/export.md shows how"
         }
+        None if text.contains("channel binding") => {
+            "channel_binding=require needs TLS, a SCRAM password, and a server's certificate that is signed \
+             with RSA but not PSS, or with ECDSA and SHA-256 or SHA-384; otherwise leave that out"
+        }
         None if text.contains("TLS") => {
             "name its certificate's authority with --database-ca, or add sslmode=disable to its address"
         }

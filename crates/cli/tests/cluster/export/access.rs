@@ -10,9 +10,13 @@ use crate::harness::Cluster;
 type Authority = CertifiedIssuer<'static, KeyPair>;
 
 fn authority() -> Authority {
+    authority_with(KeyPair::generate().unwrap())
+}
+
+fn authority_with(key: KeyPair) -> Authority {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    Authority::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+    Authority::self_signed(params, key).unwrap()
 }
 
 /// A certificate and its key, in one text.
@@ -125,4 +129,32 @@ fn a_server_that_is_not_named_as_local_must_have_tls_unless_the_address_says_oth
         "{refusal}"
     );
     cluster.ok(&["export", "--database", &format!("{address} sslmode=disable")]);
+    let unbound = format!("{address} sslmode=disable channel_binding=require");
+    let refusal = cluster.refusal(&["export", "--database", &unbound]);
+    assert!(refusal.contains("remedy: channel_binding=require needs"), "{refusal}");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+#[should_panic(expected = "known issue")]
+fn channel_binding_works_with_a_certificate_that_is_signed_with_sha_512() {
+    let cluster = Cluster::running(4);
+    let ours = authority_with(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P521_SHA512).unwrap());
+    let mut postgres = Postgres::created(cluster.spare_port());
+    postgres.write("server.pem", &identity("localhost", &ours));
+    postgres.write("pg_hba.conf", "local all all trust\nhostssl all all all scram-sha-256\n");
+    postgres.configure("ssl = on\nssl_cert_file = 'server.pem'\nssl_key_file = 'server.pem'");
+    postgres.start();
+    postgres.query("ALTER USER postgres PASSWORD 'sesame'");
+    fs::write(cluster.path("ca.pem"), ours.pem()).unwrap();
+    let address = format!(
+        "host=localhost port={} user=postgres channel_binding=require",
+        cluster.spare_port()
+    );
+    let mut export =
+        cluster.command(&["export", "--database", &address, "--database-ca", "ca.pem"]);
+    let output = export.env("PGPASSWORD", "sesame").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!said.contains("channel binding"), "known issue: {said}");
+    assert!(output.status.success(), "{said}");
 }

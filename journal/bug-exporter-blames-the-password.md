@@ -1,0 +1,17 @@
+# The exporter blamed the password for a certificate
+
+## How it showed
+
+An independent test gave PostgreSQL a certificate that was signed with ECDSA and SHA-512, or with RSA-PSS. With `channel_binding=require`, `psql` connected, but `export` told its user to check the password.
+
+## Cause
+
+The TLS adapter, tokio-postgres-rustls 0.14, has no binding hash for those two. Any error without a code from the server got the remedy for passwords.
+
+## Fix
+
+The remedy now says what channel binding needs. Those certificates still do not work with it, since that would take a TLS adapter of our own. They work without it, and the exporter always verifies the server's certificate and name.
+
+## Test
+
+`a_server_that_is_not_named_as_local_must_have_tls_unless_the_address_says_otherwise` in `cli/tests/cluster/export/access.rs` draws the same error from a server without TLS.
