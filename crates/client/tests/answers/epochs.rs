@@ -293,6 +293,15 @@ async fn a_client_whose_only_node_has_left_goes_on_at_the_others_without_its_tok
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_client_whose_only_node_is_gone_hears_of_the_handover_elsewhere() {
+    let cluster = ChangingCluster::start(1);
+    cluster.nodes[0].lock().is_off = true;
+    let client = cluster.client(0, Options { via: Some(Via::Home), ..pinned(0) });
+    client.receipt(NOTE).await.expect("known issue: it may contact nobody else");
+}
+
+#[tokio::test]
 async fn an_idle_client_that_keeps_up_outlives_every_founder() {
     let cluster = ChangingCluster::start(0);
     let client = cluster.client(0, Options::default());
