@@ -72,8 +72,15 @@ pub fn run_mirror(
 }
 
 fn load(path: &Path, charter: Option<&Path>) -> Result<Config, FileError> {
-    match charter.map(CharterFile::open).transpose()? {
-        Some((coming, handovers)) => Config::load_newcomer(path, coming, handovers),
+    match charter.map(CharterFile::open) {
+        Some(Ok((coming, handovers))) => Config::load_newcomer(path, coming, handovers),
+        // This succeeds only if a charter in force lists the node.
+        Some(Err(error)) => {
+            let config = Config::load(path).map_err(|_| error.clone())?;
+            let FileError { path, problem, .. } = error;
+            tracing::warn!("{}: {problem}; this node needs `--charter` no more", path.display());
+            Ok(config)
+        }
         None => Config::load(path),
     }
 }

@@ -107,9 +107,18 @@ fn a_newcomer_is_told_that_its_charter_has_lost_to_a_rival_and_joins_by_the_next
     });
 
     drop(loser);
-    let _newcomer = apply();
+    let newcomer = apply();
     assert!(cluster.submit_charter().0.wait().unwrap().success());
     until("it is ready", || get(port, "/readyz").0 == 200);
+
+    // A member needs the file of its `--charter` no more.
+    until("it has stored the proofs", || {
+        tidelog_node::Config::load(&cluster.path("bank/node.toml")).is_ok()
+    });
+    drop(newcomer);
+    let mut node = cluster.command(&["node", "--config=bank/node.toml", "--charter=deleted"]);
+    let _member = Process(node.stderr(Stdio::null()).spawn().unwrap());
+    until("it is ready again", || get(port, "/readyz").0 == 200);
 }
 
 #[test]
