@@ -1,9 +1,10 @@
 //! All validators lose all that they had, and begin another log under the same keys.
 
 use std::fs;
+use std::net::TcpStream;
 
 use crate::gateway::harness::{PAYER, copy_folder, logged, send, start, start_in, start_with};
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, TIMEOUT, until};
 
 fn begin_anew(cluster: &mut Cluster) {
     (0..4).for_each(|node| cluster.kill(node));
@@ -56,13 +57,23 @@ async fn a_gateway_that_only_reads_follows_no_fork_and_closes_its_port() {
         let (_, page) = send(app.get(&read)).await;
         assert!(page["entries"].as_array().is_none_or(Vec::is_empty), "{page}");
         until("it raises the alarm", || logged(&cluster).contains("has forked"));
-        assert_eq!(send(app.get("/metrics")).await.0, 0);
+        assert!(TcpStream::connect(("127.0.0.1", cluster.spare_port())).is_err());
+        // A connection ends only once its task has yielded.
+        let closed = async { while send(app.get("/metrics")).await.0 != 0 {} };
+        tokio::time::timeout(TIMEOUT, closed).await.expect("it keeps an open connection");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue")]
 async fn a_gateway_reads_on_at_its_only_mirror_after_that_has_dropped_the_last_slot_read() {
+    // Now and then one try gets through.
+    for _ in 0..6 {
+        read_on_at_a_mirror_that_starts_late().await;
+    }
+}
+
+async fn read_on_at_a_mirror_that_starts_late() {
     let mut cluster = Cluster::mirrored(1);
     let (_gateway, app) = start_with(&cluster, 0, &["--via", "4"]);
     cluster.submit(0, "early");
