@@ -166,12 +166,16 @@ impl Orderer {
         self.cx.env.awaited = ticker.awaited(&self.cx.env).map(awaited);
     }
 
-    /// The nonce to send back. Only a voter tells of its clock, since answers show that the order can move.
-    fn pong_for(&mut self, nonce: u64) -> Option<u64> {
-        let Some(question) = ClockClaim::in_nonce(nonce) else { return Some(nonce) };
-        self.look_at_clock();
-        let is_voting = self.recovery.state(self.head()) == VotingState::Voting;
-        is_voting.then(|| self.policy.ticker.answer(question).nonce())
+    /// Answers about clocks show that the order can move. So only a voter gives one, and it waits for the disk like a vote.
+    fn echo(&mut self, to: ValidatorId, nonce: u64) {
+        let Some(question) = ClockClaim::in_nonce(nonce) else {
+            return self.cx.send_now([to], LinkMessage::Pong { nonce });
+        };
+        if self.recovery.state(self.head()) == VotingState::Voting {
+            self.look_at_clock();
+            let nonce = self.policy.ticker.answer(question).nonce();
+            self.cx.send(to, LinkMessage::Pong { nonce });
+        }
     }
 
     fn receive(&mut self, from: ValidatorId, message: Message) {
@@ -232,10 +236,8 @@ impl Orderer {
             }
             LinkMessage::Padding(_) => {}
             LinkMessage::Echo(nonce) => {
-                if self.cx.admits(from, 1)
-                    && let Some(nonce) = self.pong_for(nonce)
-                {
-                    self.cx.send_now([from], LinkMessage::Pong { nonce });
+                if self.cx.admits(from, 1) {
+                    self.echo(from, nonce);
                 }
             }
             LinkMessage::Pong { nonce } => match ClockClaim::in_nonce(nonce) {
@@ -369,7 +371,8 @@ impl Orderer {
             }
         }
         if fit_to_lead && let Some(question) = policy.ticker.question(&mut cx.env) {
-            cx.send_now(cx.thresholds().validators(), LinkMessage::Echo(question.nonce()));
+            let peers = cx.thresholds().validators().filter(|it| *it != cx.me()).collect();
+            cx.send_to(peers, LinkMessage::Echo(question.nonce()));
             if lanes.has_awaited_ticks(&cx.env) {
                 policy.ticker.on_awaited_ticks();
             }

@@ -92,11 +92,13 @@ impl TimeLag {
         minutes.into_iter().nth_back(env.thresholds.n / 2 - 1).min(Some(self.needed))
     }
 
-    /// The needed minute, if an honest peer is sure of it, and none has denied it although it had the time.
+    /// The needed minute, if an honest peer is sure of it, and none has denied it although it had the time. A silent
+    /// peer might deny it, so then the sure ones must be more than the liars and one wrong clock.
     pub fn undisputed(&self, env: &Env) -> Option<Minute> {
         let sure = self.answers.values().filter(|it| **it == ClockClaim::Sure(self.needed));
-        (self.waited > LONGEST_ROUND && sure.count() > env.thresholds.f && self.denials() == 0)
-            .then_some(self.needed)
+        let is_any_silent = self.answers.len() + 1 < env.thresholds.n;
+        let are_enough = sure.count() > env.thresholds.f + usize::from(is_any_silent);
+        (self.waited > LONGEST_ROUND && are_enough && self.denials() == 0).then_some(self.needed)
     }
 
     pub fn is_awaited(&self, env: &Env) -> bool {

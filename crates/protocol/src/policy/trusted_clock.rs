@@ -20,7 +20,7 @@ pub(super) struct TrustedClock {
     first_read_at: Duration,
     /// When it was first read, or last stepped.
     steady_since: Duration,
-    /// How often it has stepped since it was last believed.
+    /// How often it has stepped since it was last steady for [`SETTLING`].
     steps: u32,
     /// The [`ClockReading::boot`] of the last reading that was believed.
     believed_boot: Option<Duration>,
@@ -43,7 +43,8 @@ impl TrustedClock {
 
     pub fn on_reading(&mut self, env: &Env, reading: ClockReading) {
         if reading.boot.abs_diff(self.reading.boot) >= SMALLEST_STEP {
-            (self.steady_since, self.steps) = (env.now, self.steps.saturating_add(1));
+            let earlier = if env.now < self.steady_since + SETTLING { self.steps } else { 0 };
+            (self.steady_since, self.steps) = (env.now, earlier.saturating_add(1));
         }
         (self.reading, self.read_at) = (reading, env.now);
     }
@@ -77,12 +78,12 @@ impl TrustedClock {
             None => wait_at_start(leap),
         };
         if env.reached(self.steady_since + wait) {
-            (self.believed_boot, self.steps) = (Some(boot), 0);
+            self.believed_boot = Some(boot);
             return Bounds { earliest: Some(shown), latest: Some(shown) };
         }
         let ends_soon = wait <= LONGEST_WAIT_AT_START && self.steps <= MOST_STEPS;
-        let latest = counted.max(ends_soon.then_some(shown));
-        Bounds { earliest: counted.map(|it| it.min(shown)), latest }
+        let earliest = counted.map(|it| it.min(shown));
+        Bounds { earliest, latest: if ends_soon { counted.max(Some(shown)) } else { earliest } }
     }
 }
 

@@ -249,6 +249,39 @@ fn a_tick_that_is_slow_to_disperse_backdates_no_payment() {
 }
 
 #[test]
+fn a_hung_disk_uses_up_no_patience() {
+    let (mut cluster, _) = paying(0);
+    cluster.kill(3).slow_disk(2, 1000 * MINUTE).run_for(4 * MINUTE);
+    let (sent, request) = (cluster.true_time(), cluster.submit_any(1, 100));
+    // With a late clock it holds nothing back itself, and its lane names no later minute.
+    cluster.set_clock(3, -YEAR).start(3).run_for(5 * SECOND).set_clock(3, 0);
+    assert!(!cluster.is_saved(request), "it was saved before the log had the time {sent}");
+    cluster.run_until("a receipt", |it| it.is_saved(request));
+}
+
+#[test]
+fn a_late_clock_that_never_stops_stepping_does_not_stop_payments() {
+    for every in [8, 20] {
+        let (mut cluster, gateway) = paying(0);
+        cluster.kill(3);
+        let mut step = |at: i64| {
+            cluster.step_clock(2, -300 - 3 * (at % 2)).run_for(every * SECOND);
+            at > 8 && cluster.pay(gateway, 1)
+        };
+        assert!((0..18).any(&mut step));
+    }
+}
+
+#[test]
+fn a_liar_and_a_wrong_clock_end_no_doubt_while_a_peer_is_silent() {
+    let mut cluster = timed(4);
+    cluster.set_clock(0, YEAR).set_clock(3, YEAR).run_for(5 * SECOND);
+    cluster.kill(2).kill(1).step_clock(1, YEAR).start(1).run_for(10 * SECOND);
+    (0..4).for_each(|id| _ = cluster.step_clock(id, 0));
+    cluster.start(2).run_for(MINUTE).run_until_on_time();
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn clocks_that_are_set_right_long_after_a_start_backdate_no_payment() {
     let (mut cluster, gateway) = paying(0);

@@ -100,7 +100,7 @@ pub mod ticker {
     pub const LONGEST_WAIT_AT_START: Duration = ms(40_000);
     /// That bound also holds for a step this soon after a start, which is most likely the clock being set right.
     pub const SETTLING: Duration = ms(600_000);
-    /// No entry waits for a clock that has stepped more often than this since it was last believed.
+    /// No entry waits for the doubt of a clock that has stepped more often than this without settling.
     pub const MOST_STEPS: u32 = 3;
 }
 
