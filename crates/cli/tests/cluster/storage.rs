@@ -78,6 +78,9 @@ fn the_first_slot_is_read_after_every_validator_has_thinned_it_and_one_is_gone()
             !cluster.data(node).join("log/0000000000").exists()
         });
         assert!(chunks_fit(&cluster, node));
+        // One that lags may have skipped blocks, and `fsck` would miss those.
+        let ordered = cluster.status(0)["ordered"].as_u64().unwrap();
+        until("it has caught up", || cluster.status(node)["retrieved"].as_u64() >= Some(ordered));
     }
 
     (0..4).for_each(|node| cluster.kill(node));

@@ -34,6 +34,8 @@ pub struct Pacing {
     busy_until: Duration,
     /// So much of a delay on all paths is not taken for a queue.
     tolerated: Duration,
+    /// For how long this process has lately stood still at most, and until when that may show as a delay.
+    stall: (Duration, Duration),
 }
 
 /// What is known of the way to one peer and back.
@@ -133,6 +135,7 @@ impl Default for Pacing {
             busy_since: Duration::ZERO,
             busy_until: Duration::ZERO,
             tolerated: Duration::ZERO,
+            stall: Default::default(),
         }
     }
 }
@@ -344,6 +347,12 @@ impl Pacing {
     }
 
     fn tick(&mut self, now: Duration, actions: &mut Vec<Action>) {
+        let lateness =
+            if self.ticked_at.is_zero() { Duration::ZERO } else { now - self.ticked_at - TICK };
+        if lateness >= self.stall.0 || now >= self.stall.1 {
+            self.stall = (lateness, now + STALL_MEMORY);
+        }
+        let stall = if self.stall.0 > FULL { self.stall.0 + TICK } else { Duration::ZERO };
         let seconds = (now - mem::replace(&mut self.ticked_at, now)).min(AVERAGE).as_secs_f64();
         let interval = STAMP_INTERVAL.0.max(STAMP_INTERVAL.1 * self.seats.len() as u32);
         let f = Thresholds::of(self.seats.len()).f;
@@ -354,14 +363,14 @@ impl Pacing {
         let queue = |delay: fn(&Path) -> Delay| {
             let paths = self.seated_paths().map(|it| (delay(it), it.is_peer_full));
             let delay = is_measured.then(|| queue::common(paths, due, f)).flatten();
-            delay.unwrap_or_default().saturating_sub(self.tolerated)
+            delay.unwrap_or_default().saturating_sub(self.tolerated.max(stall))
         };
         let (up, down) = (queue(|it| it.out), queue(|it| it.back));
         for (_, path) in self.paths.iter_mut() {
             path.loss.tick(seconds);
             let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);
             path.unreported.tick(now, limit * seconds);
-            let allowed = 2 * path.round_trip() + interval + AVERAGE;
+            let allowed = 2 * path.round_trip() + interval + AVERAGE + stall;
             path.is_held_up = are_owed && path.unreported.age(now) > allowed;
         }
         let overflow = |is_heavy: fn(&Path) -> _| {

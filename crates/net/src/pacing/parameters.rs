@@ -23,6 +23,8 @@ pub const FORGETTING: f64 = 0.003;
 pub const FULL: Duration = Duration::from_millis(15);
 /// So does a greater share of lost packets.
 pub const LOSS: f64 = 0.05;
+/// A process that stands still delays every path by as much. That is not taken for a queue for so long after.
+pub const STALL_MEMORY: Duration = Duration::from_secs(1);
 /// A socket passes at least this share of its limit, which counts headers too, and is set anew only
 /// when it is off by a fifth.
 pub const SOCKET_SHARE: f64 = 0.75;
