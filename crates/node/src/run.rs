@@ -238,7 +238,7 @@ async fn serve(
     let open = move || Store::open(disk.clone(), its_archive.clone(), opening.clone());
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
     let store = Arc::new(store);
-    regain_lost_proofs(config, &epochs, &board, &store).await?;
+    regain_lost_proofs(config, &epochs, &board, &store, &found).await?;
     let witnessing = running.witnessing.insert(Witnessing::start(
         config,
         bucket.clone(),
@@ -328,9 +328,15 @@ async fn regain_lost_proofs(
     epochs: &Epochs,
     board: &StatusBoard,
     store: &Arc<Store>,
+    found: &Found,
 ) -> Result<(), Error> {
     let its_store = store.clone();
     let newest = retry_on_disk(board, move || its_store.blocks().newest(), is_transient).await?;
+    // A crash can come between an epoch's first block and the journal's proof of it. The validator has then not
+    // entered that epoch, and may be needed to sign the proof again.
+    let has_journal = !config.me.is_mirror() && matches!(found, Found::Intact(_));
+    let next = epochs.known().epoch() + 1;
+    let newest = newest.filter(|it| !(has_journal && it.follows_handover() && it.epoch() == next));
     let Some(epoch) = newest.map(|it| it.epoch()).filter(|it| *it > epochs.known().epoch()) else {
         return Ok(());
     };

@@ -134,3 +134,38 @@ fn with_more_than_f_disks_gone_the_log_halts_and_the_survivors_can_export_it() {
     cluster.refusal(&["submit", "too late", "--timeout", "3"]);
     assert!((2..4).all(|node| cluster.status(node)["state"] == "recovering"));
 }
+
+/// A commit syncs its blocks before the journal, so a power cut can leave an epoch's first block without its proof.
+/// If no validator has stored that proof, they must all sign it again.
+#[test]
+fn a_validator_whose_entry_into_an_epoch_was_cut_short_does_not_wait_for_the_proof() {
+    let mut cluster = Cluster::running(4);
+    cluster.kill(3);
+    cluster.ok(&["charter", "rotate", "--config", &cluster.config(3)]);
+    let draft = cluster.ok(&["charter", "draft", "--seat", "3=node-3.member"]);
+    fs::write(cluster.path("next.charter"), draft).unwrap();
+    for node in 0..3 {
+        cluster.ok(&["charter", "approve", "next.charter", "--config", &cluster.config(node)]);
+    }
+    cluster.ok(&["charter", "submit", "next.charter", "approvals", "--timeout", "120s"]);
+    let log = vec![cluster.submit(0, "pay alice 10")];
+    (0..3).for_each(|node| _ = cluster.log(node));
+    (0..3).for_each(|node| cluster.kill(node));
+
+    let [ahead, cut_short] = [0, 3].map(|node| {
+        let config = tidelog_node::Config::load(&cluster.path(&cluster.config(node))).unwrap();
+        let disk = std::sync::Arc::new(tidelog_store::FolderDisk::open(config.data()).unwrap());
+        let archive = config.archive(disk.clone()).unwrap();
+        tidelog_store::Store::open(disk, archive, config.store_opening()).unwrap().0
+    });
+    let mut blocks =
+        (1..).map_while(|it| ahead.blocks().get(tidelog_core::BlockNumber(it)).unwrap());
+    cut_short.blocks().backfill(&[blocks.find(|it| it.follows_handover()).unwrap()]).unwrap();
+    drop((ahead, cut_short));
+
+    cluster.start(3);
+    until("it misses its peers", || cluster.logged(3).contains("it needs a quorum"));
+    assert!(!cluster.logged(3).contains("lost the handovers"));
+    (0..3).for_each(|node| cluster.start(node));
+    assert_full_member(&mut cluster, 3, 0, log);
+}
