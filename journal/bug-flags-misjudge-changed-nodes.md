@@ -28,6 +28,13 @@ To exit and leave the rest to a restart would have been simpler, but a firm coul
 
 A client with `--via` contacts nobody else, so it must hear of the handover from the leaver, which it asks every 2 s. A first version of the gateway's test destroyed the leaver as soon as it might go, and failed in a third of its runs.
 
+## What a second test found
+
+Three guesses of this fix lifted `--via` wrongly. The former URL of a node that had only moved counted as a leaver's, so now the node itself must have left.
+Any mistyped `--via` passed for a removed mirror, also in `submit` and `status`, so now only a reader's may. And a URL that was down at the start was taken for seat 0, and given up when that changed hands. Such a client now keeps to its URL.
+
+The note beside a damaged proof also lacked a mirror whose number a new seat had taken, and now lists it. With no stored proof at all, a number still means its holder in the cluster file. That is a known issue, since locked ports give no proof without the token.
+
 ## Tests
 
 They are in `cli/tests/cluster/readers/named_nodes.rs`, beside `a_client_whose_only_node_has_left_goes_on_at_the_others_without_its_token` in `client/tests/answers/epochs.rs`.

@@ -92,6 +92,7 @@ impl Access {
         &self,
         cluster: &mut Cluster,
         proofs: Option<ProofStore>,
+        needs: &[Right],
         stays: bool,
     ) -> Result<Self> {
         let name = self.via.clone().or(self.node.map(|it| it.to_string()));
@@ -148,7 +149,10 @@ impl Access {
             return Ok(self.without_leaver(&name));
         }
         // A cluster file keeps only the ids of the mirrors that were taken off it.
-        let may_be_former = name.parse::<u16>().is_err() && !cluster.former_mirrors.is_empty();
+        let may_be_former = needs == [Right::Read]
+            && tidelog_core::is_name(&name)
+            && name.parse::<u16>().is_err()
+            && !cluster.former_mirrors.is_empty();
         if may_be_former && (failure.is_none() || self.token_file.is_none()) {
             STDERR.line(format_args!("warning: no known node is called {name}, which may be a former mirror, so others are used; change --via"));
             return Ok(self.unnamed());
@@ -195,7 +199,7 @@ impl Access {
         stays: bool,
     ) -> Result<Client> {
         let mut cluster = cluster.clone();
-        let mut access = self.resolve(&mut cluster, options.proofs.clone(), stays).await?;
+        let mut access = self.resolve(&mut cluster, options.proofs.clone(), needs, stays).await?;
         // A leaver still serves its status and its proofs, which need no right.
         let leaver = |access: &Self, cluster: &Cluster| {
             access.via.clone().filter(|it| !needs.is_empty() && has_left(cluster, it))
@@ -254,7 +258,7 @@ impl Access {
     pub async fn via(
         &self,
         cluster: &Cluster,
-        options: Options,
+        mut options: Options,
         stays: bool,
     ) -> Result<Option<(ValidatorId, Client)>> {
         let mirror = self.node.filter(|node| {
@@ -282,7 +286,11 @@ impl Access {
                     ));
                     // All requests go to the URL, so the id only says what it is called, and whether it is a mirror.
                     let listed = nodes_called(cluster, via).first().map(|(id, _)| *id);
-                    self.node.map(ValidatorId).or(listed).unwrap_or(ValidatorId(0))
+                    self.node.map(ValidatorId).or(listed).unwrap_or_else(|| {
+                        // That is only a guess, so no leaver may end the choice.
+                        options.spares = Some(Vec::new());
+                        ValidatorId(0)
+                    })
                 }
                 Err(error) => return Err(with_remedy(error).context(format!("cannot use {via}"))),
             };

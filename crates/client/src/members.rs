@@ -265,7 +265,9 @@ fn is_called(node: &Node, name: &str) -> bool {
 /// Whether a node of an earlier epoch was [called](nodes_called) `name`, and no present one is.
 pub fn has_left(cluster: &Cluster, name: &str) -> bool {
     let (number, charters) = (name.parse().ok().map(ValidatorId), cluster.charters());
-    let has_name = |node: &Node| is_called(&cluster.locate(node), name);
+    let has_moved =
+        |node: &Node| name.contains("://") && nodes(cluster).values().any(|it| it.0.id == node.id);
+    let has_name = |node: &Node| is_called(&cluster.locate(node), name) && !has_moved(node);
     let was_listed = number.is_some_and(|it| last_holder(cluster, it).is_some())
         || number.is_some_and(|it| cluster.former_mirrors.contains(&NodeId(it.0)))
         || charters.iter().flat_map(|it| &it.terms().seats).any(|it| has_name(&it.node))

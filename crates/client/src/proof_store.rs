@@ -87,7 +87,12 @@ impl ProofStore {
                 cluster.mirrors.iter().filter(|_| charter.terms().epoch == 0).map(|it| &it.node);
             let nodes =
                 charter.terms().nodes().map(|it| it.0).chain(mirrors).map(|it| cluster.locate(it));
-            BTreeSet::from_iter(nodes.map(|it| (it.id, it.addresses.client)))
+            // A mirror also moves when a seat takes its number.
+            let seats = &charter.terms().seats;
+            let is_ousted = |id: NodeId| {
+                usize::from(id.0) < seats.len() && seats.iter().all(|it| it.node.id != id)
+            };
+            BTreeSet::from_iter(nodes.map(|it| (it.id, (it.addresses.client, is_ousted(it.id)))))
         };
         // The notes come first, since a full disk mostly has room for them.
         for (epoch, [before, after]) in (1..).zip(charters.array_windows()) {

@@ -65,7 +65,7 @@ async fn survey(access: &Access, cluster: &Cluster) -> Result<Survey> {
 pub async fn run(Args { mut access }: Args) -> Result<()> {
     let mut cluster = access.load()?;
     let Survey { client, answers, shown, others } = loop {
-        access = access.resolve(&mut cluster, None, false).await?;
+        access = access.resolve(&mut cluster, None, &[], false).await?;
         let survey = survey(&access, &cluster).await?;
         if survey
             .answers

@@ -100,6 +100,30 @@ fn a_signer_that_was_taken_off_the_cluster_file_counts_as_gone() {
         assert!(refusal.contains("3 of the signers must attest"), "{refusal}");
     }
     assert!(read(&cluster, &["--via", "mirror-6"]).ends_with("/one 10\n"));
+    for typo in [
+        &["status", "--via=nod-2"][..],
+        &["submit", "x", "--via=nod-2"],
+        &["read", "--via=no:scheme"],
+    ] {
+        assert!(cluster.refusal(typo).contains("no validator or mirror is called"));
+    }
+}
+
+#[test]
+fn a_node_that_has_got_another_address_has_not_left() {
+    let cluster = Cluster::running(4);
+    let url = |host| format!("http://{host}:{}", cluster.client_port(1));
+    cluster.change_charter(&[]);
+    until("all have entered", || (0..4).all(|it| cluster.status(it)["epoch"] == 1));
+    cluster.change_charter(&["--client", &format!("node-1={}", url("localhost"))]);
+    until("the handover is known", || {
+        cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]) == "2\n"
+    });
+    let said = cluster.run(&["submit", "x", "--via", &url("127.0.0.1")], b"");
+    assert!(
+        said.status.success() && !String::from_utf8_lossy(&said.stderr).contains("has left"),
+        "{said:?}"
+    );
 }
 
 /// A follower, and a function that returns all that it has printed.
@@ -165,6 +189,7 @@ fn a_running_gateway_whose_only_validator_was_replaced_does_not_depend_on_the_ne
 #[test]
 fn a_mirrors_token_does_not_go_to_the_seat_that_gets_its_number() {
     let cluster = Cluster::mirrored(1);
+    let founding = crate::gateway::harness::cluster_file(&cluster);
     let [client, peer] = [0, 1].map(|it| format!("127.0.0.1:{}", cluster.spare_port() + it));
     cluster.ok(&[
         "charter",
@@ -179,6 +204,11 @@ fn a_mirrors_token_does_not_go_to_the_seat_that_gets_its_number() {
     until("the handover is known", || {
         cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]) == "1\n"
     });
+    let stored = tidelog_client::ProofStore(cluster.path("state/handovers"));
+    assert_eq!(
+        [3, 4].map(|id| stored.leaves_in_place(&founding, tidelog_core::NodeId(id))),
+        [true, false]
+    );
     fs::write(cluster.path("token"), "secret").unwrap();
     for flag in ["--via", "--node"] {
         let refusal = cluster.refusal(&["read", flag, "4", "--token-file", "token"]);
