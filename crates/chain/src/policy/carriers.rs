@@ -374,10 +374,11 @@ impl Carriers {
         if spread.widened_at + self.patience.get() <= now {
             self.patience.grow(SAVE_PATIENCE_STEP);
             (spread.widened_at, self.failure_at) = (now, Some(now));
+            let lacks_others = spread.streams.len() < spread.width;
             spread.width = (spread.width + 1).min(MOST_TAKEOVER_CARRIERS);
-            // Those that have said no, or else the oldest, make room for others.
+            // Those that have said no, or else the oldest, make room for others. Its connection may be dead.
             let is_full = spread.streams.len() >= spread.width.min(network.len());
-            let oldest = spread.streams.first().map(|it| it.id).filter(|_| is_full);
+            let oldest = spread.streams.first().map(|it| it.id).filter(|_| is_full || lacks_others);
             for stream in
                 spread.streams.extract_if(.., |it| it.has_failure() || Some(it.id) == oldest)
             {
