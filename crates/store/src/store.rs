@@ -386,8 +386,10 @@ impl Store {
             Maintenance::StartFiles => {
                 self.watch_start_files();
                 self.find_log_start()?;
-                if self.log.doubtful_end() > Slot(0) {
-                    self.ordered_end()?.into_iter().for_each(|end| self.log.end_doubt(end));
+                if self.log.doubtful_end() > Slot(0)
+                    && let Some(end) = self.ordered_end()?
+                {
+                    self.log.settle_end_late(end)?;
                 }
                 false
             }

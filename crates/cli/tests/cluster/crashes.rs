@@ -167,5 +167,9 @@ fn a_validator_whose_entry_into_an_epoch_was_cut_short_does_not_wait_for_the_pro
     until("it misses its peers", || cluster.logged(3).contains("it needs a quorum"));
     assert!(!cluster.logged(3).contains("lost the handovers"));
     (0..3).for_each(|node| cluster.start(node));
+    // It refuses current reads while it is far behind.
+    until("it has caught up", || {
+        cluster.run(&["read", "--current", "--node", "3"], b"").status.success()
+    });
     assert_full_member(&mut cluster, 3, 0, log);
 }

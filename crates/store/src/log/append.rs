@@ -76,12 +76,17 @@ impl WholeLog {
     }
 
     /// Lists as lost those of the doubtful slots that have been `ordered`.
-    pub(crate) fn end_doubt(&self, ordered: Slot) {
+    fn end_doubt(&self, ordered: Slot) {
         let end = self.doubtful_end().min(ordered);
         if end > self.len() {
             self.losses.add(Loss::LogEnd(end));
         }
         self.extent.lock().doubtful_end = Slot(0);
+    }
+
+    /// Does what [`Self::settle_end`] could not at the start.
+    pub(crate) fn settle_end_late(&self, ordered: Slot) -> Result<()> {
+        self.write(|_| self.settle_end(|| Ok(Some(ordered)))).map(|()| self.end_doubt(ordered))
     }
 
     pub(crate) fn mend_series(&self) -> Result<()> {
@@ -284,6 +289,8 @@ impl Appender {
         let closed = self.series.manifest.state;
         let bytes = closed.bytes.saturating_add(self.series.last_size());
         self.series.manifest.state = Closed { len: self.len(), bytes, ..closed };
+        // If this append fills the disk, nothing is published, and only thinning can make room.
+        log.extent.lock().bytes = bytes;
         self.series.roll()
     }
 

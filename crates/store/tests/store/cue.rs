@@ -243,7 +243,10 @@ fn junk_behind_the_index_is_waited_for_only_until_the_newest_block_is_back() {
     machine.files_in("blocks/").iter().for_each(|path| inflict(&machine, path, &Harm::Deleted));
     assert_eq!(machine.fsck().damaged_slots, []);
     drop(machine.open());
-    await_the_cue(Validator::start(&machine, &history, role, BLOCKS)).unwrap();
+    let mut validator = Validator::start(&machine, &history, role, BLOCKS);
+    (0..STEPS_TO_SCRUB).for_each(|_| validator.step());
+    assert!(validator.gives_the_cue() && machine.fsck().is_clean(), "{:?}", machine.fsck());
+    await_the_cue(validator).unwrap();
 }
 
 /// Lets the log grow by a block, and then puts back the files that `is_old`, but for the index. Its new

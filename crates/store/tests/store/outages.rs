@@ -139,3 +139,18 @@ fn a_start_moves_chunks_off_a_full_disk_that_has_no_reserve() {
     let opened = Store::open(machine.disk, bucket.archive, machine.settings);
     assert!(opened.is_ok(), "known issue: such a start can move only the log");
 }
+
+#[test]
+fn the_segments_of_an_append_that_has_filled_the_disk_count_towards_thinning() {
+    let budget = Settings { segment_bytes: 500_000, log_budget: Some(4_000_000), ..settings() };
+    let (machine, history) = (Machine::new(budget), History::of(25, 100_000));
+    let store = machine.open();
+    store.log().append(&history.entries(0..28)).unwrap();
+    tidy(&store).unwrap();
+    assert_eq!(store.health().thinned_below, Slot(0));
+    machine.disk.leave_room(1_000_000);
+    store.log().append(&history.entries(28..50)).unwrap_err();
+    machine.disk.leave_room(0);
+    (0..100).for_each(|_| drop(archive_step(&store)));
+    store.commit(&record("any", "thing")).unwrap();
+}
