@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
-use toml::Value;
+use toml::de::{DeTable, DeValue};
 
 use crate::decoded_text::decode_text;
 
@@ -51,12 +51,12 @@ pub fn shows_secret(text: &str) -> bool {
 }
 
 /// The key of a setting in `value` that [`shows_secret`].
-fn key_of_secret(key: &str, value: &Value) -> Option<String> {
+fn key_of_secret(key: &str, value: &DeValue) -> Option<String> {
     match value {
-        Value::String(text) => shows_secret(text).then(|| key.trim_start_matches('.').into()),
-        Value::Array(items) => items.iter().find_map(|it| key_of_secret(key, it)),
-        Value::Table(it) => {
-            it.iter().find_map(|(name, it)| key_of_secret(&format!("{key}.{name}"), it))
+        DeValue::String(text) => shows_secret(text).then(|| key.trim_start_matches('.').into()),
+        DeValue::Array(items) => items.iter().find_map(|it| key_of_secret(key, it.get_ref())),
+        DeValue::Table(it) => {
+            it.iter().find_map(|(name, it)| key_of_secret(&format!("{key}.{name}"), it.get_ref()))
         }
         _ => None,
     }
@@ -65,7 +65,9 @@ fn key_of_secret(key: &str, value: &Value) -> Option<String> {
 /// Reads a TOML file. `if_missing` is the remedy when it cannot be read at all.
 pub fn read_toml<T: DeserializeOwned>(path: &Path, if_missing: &str) -> Result<T, FileError> {
     let text = require_text(path, if_missing)?;
-    if let Some(key) = key_of_secret("", &Value::Table(parse_toml(path, &text)?)) {
+    if let Ok(table) = DeTable::parse(&text)
+        && let Some(key) = key_of_secret("", &DeValue::Table(table.into_inner()))
+    {
         let problem = format!("`{key}` holds a private key, or a URL with a password");
         return Err(FileError::new(path, problem, "give the key's path, or the URL without that"));
     }
