@@ -448,53 +448,89 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [How far back a gateway's history reaches](how-far-back-a-history-reaches.md)
 - [Each key of a list knows its predecessors](predecessors-in-lists.md)
 - [What the fixes of 0.3.0 cost](what-the-fixes-of-0.3.0-cost.md)
+- [A first witness](a-first-witness.md)
+- [Leases on a leaver's pieces](leases-on-pieces.md)
+- [Why verifiers do not check a payer's signature](payers-signatures-in-receipts.md)
+- [Payments that were unsaved at the end of an overloaded run](unsaved-at-the-end-of-an-overload.md)
+- [Voters keep stale times out of the log](voters-keep-the-time.md)
 
 **One page for each bug**
 
+- [A flood made every validator take its uplink for thin](bug-a-flood-lowered-every-estimate.md)
+- [A hung disk used up the voters' wait for the time](bug-a-hung-disk-used-up-the-wait-for-time.md)
 - [A late mirror said "try again" for ever](bug-a-late-mirror-never-answered.md)
 - [A mirror forgot its `--from`](bug-a-mirror-forgot-its-first-slot.md)
 - [A mirror reported mended damage for ever](bug-a-mirror-reported-mended-damage.md)
 - [A payment after a stall was backdated](bug-a-payment-backdated-by-a-stall.md)
 - [A proxy's page passed for the bucket's answer](bug-a-proxys-page-passed-for-the-bucket.md)
+- [A late clock that kept stepping stopped all saving](bug-a-stepping-late-clock-stopped-saving.md)
+- [A stopped validator's false tick moved the time by a year](bug-a-stopped-validators-false-tick.md)
 - [An expelled liar's claim still counted, and new disks restored nothing](bug-an-expelled-liars-claim.md)
 - [Behind a proxy, a key got another key's answer](bug-answer-about-another-key.md)
 - [Behind a stock nginx, a backlog stopped a gateway for good](bug-backlog-behind-a-proxy.md)
+- [A backup from before the first witness voted beside an empty one](bug-backup-from-before-the-first-witness.md)
+- [A backup paid a key that its original had cancelled](bug-backup-whose-original-only-cancelled.md)
 - [A payment waited out its timeout on a dead connection](bug-call-outlived-by-a-dead-connection.md)
+- [A change of `agree` stopped a payee's statements](bug-changed-agree-stopped-statements.md)
 - [A signer that a charter had added was called unknown](bug-chartered-signer-is-unknown.md)
 - [The unordered chunks of a removed seat stayed for ever](bug-chunks-of-a-removed-seat.md)
 - [`submit --lines --receipt` failed once a charter had set `agree`](bug-compact-receipts-after-agree.md)
 - [A contact could not be changed after the first charter](bug-contact-could-not-change.md)
+- [Copies of a large transaction crowded a thin link](bug-copies-crowd-a-thin-link.md)
+- [Clocks that were set right backdated payments](bug-corrected-clocks-backdated-payments.md)
 - [A full list of clients kept a leaver's client in](bug-crowded-list-kept-a-leaver.md)
+- [The test of a cut-off home failed with ticks](bug-cut-off-test-failed-with-ticks.md)
 - [One flipped bit kept an upgraded gateway from starting](bug-damaged-outbox-stopped-the-start.md)
+- [One damaged file in `own/` held up every submission and current read](bug-damaged-own-batch-held-up-all.md)
+- [A damaged proof locked a token out](bug-damaged-proof-locks-a-token-out.md)
 - [A cut UTF-16 file paid a cut amount](bug-damaged-utf-16-was-paid.md)
 - [One lagging validator made clients deny what a charter had done](bug-denials-on-one-lagging-node.md)
 - [One failed write cancelled payments long before their deadline](bug-disk-error-cancelled-early.md)
 - [Each new line restarted the wait of `submit --lines`](bug-each-line-restarted-the-wait.md)
+- [An empty folder that started before the outbox paid its keys again](bug-empty-folder-before-the-outbox.md)
 - [Errors quoted secrets](bug-errors-quoted-secrets.md)
 - [A validator stayed halted, and uploaded one pack without end](bug-eviction-on-a-full-disk.md)
 - [Saving stayed stopped after the buckets were back](bug-eviction-stopped-after-an-outage.md)
 - [An expelled member still wrote to the log](bug-expelled-member-still-wrote.md)
 - [A restore under `export --follow` booked payments twice](bug-export-undoes-a-restore.md)
+- [The exporter blamed the password for a certificate](bug-exporter-blames-the-password.md)
 - [An exporter followed a fork of the log](bug-exporter-follows-a-fork.md)
+- [An exporter waited for a right that it never had](bug-exporter-waits-for-a-right-it-never-had.md)
+- [One failed read locked an open port until the next restart](bug-failed-read-locked-the-port.md)
 - [False ticks added up in a stall](bug-false-ticks-added-up-in-a-stall.md)
+- [A gateway's folder grew beyond `--disk-mb`](bug-files-beside-the-disk-limit.md)
 - [A read of a finished period ended early](bug-finished-period-ends-early.md)
+- [Flags misjudged nodes that charters had changed](bug-flags-misjudge-changed-nodes.md)
+- [A flood from an application's own address cuts off its new connections](bug-flood-from-an-applications-address.md)
 - [A folder that was copied over another paid twice](bug-folder-copied-over-another.md)
 - [A follower with a period misjudged errors](bug-follower-with-a-period-misjudges-errors.md)
+- [A former witness that was not retired vouched for a backup](bug-former-witness-was-not-retired.md)
+- [A new cluster believed any clock at once](bug-founded-on-wrong-clocks.md)
+- [Four seeds of the simulator failed](bug-four-failing-seeds.md)
 - [`fsck` passed a validator that had lost all its chunks](bug-fsck-and-a-loss-in-the-journal.md)
+- [`fsck` failed a sound leaver, and did not read `handovers`](bug-fsck-failed-a-leaver.md)
+- [`fsck` passed damaged framing that no power cut can leave](bug-fsck-passed-damaged-framing.md)
+- [A full disk without a reserve stayed full after its bucket was back](bug-full-disk-without-a-reserve.md)
 - [A full page ended a stale read as if it were complete](bug-full-page-hides-a-false-end.md)
+- [A full standby never learned of a lowered retention](bug-full-standby-missed-a-lowered-retention.md)
 - [A flipped bit let a line of a list be paid twice](bug-gap-in-a-list.md)
 - [Gaps in a kept archive stopped or slowed a new disk](bug-gaps-in-a-kept-archive.md)
 - [A gateway aborted at each start after its seat was removed](bug-gateway-aborts-after-its-seat-is-removed.md)
 - [A gateway did not start after its mirror was removed](bug-gateway-refuses-a-removed-mirror.md)
 - [A gateway said nothing when the log had forked](bug-gateway-silent-on-a-fork.md)
 - [A half-made store passed for one with a genesis record](bug-half-made-store.md)
+- [A gateway's handovers outgrew a gRPC answer](bug-handovers-outgrow-a-grpc-answer.md)
+- [A gateway deleted a history that it had no right to read again](bug-history-deleted-without-the-right-to-read.md)
+- [An idle gateway did not notice that it was shut out](bug-idle-gateway-missed-that-it-was-shut-out.md)
 - [A waiting import held keys without limit, and raised no alert](bug-import-held-keys-without-limit.md)
 - [An import paid a key that had got 410](bug-import-paid-a-cancelled-key.md)
 - [The receipt of an imported key changed between answers](bug-imported-receipt-changed.md)
+- [Junk behind the index kept an idle validator restoring](bug-junk-beside-a-lost-journal.md)
 - [The largest `--deadline` aborted the gateway](bug-largest-deadline.md)
 - [Revoking the last client opened a port, or failed](bug-last-client-revoked.md)
 - [A payer whose key had the number 65,535 could never be struck off](bug-last-key-number.md)
 - [After a mirror with the id 65,535, no node could join](bug-last-mirror-id.md)
+- [The last node id blocked all newcomers](bug-last-node-id-blocked-newcomers.md)
 - [A leaver logged transactions twice](bug-leaver-logged-twice.md)
 - [A leaver was not released once the members had new keys](bug-leaver-never-released.md)
 - [Lines that were paid in another cluster were called saved](bug-lines-paid-in-another-cluster.md)
@@ -503,37 +539,62 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A lone gateway needed the right to read after a change of keys](bug-lone-gateway-stuck-after-new-keys.md)
 - [Questions about keys took a gateway to gigabytes](bug-look-ups-held-whole-batches.md)
 - [Unreadable or damaged proofs revived retired keys](bug-lost-proofs-revive-retired-keys.md)
+- [Reads of slots that nobody could serve held up all other old reads](bug-lost-slots-took-all-recalls.md)
 - [A gateway stayed full after `--disk-mb` was lowered](bug-lowered-disk-limit-stayed-full.md)
+- [A batch from before a lowered quota holds its lane (open)](bug-lowered-quota-holds-a-lane.md)
+- [A gateway that had lowered the retention undid every later raise](bug-lowering-undid-a-later-raise.md)
+- [A member did not start without its old charter file](bug-member-needed-its-charter-file.md)
 - [A mirror raised no alarm at a fork of the log](bug-mirror-follows-a-fork.md)
 - [Lying mirrors hid unsigned payments](bug-mirrors-hid-unsigned-payments.md)
+- [A mirror's token went to the firm that got a new seat](bug-mirrors-token-goes-to-a-new-seat.md)
+- [Near liars passed a gateway among themselves](bug-near-liars-passed-a-chain-around.md)
 - [A new witness hid an old disk](bug-new-witness-hid-an-old-disk.md)
 - [An honest newcomer was named as a proven liar](bug-newcomer-accused.md)
+- [A newcomer whose charter had lost waited for ever](bug-newcomer-never-told-of-a-rival.md)
 - [A newcomer's backup voted at once, and the log forked](bug-newcomers-backup.md)
 - [A stuck gateway never paged at Prometheus's default interval](bug-no-page-at-the-default-interval.md)
 - [Python took odd statements that Rust refuses](bug-odd-statements-in-python.md)
+- [One payment that was too large for a proxy held up all others](bug-one-payment-held-up-all-others.md)
+- [A validator took its own stalls for a thin link](bug-own-stalls-passed-for-a-thin-link.md)
 - [A gateway that was cut off said `pending` for ever](bug-pending-for-ever.md)
 - [A leaver's piece lost its mark at a restart, and was logged twice](bug-piece-lost-its-mark.md)
+- [A power cut in a handover stopped the cluster for good](bug-power-cut-in-a-handover-stopped-all.md)
 - [A proxy's 404 passed for an empty witness](bug-proxy-passed-for-an-empty-witness.md)
+- [Python accepted a statement that `verify` refused](bug-python-accepts-a-malformed-statement.md)
 - [Python's current read through a gateway ignored its timeout](bug-python-current-read-waits-for-ever.md)
 - [Python's `Gateway` sent its token in the clear](bug-python-token-in-the-clear.md)
+- [Raising the retention changed a folder's receipts](bug-raise-changed-receipts.md)
 - [A gateway paid twice after `--keep-hours` was raised](bug-raised-keep-hours-paid-twice.md)
+- [A gateway that only reads followed a fork](bug-reading-gateway-followed-a-fork.md)
 - [A gateway that could not pay said that it was ready](bug-ready-but-unable-to-pay.md)
 - [Receipts changed after `batches/` was deleted](bug-receipt-changed-after-lost-batches.md)
+- [A paid key was never answered on a thin link](bug-receipt-never-came-on-a-thin-link.md)
 - [`verify` refused a receipt with a byte order mark](bug-receipt-with-a-byte-order-mark.md)
+- [A raise after a lowering made a standby fill its folder for ever](bug-refill-that-began-anew-for-ever.md)
+- [A removed mirror stayed ready](bug-removed-mirror-stayed-ready.md)
+- [A removed mirror's client kept its access](bug-removed-mirrors-client-kept-access.md)
 - [Removing a busy seat aborted every validator](bug-removing-a-busy-seat.md)
 - [A request that a stream held for a day was paid twice](bug-request-held-without-limit.md)
 - [A request that lay in a paused gateway's socket was paid twice](bug-request-in-a-paused-socket.md)
+- [A starved validator gave up on every peer, again for each new slot](bug-restore-gave-up-on-every-peer.md)
 - [Two restored disks forked the log under default settings](bug-restored-disks-fork-by-default.md)
+- [A standby guessed the retention of a writer of 0.3.0](bug-retention-of-0.3.0-was-guessed.md)
 - [`verify` passed what retired keys had forged](bug-retired-keys-forge-a-receipt.md)
 - [A retry got another position after a leaver had handed on](bug-retry-moved-by-a-piece.md)
 - [A retry with fewer topics was described wrongly](bug-retry-was-misdescribed.md)
+- [Errors quoted secrets that were given as paths or URLs](bug-secrets-in-paths-and-urls.md)
 - [`set-mirrors` locked a validator out of its cluster file](bug-set-mirrors-changed-the-owner.md)
+- [`set-mirrors` removed nobody, in silence](bug-set-mirrors-removed-nobody.md)
+- [A client timed out on its rate, and was not told why (partly open)](bug-silent-waits-for-a-rate.md)
 - [The simulator distrusted a newest disk that came back after a wipe](bug-simulator-distrusted-a-newest-disk.md)
+- [A slow current read failed midway when the quorum went](bug-slow-current-read-fails-midway.md)
 - [One application's slow reads held up another's](bug-slow-readers-hold-up-others.md)
 - [A validator cut off a client that kept to its window](bug-small-frames-at-a-validator.md)
 - [A small page kept the log that it had passed in memory](bug-small-page-holds-the-log.md)
 - [A spare did not cut off a key that had never paid](bug-spare-before-the-first-payment.md)
+- [A spare believed a thief who had lowered the retention](bug-spare-believed-a-thiefs-lowering.md)
 - [A spare cut the writer off, and could not pay](bug-spare-could-not-hold-the-chain.md)
+- [A block's stale time made a spare pay twice](bug-stale-block-time-paid-twice.md)
 - [A standby on a thin link never got its first batch](bug-standby-never-caught-up-on-a-thin-link.md)
 - [A standby outgrew `--disk-mb`](bug-standby-outgrew-its-disk-limit.md)
 - [A standby paid a key from before the upgrade again](bug-standby-paid-an-earlier-key.md)
@@ -541,7 +602,10 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A true statement stopped verifying when its mirrors were replaced](bug-statement-needed-its-mirrors.md)
 - [One application's idle streams shut the others out](bug-streams-shared-by-all-applications.md)
 - [An expelled firm kept its access if it had been a payer](bug-struck-payer-kept-its-access.md)
+- [A takeover waited for ever on dead connections](bug-takeover-waited-on-dead-connections.md)
+- [Entries got past the carrier's wait for the time](bug-the-carriers-hold-had-holes.md)
 - [A thief's false times made the spare pay twice](bug-thiefs-times-paid-twice.md)
+- [An exporter of one topic could miss a fork](bug-topic-exporter-misses-a-fork.md)
 - [A read by topic at one named mirror got nothing](bug-topic-read-at-one-mirror.md)
 - [A read by topic ended in silence when too few signers kept up](bug-topic-read-ends-at-lagging-signers.md)
 - [An unmounted witness was believed](bug-unmounted-witness-was-believed.md)
@@ -549,6 +613,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A read error at a handover stopped a validator for good](bug-unreadable-keys-at-a-handover.md)
 - [A full disk at a handover revived retired keys](bug-unstored-proof-revives-retired-keys.md)
 - [A statement gave a time to a payment that has none](bug-untimed-payment-in-a-statement.md)
+- [A client that could make no file forgot a handover](bug-unwritable-folder-forgets-a-handover.md)
 - [A backup from the upgrade paid its pending payments again](bug-upgrade-backup-paid-again.md)
 - [An upgrade near a change of key discarded a good history](bug-upgrade-near-a-new-key-lost-the-history.md)
 - [A former standby with fewer hours paid twice after its upgrade](bug-upgraded-standby-paid-twice.md)

@@ -171,8 +171,7 @@ fn peers_that_are_all_slow_to_read_their_batches_are_waited_for_in_the_end() {
     cluster.assert_has_log(0);
 }
 
-/// So it is when the reader or all its peers are starved of processor time. Each new slot once began with the
-/// shortest timeout, and gave up on every peer at that and at each longer one.
+/// So it is when the reader or all its peers are starved of processor time.
 #[test]
 fn a_reader_whose_peers_are_all_slow_remembers_that_from_slot_to_slot() {
     let mut cluster = Cluster::new(7);

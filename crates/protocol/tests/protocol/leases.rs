@@ -13,6 +13,8 @@ fn lease(last: u64) -> Digest {
     Lease { leaver: NodeId(9), last: BlockNumber(last) }.nonce()
 }
 
+const PROTOCOLS: [Protocol; 2] = [Protocol::TIMED, Protocol::EXPELLING];
+
 fn piece(last: u64) -> Header {
     Header { nonce: lease(last), ..child(&opening(1, 1)) }
 }
@@ -46,18 +48,20 @@ fn no_cut_with_an_expired_piece_gets_a_vote_unless_that_is_ordered_already() {
 
 #[test]
 fn a_piece_is_proposed_only_if_it_is_good_in_every_open_instance() {
-    let is_proposed = |last| {
-        let mut solo = under(Protocol::TIMED);
+    let is_proposed = |protocol, last| {
+        let mut solo = under(protocol);
         let mut answers = solo.announce(1, certificate(piece(last)));
         answers.add(solo.wait(MOMENT).0);
         answers.proposed().is_some()
     };
-    assert_eq!([3, 4].map(is_proposed), [false, true]);
+    for protocol in PROTOCOLS {
+        assert_eq!([3, 4].map(|last| is_proposed(protocol, last)), [false, true]);
+    }
 }
 
 /// Validator 0 at block 1, and what it does with a piece that is good for so many more `blocks`.
-fn take_on(blocks: u64) -> (Solo, Answers) {
-    let mut solo = under(Protocol::TIMED);
+fn take_on(protocol: Protocol, blocks: u64) -> (Solo, Answers) {
+    let mut solo = under(protocol);
     let own = solo.submit(1, &[b"pay alice 10"]).offered();
     solo.order(&own);
     let batch = Batch::of(["a leaver's"]).unwrap();
@@ -68,22 +72,26 @@ fn take_on(blocks: u64) -> (Solo, Answers) {
 
 #[test]
 fn a_lease_that_is_nearly_over_is_refused() {
-    let (_, answers) = take_on(Lease::LEAST_BLOCKS - 1);
-    assert!(answers.refusal().is_some() && answers.offered().is_empty());
+    for protocol in PROTOCOLS {
+        let (_, answers) = take_on(protocol, Lease::LEAST_BLOCKS - 1);
+        assert!(answers.refusal().is_some() && answers.offered().is_empty());
+    }
 }
 
 #[test]
 fn a_lane_gets_past_an_expired_piece_and_seals_only_what_was_behind_it_again() {
-    let (mut solo, answers) = take_on(Lease::LEAST_BLOCKS);
-    assert_eq!(answers.offered().len(), 1);
-    let behind = solo.submit(3, &[b"pay bob 20"]).offered()[0];
-    let offered = (0..Lease::LEAST_BLOCKS).flat_map(|_| solo.order(&[]).offered());
-    assert!(Vec::from_iter(offered).contains(&opening(0, 2)));
+    for protocol in PROTOCOLS {
+        let (mut solo, answers) = take_on(protocol, Lease::LEAST_BLOCKS);
+        assert_eq!(answers.offered().len(), 1);
+        let behind = solo.submit(3, &[b"pay bob 20"]).offered()[0];
+        let offered = (0..Lease::LEAST_BLOCKS).flat_map(|_| solo.order(&[]).offered());
+        assert!(Vec::from_iter(offered).contains(&opening(0, 2)));
 
-    let mut answers = solo.order(&[opening(0, 2)]);
-    answers.add(solo.wait(SECOND).0);
-    assert!(answers.refusal().is_some());
-    assert_eq!(Vec::from_iter(answers.offered().iter().map(|it| it.root)), [behind.root]);
+        let mut answers = solo.order(&[opening(0, 2)]);
+        answers.add(solo.wait(SECOND).0);
+        assert!(answers.refusal().is_some());
+        assert_eq!(Vec::from_iter(answers.offered().iter().map(|it| it.root)), [behind.root]);
+    }
 }
 
 #[test]

@@ -94,9 +94,20 @@ fn clocks_that_hold_the_time_back_cost_payments_one_short_wait() {
 
 #[test]
 fn all_clocks_can_be_far_ahead_for_minutes_while_payments_get_the_true_time() {
-    let (mut cluster, gateway) = paying(0);
     // Until then, a step is taken for a clock that is being set right.
-    cluster.run_for(10 * MINUTE);
+    step_all_clocks_after(10 * MINUTE);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn clocks_can_be_far_ahead_for_minutes_soon_after_a_start_too() {
+    let outcome = std::panic::catch_unwind(|| step_all_clocks_after(Duration::ZERO));
+    assert!(outcome.is_ok(), "known issue: the step is believed after 40 s");
+}
+
+fn step_all_clocks_after(uptime: Duration) {
+    let (mut cluster, gateway) = paying(0);
+    cluster.run_for(uptime);
     (0..4).for_each(|id| _ = cluster.step_clock(id, YEAR));
     let now = cluster.run_for(5 * MINUTE).true_time();
     let (took, time) = pay(&mut cluster, gateway, 1);
