@@ -496,6 +496,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [The exporter blamed the password for a certificate](bug-exporter-blames-the-password.md)
 - [An exporter followed a fork of the log](bug-exporter-follows-a-fork.md)
 - [An exporter waited for a right that it never had](bug-exporter-waits-for-a-right-it-never-had.md)
+- [A download that filled the disk kept the log from being thinned](bug-failed-append-stopped-thinning.md)
 - [One failed read locked an open port until the next restart](bug-failed-read-locked-the-port.md)
 - [False ticks added up in a stall](bug-false-ticks-added-up-in-a-stall.md)
 - [A gateway's folder grew beyond `--disk-mb`](bug-files-beside-the-disk-limit.md)
@@ -608,6 +609,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [An exporter of one topic could miss a fork](bug-topic-exporter-misses-a-fork.md)
 - [A read by topic at one named mirror got nothing](bug-topic-read-at-one-mirror.md)
 - [A read by topic ended in silence when too few signers kept up](bug-topic-read-ends-at-lagging-signers.md)
+- [Two holes in the account's retention](bug-two-holes-in-the-retention.md)
 - [An unmounted witness was believed](bug-unmounted-witness-was-believed.md)
 - [A lost or unreadable copy of the handovers stopped the cluster](bug-unread-handovers-stopped-the-cluster.md)
 - [A read error at a handover stopped a validator for good](bug-unreadable-keys-at-a-handover.md)

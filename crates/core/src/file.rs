@@ -50,9 +50,10 @@ pub fn shows_secret(text: &str) -> bool {
     text.contains("PRIVATE KEY-----") || text.split_whitespace().any(has_password)
 }
 
-/// The key of a setting in `value` that [`shows_secret`].
+/// The key of a setting in `value` that [`shows_secret`]. A proxy has no other place for its password, and a contact is public text.
 fn key_of_secret(key: &str, value: &DeValue) -> Option<String> {
     match value {
+        _ if key.ends_with("proxy_url") || key.ends_with(".contact") => None,
         DeValue::String(text) => shows_secret(text).then(|| key.trim_start_matches('.').into()),
         DeValue::Array(items) => items.iter().find_map(|it| key_of_secret(key, it.get_ref())),
         DeValue::Table(it) => {

@@ -402,3 +402,16 @@ fn a_pair_of_the_last_release_with_one_hour_needs_no_flag_at_its_upgrade() {
     standby.upgrade(world.now, false);
     assert_eq!(standby.payer.keep(), Duration::from_hours(1), "known issue: it must hold a day");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_standby_keeps_an_old_lowering_when_it_gets_a_spare() {
+    let (mut world, _) = paid_a_while_ago(config(0));
+    let (mut standby, mut lowered) = (world.start(forgetful()), world.start(lowering(0)));
+    grow(&mut world, &mut lowered, 2);
+    world.run_for(&mut standby, 2 * KEEP);
+    standby.config.signer = signer(1);
+    standby.restart(world.now);
+    world.run_for(&mut standby, seconds(5));
+    assert_eq!(standby.payer.keep(), BRIEFLY, "known issue: it takes that for a thief's");
+}

@@ -222,6 +222,13 @@ fn a_broken_key_file_is_not_quoted() {
 }
 
 #[test]
+fn the_proxy_of_a_bucket_may_have_a_password() {
+    let archive =
+        "[archive]\nbucket = 's3://logs'\noptions.proxy_url = 'http://me:hunter2@127.0.0.1:1'";
+    assert!(Folder::new().edit("node/node.toml", "[archive]", archive).load().is_ok());
+}
+
+#[test]
 fn no_refusal_quotes_a_secret() {
     let bucket = |rest: &str| {
         Folder::new().edit(
