@@ -592,6 +592,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [One application's slow reads held up another's](bug-slow-readers-hold-up-others.md)
 - [A validator cut off a client that kept to its window](bug-small-frames-at-a-validator.md)
 - [A small page kept the log that it had passed in memory](bug-small-page-holds-the-log.md)
+- [Small steps of the clocks lift the wait for the time](bug-small-steps-lift-the-wait-for-time.md)
 - [A spare did not cut off a key that had never paid](bug-spare-before-the-first-payment.md)
 - [A spare believed a thief who had lowered the retention](bug-spare-believed-a-thiefs-lowering.md)
 - [A spare cut the writer off, and could not pay](bug-spare-could-not-hold-the-chain.md)

@@ -27,6 +27,9 @@ A new kind of message would have been cleaner, but 0.3.0 could not decode it in 
 
 Every sound upgrade also logged a warning that suggested `--moved`, which would have taught operators to put that into their scripts. Now only `status` suggests it, and only while the wait lasts.
 
+A second test found that 0.3.0 echoes the mark in any phase, so such a peer still counts. A sure peer could answer with another nonce, and a bare echo could count only from a peer that also answers `WantNewest`. That is open.
+It also showed the price: one empty or copied disk now makes all the others of a founding need `--moved`.
+
 ## What is left
 
 A lost history that no honest peer has a stamp of stays hidden. That takes an old disk, an emptied witness, and either all honest validators put back together or votes that only liars received.

@@ -35,10 +35,9 @@ const AWAITS_TIME: &str = "its clients wait for this new cluster to agree on the
                            validators that do not run yet";
 const LACKS_GENESIS: &str = "if this cluster has never run, its data folder lacks the genesis record: \
                              stop it, and replace that folder's content with the founding's `data`";
-const UNVOUCHED: &str = "its data folder is a copy, its witness has lost its note, or this is its first start \
-                         with a witness and a peer is away: mount the witness or start that peer, or if \
-                         the folder is the newest and no backup, stop it, run \
-                         `tidelog node --config FILE --moved`, and start it again";
+const UNVOUCHED: &str = "its folder is a copy, its witness has lost its note, or a peer is away or \
+                         recovering at its first start with a witness: if it is no backup, stop it and \
+                         run `tidelog node --config FILE --moved`";
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReloadOutcome {
