@@ -1,9 +1,11 @@
 //! Clients whose folder of proofs takes no file, or has a damaged one.
 
 use std::fs;
+use std::time::Duration;
 
 use tidelog_client::{Client, Credentials, Error, Options, ProofStore};
 use tidelog_core::ValidatorId;
+use tokio::time::timeout;
 
 use crate::changing_cluster::{ChangingCluster, NOTE};
 
@@ -24,7 +26,8 @@ async fn a_client_takes_no_answer_in_an_epoch_that_its_next_start_would_forget()
     cluster.client(2, options.clone()).receipt(NOTE).await.unwrap();
 
     fs::remove_file(path).unwrap();
-    while client.receipt(NOTE).await.is_err() {}
+    let stored = async { while client.receipt(NOTE).await.is_err() {} };
+    timeout(Duration::from_secs(120), stored).await.expect("the proofs were never stored");
     cluster.enter(0);
     assert!(cluster.client(0, options).receipt(NOTE).await.is_err());
 }

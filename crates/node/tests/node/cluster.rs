@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use tempfile::TempDir;
+use tidelog_api::{Member, Overview};
 use tidelog_client::{Client, Error, Options, Read, Saved, State, Status};
 use tidelog_core::{Addresses, Committee, Position, Protocol, Rules, ValidatorId};
 use tidelog_node::config::{Listen, NodeFile};
@@ -59,12 +60,23 @@ impl Cluster {
         Self::start_with(rules, own_address(), PortConfig::default(), tamper)
     }
 
+    /// A cluster in which these validators have never downloaded anything, not even a tick.
+    pub fn with_vote_only(ids: impl IntoIterator<Item = usize>) -> Self {
+        let cluster = Self::create(Rules::for_size(4), own_address(), PortConfig::default());
+        ids.into_iter().for_each(|id| cluster.set_vote_only(id, true));
+        cluster.run_all(None)
+    }
+
     pub fn start_with(
         rules: Rules,
         ip: Ipv4Addr,
         port: PortConfig,
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Self {
+        Self::create(rules, ip, port).run_all(tamper)
+    }
+
+    fn create(rules: Rules, ip: Ipv4Addr, port: PortConfig) -> Self {
         let folder = TempDir::new().unwrap();
         let listen = |id| ports_of(ip, id).0;
         let addresses = (0..4).map(|id| ports_of(ip, id).1);
@@ -76,17 +88,32 @@ impl Cluster {
             let folder = folder.path().join(format!("node-{id}"));
             dealt.create_node(ValidatorId(id), &folder, &file).unwrap()
         };
-        let mut cluster = Self {
+        Self {
             committee: dealt.cluster.committee.clone(),
             addresses: (0..4).map(|id| listen(id).clients.to_string()).collect(),
             configs: (0..4).map(create).collect(),
             running: (0..4).map(|_| None).collect(),
             ip,
             folder,
-        };
-        cluster.run_with(0, Hooks { port: tamper, ..Hooks::default() });
-        (1..4).for_each(|id| cluster.run(id));
-        cluster
+        }
+    }
+
+    /// Returns once all four vote.
+    fn run_all(mut self, tamper: Option<Arc<dyn Tamper>>) -> Self {
+        self.run_with(0, Hooks { port: tamper, ..Hooks::default() });
+        (1..4).for_each(|id| self.run(id));
+        // The caller's own runtime cannot be entered twice.
+        std::thread::scope(|scope| _ = scope.spawn(|| self.wait_until_founded()));
+        self
+    }
+
+    /// Asks only validator 1, because the port of validator 0 may be locked, or may lie.
+    #[tokio::main(flavor = "current_thread")]
+    async fn wait_until_founded(&self) {
+        let client = self.pinned(1);
+        let votes = |it: &Member| it.fresh_status().is_some_and(Status::can_vote);
+        let all_vote = |it: &Overview| it.members.iter().filter(|it| votes(it)).count() == 4;
+        eventually(async || client.overview(ValidatorId(1)).await.ok().filter(all_vote)).await;
     }
 
     pub fn run(&mut self, id: usize) {

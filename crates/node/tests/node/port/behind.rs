@@ -17,7 +17,6 @@ use crate::cluster::{Cluster, eventually, read};
 /// Returns the position of the last.
 async fn leave_behind() -> (Cluster, Position) {
     let mut cluster = Cluster::start();
-    cluster.wait_until_ready().await;
     let client = cluster.pinned(0);
     let first = client.submit("pay alice".into()).await.unwrap().position;
     eventually(async || client.receipt(first).await.ok()).await;
@@ -76,7 +75,6 @@ async fn an_empty_disk_never_says_that_the_log_is_empty() {
 #[tokio::test]
 async fn a_slot_is_said_not_to_exist_only_by_a_validator_that_can_order_a_barrier() {
     let mut cluster = Cluster::start();
-    cluster.wait_until_ready().await;
     let far = Position { slot: Slot(1_000_000), index: 0 };
     let is_denied =
         async || (get(&cluster, "/v1/receipts/1000000/0").await.status() == 404).then_some(());
@@ -120,7 +118,6 @@ impl Retrieving for Starved {
 /// votes, has something to restore, and lags. Returns the position of the second.
 async fn lag_after(harm: fn(&Path)) -> (Cluster, Position) {
     let mut cluster = Cluster::start();
-    cluster.wait_until_ready().await;
     let (home, other) = (cluster.pinned(0), cluster.pinned(1));
     let retrieve = async |text: &'static str| {
         let position = other.submit(text.into()).await.unwrap().position;

@@ -181,7 +181,6 @@ async fn a_batch_that_has_counted_gets_the_same_proof_anywhere_and_after_a_resta
 #[tokio::test]
 async fn copies_that_race_in_two_lanes_are_both_answered_with_the_one_that_counts() {
     let mut it = Paying::start().await;
-    it.cluster.wait_until_ready().await;
     let (batches, [mut one, mut other]) = (it.chain(20), [1, 2].map(|id| it.carrier(id)));
     let (one, other) = tokio::join!(carry(&mut one, &batches), carry(&mut other, &batches));
     assert_eq!(counted(&one), counted(&other));

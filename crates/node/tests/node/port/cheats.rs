@@ -78,7 +78,6 @@ impl Tamper for Cheater {
 async fn cheating(cheat: Cheat) -> (Cluster, Arc<Cheater>) {
     let cheater = Arc::new(Cheater { cheat, told: AtomicUsize::new(0) });
     let cluster = Cluster::start_at(own_address(), PortConfig::default(), Some(cheater.clone()));
-    cluster.wait_until_ready().await;
     (cluster, cheater)
 }
 
@@ -189,7 +188,6 @@ async fn a_current_read_with_a_true_but_old_barrier() {
 async fn topic_reads_survive(cheat: fn(&mut Page)) {
     let cheater = Cheater { cheat: Cheat::Page(cheat), told: AtomicUsize::new(0) };
     let cluster = with_payer(Some(Arc::new(cheater)));
-    cluster.wait_until_ready().await;
     let paid = ["alice", "bob", "alice"].map(|topic| payment([topic], b"10"));
     let saved = pay_all(&cluster, 1, &paid).await;
 

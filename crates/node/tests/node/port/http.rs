@@ -26,15 +26,9 @@ pub async fn json(response: Response) -> Value {
     serde_json::from_slice(&response.bytes().await.unwrap()).unwrap()
 }
 
-async fn ready() -> Cluster {
-    let cluster = Cluster::start();
-    cluster.wait_until_ready().await;
-    cluster
-}
-
 #[tokio::test]
 async fn a_posted_transaction_comes_back_with_a_receipt_file() {
-    let cluster = ready().await;
+    let cluster = Cluster::start();
     let mut positions = Vec::new();
     for (query, kind) in
         [("", "pages"), ("?receipt=compact", "compact"), ("?receipt=pages", "pages")]
@@ -57,7 +51,7 @@ async fn a_posted_transaction_comes_back_with_a_receipt_file() {
 
 #[tokio::test]
 async fn following_next_pages_through_the_log_in_whole_batches() {
-    let cluster = ready().await;
+    let cluster = Cluster::start();
     for round in 0..4 {
         save(&cluster.pinned(1), &payments(5 * round..5 * round + 5)).await;
     }
@@ -81,7 +75,7 @@ async fn following_next_pages_through_the_log_in_whole_batches() {
 
 #[tokio::test]
 async fn every_mistake_gets_a_problem_document() {
-    let cluster = ready().await;
+    let cluster = Cluster::start();
     let oversized = vec![0; MAX_TRANSACTION_BYTES + 1];
     let mistakes: [(_, _, &[u8], _); 11] = [
         (Method::POST, "/v1/transactions", b"", 400),
@@ -106,7 +100,7 @@ async fn every_mistake_gets_a_problem_document() {
 
 #[tokio::test]
 async fn a_validator_without_a_quorum_is_alive_but_not_ready() {
-    let mut cluster = ready().await;
+    let mut cluster = Cluster::start();
     assert_eq!(get(&cluster, "/readyz").await.status(), StatusCode::OK);
     cluster.stop(2);
     cluster.stop(3);
@@ -117,7 +111,7 @@ async fn a_validator_without_a_quorum_is_alive_but_not_ready() {
 
 #[tokio::test]
 async fn metrics_count_what_was_submitted() {
-    let cluster = ready().await;
+    let cluster = Cluster::start();
     save(&cluster.pinned(0), &payments(0..7)).await;
     save(&cluster.pinned(0), &payments(0..3)).await;
     let metrics = get(&cluster, "/metrics").await.text().await.unwrap();
@@ -128,7 +122,7 @@ async fn metrics_count_what_was_submitted() {
 
 #[tokio::test]
 async fn the_openapi_document_describes_routes_that_exist() {
-    let cluster = ready().await;
+    let cluster = Cluster::start();
     let document = json(get(&cluster, "/openapi.json").await).await;
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.contains_key("/v1/transactions") && paths.contains_key("/v1/log"));

@@ -25,7 +25,6 @@ pub async fn scrape(cluster: &Cluster, id: usize) -> BTreeMap<String, f64> {
 #[tokio::test]
 async fn every_stage_counts_every_transaction_and_together_they_fit_in_the_clients_wait() {
     let cluster = Cluster::start();
-    cluster.wait_until_ready().await;
     let start = Instant::now();
     save(&cluster.pinned(0), &payments(0..1000)).await;
     let all_timed = |it: &BTreeMap<_, _>| it["stage_seconds_count{stage=receipt}"] == 1000.0;
@@ -43,8 +42,6 @@ async fn every_stage_counts_every_transaction_and_together_they_fit_in_the_clien
 #[tokio::test]
 async fn a_client_and_the_port_both_count_the_bytes_between_them() {
     let cluster = Cluster::start();
-    // A client that finds its port closed asks others for handovers.
-    cluster.wait_until_ready().await;
     let client = cluster.pinned(0);
     save(&client, &payments(0..1000)).await;
     let (traffic, metrics) = (client.traffic(), scrape(&cluster, 0).await);
@@ -69,7 +66,6 @@ async fn useful_download_is_what_a_reader_lacked_and_less_than_it_received() {
 #[tokio::test]
 async fn connections_that_are_made_again_are_counted_by_peer() {
     let mut cluster = Cluster::start();
-    cluster.wait_until_ready().await;
     let series = "reconnects_total{channel=control,peer=2}";
     let is_connected = |it: &BTreeMap<_, _>| it["peers"] == 3.0;
     let before = eventually(async || Some(scrape(&cluster, 0).await).filter(is_connected)).await;
@@ -82,7 +78,6 @@ async fn connections_that_are_made_again_are_counted_by_peer() {
 #[tokio::test]
 async fn every_series_has_help_under_its_own_name() {
     let cluster = Cluster::start();
-    cluster.wait_until_ready().await;
     let page = page(&cluster, 0).await;
     for series in page.lines().filter(|line| !line.starts_with('#')) {
         let name = series.split(['{', ' ']).next().unwrap();

@@ -120,7 +120,6 @@ async fn is_believed(change: fn(&mut Header)) -> bool {
     let signers = secrets.iter().map(|keys| Keyring::new(committee.clone(), keys).unwrap());
     let proposer = Arc::new(Proposer { change, signers: signers.collect() });
     let cluster = Cluster::start_at(own_address(), PortConfig::default(), Some(proposer));
-    cluster.wait_until_ready().await;
     let saved = save(&cluster.roaming(), &payments(0..10)).await;
     saved.iter().any(|saved| saved.position.slot == Slot(0) && saved.validator == ValidatorId(0))
 }

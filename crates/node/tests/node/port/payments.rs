@@ -133,7 +133,6 @@ async fn refused(cluster: &Cluster, validator: usize, transactions: Vec<Bytes>) 
 #[tokio::test]
 async fn every_validator_refuses_a_copy_that_comes_too_early() {
     let cluster = Cluster::before_cut_over(None);
-    cluster.wait_until_ready().await;
     let client = cluster.roaming();
     let validity = Validity::after(client.head().await.unwrap().plus(40), 10);
     let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();

@@ -11,7 +11,7 @@ use tidelog_node::port::ClientEntry;
 use tokio::time::timeout;
 
 use super::raw::{Caller, client, listing, soon};
-use crate::cluster::{Cluster, eventually, own_address, pinned, read};
+use crate::cluster::{Cluster, LONG, eventually, own_address, pinned, read};
 use crate::slow_disk::{Access, before_each};
 
 const BYTES_PER_S: u64 = 200;
@@ -122,7 +122,9 @@ async fn a_receipt_that_would_time_out_behind_an_earlier_one_is_told_of_its_rate
     };
     auditor(5).receipt(position).await.unwrap();
     let mut refusal = Some(auditor(5).receipt(position).await.unwrap_err());
+    let began = Instant::now();
     while let Some(error) = refusal {
+        assert!(began.elapsed() < LONG, "the receipt never came: {error}");
         assert!(
             error.may_pass() && error.to_string().contains("`read_bytes_per_s` for"),
             "{error}"

@@ -148,8 +148,7 @@ fn damage(cluster: &Cluster, transactions: &[Bytes]) {
 
 #[tokio::test]
 async fn nor_are_many_though_nobody_has_the_log_and_the_peers_come_late() {
-    let mut cluster = Cluster::start();
-    (0..4).for_each(|id| cluster.restart_as(id, true));
+    let mut cluster = Cluster::with_vote_only(0..4);
     let (sent, saved) = save_one_by_one(&cluster).await;
     (0..4).for_each(|id| cluster.stop(id));
     damage(&cluster, &sent);

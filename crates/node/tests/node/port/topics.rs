@@ -165,7 +165,6 @@ async fn a_raw_read_by_topic_needs_no_download_but_that_of_its_validator() {
 #[tokio::test]
 async fn over_http_a_head_and_a_topic_come_with_their_proofs() {
     let cluster = with_payer(None);
-    cluster.wait_until_ready().await;
     let paid = ["alice", "bob"].map(|topic| payment([topic], topic.as_bytes()));
     let saved = pay_all(&cluster, 0, &paid).await;
 
@@ -197,7 +196,6 @@ async fn over_http_a_head_and_a_topic_come_with_their_proofs() {
 #[tokio::test]
 async fn over_http_a_topic_need_not_be_text() {
     let cluster = with_payer(None);
-    cluster.wait_until_ready().await;
     pay_all(&cluster, 0, &[payment([b"\xff a+"], b"10")]).await;
     let page = json(get(&cluster, "/v1/log?topic=%FF+a%2B&current=true").await).await;
     assert_eq!(page["entries"][0]["data"], STANDARD.encode("10"));

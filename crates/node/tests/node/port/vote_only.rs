@@ -8,8 +8,7 @@ use crate::cluster::{Cluster, LONG, eventually, payments, positions, read, save}
 
 #[tokio::test]
 async fn it_saves_and_says_what_it_is_and_readers_go_elsewhere() {
-    let mut cluster = Cluster::start();
-    [0, 2, 3].into_iter().for_each(|id| cluster.restart_as(id, true));
+    let cluster = Cluster::with_vote_only([0, 2, 3]);
     let sent = payments(0..20);
     let saved = positions(&save(&cluster.pinned(0), &sent).await);
     let log = cluster.log().await;

@@ -62,7 +62,6 @@ async fn a_validator_with_no_quorum_goes_on_sending_windows_but_has_no_room_to_s
 #[tokio::test]
 async fn two_busy_streams_share_the_queue() {
     let cluster = Cluster::start();
-    cluster.wait_until_ready().await;
     let mut streams = [Stream::open(&cluster).await, Stream::open(&cluster).await];
     let (client, mut numbers) = (cluster.pinned(0), (0..).step_by(10));
     let halved = async {
