@@ -20,7 +20,7 @@
 //! drives it owes it three things:
 //!
 //! 1. **An index.** It keeps the keys of every [`Link`], and looks a key up there before it offers it.
-//!    It forgets none before [`Payer::least_age`], and tells the machine what is left.
+//!    It forgets none before [`Payer::least_age`] or behind [`Payer::unstated_from`], and tells the machine what is left.
 //! 2. **Order.** What [`Output`] says to store is durable before any later output takes effect.
 //! 3. **Verified answers.** It proves the block of each order proof, and judges each batch (rule F6).
 
@@ -35,5 +35,5 @@ pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, 
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
     Admission, Backlog, Lists, Outbox, Pending, Postponed, Predecessors, Promise, Reach, Retention,
-    Trust, WINDOW,
+    Trust, WINDOW, states_retention,
 };

@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{CarryEvent, Digest, PayerSigner, SignedBatch, Term, ValidatorId, Verifier};
+use tidelog_core::{
+    CarryEvent, Digest, PayerSigner, SignedBatch, Slot, Term, ValidatorId, Verifier,
+};
 
 use crate::calls::{Action, Answer, CallId, Question};
 use crate::data::{Link, Number, Request, Signing, Tip};
 use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned};
 use crate::rules::{
     Admission, Backlog, Horizon, Outbox, Pending, Postponed, Predecessors, Reach, Reader,
-    Retention, Size, Writer,
+    Retention, Size, Writer, states_retention,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -154,7 +156,7 @@ impl Payer {
     /// Tells it how far back its history reaches once all output is stored, and for how many more bytes there is `room`.
     pub fn handle_folder(&mut self, now: Duration, reach: Reach, room: u64) {
         self.handle_timeout(now);
-        self.reader.horizon.begin(now, reach.first_slot, reach.age);
+        self.reader.horizon.follow(now, reach);
         self.room = room;
     }
 
@@ -326,10 +328,9 @@ impl Payer {
         self.reader.horizon.lacks_earlier_for(self.now)
     }
 
-    /// Whether a gateway of 0.3.0 may have kept keys for longer. Unless its history has the whole chain, it should
-    /// then be given no new key.
-    pub fn is_keep_unsaid(&self) -> bool {
-        self.reader.horizon.is_keep_unsaid(self.now)
+    /// The slot from which its folder may forget no key, since 0.3.0 has paid some and stated no retention.
+    pub fn unstated_from(&self) -> Option<Slot> {
+        self.reader.horizon.unstated_from()
     }
 
     /// The keys that have no outcome yet.
@@ -381,9 +382,12 @@ impl Payer {
 
     /// Starts again as an empty folder if the history begins too late.
     fn check_reach(&mut self) {
-        // That the folder is from 0.3.0 goes with its history, so it first states its retention.
-        let owes_word = self.reach().promised.is_upgraded && !self.has_announced;
-        let waits = owes_word || self.trial().is_some();
+        // For keys without a stated retention it first reads on, since the chain may state one by now. Nor does it
+        // give up a history, which the operator's word would make enough, for one that does not fit.
+        let has_read = self.polled_at().is_some() && self.reader.is_idle();
+        let is_worthwhile =
+            !self.reader.horizon.is_old_enough(self.now) || (has_read && !self.reach().is_cramped);
+        let waits = !is_worthwhile || self.trial().is_some();
         if self.is_too_short() && (!waits || self.reader.horizon.lacks_pending()) {
             self.reader.discard_history();
             self.writer.discard_history();
@@ -434,7 +438,7 @@ impl Payer {
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
         }
-        match self.reader.newest().map(|it| it.header) {
+        match self.reader.newest().copied() {
             Some(newest) if self.room == 0 => self.reader.horizon.look_ahead(&newest),
             None if self.polled_at().is_some() => self.reader.horizon.catch_up(),
             _ => {}
@@ -462,7 +466,7 @@ impl Payer {
         let term = self.term();
         // A spare cuts a thief off at once, without reading what that has written.
         if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover() {
-            let promise = self.reader.horizon.bits(self.now, term);
+            let promise = self.reader.horizon.bits(self.now);
             self.writer.take_over(term, promise, self.network.random(self.now));
         } else if self.writer.may_sign()
             && self.knows_all_keys()
@@ -514,7 +518,7 @@ impl Payer {
         // An old folder's tip says nothing about what the chain has promised since.
         let has_polled = self.polled_at().is_some();
         let has_news = self.reader.horizon.has_news(self.now, self.term());
-        self.has_announced |= has_polled && self.term().is_some() && !has_news;
+        self.has_announced |= has_polled && self.term().is_some_and(states_retention) && !has_news;
         if self.writer.is_writer() {
             if (has_keys || has_polled) && !self.has_promised() {
                 return true;

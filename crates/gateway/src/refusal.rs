@@ -9,6 +9,11 @@ use tonic::Code;
 
 use crate::rights::Right;
 
+/// Why keys of 0.3.0 are kept at any age, and how to end that.
+pub const UNSTATED: &str = "the log does not say for how long the keys that 0.3.0 has paid may be retried. \
+    Restart this gateway once with --lower-keep-hours, and with the highest --keep-hours that any gateway \
+    of the account has had";
+
 /// Why a request gets no answer. Each message says what to do.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
@@ -55,7 +60,8 @@ pub enum Refusal {
     Busy,
     #[error(
         "the folder is full of keys that are too young to forget; try again later, or restart the \
-         gateway with a higher --disk-mb or with fewer --keep-hours and --lower-keep-hours"
+         gateway with a higher --disk-mb, with fewer --keep-hours and --lower-keep-hours, or with \
+         --stolen-since after a change of --payer-key"
     )]
     Full,
     #[error("this gateway only reads; start it with --payer-key, or pay through another")]
@@ -79,11 +85,15 @@ pub enum Refusal {
     )]
     LacksEarlier(u64),
     #[error(
-        "another gateway of 0.3.0 has paid from this account, and may have kept keys for longer than this \
-         one. Upgrade the last one that paid, on its folder, or restart this one with its --keep-hours and \
-         --lower-keep-hours"
+        "if this folder's outbox from before 0.3.0 is a backup, its original may have cancelled keys that it \
+         would pay. If it is the one that ran last, restart the gateway once with --true-outbox. Otherwise use \
+         that one, or see that no key of that time is retried and restart with --forget-earlier-keys"
     )]
-    UnsaidKeep,
+    Unvouched,
+    #[error("this folder does not have all of its account's keys, and {UNSTATED}")]
+    LacksUnstated,
+    #[error("the folder is full and forgets no key, since {UNSTATED}")]
+    FullOfUnstated,
     #[error(
         "the gateway is still reading what may have been paid from its account, and has got to slot {0}. If \
          that number does not rise, see that it reaches a validator that lets it read"
@@ -160,12 +170,15 @@ impl Refusal {
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
             Self::Foreign | Self::NoRight(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
-            Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
+            Self::Busy | Self::Full | Self::FullOfUnstated => {
+                (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted)
+            }
             Self::OnlyReads => (StatusCode::FORBIDDEN, Code::FailedPrecondition),
             Self::Starting(_)
             | Self::TooSmall
             | Self::LacksEarlier(_)
-            | Self::UnsaidKeep
+            | Self::Unvouched
+            | Self::LacksUnstated
             | Self::Behind(_)
             | Self::Importing
             | Self::Stray

@@ -7,37 +7,33 @@
 //! | from 29 | rise with each takeover. Below 2²⁴ takeovers a counter is exact in JavaScript. |
 //! | 13 to 28 | the retention: seconds below an hour, and then hours |
 //! | 12 | no key from before the chain will be retried |
-//! | 11 | a gateway of 0.3.0 may have had a longer retention |
-//! | 10 | the retention replaces a longer one |
-//! | 0 to 9 | are 0. A gateway of 0.3.0 adds 1 to a counter, and so passes on the promise that it found. |
+//! | 11 | the chain has keys whose retention nobody has stated |
+//! | 10 | the retention replaces all earlier ones, stated or not |
+//! | 0 to 9 | are 0. A gateway of 0.3.0 adds 1 to a counter, and so states nothing for its own keys. |
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{KeyNumber, PayerHeader, Slot, Term};
-
-use crate::data::Link;
+use tidelog_core::{KeyNumber, OrderProof, PayerHeader, Slot, Term};
 
 const TAKEOVER: u64 = 1 << 29;
 const KEEP: u64 = 1 << 13;
 const EXPIRED: u64 = 1 << 12;
-const UNSAID: u64 = 1 << 11;
+const UNSTATED: u64 = 1 << 11;
 const REPLACES: u64 = 1 << 10;
 
 const HOUR: u64 = 3600;
-/// The least that a gateway of 0.3.0, which does not say, is taken to have promised. It was that release's default.
-const UNSAID_KEEP: Duration = Duration::from_hours(24);
 
-/// What applications may rely on at every gateway of an account.
+/// What applications may rely on at every gateway of an account, by the batches that one copy has read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promise {
     pub(crate) keep: Duration,
     /// The highest signing key to say that no key from before the chain will be retried.
     pub(crate) expired_by: Option<KeyNumber>,
-    /// Whether the account has had a retention under 0.3.0 that nobody has stated since.
-    pub(crate) is_unsaid: bool,
-    /// Whether this folder is from 0.3.0. That release required one retention of all gateways, so it knows that one.
-    pub(crate) is_upgraded: bool,
+    /// The first slot in which another copy may have signed keys without stating their retention, as 0.3.0 does.
+    pub(crate) unstated_from: Option<Slot>,
+    /// This copy has signed such keys only before this slot. Its own retention holds for those.
+    pub(crate) own_unstated_until: Slot,
     pub(crate) lowered: Option<Lowering>,
 }
 
@@ -49,44 +45,79 @@ pub(crate) struct Lowering {
     pub slot: Slot,
     /// The longest that they replaced.
     pub from: Duration,
+    /// When that has run out for all keys that were signed under it.
+    pub until: Duration,
 }
 
 impl Promise {
-    /// What a folder of 0.3.0 knows before its first batch.
-    pub fn upgraded() -> Self {
-        Self { is_upgraded: true, ..Self::default() }
+    /// What is known before the first batch of a history that begins at `first_slot`.
+    pub fn before(first_slot: Slot) -> Self {
+        Self { unstated_from: (first_slot > Slot(0)).then_some(Slot(0)), ..Self::default() }
     }
 
-    /// What a chain has promised after one more batch in `term`. That grows, unless the term says otherwise.
-    pub fn after(self, term: Term, is_own: bool) -> Self {
-        let said = Self::in_counter(term);
-        let keep = match Self::of(term) {
-            Some(_) if term.counter & REPLACES != 0 => said.keep,
-            None if !is_own => self.keep.max(said.keep).max(UNSAID_KEEP),
-            _ => self.keep.max(said.keep),
-        };
-        let expired_by = self.expired_by.max(said.expired_by);
-        Self { keep, expired_by, is_unsaid: said.is_unsaid, ..self }
+    /// What a chain has promised once it has `term`. That grows, unless the term says otherwise.
+    pub(crate) fn after_term(self, term: Term) -> Self {
+        let said = Statement::in_counter(term);
+        let replaces = Statement::of(term).is_some() && term.counter & REPLACES != 0;
+        let keep = if replaces { said.keep } else { self.keep.max(said.keep) };
+        Self { keep, expired_by: self.expired_by.max(said.expired_by), ..self }
     }
 
-    /// The same for the next `link` of a history. A lowering is remembered until a later signing key has decided on it.
-    pub fn after_link(self, link: &Link) -> Self {
-        let Some(header) = link.proof.header.payer() else { return self };
-        let (term, is_own) = (header.part.term, link.tip.is_own);
-        let mut after = self.after(term, is_own);
-        after.lowered.take_if(|it| it.key < term.key && keep_shown_by(&header).is_some());
+    /// What it has promised after the batch that has `proof`, and is read `now`. A lowering is remembered until
+    /// it has run out, or a later signing key has decided on it.
+    pub fn after(self, now: Duration, proof: &OrderProof, is_own: bool) -> Self {
+        let Some(header) = proof.header.payer() else { return self };
+        let (term, slot, shown) = (header.part.term, proof.slot, Statement::shown_by(&header));
+        let mut after = self.at(now).after_term(term);
+        after.lowered.take_if(|it| it.key < term.key && shown.is_some());
         if after.keep < self.keep {
             let from = after.lowered.map_or(self.keep, |it| it.from.max(self.keep));
-            after.lowered =
-                (!is_own).then_some(Lowering { key: term.key, slot: link.proof.slot, from });
+            let until = now.saturating_add(from);
+            after.lowered = (!is_own).then_some(Lowering { key: term.key, slot, from, until });
+        }
+        if states_all(&header) {
+            (after.unstated_from, after.own_unstated_until) = Default::default();
+        } else if header.length > 0 && !states_retention(term) {
+            match is_own {
+                true => after.own_unstated_until = slot.next(),
+                false => after.unstated_from = self.unstated_from.or(Some(slot)),
+            }
         }
         after
     }
 
+    /// What is left of it `now`.
+    pub(crate) fn at(self, now: Duration) -> Self {
+        Self { lowered: self.lowered.filter(|it| now < it.until), ..self }
+    }
+
+    /// The same on a clock that is `ahead` of the one that it was made with.
+    pub fn on_clock(self, ahead: Duration) -> Self {
+        let shifted = |it: Lowering| Lowering { until: it.until.saturating_add(ahead), ..it };
+        Self { lowered: self.lowered.map(shifted), ..self }
+    }
+}
+
+/// What the counter of one term says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Statement {
+    pub keep: Duration,
+    pub expired_by: Option<KeyNumber>,
+    /// Whether `keep` may be too short for some earlier keys.
+    pub has_unstated: bool,
+}
+
+impl Statement {
     /// What the writer of `term` has said itself.
-    pub(super) fn of(term: Term) -> Option<Self> {
-        let is_said = term.counter >= TAKEOVER && term.counter.is_multiple_of(REPLACES);
-        is_said.then(|| Self::in_counter(term))
+    pub fn of(term: Term) -> Option<Self> {
+        states_retention(term).then(|| Self::in_counter(term))
+    }
+
+    /// What holds for the whole chain up to the batch with `header`. A takeover may say too little, since it can
+    /// count behind batches that its writer has not read.
+    pub fn shown_by(header: &PayerHeader) -> Option<Self> {
+        let term = header.part.term;
+        Self::of(term).filter(|_| header.length > 0 || term.counter & REPLACES != 0)
     }
 
     fn in_counter(Term { key, counter }: Term) -> Self {
@@ -94,24 +125,27 @@ impl Promise {
         Self {
             keep: keep_of(bits / KEEP),
             expired_by: (bits & EXPIRED != 0).then_some(key),
-            is_unsaid: counter < TAKEOVER || bits & UNSAID != 0,
-            ..Self::default()
+            has_unstated: bits & UNSTATED != 0,
         }
     }
 
     /// The low bits of a counter that says this.
-    pub(super) fn bits(self, replaces: bool) -> u64 {
+    pub fn bits(self, replaces: bool) -> u64 {
         code_of(self.keep) * KEEP
             + u64::from(self.expired_by.is_some()) * EXPIRED
-            + u64::from(self.is_unsaid) * UNSAID
+            + u64::from(self.has_unstated) * UNSTATED
             + u64::from(replaces) * REPLACES
     }
 }
 
-/// The account's retention, if the batch with `header` shows it. A spare's takeover may say too little.
-pub(super) fn keep_shown_by(header: &PayerHeader) -> Option<Duration> {
-    let term = header.part.term;
-    Some(Promise::of(term)?.keep).filter(|_| header.length > 0 || term.counter & REPLACES != 0)
+/// Whether the writer of `term` says for how long its keys are kept.
+pub fn states_retention(term: Term) -> bool {
+    term.counter >= TAKEOVER && term.counter.is_multiple_of(REPLACES)
+}
+
+/// Whether the batch with `header` states a retention for all keys before it.
+pub(super) fn states_all(header: &PayerHeader) -> bool {
+    Statement::shown_by(header).is_some_and(|it| !it.has_unstated)
 }
 
 /// The high bits of the counter that takes over from `counter`, unless those are used up.
@@ -138,8 +172,8 @@ fn keep_of(code: u64) -> Duration {
 mod tests {
     use super::*;
 
-    fn hours(hours: u64) -> Promise {
-        Promise { keep: Duration::from_hours(hours), ..Promise::default() }
+    fn hours(hours: u64) -> Statement {
+        Statement { keep: Duration::from_hours(hours), ..Statement::default() }
     }
 
     fn term(counter: u64) -> Term {
@@ -152,7 +186,7 @@ mod tests {
         for promise in [72, 0, 1, 24, 60_000, 2].map(hours) {
             let next = next_takeover(counter).unwrap() + promise.bits(false);
             assert!(counter < next && next < 1 << 53);
-            assert_eq!(Promise::of(term(next)), Some(promise));
+            assert_eq!(Statement::of(term(next)), Some(promise));
             counter = next;
         }
         assert_eq!(next_takeover(u64::MAX), None);
@@ -160,16 +194,15 @@ mod tests {
 
     #[test]
     fn a_promise_shrinks_only_in_a_term_that_says_so() {
-        let after = |lowers| hours(24).after(term(TAKEOVER + hours(1).bits(lowers)), false);
-        assert_eq!((after(false), after(true)), (hours(24), hours(1)));
+        let day = Promise::default().after_term(term(TAKEOVER + hours(24).bits(false)));
+        let after = |lowers| day.after_term(term(TAKEOVER + hours(1).bits(lowers))).keep;
+        assert_eq!((after(false), after(true)), (hours(24).keep, hours(1).keep));
     }
 
     #[test]
-    fn a_gateway_of_the_last_release_passes_a_promise_on_and_is_taken_to_promise_a_day() {
-        let after =
-            |it: Promise| Promise::default().after(term(TAKEOVER + it.bits(true) + 1), false);
-        assert_eq!((after(hours(72)), after(hours(1))), (hours(72), hours(24)));
-        let unsaid = Promise::default().after(term(TAKEOVER - 1), false);
-        assert_eq!(unsaid, Promise { is_unsaid: true, ..hours(24) });
+    fn a_gateway_of_the_last_release_passes_a_promise_on_and_states_none() {
+        let next = term(TAKEOVER + hours(72).bits(true) + 1);
+        assert_eq!(Promise::default().after_term(next).keep, hours(72).keep);
+        assert!(!states_retention(next) && !states_retention(term(0)));
     }
 }

@@ -120,12 +120,7 @@ impl Reader {
             return Some(Tip::FIRST);
         }
         let tip = Tip { hash: counted.before, next_slot: counted.slot, ..Tip::FIRST };
-        self.may_begin_at(counted, age).then_some(tip)
-    }
-
-    /// A spare signs its takeover before it has read the chain, so that may not say all that was promised.
-    fn may_begin_at(&self, counted: &CountedBatch, age: &Age) -> bool {
-        counted.header.length > 0 && self.horizon.allows(counted.slot, age.get())
+        self.horizon.may_begin_at(counted, age).then_some(tip)
     }
 
     /// The batch after `tip`, if it is proven and its transactions are known. Another copy's keys need room.
@@ -227,7 +222,7 @@ impl Reader {
             // With a proof of its own slot, the times before this batch can be believed.
             let doubts = |slot| self.horizon.doubts(counted.header.part.term.key, slot);
             let ends_doubt = doubts(anchor.counted.slot) && !doubts(counted.slot);
-            if ends_doubt || (tip.is_none() && self.may_begin_at(&counted, &age)) {
+            if ends_doubt || (tip.is_none() && self.horizon.may_begin_at(&counted, &age)) {
                 break;
             }
             later = counted;

@@ -1,13 +1,13 @@
-//! How far back a history must reach (rule X11). [`Horizon::allows`] alone decides that: for an empty folder, at
+//! How far back a history must reach (rule X11). [`Horizon`] alone decides that: for an empty folder, at
 //! each start, and whenever the chain promises more. Whatever is in doubt makes the history longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{KeyNumber, PayerHeader, Slot, Term};
+use tidelog_core::{CountedBatch, KeyNumber, PayerHeader, Slot, Term};
 
-use super::promise::{Promise, keep_shown_by, sayable};
+use super::promise::{Promise, Statement, sayable, states_all};
 use crate::data::Link;
 
 /// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
@@ -64,6 +64,8 @@ pub struct Reach {
     pub age: Option<Duration>,
     /// What the chain has promised up to its tip.
     pub promised: Promise,
+    /// Whether the account's whole chain would probably not fit into its folder.
+    pub is_cramped: bool,
 }
 
 /// What a running copy must remember, and what it does remember.
@@ -78,6 +80,8 @@ pub(crate) struct Horizon {
     floor: Option<Slot>,
     /// The retention at the end of the chain, while a folder that was empty or full reads up to there.
     keep_ahead: Option<Duration>,
+    /// A batch that it has yet to read states a retention for all keys before this slot.
+    stated_until: Slot,
 }
 
 impl Horizon {
@@ -90,18 +94,26 @@ impl Horizon {
         floor: Option<Slot>,
     ) -> Self {
         let floor = floor.filter(|floor| reach.is_none_or(|it| it.first_slot > *floor));
+        let reach = reach.unwrap_or_default();
         Self {
             key,
             retention,
-            reach: reach.unwrap_or_default(),
+            reach: Reach { promised: reach.promised.at(now), ..reach },
             aged_at: now,
             floor,
             keep_ahead: None,
+            stated_until: Slot(0),
         }
     }
 
-    /// Whether a history may begin at `slot`, if all keys before that were answered `age` ago.
-    pub fn allows(&self, slot: Slot, age: Duration) -> bool {
+    /// Whether an empty folder may begin at the batch `counted`. A takeover may not say all that was promised.
+    pub(super) fn may_begin_at(&self, counted: &CountedBatch, age: &Age) -> bool {
+        let is_stated = age.is_stated || states_all(&counted.header) || self.lowers();
+        is_stated && counted.header.length > 0 && self.allows(counted.slot, age.get())
+    }
+
+    /// Whether the stated retention lets a history begin at `slot`, if all keys before that were answered `age` ago.
+    fn allows(&self, slot: Slot, age: Duration) -> bool {
         slot == Slot(0)
             || (self.least_age().is_some_and(|it| age >= it)
                 && self.floor.is_none_or(|it| slot <= it))
@@ -112,9 +124,25 @@ impl Horizon {
         Some(self.keep()).filter(|_| !self.retention.outbox.is_some_and(|it| it.has_unpaid))
     }
 
+    /// The slot from which no key may be forgotten at any age, since some have a retention that nobody has stated.
+    pub fn unstated_from(&self) -> Option<Slot> {
+        let from = self.reach.promised.unstated_from.filter(|_| !self.lowers());
+        from.map(|it| it.max(self.stated_until))
+    }
+
+    /// Whether the history may lack such keys.
+    pub fn lacks_unstated(&self) -> bool {
+        self.unstated_from().is_some_and(|it| it < self.reach.first_slot)
+    }
+
+    /// Whether it reaches as far back as the stated retention and the pending keys require.
+    pub fn is_old_enough(&self, now: Duration) -> bool {
+        self.allows(self.reach.first_slot, self.age(now))
+    }
+
     /// Whether the history that there is reaches far enough.
     pub fn is_reached(&self, now: Duration) -> bool {
-        self.allows(self.reach.first_slot, self.age(now))
+        self.is_old_enough(now) && !self.lacks_unstated()
     }
 
     pub fn reach(&self, now: Duration) -> Reach {
@@ -139,8 +167,14 @@ impl Horizon {
 
     /// Whether the operator's word to lower would change what the chain has promised.
     fn must_lower(&self) -> bool {
-        let is_unsaid = self.reach.promised.is_unsaid;
-        self.lowers() && (is_unsaid || self.promised_keep() > sayable(self.keep()))
+        self.lowers() && (self.has_unstated() || self.promised_keep() > sayable(self.keep()))
+    }
+
+    /// Whether other copies must allow for keys with a longer retention than the chain states. A copy's own such
+    /// keys count for as long as it has them, since it may have been given fewer hours at its upgrade.
+    fn has_unstated(&self) -> bool {
+        let Reach { first_slot, promised, .. } = self.reach;
+        promised.unstated_from.is_some() || first_slot < promised.own_unstated_until
     }
 
     /// Notes that it has read to the end of the chain.
@@ -149,9 +183,14 @@ impl Horizon {
     }
 
     /// Lets the `newest` batch lower the retention before it is read. A full folder would never get there.
-    pub fn look_ahead(&mut self, newest: &PayerHeader) {
-        let shown = keep_shown_by(newest).filter(|_| newest.part.term.key >= self.key);
-        self.keep_ahead = shown.or(self.keep_ahead);
+    pub fn look_ahead(&mut self, newest: &CountedBatch) {
+        let shown = Statement::shown_by(&newest.header);
+        if let Some(shown) = shown.filter(|_| newest.header.part.term.key >= self.key) {
+            self.keep_ahead = Some(shown.keep);
+            if !shown.has_unstated {
+                self.stated_until = newest.slot;
+            }
+        }
     }
 
     /// Whether the history may lack a pending key, which no waiting mends.
@@ -165,41 +204,34 @@ impl Horizon {
     }
 
     /// What a term of this copy must promise.
-    fn promise(&self, now: Duration) -> Promise {
+    fn promise(&self, now: Duration) -> Statement {
         let (Retention { has_earlier, lowers, .. }, known) = (self.retention, self.reach.promised);
         let has_expired =
             !has_earlier || known.expired_by >= Some(self.key) || self.age(now) >= self.keep();
-        Promise {
+        Statement {
             keep: sayable(self.keep()),
             expired_by: has_expired.then_some(self.key),
-            is_unsaid: known.is_unsaid && !known.is_upgraded && !lowers,
-            ..Promise::default()
+            has_unstated: self.has_unstated() && !lowers,
         }
     }
 
     /// Whether `term` promises just what this copy must.
     pub fn is_said_by(&self, now: Duration, term: Term) -> bool {
-        Promise::of(term) == Some(self.promise(now)) && !self.must_lower()
+        Statement::of(term) == Some(self.promise(now)) && !self.must_lower()
     }
 
     /// Whether this copy promises more than others can learn from a chain that ends in `term`.
     pub fn has_news(&self, now: Duration, term: Option<Term>) -> bool {
         // An outbox begins the chain, since its keys age with that.
         term.map_or(self.retention.outbox.is_some(), |term| {
-            let own = self.promise(now);
-            own.keep > Promise::default().after(term, false).keep
-                || Promise::of(term).is_some_and(|it| it.is_unsaid && !own.is_unsaid)
+            Statement::of(term).is_some_and(|it| it.keep < self.promise(now).keep)
                 || self.must_lower()
         })
     }
 
-    /// The low bits of the counter with which this copy takes over from `term`.
-    pub fn bits(&self, now: Duration, term: Option<Term>) -> u64 {
-        let (own, known) = (self.promise(now), self.reach.promised);
-        // Only the writer of a term that says nothing knows that it has promised less than others assume.
-        let own_unsaid = term.filter(|it| it.key == self.key && Promise::of(*it).is_none());
-        let is_less = own_unsaid.is_some_and(|it| own.keep < known.after(it, false).keep);
-        own.bits(is_less || self.must_lower())
+    /// The low bits of the counter with which this copy takes over.
+    pub fn bits(&self, now: Duration) -> u64 {
+        self.promise(now).bits(self.must_lower())
     }
 
     /// For how much longer applications may retry keys from before the chain that this copy lacks.
@@ -209,11 +241,6 @@ impl Horizon {
         lacks.then(|| self.keep().saturating_sub(self.age(now)))
     }
 
-    /// Whether a gateway of 0.3.0 may have promised more than this copy knows.
-    pub fn is_keep_unsaid(&self, now: Duration) -> bool {
-        self.promise(now).is_unsaid
-    }
-
     /// Whether a thief may have signed a batch with `key`, if its slot is at most `slot`.
     pub(super) fn doubts(&self, key: KeyNumber, slot: Slot) -> bool {
         key < self.key && slot >= self.retention.stolen_since
@@ -221,24 +248,30 @@ impl Horizon {
 
     /// Notes the newest `term` that an empty folder has proof of.
     pub fn hear(&mut self, term: Term) {
-        self.reach.promised = self.reach.promised.after(term, false);
+        self.reach.promised = self.reach.promised.after_term(term);
     }
 
     /// Notes that an empty folder begins at `first_slot`. The terms on its way are older than those that it has heard.
     pub fn refill(&mut self, now: Duration, first_slot: Slot) {
         self.begin(now, first_slot, None);
         self.keep_ahead = Some(self.promised_keep());
+        self.reach.promised.unstated_from = Promise::before(first_slot).unstated_from;
     }
 
-    /// Notes where the history begins now.
-    pub fn begin(&mut self, now: Duration, first_slot: Slot, age: Option<Duration>) {
+    /// Notes what the folder has left of the history.
+    pub fn follow(&mut self, now: Duration, stored: Reach) {
+        self.begin(now, stored.first_slot, stored.age);
+        self.reach.is_cramped = stored.is_cramped;
+    }
+
+    fn begin(&mut self, now: Duration, first_slot: Slot, age: Option<Duration>) {
         (self.reach, self.aged_at, self.floor) =
             (Reach { first_slot, age, ..self.reach }, now, None);
     }
 
     /// Notes the next batch. The first one dates the beginning.
     pub fn extend(&mut self, now: Duration, link: &Link) {
-        self.reach.promised = self.reach.promised.after_link(link);
+        self.reach.promised = self.reach.promised.after(now, &link.proof, link.tip.is_own);
         if self.reach.age.is_none() {
             self.begin(now, self.reach.first_slot, Some(link.age));
         }
@@ -264,6 +297,8 @@ impl Horizon {
 pub(super) struct Age {
     counted: Duration,
     uncounted: VecDeque<Duration>,
+    /// Whether a later batch states a retention for all keys before it.
+    is_stated: bool,
 }
 
 impl Age {
@@ -278,6 +313,7 @@ impl Age {
 
     /// Turns the age of the batch with `header` into that of the batch before it.
     pub fn step_back(&mut self, header: &PayerHeader, is_doubted: bool) {
+        self.is_stated |= states_all(header);
         let elapsed = if is_doubted { 0 } else { header.part.elapsed };
         self.uncounted.push_back(Duration::from_millis(elapsed));
         if self.uncounted.len() > WINDOW {

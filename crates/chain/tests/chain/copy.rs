@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_chain::*;
 use tidelog_core::{CarryEvent, Digest, Envelope, Position, SignedBatch, Slot, ValidatorId};
 
-use crate::log::{CLUSTER, signer};
+use crate::log::{CLUSTER, Log, signer};
 
 pub const KEEP: Duration = Duration::from_secs(60);
 
@@ -81,12 +81,19 @@ impl Copy {
         self.drain();
     }
 
-    /// Starts it again as if its folder were from 0.3.0, under which it `was_writer` or a standby.
-    pub fn upgrade(&mut self, now: Duration, was_writer: bool) {
-        let tip = self.tip.as_mut().unwrap();
-        tip.is_own = was_writer;
-        let promised = Promise::upgraded().after(tip.term.unwrap(), was_writer);
+    /// Starts it again as if it had signed all of `log` itself, under 0.3.0.
+    pub fn upgrade_as_writer(&mut self, now: Duration, log: &Log) {
+        self.tip.as_mut().unwrap().is_own = true;
+        let promised =
+            log.chain().fold(Promise::default(), |it, next| it.after(now, &next.proof, true));
         self.restart_with(now, Reach { promised, ..self.payer.reach() });
+    }
+
+    /// Starts it again as if it had run 0.3.0, and had forgotten the keys before `first_slot` at its own retention.
+    pub fn upgrade_from(&mut self, now: Duration, first_slot: Slot, is_cramped: bool) {
+        self.index.retain(|_, (position, _)| position.slot >= first_slot);
+        let (age, promised) = (Some(self.config.retention.keep), Promise::before(first_slot));
+        self.restart_with(now, Reach { first_slot, age, promised, is_cramped });
     }
 
     /// Starts it again with only the pending keys left of its folder.

@@ -104,7 +104,7 @@ fn a_spare_that_takes_over_before_it_has_read_the_chain_loses_no_promise() {
 }
 
 #[test]
-fn a_writer_of_the_last_release_is_taken_to_have_promised_its_default() {
+fn a_standby_reads_the_keys_of_a_writer_of_the_last_release_and_leaves_it_alone() {
     let mut world = World::new();
     world.log.order(world.now, &signer(0).sign(&counting(), 0, Digest::ZERO, 0, &Batch::default()));
     append(&mut world, 0, &batch_of("k"), |_| ());
@@ -188,63 +188,114 @@ fn an_empty_folder_waits_for_the_outbox_however_long_that_takes() {
     assert_eq!((empty.payer.lacks_earlier_for(), world.log.takeovers()), (Some(KEEP), 0));
 }
 
-/// A gateway of 0.3.0 has paid "k" over 30 hours ago. Also returns its folder, upgraded with 72 hours.
-fn paid_by_the_last_release() -> (World, Copy) {
-    let mut world = World::new();
-    world.log.order(world.now, &signer(0).sign(&counting(), 0, Digest::ZERO, 0, &Batch::default()));
+fn hours(key: u8, hours: u64) -> Config {
+    with(key, |it| it.keep = Duration::from_hours(hours))
+}
+
+/// Has a gateway of 0.3.0 take over and pay a key an hour. It pays "k" over 30 hours before the end.
+fn pay_as_last_release(world: &mut World) {
+    let counter = world.log.row().map_or(0, |it| it.term.counter + 1);
+    let takeover = signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default());
+    world.log.order(world.now, &takeover);
     for hour in 0..200 {
         let key = if hour == 136 { "k".into() } else { hour.to_string() };
-        append(&mut world, 3_600_000, &batch_of(&key), |_| ());
-    }
-    let mut writer = world.start(with(0, |it| it.keep = Duration::from_hours(72)));
-    writer.upgrade(world.now, true);
-    (world, writer)
-}
-
-#[test]
-fn the_retention_of_the_last_release_is_unknown_until_its_writer_is_upgraded() {
-    for has_failed_over in [false, true] {
-        let (mut world, mut writer) = paid_by_the_last_release();
-        if has_failed_over {
-            let mut whole = world.start(config(0));
-            grow(&mut world, &mut whole, 2);
-        }
-        let mut standby = world.start(config(0));
-        assert!(standby.payer.is_keep_unsaid() && !standby.is_saved("k"));
-        world.run_for(&mut writer, seconds(5));
-        world.run_until(&mut standby, |it| it.is_saved("k") && it.payer.role() == Role::Standby);
-        let empty = world.start(config(0));
-        assert!([writer, standby, empty].iter().all(|it| !it.payer.is_keep_unsaid()));
+        append(world, 3_600_000, &batch_of(&key), |_| ());
     }
 }
 
+fn paid_by_the_last_release() -> World {
+    let mut world = World::new();
+    pay_as_last_release(&mut world);
+    world
+}
+
+/// A standby of 0.3.0 that has only the last day's keys, just after its upgrade.
+fn upgraded_with_a_day(world: &mut World, is_cramped: bool) -> Copy {
+    let mut standby = world.start(hours(0, 24));
+    standby.upgrade_from(world.now, standby.outcome("140").unwrap().0.slot, is_cramped);
+    standby
+}
+
+fn stating(hours: u64) -> Config {
+    with(0, |it| (it.keep, it.lowers) = (Duration::from_hours(hours), true))
+}
+
 #[test]
-fn a_writer_of_the_last_release_states_its_retention_also_with_more_hours_or_a_spare() {
-    for (key, hours) in [(0, 100), (1, 72)] {
-        let (mut world, mut writer) = paid_by_the_last_release();
-        writer.config = with(key, |it| it.keep = Duration::from_hours(hours));
-        writer.restart(world.now);
-        world.run_for(&mut writer, seconds(30));
-        assert!(!writer.payer.is_keep_unsaid());
-        assert!(!world.start(config(key)).payer.is_keep_unsaid());
+fn a_folder_of_the_last_release_does_not_take_its_own_hours_for_those_of_all() {
+    let mut world = paid_by_the_last_release();
+    let mut shorter = upgraded_with_a_day(&mut world, false);
+    assert_knows_k(&mut world, &mut shorter);
+    grow(&mut world, &mut shorter, WINDOW + 8);
+    let mut empty = world.start(forgetful());
+    assert_knows_k(&mut world, &mut empty);
+    assert_eq!([shorter, empty].map(|it| it.payer.unstated_from()), [Some(Slot(1)); 2]);
+}
+
+#[test]
+fn a_folder_that_cannot_hold_the_keys_of_the_last_release_keeps_its_own_until_the_operator_speaks()
+{
+    let mut world = paid_by_the_last_release();
+    let mut full = upgraded_with_a_day(&mut world, true);
+    let downloads = full.downloads;
+    world.run_for(&mut full, seconds(20));
+    assert!(full.payer.role() == Role::Starting && full.is_saved("199"));
+    let mut other = world.start(stating(24));
+    world.run_until(&mut other, |it| !it.payer.lowers());
+    world.run_until(&mut full, |it| it.payer.role() == Role::Standby);
+    assert!(full.downloads <= downloads + 1 && !world.start(config(0)).is_saved("k"));
+}
+
+#[test]
+fn hours_that_were_raised_during_a_rollback_are_kept_by_every_copy() {
+    let mut world = World::new();
+    let mut running = world.start(forgetful());
+    grow(&mut world, &mut running, 5);
+    let rollback = Slot(world.log.slots.len() as u64);
+    pay_as_last_release(&mut world);
+    let mut empty = world.start(forgetful());
+    assert_knows_k(&mut world, &mut empty);
+    assert!(empty.payer.reach().first_slot > Slot(0), "it has read more than it must");
+    world.run_until(&mut running, |it| it.is_saved("199"));
+    assert_eq!([running, empty].map(|it| it.payer.unstated_from()), [Some(rollback.next()); 2]);
+}
+
+#[test]
+fn a_lone_writer_of_the_last_release_speaks_for_its_keys_only_once_it_has_forgotten_them() {
+    for key in [0, 1] {
+        let mut world = paid_by_the_last_release();
+        let mut writer = world.start(config(0));
+        writer.config = config(key);
+        writer.upgrade_as_writer(world.now, &world.log);
+        world.pay(&mut writer, "upgraded");
+        assert_eq!(writer.payer.unstated_from(), None);
+        assert_eq!(world.start(config(key)).payer.unstated_from(), Some(Slot(1)));
+
+        let first_slot = writer.outcome("upgraded").unwrap().0.slot;
+        let reach = Reach { first_slot, age: Some(KEEP), ..writer.payer.reach() };
+        writer.payer.handle_folder(world.now, reach, u64::MAX);
+        world.pay(&mut writer, "later");
+        assert_eq!(world.start(config(key)).payer.unstated_from(), None);
     }
 }
 
 #[test]
-fn the_operators_word_stands_for_a_lost_writer_of_the_last_release() {
-    let (mut world, _) = paid_by_the_last_release();
-    let mut assured = world.start(with(0, |it| it.lowers = true));
-    world.run_for(&mut assured, seconds(5));
-    assert!(!assured.payer.is_keep_unsaid() && !world.start(config(0)).payer.is_keep_unsaid());
+fn a_standby_states_its_longer_retention_once_the_writer_is_upgraded() {
+    let mut world = paid_by_the_last_release();
+    let (mut standby, mut writer) = (world.start(hours(0, 72)), world.start(config(0)));
+    world.run_for(&mut standby, seconds(5));
+    world.pay(&mut writer, "upgraded");
+    world.run_until(&mut standby, |it| it.payer.role() == Role::Writer);
+    assert_eq!(world.start(config(0)).payer.keep(), Duration::from_hours(72));
 }
 
 #[test]
-fn a_spare_of_the_last_release_does_not_pass_for_one_that_has_promised_a_day() {
-    let (mut world, mut writer) = paid_by_the_last_release();
-    world.run_for(&mut writer, seconds(5));
+fn a_spare_of_the_last_release_hides_no_retention_that_was_stated_before() {
+    let mut world = paid_by_the_last_release();
+    let mut writer = world.start(stating(72));
+    grow(&mut world, &mut writer, WINDOW + 8);
     world.log.order(world.now, &signer(1).sign(&counting(), 0, Digest::ZERO, 0, &Batch::default()));
-    let empty = world.start(with(1, |it| it.stolen_since = Slot(1000)));
-    assert!(empty.payer.is_keep_unsaid());
+    let mut empty = world.start(with(1, |it| (it.keep, it.stolen_since) = (BRIEFLY, Slot(1000))));
+    assert_knows_k(&mut world, &mut empty);
 }
 
 #[test]
@@ -340,29 +391,24 @@ fn a_folder_that_is_filled_again_obeys_no_lowering_that_has_been_undone() {
 
 #[test]
 fn gateways_of_the_last_release_are_upgraded_in_turn_while_the_other_pays() {
-    let (mut world, mut writer) = paid_by_the_last_release();
-    let mut standby = world.start(config(0));
-    standby.upgrade(world.now, false);
-    world.run_for(&mut standby, seconds(5));
-    assert!(!standby.payer.is_keep_unsaid() && world.log.takeovers() == 1);
+    for is_cramped in [false, true] {
+        let mut world = paid_by_the_last_release();
+        let mut first = upgraded_with_a_day(&mut world, is_cramped);
+        first.config.retention.lowers = is_cramped;
+        first.restart(world.now);
+        world.run_until(&mut first, |it| it.payer.role() != Role::Starting);
+        world.pay(&mut first, "by the first");
 
-    world.run_for(&mut writer, seconds(5));
-    let counter = writer.payer.tip().unwrap().term.unwrap().counter + 1;
-    world.log.order(
-        world.now,
-        &signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default()),
-    );
-    world.run_for(&mut writer, seconds(5));
-    assert!(!writer.payer.is_keep_unsaid() && !world.start(config(0)).payer.is_keep_unsaid());
-}
-
-#[test]
-fn a_folder_of_the_last_release_states_its_retention_before_it_gives_up_its_history() {
-    let (mut world, mut writer) = paid_by_the_last_release();
-    writer.config.retention.keep = Duration::from_hours(100);
-    writer.restart(world.now);
-    world.run_until(&mut writer, |it| !it.is_saved("k"));
-    assert_eq!(world.log.takeovers(), 2);
+        let counter = world.log.row().unwrap().term.counter + 1;
+        let takeover = signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default());
+        world.log.order(world.now, &takeover);
+        append(&mut world, 0, &batch_of("by the second"), |_| ());
+        first.pay(world.now, "again", "data");
+        world.run_until(&mut first, |it| {
+            assert_ne!(it.payer.role(), Role::Starting);
+            it.is_saved("by the second") && it.is_saved("again")
+        });
+    }
 }
 
 #[test]
@@ -385,33 +431,25 @@ fn a_spare_undoes_no_lowering_that_was_its_folders_own_or_came_before_the_theft(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_folder_of_the_last_release_does_not_take_its_own_hours_for_those_of_all() {
-    let (mut world, _) = paid_by_the_last_release();
-    let mut shorter = world.start(config(0));
-    shorter.upgrade(world.now, false);
-    world.run_for(&mut shorter, seconds(5));
-    assert!(shorter.is_saved("k") || shorter.payer.is_keep_unsaid(), "known issue: k is new to it");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_pair_of_the_last_release_with_one_hour_needs_no_flag_at_its_upgrade() {
-    let (mut world, _) = paid_by_the_last_release();
-    let mut standby = world.start(with(0, |it| it.keep = Duration::from_hours(1)));
-    standby.upgrade(world.now, false);
-    assert_eq!(standby.payer.keep(), Duration::from_hours(1), "known issue: it must hold a day");
+    let mut world = paid_by_the_last_release();
+    let mut standby = world.start(hours(0, 1));
+    standby.upgrade_from(world.now, standby.outcome("160").unwrap().0.slot, false);
+    assert_knows_k(&mut world, &mut standby);
+    world.pay(&mut standby, "new");
+    assert_eq!(standby.payer.keep(), Duration::from_hours(1));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_standby_keeps_an_old_lowering_when_it_gets_a_spare() {
-    let (mut world, _) = paid_a_while_ago(config(0));
-    let (mut standby, mut lowered) = (world.start(forgetful()), world.start(lowering(0)));
-    grow(&mut world, &mut lowered, 2);
-    world.run_for(&mut standby, 2 * KEEP);
-    standby.config.signer = signer(1);
-    standby.restart(world.now);
-    world.run_for(&mut standby, seconds(5));
-    assert_eq!(standby.payer.keep(), BRIEFLY, "known issue: it takes that for a thief's");
+    for (since, keep) in [(KEEP - seconds(1), KEEP), (2 * KEEP, BRIEFLY)] {
+        let (mut world, _) = paid_a_while_ago(config(0));
+        let (mut standby, mut lowered) = (world.start(forgetful()), world.start(lowering(0)));
+        grow(&mut world, &mut lowered, 2);
+        world.run_for(&mut standby, since);
+        standby.config.signer = signer(1);
+        standby.restart(world.now);
+        world.run_for(&mut standby, seconds(5));
+        assert_eq!(standby.payer.keep(), keep);
+    }
 }

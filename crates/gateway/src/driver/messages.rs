@@ -87,8 +87,10 @@ pub struct State {
     pub is_struck_off: bool,
     /// For how much longer applications may retry keys from before the chain that the folder lacks.
     pub lacks_earlier_for: Option<Duration>,
-    /// Whether a gateway of 0.3.0 may have kept keys for longer than this one knows.
-    pub is_keep_unsaid: bool,
+    /// Whether that is only because nobody has said that its outbox is no backup.
+    pub is_unvouched: bool,
+    /// From here on the chain may have keys of 0.3.0, whose retention nobody has stated.
+    pub unstated_from: Option<Slot>,
     pub usage: Usage,
     pub pending: usize,
     pub pending_bytes: u64,
@@ -116,10 +118,16 @@ impl State {
 
     /// Why a key that the folder lacks may have been paid before its tip.
     pub fn ignorance(&self) -> Option<Refusal> {
+        // Before its first batch, a history knows nothing of what was stated.
+        let unstated_from = self.unstated_from.filter(|_| self.next_slot > self.first_slot);
+        let is_stuck = self.usage.room() == 0;
         match self.role {
-            Role::Starting if self.usage.room() == 0 => Some(Refusal::TooSmall),
+            Role::Starting if unstated_from.is_some_and(|it| it < self.first_slot || is_stuck) => {
+                Some(Refusal::LacksUnstated)
+            }
+            Role::Starting if is_stuck => Some(Refusal::TooSmall),
             Role::Starting => Some(Refusal::Starting(self.next_slot)),
-            _ if self.is_keep_unsaid && self.first_slot > Slot(0) => Some(Refusal::UnsaidKeep),
+            _ if self.is_unvouched => self.lacks_earlier_for.map(|_| Refusal::Unvouched),
             _ => self.lacks_earlier_for.map(|it| Refusal::LacksEarlier(it.as_secs().div_ceil(60))),
         }
     }
@@ -144,7 +152,9 @@ impl State {
             Role::Yielding => Some(Refusal::Yielding),
             Role::CutOff if self.is_struck_off => Some(Refusal::StruckOff),
             Role::CutOff => Some(Refusal::CutOff),
-            Role::Standby | Role::Writer if self.usage.is_full => Some(Refusal::Full),
+            Role::Standby | Role::Writer if self.usage.is_full => {
+                Some(self.unstated_from.map_or(Refusal::Full, |_| Refusal::FullOfUnstated))
+            }
             Role::Standby | Role::Writer => self.ignorance(),
         }
     }

@@ -21,6 +21,7 @@ use super::waiting::{Waiter, Waiting};
 use crate::earlier::Import;
 use crate::folder::{Folder, Owner};
 use crate::metrics::Metrics;
+use crate::refusal::UNSTATED;
 use crate::{Error, Refusal};
 
 /// How often it does what no event asks for.
@@ -399,7 +400,7 @@ impl Session {
     }
 
     fn make_room(&mut self, now: Duration) -> Result<(), Error> {
-        self.folder.make_room(now, self.payer.least_age())?;
+        self.folder.make_room(now, self.payer.least_age(), self.payer.unstated_from())?;
         if let Some(reach) = self.folder.reach(now) {
             self.payer.handle_folder(now, reach, self.folder.usage().room());
         }
@@ -455,7 +456,8 @@ impl Session {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
             lacks_earlier_for: self.payer.lacks_earlier_for(),
-            is_keep_unsaid: self.payer.is_keep_unsaid(),
+            is_unvouched: self.import.as_ref().is_some_and(Import::is_unvouched),
+            unstated_from: self.payer.unstated_from(),
             usage: self.folder.usage(),
             pending: pending.len(),
             pending_bytes: pending.bytes() as u64,
@@ -476,9 +478,8 @@ fn announce(before: Option<&State>, state: &State) {
     let standing = |it: &State| (it.role, it.obstacle().as_ref().map(std::mem::discriminant));
     if before.map(standing) != Some(standing(state)) {
         match (state.obstacle(), state.role) {
-            (None, Role::Writer) if state.is_keep_unsaid => tracing::warn!(
-                "this gateway writes its account's chain, but only until its folder is full: {}",
-                Refusal::UnsaidKeep
+            (None, Role::Writer) if state.unstated_from.is_some() => tracing::warn!(
+                "this gateway writes its account's chain, but only until its folder is full: {UNSTATED}"
             ),
             (None, Role::Writer) => tracing::info!("this gateway writes its account's chain"),
             (None, _) => tracing::info!("this gateway has read its account's chain, and stands by"),

@@ -154,7 +154,12 @@ impl Import {
 
     /// Whether [`Self::finish`] is yet to come.
     pub fn is_under_way(&self) -> bool {
-        self.earlier.step() != Step::Paid
+        !matches!(self.earlier.step(), Step::Unvouched | Step::Paid)
+    }
+
+    /// Whether the outbox would count as whole if the operator said so.
+    pub fn is_unvouched(&self) -> bool {
+        self.earlier.step() == Step::Unvouched
     }
 
     /// Ends the import, once each of [`Self::unpaid`] has its outcome.

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{Promise, Trust};
+use tidelog_chain::{Promise, Tip, Trust};
+use tidelog_core::OrderProof;
 
 /// Milliseconds on a history's clock, which runs only while a gateway does. Times before it began are negative.
 pub type Time = i64;
@@ -35,8 +36,10 @@ struct Date {
 pub struct Ages {
     /// A time that the clock has reached.
     pub clock: Time,
-    /// What the chain has promised up to the history's tip.
+    /// What the chain has promised up to `tip`.
     pub promised: Promise,
+    /// The history's tip. Links can have been stored behind it since the label was written.
+    pub tip: Tip,
     /// Whose signed times the dates rest on.
     trust: Trust,
     /// Links that were stored before this time may rest on other times than those.
@@ -46,9 +49,15 @@ pub struct Ages {
 }
 
 impl Ages {
-    pub fn new(clock: Time, trust: Trust) -> Self {
-        let (promised, segments) = Default::default();
-        Self { clock, promised, trust, doubted_until: Time::MIN, segments }
+    pub fn new(clock: Time, trust: Trust, tip: Tip) -> Self {
+        let (promised, segments) = (Promise::before(tip.next_slot), VecDeque::new());
+        Self { clock, promised, tip, trust, doubted_until: Time::MIN, segments }
+    }
+
+    /// Notes the next batch, which leads to `tip`.
+    pub fn extend(&mut self, proof: &OrderProof, tip: Tip) {
+        (self.promised, self.tip) =
+            (self.promised.after(duration(self.clock), proof, tip.is_own), tip);
     }
 
     /// The names of the history's segments.
@@ -65,6 +74,11 @@ impl Ages {
             self.segments.iter_mut().flat_map(|(_, date)| date).for_each(|it| it.signed = it.seen);
         }
         has_grown
+    }
+
+    /// Whether it has never believed more than it does now.
+    pub fn has_always_doubted(&self) -> bool {
+        self.doubted_until == Time::MIN
     }
 
     pub fn push(&mut self, name: Time) {

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{KeyRecord, Link, Promise, Reach, Tip, Trust};
-use tidelog_core::{Ack, KeyNumber, OrderProof, Position, Slot};
+use tidelog_chain::{KeyRecord, Link, Promise, Reach, Tip, Trust, states_retention};
+use tidelog_core::{Ack, KeyNumber, OrderProof, Position, Slot, Term};
 
 use super::ages::{Ages, Time, duration, millis};
 use super::former_acks::{Acks, FormerAcks};
@@ -73,7 +73,7 @@ pub struct History {
     /// By how much its clock is behind the times that it is told.
     lag: Duration,
     /// Whether it has dated its keys without signed times that are believed now.
-    pub has_outdated_doubts: bool,
+    has_outdated_doubts: bool,
     pub index: Index,
 }
 
@@ -105,17 +105,18 @@ impl History {
         if segments.front().is_none_or(|it| it.opening.tip.hash != hash) {
             return Self::delete(files, owner).map(|()| None);
         }
-        let (index, end) = fill_index(files, &mut segments, run_bytes)?;
+        let (index, mut end) = fill_index(files, &mut segments, run_bytes)?;
         remove_others(files, &segments)?;
         let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
         ages.truncate(segments.len());
         ages.clock = ages.clock.max(end.answered_by);
-        // A gateway of 0.3.0 adds links, and leaves the label as it is.
-        if let Some(term) = end.tip.term {
-            ages.promised = ages.promised.after(term, end.tip.is_own);
-        }
-        let has_outdated_doubts = ages.set_trust(trust);
         let open = segments.back().expect("it is not empty");
+        let stated = end.tip.term.filter(|it| states_retention(*it));
+        end.tip.is_own |= ages.tip.is_own && ages.tip.term == stated;
+        // A gateway of 0.3.0 adds links, and leaves the label as it is.
+        open.hear(files, &mut ages)?;
+        ages.tip = end.tip;
+        let has_outdated_doubts = ages.set_trust(trust);
         let links = Appender::open(files, numbered(LINKS, open.number), open.link_bytes)?;
         let batches = Appender::open(files, numbered(BATCHES, open.number), open.batch_bytes)?;
         let (files, labelled_at, lag) =
@@ -181,7 +182,7 @@ impl History {
         let end = End { tip, answered_by: Time::MIN + Time::from(rand::random::<u32>()) };
         let (segment, links, batches) = Segment::create(files, 0, end)?;
         let (segments, index) = ([segment].into(), Index::new(files, 0));
-        let mut ages = Ages::new(millis(now), trust);
+        let mut ages = Ages::new(millis(now), trust, tip);
         ages.push(end.answered_by);
         let (files, labelled_at, lag) = (files.clone(), ages.clock, Duration::ZERO);
         let mut history = Self {
@@ -206,9 +207,19 @@ impl History {
         self.end.tip
     }
 
-    pub fn reach(&self, now: Duration) -> Reach {
+    /// How far back it reaches, in a folder that has `room` for keys.
+    pub fn reach(&self, now: Duration, room: u64) -> Reach {
         let (first_slot, age) = (self.segments[0].opening.tip.next_slot, self.age_before(0, now));
-        Reach { first_slot, age, promised: self.ages.promised }
+        let (slots, key_bytes) = (self.end.tip.next_slot.0, self.bytes() - self.batch_bytes());
+        let is_cramped = key_bytes as f64 / room as f64 > 1.0 - first_slot.0 as f64 / slots as f64;
+        Reach { first_slot, age, promised: self.ages.promised.on_clock(self.lag), is_cramped }
+    }
+
+    /// Whether it would wait for keys to age that a new reading shows to be old. That is so if a spare has read it
+    /// all and forgotten nothing, or if its keys take much of the `budget`.
+    pub fn is_worth_dating_anew(&self, budget: u64) -> bool {
+        let is_as_read = self.segments[0].number == 0 && self.ages.has_always_doubted();
+        self.has_outdated_doubts && (is_as_read || self.bytes() - self.batch_bytes() > budget / 2)
     }
 
     /// A time that the folder's clock has reached.
@@ -256,16 +267,22 @@ impl History {
         segment_bytes: u64,
     ) -> Result<Vec<Entry>, Error> {
         self.close_if_full(now, segment_bytes)?;
-        let promised = self.ages.promised.after_link(&link);
-        let is_news = std::mem::replace(&mut self.ages.promised, promised) != promised;
         let Link { proof, batch, keys, age, tip } = link;
+        let writer = |tip: Tip| tip.term.filter(|_| tip.is_own);
+        let before = (self.ages.promised, writer(self.ages.tip));
+        self.ages.extend(&proof, tip);
+        let is_news = before != (self.ages.promised, writer(tip));
         let answered_by = self.ages.clock.saturating_sub(millis(age)).max(self.end.answered_by);
         self.end = End { tip, answered_by };
         if is_news | self.ages.date(answered_by) | !self.is_labelled {
             self.write_label();
         }
         let batch_offset = if keys.is_empty() { 0 } else { self.batches.push(batch.bytes()) };
-        let stored = StoredLink { proof, keys, batch_offset, end: self.end };
+        // After a rollback, 0.3.0 would go on in a term that it finds to be its own, and so seem to state a retention.
+        // Only the label, where 0.3.0 does not look, says that such a term is this folder's.
+        let is_own = tip.is_own && !tip.term.is_some_and(states_retention);
+        let end = End { tip: Tip { is_own, ..tip }, answered_by };
+        let stored = StoredLink { proof, keys, batch_offset, end };
         let offset = self.links.push(&stored);
         let open = self.segments.back_mut().expect("one is open");
         (open.link_bytes, open.batch_bytes) = (self.links.size(), self.batches.size());
@@ -306,6 +323,11 @@ impl History {
     /// How long ago the keys of the oldest closed segment had all been answered.
     pub fn oldest_age(&self, now: Duration) -> Option<Duration> {
         self.age_before(1, now)
+    }
+
+    /// Whether the oldest closed segment has no key from `slot` on.
+    pub fn oldest_ends_by(&self, slot: Slot) -> bool {
+        self.segments.get(1).is_some_and(|next| next.opening.tip.next_slot <= slot)
     }
 
     /// Deletes the oldest closed segment's batches that are still there, if that is at least `least_age` old.
@@ -440,29 +462,25 @@ fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Erro
 /// The ages of a history whose label has none. Its gateway believed every time that is signed in it.
 fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<Ages, Error> {
     let bounds = Vec::from_iter(segments.iter().map(|it| it.opening).chain([end]));
-    let (mut first, mut promised) = (None, Promise::upgraded());
-    let mut hear = |Tip { term, is_own, .. }| {
-        promised = term.map_or(promised, |term| promised.after(term, is_own));
+    let first = match segments[0].number {
+        0 => segments[0].links(files)?.first().map(|it| it.end),
+        _ => Some(bounds[0]),
     };
-    for (segment, pair) in segments.iter().zip(bounds.windows(2)) {
-        hear(pair[0].tip);
-        // A segment in which no term begins has the writer of its opening.
-        if pair[0].tip.term != pair[1].tip.term {
-            let path = numbered(LINKS, segment.number);
-            let mut scan = files.scan(&path)?;
-            scan.next::<End>();
-            for link in std::iter::from_fn(|| scan.next::<StoredLink>()).flatten() {
-                first.get_or_insert(link.end);
-                if !link.keys.is_empty() {
-                    hear(link.end.tip);
-                }
-            }
+    let key = first.and_then(|it| it.tip.term).map_or(KeyNumber(0), |it| it.key);
+    let (trust, beginning) = (Trust { key, stolen_since: Slot(0) }, bounds[0].tip);
+    let now = end.answered_by.max(0);
+    let mut ages = Ages::new(now, trust, beginning);
+    // While the account's very first term lasts, no other gateway has signed anything.
+    if beginning.is_own && beginning.term == Some(Term { key: KeyNumber(0), counter: 0 }) {
+        ages.promised = Promise::default();
+    }
+    let writer = |at: usize| bounds.get(at).map(|it| (it.tip.term, it.tip.is_own));
+    for (at, segment) in segments.iter().enumerate() {
+        // The middle of one writer's term says nothing that its ends do not.
+        if at == 0 || writer(at - 1) != writer(at + 2) {
+            segment.hear(files, &mut ages)?;
         }
     }
-    let first = if segments[0].number == 0 { first } else { Some(bounds[0]) };
-    let key = first.and_then(|it| it.tip.term).map_or(KeyNumber(0), |it| it.key);
-    let (mut ages, now) =
-        (Ages::new(0, Trust { key, stolen_since: Slot(0) }), end.answered_by.max(0));
     // A writer that goes on in its term has dated its link by its own clock.
     let is_live = |pair: &&[End]| {
         pair[0].tip.is_own && pair[1].tip.is_own && pair[0].tip.term == pair[1].tip.term
@@ -474,7 +492,7 @@ fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<A
             ages.date(end.answered_by);
         }
     }
-    (ages.clock, ages.promised) = (now, promised);
+    ages.clock = now;
     Ok(ages)
 }
 
@@ -524,6 +542,24 @@ impl Segment {
             link.add_to(index, self.number, self.link_bytes);
             end = link.end;
         }
+    }
+
+    fn links(&self, files: &Files) -> Result<Vec<StoredLink>, Error> {
+        let path = numbered(LINKS, self.number);
+        let mut scan = files.scan(&path)?;
+        scan.next::<End>();
+        let next = || (scan.offset() < self.link_bytes).then(|| scan.next())?;
+        Ok(std::iter::from_fn(next).flatten().collect())
+    }
+
+    /// Tells `ages` of its links that lie behind their tip.
+    fn hear(&self, files: &Files, ages: &mut Ages) -> Result<(), Error> {
+        for StoredLink { proof, end, .. } in self.links(files)? {
+            if proof.slot >= ages.tip.next_slot {
+                ages.extend(&proof, end.tip);
+            }
+        }
+        Ok(())
     }
 
     fn span(&self, end: End) -> Span {

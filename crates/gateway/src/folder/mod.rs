@@ -36,7 +36,7 @@ pub use tidelog_chain::Retention;
 use tidelog_chain::{
     Backlog, KeyHash, Link, Pending, Predecessors, Reach, Request, Signing, Tip, Trust,
 };
-use tidelog_core::{Ack, OrderProof, Position, Receipt};
+use tidelog_core::{Ack, OrderProof, Position, Receipt, Slot};
 use tidelog_store::Disk;
 
 use self::former_acks::FormerAcks;
@@ -213,11 +213,7 @@ impl Folder {
         }
         backlog.withdraw_behind(conflicts);
         folder.measure(folder.clock())?;
-        // It would wait for keys to age that a new reading shows to be old.
-        let Usage { bytes, batch_bytes, budget, .. } = folder.usage;
-        if folder.history.as_ref().is_some_and(|it| it.has_outdated_doubts)
-            && bytes - batch_bytes > budget / 2
-        {
+        if folder.history.as_ref().is_some_and(|it| it.is_worth_dating_anew(folder.usage.budget)) {
             folder.discard()?;
             folder.measure(folder.clock())?;
         }
@@ -236,7 +232,9 @@ impl Folder {
 
     /// How far back its history reaches, if it has one.
     pub fn reach(&self, now: Duration) -> Option<Reach> {
-        self.history.as_ref().map(|it| it.reach(now))
+        self.history
+            .as_ref()
+            .map(|it| it.reach(now, self.usage.budget - self.usage.budget / MARGIN))
     }
 
     /// What has become of `key` up to the tip.
@@ -321,21 +319,29 @@ impl Folder {
     }
 
     /// Keeps to the budget, right after a commit. Batches go before their keys, and whatever is older than
-    /// `least_age` goes before anything younger. No younger key goes, and none at all without a `least_age`.
-    pub fn make_room(&mut self, now: Duration, least_age: Option<Duration>) -> Result<(), Error> {
+    /// `least_age` goes before anything younger. No younger key goes, none in the slots from `kept_from` on, and
+    /// none at all without a `least_age`.
+    pub fn make_room(
+        &mut self,
+        now: Duration,
+        least_age: Option<Duration>,
+        kept_from: Option<Slot>,
+    ) -> Result<(), Error> {
         self.measure(now)?;
         let oversized = self.segment_bytes().max(self.usage.budget / MARGIN);
         while let Some(history) = self.history.as_mut().filter(|_| self.usage.is_full) {
             let keep = least_age.unwrap_or(Duration::MAX);
             if history.drop_batches(now, keep)? {
-            } else if history.oldest_age(now).is_some_and(|age| age >= keep) {
+            } else if history.oldest_age(now).is_some_and(|age| age >= keep)
+                && kept_from.is_none_or(|it| history.oldest_ends_by(it))
+            {
                 // The journal must not fall back to a slot that the history no longer has.
                 self.journal.sync();
                 self.files.flush()?;
                 history.forget_oldest(now)?;
             } else if !history.drop_batches(now, Duration::ZERO)?
-// The open segment may date from a larger budget.
-&& !history.close_if_full(now, oversized)?
+                // The open segment may date from a larger budget.
+                && !history.close_if_full(now, oversized)?
             {
                 break;
             }

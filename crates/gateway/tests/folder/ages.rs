@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_chain::Trust;
+use tidelog_chain::{Role, Trust};
 use tidelog_core::KeyNumber;
 use tidelog_store::{Disk, MemoryDisk};
 
@@ -37,7 +37,7 @@ fn begun_late() -> (Arc<MemoryDisk>, Log) {
 }
 
 /// Leaves the two records that a label of 0.3.0 has.
-fn strip_label(disk: &MemoryDisk) {
+pub fn strip_label(disk: &MemoryDisk) {
     let after = |offset: u64| {
         let length = disk.read("label", offset, 4).unwrap().try_into().unwrap();
         offset + 12 + u64::from(u32::from_le_bytes(length))
@@ -136,38 +136,21 @@ fn a_writers_folder_of_the_last_release_opens_whole_with_a_spare() {
     assert_eq!(log.downloads, 0);
 }
 
+/// A thief could have signed that whole chain's times within the last minute.
 #[test]
-fn a_spare_that_has_filled_its_folder_goes_on_once_it_is_told_when_the_theft_was() {
-    let (disk, mut log) = (memory(1), long_used().1);
-    let stolen_since = log.positions[&59_999].slot;
-    let mut spare = Gateway::open_with_key(&disk, SMALL, 1).unwrap();
-    spare.run_until(&mut log, |it| it.folder.usage().room() == 0).unwrap();
-    let mut spare =
-        Gateway::open_with(&disk, SMALL, Trust { key: KeyNumber(1), stolen_since }).unwrap();
-    let began = spare.now;
-    spare.pay(&mut log, 59_000..60_001, 1).unwrap();
-    assert!(spare.now < began + HOUR / 10 && !spare.folder.usage().is_full);
-}
+fn a_spare_that_cannot_hold_the_whole_chain_refuses_until_it_is_told_when_the_theft_was() {
+    let log = long_used().1;
+    let trust = Trust { key: KeyNumber(1), stolen_since: log.positions[&59_999].slot };
+    for room in [SMALL.disk_bytes * 3 / 4, 0] {
+        let (disk, mut log) = (memory(1), log.clone());
+        let mut spare = Gateway::open_with_key(&disk, SMALL, 1).unwrap();
+        spare.run_until(&mut log, |it| it.folder.usage().room() <= room).unwrap();
+        assert!(spare.payer.role() == Role::Starting && spare.position(0).unwrap().is_some());
 
-#[test]
-fn a_writers_folder_of_the_last_release_keeps_the_promise_of_the_writer_before_it() {
-    let (disk, mut log) = (memory(0), Log::new());
-    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
-    gateway.finish(&mut log).unwrap();
-    for (key, is_own) in [(0, false), (1, true)] {
-        for link in log.cancel_as_last_release(key, is_own) {
-            gateway.folder.push(gateway.now, link).unwrap();
-        }
+        let mut spare = Gateway::open_with(&disk, SMALL, trust).unwrap();
+        let (began, downloads) = (spare.now, log.downloads);
+        spare.pay(&mut log, 59_000..60_001, 1).unwrap();
+        assert!(spare.now < began + HOUR / 10 && !spare.folder.usage().is_full);
+        assert!(log.downloads < downloads + 100, "it has gone on through all 240 batches");
     }
-    gateway.round().unwrap();
-    strip_label(&disk);
-    assert_eq!(Gateway::open(&disk, SMALL).unwrap().payer.keep(), 24 * HOUR);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_spare_on_an_empty_folder_needs_no_flag_in_a_long_log_without_time() {
-    let mut spare = Gateway::open_with_key(&memory(1), SMALL, 1).unwrap();
-    spare.run_until(&mut long_used().1, |it| it.now >= HOUR / 10).unwrap();
-    assert!(!spare.folder.usage().is_full, "known issue: it cannot hold the whole chain");
 }

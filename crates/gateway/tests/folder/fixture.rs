@@ -1,6 +1,7 @@
 //! A gateway without threads: the machine, its folder, and a log that orders and answers at once.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -92,22 +93,34 @@ impl Log {
         proof
     }
 
-    /// Takes over and cancels `key` in a term that promises nothing. Returns the links that a gateway would store.
-    pub fn cancel_as_last_release(&mut self, key: u32, is_own: bool) -> [Link; 2] {
+    /// Cancels `keys` as 0.3.0 would, which takes over unless it `is_writer`. Returns the links that a gateway would store.
+    pub fn cancel_as_last_release(
+        &mut self,
+        keys: Range<u32>,
+        is_writer: bool,
+        is_own: bool,
+    ) -> Vec<Link> {
         let counting = Counting::of(&**CLUSTER);
         let signer = PayerSigner::new(&counting, &KEYS[0]).unwrap();
-        let envelope = Envelope::cancellation(key.to_string().as_bytes()).unwrap();
-        let mut end = Digest::ZERO;
-        [Batch::default(), Batch::of([envelope.bytes()]).unwrap()].map(|batch| {
-            let proof = self.order(&signer.sign(&counting, key.into(), end, 0, &batch));
+        let last = self.chain.last().and_then(|it| CountedBatch::of(&it.0));
+        let counter = last.map_or(0, |it| it.header.part.term.counter + u64::from(!is_writer));
+        let mut end = last.map_or(Digest::ZERO, |it| it.after(&**CLUSTER));
+        let link = |keys: Range<u32>| {
+            let cancel = |key: u32| Envelope::cancellation(key.to_string().as_bytes()).unwrap();
+            let batch = Batch::of(keys.clone().map(|it| cancel(it).bytes().clone())).unwrap();
+            let proof = self.order(&signer.sign(&counting, counter, end, 0, &batch));
             let counted = CountedBatch::of(&proof).unwrap();
             end = counted.after(&**CLUSTER);
             let (next_slot, term) = (proof.slot.next(), Some(counted.header.part.term));
-            let keys =
-                (0..batch.count()).map(|index| KeyRecord { key: hash(key), index, content: None });
+            let keys = keys.zip(0..).map(|(key, index)| KeyRecord {
+                key: hash(key),
+                index,
+                content: None,
+            });
             let tip = tidelog_chain::Tip { hash: end, next_slot, term, is_own };
             Link { proof, keys: keys.collect(), batch, age: Duration::ZERO, tip }
-        })
+        };
+        (!is_writer).then_some(0..0).into_iter().chain([keys]).map(link).collect()
     }
 
     fn answer(&mut self, question: Question) -> Answer {
@@ -200,7 +213,7 @@ impl Gateway {
         self.write()
     }
 
-    fn write(&mut self) -> Result<(), Error> {
+    pub fn write(&mut self) -> Result<(), Error> {
         self.folder.take_writes().map_or(Ok(()), |writes| writes.finish())
     }
 
@@ -232,12 +245,7 @@ impl Gateway {
         Ok(())
     }
 
-    pub fn pay(
-        &mut self,
-        log: &mut Log,
-        keys: std::ops::Range<u32>,
-        bytes: usize,
-    ) -> Result<(), Error> {
+    pub fn pay(&mut self, log: &mut Log, keys: Range<u32>, bytes: usize) -> Result<(), Error> {
         self.finish(log)?;
         self.take(keys, bytes)?;
         self.finish(log)
@@ -286,7 +294,7 @@ impl Gateway {
             }
         }
         self.folder.commit(self.now, self.payer.pending())?;
-        self.folder.make_room(self.now, self.payer.least_age())?;
+        self.folder.make_room(self.now, self.payer.least_age(), self.payer.unstated_from())?;
         if let Some(reach) = self.folder.reach(self.now) {
             self.payer.handle_folder(self.now, reach, self.folder.usage().room());
         }

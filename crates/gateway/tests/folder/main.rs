@@ -4,5 +4,6 @@ mod ages;
 mod damage;
 mod faults;
 mod fixture;
+mod last_release;
 mod lists;
 mod room;
