@@ -30,6 +30,20 @@ tests:
               summary: "bad cannot write, and has stopped voting"
               description: "`tidelog status` says why. It resumes by itself once its disk has room."
 
+  - name: a chunk store that stays full, but not a moment without room
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_chunk_store_full{instance="bad"}', values: 1x5 }
+      - { series: 'tidelog_chunk_store_full{instance="good"}', values: 0 0 1 0 0 0 }
+    alert_rule_test:
+      - alertname: TidelogChunkStoreFull
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "bad has no room for chunks, and has stopped voting for batches"
+              description: "Its archive takes nothing, and its log says why. It resumes by itself once that works."
+
   - name: a full disk whose writes seldom fail, but not a moment without room
     interval: 30s
     input_series:

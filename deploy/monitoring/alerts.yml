@@ -20,6 +20,14 @@ groups:
           summary: "{{ $labels.instance }} cannot write, and has stopped voting"
           description: "`tidelog status` says why. It resumes by itself once its disk has room."
 
+      - alert: TidelogChunkStoreFull
+        expr: tidelog_chunk_store_full == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has no room for chunks, and has stopped voting for batches"
+          description: Its archive takes nothing, and its log says why. It resumes by itself once that works.
+
       - alert: TidelogDiskFull
         # It may take the small writes of a quiet log for long. A start can need 50 MB.
         expr: tidelog_disk_free_bytes < 50e6

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use indicatif::DecimalBytes;
-use tidelog_client::{Membership, Status};
+use tidelog_client::{Membership, State, Status};
 use tidelog_core::{Charter, Cluster, Node, ValidatorId};
 
 const HEADINGS: [&str; 12] = [
@@ -91,6 +91,9 @@ fn cells(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Cells {
         id,
         name,
         match status.membership() {
+            Membership::Member if status.state() == State::Voting && !status.can_vote() => {
+                "full".into()
+            }
             Membership::Member => status.state().name().into(),
             other => other.name().into(),
         },
@@ -115,6 +118,7 @@ fn notes(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Vec<String> {
     notes.extend(is_at_quota.then(|| "its lane is at its quota".into()));
     let is_troubled = |it: &Status| {
         !it.state().is_at_work()
+            || it.chunk_store_full
             || it.is_lagging_mirror()
             || it.keys_used_twice.contains(&row.id.0.into())
     };

@@ -188,10 +188,19 @@ fn a_dead_archive_raises_the_alarm_and_costs_only_time() {
         scope.spawn(|| load(&cluster, 30));
         until_detail(&cluster, 3, "too full to vote", true);
         let held = chunks_fit(&cluster, 3);
+        until("the metric that pages is set", || {
+            cluster.has_metric(3, "tidelog_chunk_store_full 1")
+        });
+        until("another firm's table shows that it does not vote", || {
+            let table = cluster.run(&["status", "--via", "0"], b"").stdout;
+            let is_full = |row: &str| row.split_whitespace().take(3).eq(["3*", "node-3", "full"]);
+            String::from_utf8(table).unwrap().lines().any(is_full)
+        });
         fs::remove_file(archive).unwrap();
         assert!(held);
     });
     until_detail(&cluster, 3, "the archive cannot", false);
+    until("the page ends", || cluster.has_metric(3, "tidelog_chunk_store_full 0"));
     let logs = [3, 1].map(|node| caught_up_log(&cluster, node));
     assert_eq!([logs[0].len(), logs[1].len()], [601; 2]);
     assert!(logs[0] == logs[1], "the logs differ");

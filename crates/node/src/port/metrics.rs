@@ -171,6 +171,11 @@ impl Collector for Snapshot {
             ("quorum", "Validators that it takes to order.", status.quorum.into()),
             ("queued_bytes", "Submitted bytes not yet in a batch.", status.queued_bytes as f64),
             ("chunk_store_bytes", "Size of the chunk store.", status.chunk_store_bytes as f64),
+            (
+                "chunk_store_full",
+                "1 while the chunk store is too full to vote for new batches.",
+                status.chunk_store_full.into(),
+            ),
             ("whole_log_bytes", "Size of the whole log.", status.whole_log_bytes as f64),
             ("archive_bytes", "Size of the archive.", status.archive_bytes as f64),
             ("accused_validators", "Validators proven to lie.", status.accused.len() as f64),

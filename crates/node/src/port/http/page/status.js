@@ -35,6 +35,7 @@ function condition({ connected, age_ms, status }, id, here) {
   if (status.state === "halted") return ["halted", "bad"];
   if (status.membership === "outdated") return ["release too old", "bad"];
   if (!["voting", "mirroring"].includes(status.state)) return [status.state, "wary"];
+  if (status.chunk_store_full) return ["full", "bad"];
   if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
   if (here.quota_used_percent[id] >= AT_QUOTA_PERCENT) return ["at its quota", "wary"];
   if (status.vote_only) return ["vote-only", "good"];
@@ -137,7 +138,8 @@ function show({ validator, quorum, members, mirrors, agree }) {
   members.forEach((member, seat) => showRow(seat, member, "validator", here));
   mirrors.forEach((mirror) => showRow(mirror.id, mirror, "mirror", here));
   showCalls([...rows.values()].map((row) => row.call).filter(Boolean));
-  const voting = members.filter((member) => isHeard(member) && member.status.state === "voting");
+  const canVote = (status) => status.state === "voting" && !status.chunk_store_full;
+  const voting = members.filter((member) => isHeard(member) && canVote(member.status));
   const own = rows.get(ownId);
   const ready = mirrors.filter((mirror) => condition(mirror, mirror.id, here)[1] === "good").length;
   const texts = {
