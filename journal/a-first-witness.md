@@ -27,8 +27,8 @@ A new kind of message would have been cleaner, but 0.3.0 could not decode it in 
 
 Every sound upgrade also logged a warning that suggested `--moved`, which would have taught operators to put that into their scripts. Now only `status` suggests it, and only while the wait lasts.
 
-A second test found that 0.3.0 echoes the mark in any phase, so such a peer still counts. A sure peer could answer with another nonce, and a bare echo could count only from a peer that also answers `WantNewest`. That is open.
-It also showed the price: one empty or copied disk now makes all the others of a founding need `--moved`.
+A second test found that 0.3.0 echoed the mark in any phase, so [the mark has moved to another question](bug-a-peer-of-0.3.0-vouched-without-a-journal.md).
+It also showed the price: [one empty or copied disk holds up a founding](bug-one-empty-disk-halted-a-founding.md).
 
 ## What is left
 

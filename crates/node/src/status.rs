@@ -35,9 +35,9 @@ const AWAITS_TIME: &str = "its clients wait for this new cluster to agree on the
                            validators that do not run yet";
 const LACKS_GENESIS: &str = "if this cluster has never run, its data folder lacks the genesis record: \
                              stop it, and replace that folder's content with the founding's `data`";
-const UNVOUCHED: &str = "its folder is a copy, its witness has lost its note, or a peer is away or \
-                         recovering at its first start with a witness: if it is no backup, stop it and \
-                         run `tidelog node --config FILE --moved`";
+const UNVOUCHED: &str = "its folder is a copy, or its witness has lost its note or is not mounted";
+const SAY_MOVED: &str =
+    "if this disk is no backup, stop this node and run `tidelog node --config FILE --moved`";
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReloadOutcome {
@@ -415,7 +415,7 @@ impl StatusBoard {
         }
         if let Some((summary, posted)) = &notes.summary {
             let mut own = Vec::new();
-            describe_ordering(summary, &mut status, &mut own);
+            describe_ordering(known, summary, &mut status, &mut own);
             details.extend(own.into_iter().filter(|_| is_member));
             stalls.extend(
                 (is_member && !summary.stalled.is_zero())
@@ -489,7 +489,12 @@ fn has_spoken(before: u64, now: u64) -> bool {
     now != before && now > 0
 }
 
-fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<String>) {
+fn describe_ordering(
+    known: &Known,
+    summary: &Summary,
+    status: &mut Status,
+    details: &mut Vec<String>,
+) {
     status.block = summary.block.0;
     status.ordered = summary.ordered.0;
     status.log_time_s = summary.time.map_or(0, |it| it.start().as_secs());
@@ -509,10 +514,18 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
             }),
         );
     }
+    let awaited = summary.awaited_peers.first().and_then(|seat| {
+        Some(known.charters.get(summary.epoch as usize)?.terms().seats.get(seat.index())?.node.id)
+    });
     if summary.awaits_witness {
         details.push(AWAITS_WITNESS.into());
+    } else if let Some(peer) = awaited {
+        details.push(format!(
+            "its first start with a witness needs validator {peer}, which is away or doubts its own disk: \
+             mend that, or {SAY_MOVED}"
+        ));
     } else if summary.is_only_a_copy {
-        details.push(UNVOUCHED.into());
+        details.push(format!("{UNVOUCHED}: {SAY_MOVED}"));
     } else if summary.state == (VotingState::Recovering { horizon: None }) && status.block == 0 {
         details.push(LACKS_GENESIS.into());
     } else if summary.awaits_first_time {

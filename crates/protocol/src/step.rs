@@ -389,6 +389,8 @@ pub struct Summary {
     /// Whether nothing is against its folder but that it is a copy or its witness is lost, which the operator's
     /// word can clear (rules X18 and X19).
     pub is_only_a_copy: bool,
+    /// The peers whose word would let it go on from a disk that has never had a witness (rule X18).
+    pub awaited_peers: Vec<ValidatorId>,
     /// Its newest block.
     pub block: BlockNumber,
     /// The oldest of the W blocks that its next start needs with their decisions.

@@ -302,6 +302,7 @@ impl Ordering for Follower {
             disk_was_old: 0,
             awaits_witness: false,
             is_only_a_copy: false,
+            awaited_peers: Vec::new(),
             block: head.number,
             first_needed_block: BlockNumber(u64::MAX),
             time: head.time(),

@@ -526,6 +526,7 @@ impl Ordering for Orderer {
             disk_was_old: self.recovery.disk_was_old,
             awaits_witness: self.recovery.awaits_witness(),
             is_only_a_copy: self.recovery.is_unvouched(env),
+            awaited_peers: self.recovery.awaited_peers(env),
             block: self.head(),
             first_needed_block: self.head().minus(env.window()).max(env.first_block).next(),
             ordered: head.block.end_slot(),

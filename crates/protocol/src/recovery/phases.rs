@@ -15,7 +15,8 @@ use crate::step::{Testimony, VotingState, Write};
 use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp, WitnessStamp};
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
-/// A question for a stamp whose nonce has these bits is answered only by a peer that trusts its own disk (rule X18).
+/// A `WantNewest` whose nonce has these bits asks for a stamp from a peer that trusts its own disk (rule X18).
+/// It is no `WantStamp`, which 0.3.0 answers even on an empty disk. That release answers this only while it votes.
 const ONLY_IF_SURE: u64 = u64::MAX << 32;
 
 pub(crate) struct Recovery {
@@ -168,6 +169,11 @@ impl Recovery {
         env.thresholds.validators().filter(move |it| is_needed && !self.sure.contains(*it))
     }
 
+    /// The same, if their word is all that it lacks.
+    pub fn awaited_peers(&self, env: &Env) -> Vec<ValidatorId> {
+        self.unsure_peers(env).filter(|_| self.is_witness_sound()).collect()
+    }
+
     pub fn state(&self, head: BlockNumber) -> VotingState {
         match self.phase {
             Phase::Checking(_) => VotingState::Checking,
@@ -292,7 +298,11 @@ impl Recovery {
 
     fn ask_the_unsure(&self, cx: &mut Context, whom: &ValidatorSet) {
         let unsure = self.unsure_peers(&cx.env).filter(|it| whom.contains(*it));
-        cx.send_now(unsure, RecoveryMessage::WantStamp(self.counter.incarnation() | ONLY_IF_SURE));
+        cx.send_now(unsure, RecoveryMessage::WantNewest(self.nonce_for_the_sure()));
+    }
+
+    fn nonce_for_the_sure(&self) -> u64 {
+        self.counter.incarnation() | ONLY_IF_SURE
     }
 
     /// The answers end the wait, so the question is put only once the witness has been heard.
@@ -331,17 +341,7 @@ impl Recovery {
     ) -> Option<Change> {
         match message {
             RecoveryMessage::Stamp(stamp) => self.peer_stamps.keep(cx, from, stamp),
-            RecoveryMessage::WantStamp(nonce) => {
-                let is_sure = self.horizon().is_some()
-                    || (self.stored_horizon().is_some() && self.is_witness_sound());
-                if is_sure || nonce < ONLY_IF_SURE {
-                    self.peer_stamps.show(cx, from, nonce);
-                } else if !self.awaits_witness() && self.declined.insert(from) {
-                    tracing::info!(
-                        "cannot vouch for the disk of validator {from} until it has recovered"
-                    );
-                }
-            }
+            RecoveryMessage::WantStamp(nonce) => self.peer_stamps.show(cx, from, nonce),
             RecoveryMessage::YourStamp(nonce, stamp) => {
                 return self.on_stamp(cx, head.block.number, from, nonce, stamp);
             }
@@ -353,6 +353,20 @@ impl Recovery {
                 let (header, stamp) = (lanes.highest_vote(from), self.peer_stamps.of(from));
                 let newest = Newest { decision, header, stamp };
                 cx.send(from, RecoveryMessage::Newest(nonce, Box::new(newest)));
+            }
+            RecoveryMessage::WantNewest(nonce @ ONLY_IF_SURE..) => {
+                let is_sure = self.horizon().is_some()
+                    || (self.stored_horizon().is_some() && self.is_witness_sound());
+                if is_sure {
+                    self.peer_stamps.show(cx, from, nonce);
+                } else if !self.awaits_witness() && self.declined.insert(from) {
+                    tracing::info!(
+                        "cannot vouch for the disk of validator {from} until it has recovered"
+                    );
+                }
+            }
+            RecoveryMessage::Newest(nonce, newest) if nonce == self.nonce_for_the_sure() => {
+                return self.on_stamp(cx, head.block.number, from, nonce, newest.stamp);
             }
             RecoveryMessage::Newest(nonce, newest) => {
                 return self.on_newest(cx, head.block.number, from, nonce, *newest);
@@ -374,7 +388,7 @@ impl Recovery {
         if let Some(stamp) = stamp.filter(|stamp| self.counter.is_forgotten(cx, stamp)) {
             self.on_forgotten_stamp(cx, head, stamp.into());
         }
-        if nonce == self.counter.incarnation() | ONLY_IF_SURE && self.sure.insert(from) {
+        if nonce == self.nonce_for_the_sure() && self.sure.insert(from) {
             self.end_checking(cx);
         }
         if nonce != self.counter.incarnation() || !self.counter.heard.insert(from) {

@@ -1,10 +1,12 @@
 //! Checking the disk at a start, and recovering from an old or empty one (rules K2 to K6).
 
+use std::time::Duration;
+
 use tidelog_core::{BlockNumber, Generation, Slot};
 use tidelog_protocol::wire::{
     ElectedCertificate, Message, Newest, RecoveryMessage, SignedHeader, Stamp,
 };
-use tidelog_protocol::{Refusal, VotingState};
+use tidelog_protocol::{Input, Refusal, Testimony, VotingState};
 
 use crate::harness::*;
 use crate::{any, find};
@@ -314,4 +316,36 @@ fn a_validator_that_has_lost_nothing_has_nothing_to_restore() {
     solo.order(&[opening(1, 1)]);
     solo.restart();
     assert_eq!(solo.summary().restore_to, Slot(0));
+}
+
+/// Validator 0 at its first start with a witness, after peers that run 0.3.0 have answered all that they would.
+/// That release shows a stamp in any phase, and its newest block only while it is among the `voters`.
+fn upgraded_among_0_3_0(voters: &[u16]) -> Solo {
+    let (mut solo, _) = checking();
+    solo.input(Input::Witness(Testimony { needs_all_peers: true, ..Testimony::default() }));
+    for _ in 0..3 {
+        let questions = solo.wait(Duration::from_secs(10));
+        for (question, id) in questions.recovery().flat_map(|it| OTHERS.map(|id| (it, id))) {
+            match *question {
+                RecoveryMessage::WantStamp(nonce) => {
+                    solo.send(id, RecoveryMessage::YourStamp(nonce, None))
+                }
+                RecoveryMessage::WantNewest(nonce) if voters.contains(&id) => {
+                    solo.send(id, RecoveryMessage::Newest(nonce, Box::new(at_block(1))))
+                }
+                _ => {}
+            }
+        }
+    }
+    solo
+}
+
+#[test]
+fn a_peer_of_0_3_0_that_has_lost_its_journal_does_not_vouch_for_a_first_start() {
+    assert_eq!(upgraded_among_0_3_0(&[1, 2]).summary().state, ASKING);
+}
+
+#[test]
+fn peers_of_0_3_0_that_all_vote_spare_a_first_start_its_recovery() {
+    assert_eq!(upgraded_among_0_3_0(&OTHERS).summary().state, VotingState::Voting);
 }

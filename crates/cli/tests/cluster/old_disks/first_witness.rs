@@ -37,6 +37,55 @@ fn a_founding_needs_no_operator_once_all_run_and_later_starts_need_only_a_quorum
     assert_eq!(cluster.log(1), log);
 }
 
+/// The others cannot tell this from founding folders that were put back, so they must wait for an operator.
+#[test]
+fn a_founding_with_one_empty_disk_names_that_validator_and_goes_on_after_either_remedy() {
+    for has_founding_folder in [true, false] {
+        let (mut cluster, _) = founded();
+        fs::rename(cluster.data(0), cluster.path("founding")).unwrap();
+        fs::create_dir(cluster.data(0)).unwrap();
+        ALL.into_iter().for_each(|node| cluster.start(node));
+        until("it says what it lacks", || cluster.detail(0).contains("the founding's `data`"));
+        until("the table names it, and both remedies", || {
+            let table = String::from_utf8(cluster.run(&["status"], b"").stdout).unwrap();
+            let helps = |it: &&str| it.contains("needs validator 0,") && it.contains("--moved`");
+            table.lines().filter(helps).count() == 3
+        });
+        if has_founding_folder {
+            cluster.kill(0);
+            replace(&cluster.data(0), &cluster.path("founding"));
+            cluster.start(0);
+        } else {
+            for node in 1..4 {
+                cluster.kill(node);
+                cluster.say_moved(node);
+                cluster.start(node);
+            }
+        }
+        let saved = cluster.submit(1, "first");
+        ALL.into_iter().for_each(|node| cluster.until_voting(node));
+        assert_eq!(cluster.log(1), [saved]);
+    }
+}
+
+#[test]
+fn a_founding_with_one_copied_disk_needs_the_word_of_that_operator_alone() {
+    let (mut cluster, _) = founded();
+    cluster.start(0);
+    until("its folder is bound", || cluster.detail(0).contains("first start with a witness"));
+    cluster.kill(0);
+    replace(&folder(&cluster, 0), &back_up(&cluster, 0, Restore::ByCp));
+    ALL.into_iter().for_each(|node| cluster.start(node));
+    until("it says why it doubts", || cluster.detail(0).contains("its folder is a copy"));
+    until("the others name it", || (1..4).all(|it| cluster.detail(it).contains("validator 0,")));
+    cluster.kill(0);
+    cluster.say_moved(0);
+    cluster.start(0);
+    let saved = cluster.submit(1, "first");
+    ALL.into_iter().for_each(|node| cluster.until_voting(node));
+    assert_eq!(cluster.log(1), [saved]);
+}
+
 #[test]
 fn founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote() {
     let (mut cluster, buckets) = founded();
