@@ -11,8 +11,7 @@ It took a move between buckets, a former folder that was out of reach, or `--mov
 The journal also has the bucket's name and endpoint. We thought of calling a former bucket too, but its credentials are gone from the configuration, and the present ones must not go to another provider.
 So the validator refuses to start, and says what to delete.
 
-**Still open.** A third test rolled two validators back to 0.3.0 while their former witness was away. That release drops the list, as a lost journal does, and the log forked. A file of its own would outlast both, though not a new disk.
-It was not built yet, because a validator without a journal cannot be given `--moved`, which is how it gets past a bucket that it has left.
+A third test showed that [the journal is no safe place for that list](bug-former-witness-was-forgotten.md).
 
 **Tests.** `a_former_witness_is_retired_after_the_operators_word_however_late_it_is_in_reach`, `the_operators_word_holds_if_another_witness_is_named_before_the_start` and
 `a_validator_does_not_leave_the_bucket_that_is_its_witness_unasked`.

@@ -138,6 +138,7 @@ pub(crate) fn inspect(
     inspector.segments::<log::Closed>(log::FOLDER)?;
     inspector.blocks(&mut report)?;
     inspector.try_read(store.payers_pin())?;
+    inspector.try_read(store.witnesses())?;
     inspector.spilled()?;
     let files = Files::new(disk);
     let unmended = inspector.try_read(openings::damaged(&files))?.unwrap_or_default();

@@ -60,6 +60,7 @@ mod unlisted;
 mod unopened;
 mod upgrade;
 mod witness;
+mod witness_list;
 mod writer;
 
 pub use archive::{Archive, BucketArchive, Census, FolderArchive, packs::ArchivePlace};

@@ -16,7 +16,7 @@ use crate::{
     format::{Draft, Manifest, Scan, note, segment_path, segments_in, without_flaws},
     late_start::NAMED_SLOT,
     legacy::RELEASE,
-    log, losses, owner, payers_pin, safety,
+    log, losses, owner, payers_pin, safety, witness_list,
 };
 
 /// Those of `paths` that have one bad mark and no other damage, each with its mended content.
@@ -35,7 +35,15 @@ fn with_a_bad_mark(files: &Files, paths: Vec<String>) -> Result<Vec<(String, Byt
 /// so a power cut can tear its marks.
 fn notes() -> Vec<String> {
     let manifests = [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER].map(Manifest::<()>::path);
-    let others = [owner::PATH, losses::PATH, spills::INDEX, payers_pin::PATH, NAMED_SLOT, RELEASE];
+    let others = [
+        owner::PATH,
+        losses::PATH,
+        spills::INDEX,
+        payers_pin::PATH,
+        witness_list::PATH,
+        NAMED_SLOT,
+        RELEASE,
+    ];
     manifests.into_iter().chain(others.map(String::from)).collect()
 }
 

@@ -32,9 +32,6 @@ impl Store {
 
     /// Writes `pin` anew if its file has been damaged or deleted.
     pub fn mend_payers_pin(&self, pin: PayersPin) -> Result<()> {
-        match note::holds(&self.files, PATH, &pin)? && !self.files.has_damage(PATH) {
-            true => Ok(()),
-            false => self.pin_payers(pin),
-        }
+        note::ensure(&self.files, PATH, &pin)
     }
 }

@@ -8,6 +8,7 @@
 //! of an empty file, since a rename cannot be torn, and fails if the old name is gone.
 
 use std::{
+    collections::BTreeSet,
     fmt::Display,
     fs::{self, File},
     io,
@@ -30,6 +31,8 @@ use crate::{
 };
 
 const MAC_BYTES: usize = 32;
+/// What a list of former witnesses begins with, so that its MAC is good for no stamp.
+const LIST_TAG: &str = "former witnesses";
 
 /// A validator's witness. A call may take any time.
 pub struct Witness {
@@ -49,6 +52,15 @@ enum Place {
 struct Seen {
     opened: File,
     notes: Vec<PathBuf>,
+}
+
+impl Seen {
+    /// Fails unless `folder` is still the one that was opened.
+    fn check(&self, folder: &Path) -> io::Result<()> {
+        let identity = |it: fs::Metadata| (it.dev(), it.ino());
+        let is_same = identity(self.opened.metadata()?) == identity(fs::metadata(folder)?);
+        is_same.then_some(()).ok_or_else(changed)
+    }
 }
 
 impl Witness {
@@ -120,15 +132,39 @@ impl Witness {
         }
     }
 
+    /// The former witnesses that are listed here, for a validator that loses its disk.
+    pub fn former(&self) -> io::Result<BTreeSet<Site>> {
+        let list = match &self.place {
+            Place::Archive(archive, _) => archive.get(&self.list_name())?,
+            Place::Folder(folder, _) => if_present(fs::read(folder.join(self.list_name())))
+                .map_err(|cause| naming(folder, cause))?
+                .map(Bytes::from),
+        };
+        let list = list.and_then(|it| self.decode::<(String, _)>(&it));
+        Ok(list.filter(|(tag, _)| tag == LIST_TAG).unwrap_or_default().1)
+    }
+
+    /// Makes `sites` that list, durably.
+    pub fn list_former(&self, sites: &BTreeSet<Site>) -> io::Result<()> {
+        let (name, list) = (self.list_name(), self.encode(&(LIST_TAG, sites)));
+        match &self.place {
+            Place::Archive(archive, _) => archive.put(&name, list.into()),
+            Place::Folder(folder, seen) => (seen.as_ref().ok_or_else(changed)?.check(folder))
+                .and_then(|()| durable::write_file(&folder.join(name), &list, 0o666))
+                .map_err(|cause| naming(folder, cause)),
+        }
+    }
+
+    fn list_name(&self) -> String {
+        format!("former-{}", self.name)
+    }
+
     fn replace<T>(&self, folder: &Path, seen: &Seen, new: &Path, stamp: &T) -> io::Result<()>
     where
         T: Serialize + DeserializeOwned + FromStr,
     {
-        let (Seen { opened, notes: old }, identity) =
-            (seen, |it: fs::Metadata| (it.dev(), it.ino()));
-        if identity(opened.metadata()?) != identity(fs::metadata(folder)?) {
-            return Err(changed());
-        }
+        let Seen { opened, notes: old } = seen;
+        seen.check(folder)?;
         // A note in the form of 0.3.0 stays, and is renewed once, so it exposes a disk that is rolled back with the program.
         let with_content = folder.join(&self.name);
         let is_named = |it: &PathBuf| *it != with_content;

@@ -1,6 +1,6 @@
 //! A witness that the configuration no longer names (rule X18).
 //!
-//! It vouches for the disk until the new one has a stamp, and the journal remembers it until it is retired. It may
+//! It vouches for the disk until the new one has a stamp, and it stays [listed](Gate::former) until it is retired. It may
 //! hang, which may be just why it was replaced, so a thread of its own calls it.
 
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::place::HANGS_AFTER;
 use super::trailing::INTERVAL;
 
 pub(super) struct Former {
-    site: Site,
+    pub site: Site,
     /// What each attempt to read it has found.
     answers: Receiver<Option<Testimony>>,
     said: Option<Testimony>,

@@ -5,6 +5,7 @@
 //!
 //! This knows no thread or clock, so the simulator runs it too.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use tidelog_core::BlockNumber;
@@ -17,14 +18,14 @@ pub struct Gate {
     witness: Witness,
     /// The counter of the last stamp that was written since the witness was read.
     covered: Option<u64>,
-    /// The earlier witnesses that the journal is to remember.
-    pub(super) former: Vec<Site>,
+    /// The former witnesses that the witness lists, and whether the disk is known to list the same.
+    listed: (BTreeSet<Site>, bool),
 }
 
 impl Gate {
     /// It must be [consulted](Self::consult) before it covers anything, and again after any error.
     pub fn new(witness: Witness) -> Self {
-        Self { witness, covered: None, former: Vec::new() }
+        Self { witness, covered: None, listed: Default::default() }
     }
 
     /// Reads the witness, and holds it against what the journal of `store` knows of it.
@@ -46,6 +47,27 @@ impl Gate {
     /// Whether the journal of `store` names this as its present witness.
     pub(super) fn is_that_of(&self, store: &Store) -> bool {
         store.witnessed().is_some_and(|it| it.site == self.site())
+    }
+
+    /// The other witnesses that may not be retired. Both `store` and this witness list them, since either may be lost.
+    pub(super) fn former(&mut self, store: &Store) -> Result<BTreeSet<Site>, Error> {
+        self.listed = (self.witness.former().map_err(Error::Witness)?, false);
+        let mut sites = &store.witnesses()? | &self.listed.0;
+        sites.remove(&self.site());
+        Ok(sites)
+    }
+
+    /// Has both list just these, once [their lists](Self::former) have been read. The disk also lists this witness.
+    pub(super) fn list(&mut self, store: &Store, former: BTreeSet<Site>) -> Result<(), Error> {
+        let is_new = self.listed.0 != former;
+        if is_new || !self.listed.1 {
+            store.list_witnesses(&(&former | &[self.site()].into()))?;
+        }
+        if is_new {
+            self.witness.list_former(&former).map_err(Error::Witness)?;
+        }
+        self.listed = (former, true);
+        Ok(())
     }
 
     /// Gives a former witness a `stamp` of its successor. It then exposes every backup from before the change, where
@@ -75,8 +97,7 @@ impl Gate {
 
     /// Has `commit` tell the journal how far the witness has come.
     pub fn stage(&self, commit: &mut Commit) {
-        let (site, former) = (self.site(), self.former.clone());
-        commit.witnessed = self.covered.map(|counter| Witnessed { site, counter, former });
+        commit.witnessed = self.covered.map(|counter| Witnessed { site: self.site(), counter });
     }
 
     /// Writes a `stamp` that is durable in `store`. What it stands for may leave once this has succeeded.

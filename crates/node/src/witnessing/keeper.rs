@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use super::evidence::Evidence;
 use super::former::Former;
 use super::gate::Gate;
+use super::gates::{Gates, LeftBehind};
 use super::place::{Folder, HANGS_AFTER, prepare};
 use crate::status::StatusBoard;
 
@@ -23,6 +24,7 @@ pub(crate) struct Keeper {
     health: Mutex<Health>,
     /// `None` for a bucket.
     folder: Option<Folder>,
+    gates: Gates,
     store: Weak<Store>,
     evidence: Arc<Evidence>,
     board: Arc<StatusBoard>,
@@ -55,16 +57,25 @@ struct Health {
 
 impl Keeper {
     pub(super) fn new(
-        gate: Gate,
-        former: Vec<Former>,
+        gates: Gates,
         folder: Option<Folder>,
         store: &Arc<Store>,
         evidence: Arc<Evidence>,
         board: Arc<StatusBoard>,
     ) -> Self {
-        let state = State { gate, former, standing: Standing::Open }.into();
+        let gate = gates.present(folder.as_ref());
+        let state = State { gate, former: Vec::new(), standing: Standing::Open }.into();
         let (health, covered) = Default::default();
-        Self { state, health, folder, store: Arc::downgrade(store), evidence, board, covered }
+        Self {
+            state,
+            health,
+            folder,
+            gates,
+            store: Arc::downgrade(store),
+            evidence,
+            board,
+            covered,
+        }
     }
 
     /// Reads the witness, unless there is no question left for it to answer.
@@ -78,13 +89,19 @@ impl Keeper {
         }
     }
 
-    fn read(&self, state: &mut State, store: &Store) -> io::Result<Testimony> {
+    fn read(&self, state: &mut State, store: &Arc<Store>) -> io::Result<Testimony> {
         prepare(self.folder.as_ref(), store)?;
         let mut testimony = state.gate.consult(store)?;
         testimony.for_a_copy.take_if(|_| self.folder.as_ref().is_some_and(|it| !it.is_named));
         // A rehearsal's witness may go back with its disk anyway, and must need no set-up.
         testimony.needs_all_peers = store.witnessed().is_none()
             && !self.folder.as_ref().is_some_and(|it| it.may_share_the_disk);
+        for site in state.gate.former(store).map_err(io::Error::other)? {
+            if state.former.iter().all(|it| it.site != site) {
+                let refusal = |it| io::Error::other(format!("{it}: {}", LeftBehind::REMEDY));
+                state.former.push(Former::ask(self.gates.at(&site).map_err(refusal)?, store));
+            }
+        }
         for said in state.former.iter_mut().filter_map(Former::testimony) {
             testimony.stamps.extend(&said.stamps);
             testimony.is_lost &= said.is_lost;
@@ -94,15 +111,17 @@ impl Keeper {
 
     /// See [`Gate::stage`].
     pub fn stage(&self, commit: &mut Commit) {
-        let State { gate, former, .. } = &mut *self.state.lock();
-        gate.former = former.iter().filter_map(Former::unretired).collect();
-        gate.stage(commit);
+        self.state.lock().gate.stage(commit);
     }
 
     /// See [`Gate::cover`]. After an error the next incarnation of ordering judges the witness anew, as a start does.
     pub fn cover(&self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
         let mut state = self.state.lock();
-        let outcome = self.watched(true, || state.gate.cover(store, stamp));
+        let former = state.former.iter().filter_map(Former::unretired).collect();
+        let outcome = self.watched(true, || {
+            state.gate.list(store, former)?;
+            state.gate.cover(store, stamp)
+        });
         if outcome.is_err() {
             state.standing = Standing::Open;
             self.evidence.update(|it| it.witness = None);

@@ -7,25 +7,25 @@
 mod evidence;
 mod former;
 mod gate;
+mod gates;
 mod keeper;
 mod place;
 mod trail;
 mod trailing;
 
-use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 use tidelog_protocol::Testimony;
-use tidelog_store::{Archive, Commit, Site, Store, Witness};
+use tidelog_store::{Archive, Commit, Store};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use self::evidence::{Evidence, Parts};
-use self::former::Former;
 pub use self::gate::Gate;
+use self::gates::{Gates, LeftBehind};
 pub(crate) use self::keeper::Keeper;
 use self::place::{Folder, HANGS_AFTER};
 use self::trail::Trail;
@@ -48,54 +48,6 @@ pub(crate) async fn check(config: &Config) -> Result<(), Error> {
     Ok(())
 }
 
-/// The witness in `folder`, or else in `bucket`.
-fn witness(
-    config: &Config,
-    folder: Option<PathBuf>,
-    bucket: Option<Arc<dyn Archive>>,
-) -> Option<Witness> {
-    let (owner, key) = (config.store_settings().owner(), config.archive_key());
-    let in_bucket = || Some(Witness::in_archive(bucket?, owner, key));
-    folder.map(|it| Witness::in_folder(it, owner, key)).or_else(in_bucket)
-}
-
-/// The witness that `config` names, and the others that the journal of `store` does.
-struct Gates {
-    present: Gate,
-    former: Vec<Gate>,
-    /// A bucket among those others that is no longer configured, so that only the operator can retire it.
-    left_behind: Option<String>,
-}
-
-impl Gates {
-    fn of(
-        config: &Config,
-        folder: Option<&Folder>,
-        bucket: Option<&Arc<dyn Archive>>,
-        store: &Store,
-    ) -> Self {
-        let gate = |folder| witness(config, folder, bucket.cloned()).map(Gate::new);
-        let mut present = gate(folder.map(|it| it.path.clone()))
-            .expect("only a bucket takes the place of a folder");
-        let named =
-            store.witnessed().into_iter().flat_map(|it| [it.former, vec![it.site]].concat());
-        let (mut former, mut left_behind) = (Vec::new(), None);
-        for site in named.filter(|it| *it != present.site()) {
-            match site {
-                Site::Folder(path) => former.extend(gate(Some(path.into()))),
-                Site::Bucket(at) if bucket.is_none_or(|it| it.location() != at) => {
-                    left_behind = Some(at);
-                }
-                Site::Bucket(_) => former.extend(gate(None)),
-            }
-        }
-        present.former = former.iter().map(Gate::site).collect();
-        Self { present, former, left_behind }
-    }
-}
-
-const RETIRE_A_BUCKET: &str = "delete the object `witness-…` there, unless that bucket is gone";
-
 /// See [`Gate::take_word`].
 pub fn take_word(
     config: &Config,
@@ -105,11 +57,16 @@ pub fn take_word(
 ) -> Result<(), Error> {
     let folder = Folder::of(config)?;
     place::prepare(folder.as_ref(), store).map_err(tidelog_store::Error::Witness)?;
-    let gates = Gates::of(config, folder.as_ref(), Some(&archive), store);
-    if let Some(bucket) = gates.left_behind {
-        tracing::warn!("{bucket} is no longer its witness: {RETIRE_A_BUCKET}");
-    }
-    Ok(gates.present.take_word(store, commit)?)
+    let gates = Gates::new(config, Some(archive));
+    let mut gate = gates.present(folder.as_ref());
+    let mut former = gate.former(store)?;
+    let warn = |it: &LeftBehind| {
+        tracing::warn!("{it}: delete the object `witness-…` there, unless that bucket is gone")
+    };
+    former.retain(|site| gates.at(site).inspect_err(warn).is_ok());
+    gate.consult(store).map_err(tidelog_store::Error::Witness)?;
+    gate.list(store, former)?;
+    Ok(gate.take_word(store, commit)?)
 }
 
 /// Dropping this writes the last trailing notes, and waits for that.
@@ -134,20 +91,13 @@ impl Witnessing {
             return Ok(witnessing);
         }
         let (folder, cluster) = (Folder::of(config)?, config.store_settings().owner().cluster);
-        let Gates { present, former, left_behind } =
-            Gates::of(config, folder.as_ref(), bucket.as_ref(), store);
-        if let Some(bucket) = left_behind {
-            let problem =
-                format!("its witness was {bucket}, which would go on vouching for a backup");
-            let remedy = format!(
-                "configure that bucket again. Or {RETIRE_A_BUCKET}, and if this disk is the newest, run \
-                 `tidelog node --config FILE --moved`. If it is a backup, delete `safety/journal` in it instead"
-            );
-            return Err(config.refuse(problem, &remedy).into());
+        let gates = Gates::new(config, bucket);
+        // The keeper reads the list again, and waits while it cannot.
+        for site in store.witnesses().unwrap_or_default() {
+            gates.at(&site).map_err(|it| config.refuse(it, LeftBehind::REMEDY))?;
         }
-        let former = former.into_iter().map(|it| Former::ask(it, store)).collect();
 
-        let trailing = folder.as_ref().and_then(|_| witness(config, None, bucket));
+        let trailing = folder.as_ref().and_then(|_| gates.in_bucket());
         let awaits_bucket = trailing.is_some() && config.file.witness.wait;
         let parts = Parts { bucket: (!awaits_bucket).then(Vec::new), ..Parts::default() };
         let evidence = Arc::new(Evidence::new(parts, testify));
@@ -160,8 +110,7 @@ impl Witnessing {
             });
         }
 
-        let keeper =
-            Arc::new(Keeper::new(present, former, folder, store, evidence.clone(), board.clone()));
+        let keeper = Arc::new(Keeper::new(gates, folder, store, evidence.clone(), board.clone()));
         tokio::spawn(Keeper::report(Arc::downgrade(&keeper)));
         let mut keep = |note: Note, part: fn(&mut Parts) -> &mut Option<_>| {
             let (evidence, board, newest) =

@@ -48,6 +48,18 @@ pub(crate) fn holds<T: DeserializeOwned + PartialEq>(
     Ok(read_flawless(files, path)?.as_ref() == Some(value))
 }
 
+/// Writes `value`, unless the file holds it and has shown no damage.
+pub(crate) fn ensure<T: Serialize + DeserializeOwned + PartialEq>(
+    files: &Files,
+    path: &str,
+    value: &T,
+) -> Result<()> {
+    match holds(files, path, value)? && !files.has_damage(path) {
+        true => Ok(()),
+        false => write(files, path, value),
+    }
+}
+
 /// The value at `path`, unless the file is missing or both copies are damaged.
 pub(crate) fn read<T: DeserializeOwned>(files: &Files, path: &str) -> Result<Option<T>> {
     let Some(file) = files.read_whole(path)? else { return Ok(None) };

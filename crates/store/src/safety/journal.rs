@@ -59,12 +59,10 @@ pub struct Witnessed {
     pub site: Site,
     /// It has had a stamp with this counter.
     pub counter: u64,
-    /// The earlier witnesses that are not retired yet, and so could vouch for a backup.
-    pub former: Vec<Site>,
 }
 
 /// Where a witness is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Site {
     /// A folder, by its absolute path.
     Folder(String),

@@ -1,7 +1,7 @@
 //! Damage to the first bytes of a file that costs nothing: `fsck` reports what no power cut can have left.
 
 use tidelog_core::Digest;
-use tidelog_store::{Accused, Disk, PayersPin, rebuild};
+use tidelog_store::{Accused, Disk, PayersPin, Site, rebuild};
 
 use crate::{
     faults::{aged, is_never_synced},
@@ -131,6 +131,7 @@ fn a_flipped_bit_in_the_framing_of_any_file_fails_fsck_unless_a_power_cut_can_ex
     let store = sound.open();
     store.keep_evidence(Accused::founder(2), b"a lie").unwrap();
     store.pin_payers(PayersPin { fingerprint: Digest::ZERO, is_in_force: true }).unwrap();
+    store.list_witnesses(&[Site::Folder("/witness".into())].into()).unwrap();
     let last =
         ["own/0", "chunks/0", "blocks/0", "log/0"].map(|it| sound.files_in(it).pop().unwrap());
     let mut paths = sound.files_in("");

@@ -309,7 +309,6 @@ fn a_former_witness_is_retired_after_the_operators_word_however_late_it_is_in_re
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_former_witness_is_retired_though_the_journal_was_lost_meanwhile() {
     let mut cluster = running(true);
     pay_and_stop(&mut cluster, "before");
@@ -317,8 +316,44 @@ fn a_former_witness_is_retired_though_the_journal_was_lost_meanwhile() {
     configure(&cluster, 3, "");
     fs::remove_file(cluster.data(3).join("safety/journal")).unwrap();
     cluster.start_all();
+    until("the note is replaced", || !note.exists());
+}
+
+#[test]
+fn a_former_witness_is_retired_though_the_disk_or_the_new_witness_was_lost_meanwhile() {
+    for lost in ["data", "witness"] {
+        let mut cluster = running(true);
+        pay_and_stop(&mut cluster, "before");
+        let (backup, note) = (back_up(&cluster, 3, Restore::ByCp), note(&cluster));
+        fs::rename(&note, cluster.path("away")).unwrap();
+        configure(&cluster, 3, "");
+        cluster.start_all();
+        pay_and_stop(&mut cluster, "after");
+
+        fs::remove_dir_all(folder(&cluster, 3).join(lost)).unwrap();
+        fs::create_dir(folder(&cluster, 3).join(lost)).unwrap();
+        cluster.start_all();
+        fs::rename(cluster.path("away"), &note).unwrap();
+        until("the note is replaced", || !note.exists());
+        ALL.into_iter().for_each(|node| cluster.kill(node));
+        replace(&folder(&cluster, 3), &backup);
+        cluster.start(3);
+        until_exposed(&cluster, 3);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_witness_that_is_replaced_together_with_the_disk_is_retired() {
+    let mut cluster = running(true);
+    pay_and_stop(&mut cluster, "before");
+    let note = note(&cluster);
+    configure(&cluster, 3, "");
+    fs::remove_dir_all(cluster.data(3)).unwrap();
+    fs::create_dir(cluster.data(3)).unwrap();
+    cluster.start_all();
     pay_and_stop(&mut cluster, "after");
-    assert!(!note.exists(), "known issue: only the journal knew of that witness");
+    assert!(!note.exists(), "known issue: nothing that it has names that witness");
 }
 
 #[test]
@@ -346,6 +381,23 @@ fn a_validator_does_not_leave_the_bucket_that_is_its_witness_unasked() {
     cluster.kill(3);
     cluster.say_moved(3);
     assert_goes_on_without_a_recovery(&mut cluster, log);
+}
+
+#[test]
+fn a_validator_without_a_journal_does_not_leave_its_bucket_unasked_either() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    give_bucket(&cluster, &serve(move |request| objects.serve(request)));
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "before");
+    cluster.edit(&config(3), "s3://logs/3", "s3://logs/other");
+    fs::remove_file(cluster.data(3).join("safety/journal")).unwrap();
+    cluster.start(3);
+    until("it says what to delete", || cluster.logged(3).contains("`witnesses/list`"));
+    cluster.kill(3);
+    fs::remove_file(cluster.data(3).join("witnesses/list")).unwrap();
+    cluster.start_all();
+    cluster.submit(3, "after");
 }
 
 #[test]

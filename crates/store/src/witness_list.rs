@@ -1,0 +1,24 @@
+//! The places in which this validator may have left a note that vouches for a disk (rule X18).
+//!
+//! The list is a file of its own, so that it outlasts a lost journal, and a rollback to a release that rewrites the journal.
+
+use std::collections::BTreeSet;
+
+use crate::{Result, Site, Store, format::note};
+
+/// It has a folder to itself, since the files of one folder share a draft.
+pub(crate) const PATH: &str = "witnesses/list";
+
+impl Store {
+    /// Its present witness, and the former ones that are not retired.
+    pub fn witnesses(&self) -> Result<BTreeSet<Site>> {
+        let mut sites: BTreeSet<_> = note::read(&self.files, PATH)?.unwrap_or_default();
+        sites.extend(self.witnessed().map(|it| it.site));
+        Ok(sites)
+    }
+
+    /// Makes `sites` that list, durably.
+    pub fn list_witnesses(&self, sites: &BTreeSet<Site>) -> Result<()> {
+        note::ensure(&self.files, PATH, sites)
+    }
+}
