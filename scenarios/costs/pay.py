@@ -30,8 +30,16 @@ class SlowBucket(BaseHTTPRequestHandler):
     objects: dict[str, bytes] = {}
 
     def do_PUT(self) -> None:
-        self.objects[self.path] = self.rfile.read(int(self.headers["Content-Length"]))
-        self.answer(200, b"")
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        is_in_the_way = "If-None-Match" in self.headers and self.path in self.objects
+        if is_in_the_way or self.headers.get("If-Match", self.tag()) != self.tag():
+            self.answer(412, b"")
+        else:
+            self.objects[self.path] = body
+            self.answer(200, b"")
+
+    def tag(self) -> str:
+        return f'"{hashlib.md5(self.objects.get(self.path, b"")).hexdigest()}"'
 
     def do_GET(self) -> None:
         if "list-type" in self.path:
@@ -45,7 +53,7 @@ class SlowBucket(BaseHTTPRequestHandler):
         time.sleep(BUCKET_SECONDS)
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
-        self.send_header("ETag", f'"{hashlib.md5(self.objects.get(self.path, b"")).hexdigest()}"')
+        self.send_header("ETag", self.tag())
         self.end_headers()
         self.wfile.write(body)
 

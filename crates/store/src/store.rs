@@ -256,6 +256,12 @@ impl Store {
         self.packs.claim()
     }
 
+    /// Claims the archive, and makes sure that it is fit to be the witness that votes wait for.
+    pub fn claim_archive_as_witness(&self) -> std::io::Result<()> {
+        self.claim_archive().map_err(std::io::Error::other)?;
+        self.packs.require_conditions()
+    }
+
     /// Whether to take more chunks. It turns `false` well before commits are refused, so that
     /// agreement, which frees room, need not stop along with dispersal.
     pub fn has_room_for_chunks(&self) -> bool {

@@ -71,7 +71,7 @@ pub(super) fn prepare(folder: Option<&Folder>, store: &Store) -> io::Result<()> 
     match folder {
         Some(folder) => folder.fault()?.map_or(Ok(()), |it| Err(io::Error::other(it))),
         // Nothing is written to an archive before it names its owner.
-        None => store.claim_archive().map_err(io::Error::other),
+        None => store.claim_archive_as_witness(),
     }
 }
 

@@ -6,13 +6,17 @@ use std::{
     env,
     error::Error as _,
     io, iter,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutResult,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutResult, UpdateVersion,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
@@ -30,6 +34,8 @@ use crate::{Error, Result, format::MAGIC};
 
 /// More than any pack or listing has.
 const LARGEST_ANSWER: usize = 16_000_000;
+/// The object on which the server's conditional puts are tried.
+const TRIAL: &str = "conditions";
 
 /// An [`Archive`] in a bucket. Each validator needs a prefix of its own.
 pub struct BucketArchive {
@@ -41,6 +47,8 @@ pub struct BucketArchive {
     patience: Patience,
     /// What was last put by [`Archive::replace`], and the version that the server gave it.
     replaced: Mutex<Option<(Bytes, PutResult)>>,
+    /// Whether the server has been seen to keep the conditions of puts. No replacement then goes without one.
+    keeps_conditions: AtomicBool,
     /// Whether the operator has set `timeout`, which then takes the place of the limits here.
     has_timeout: bool,
     /// A runtime of its own, so that callers need none. It is `None` only while this is dropped.
@@ -105,6 +113,7 @@ impl BucketArchive {
             location,
             patience,
             replaced,
+            keeps_conditions: AtomicBool::new(false),
             has_timeout,
             runtime: Some(runtime),
         })
@@ -132,12 +141,32 @@ impl BucketArchive {
         self.wait(longest_wait(LARGEST_ANSWER), listing)?.map_err(with_root_cause)
     }
 
-    /// What is answered for the object `name`, which may still be a proxy's page.
-    fn download(&self, name: &str) -> io::Result<Option<Bytes>> {
+    /// What is answered for the object `name`, which may still be a proxy's page, and the condition for a put
+    /// that it is still so.
+    fn download(&self, name: &str) -> io::Result<(Option<Bytes>, PutMode)> {
         let (bucket, path) = (self.requests.clone(), Path::from(name));
-        let download = async move { bucket.get(&path).await?.bytes().await };
+        let download = async move {
+            let object = bucket.get(&path).await?;
+            let unchanged = if_tagged(object.meta.e_tag.clone().unwrap_or_default());
+            Ok((Some(object.bytes().await?), unchanged))
+        };
         match self.wait(longest_wait(LARGEST_ANSWER), download)? {
-            Err(error) if proves_absence(&error) => Ok(None),
+            Err(error) if proves_absence(&error) => Ok((None, PutMode::Create)),
+            outcome => outcome.map_err(with_root_cause),
+        }
+    }
+
+    /// Puts an object on a `condition`. It is `None` if the server refuses that.
+    fn put_if(
+        &self,
+        name: &str,
+        bytes: &Bytes,
+        condition: PutMode,
+    ) -> io::Result<Option<PutResult>> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        match self.upload(name, bytes.clone(), condition)? {
+            Err(Precondition { .. } | AlreadyExists { .. }) => Ok(None),
+            Err(error) if is_not_implemented(&error) => Ok(None),
             outcome => outcome.map(Some).map_err(with_root_cause),
         }
     }
@@ -157,12 +186,16 @@ impl BucketArchive {
         self.patience.note(size, matches!(outcome, Ok(Ok(_))).then(|| began.elapsed()));
         if let Ok(Ok(answer)) = &outcome
             && !has_checksum_of(answer, &bytes)
-            && self.download(name)? != Some(bytes)
+            && self.download(name)?.0 != Some(bytes)
         {
             return Err(not_the_bucket("the put was answered, but the object does not come back"));
         }
         outcome
     }
+}
+
+fn if_tagged(tag: String) -> PutMode {
+    PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
 }
 
 /// The library says only "error sending request" of a refused connection, a timeout and a bad certificate alike.
@@ -185,23 +218,45 @@ impl Archive for BucketArchive {
         self.upload(name, bytes, PutMode::Overwrite)?.map(drop).map_err(with_root_cause)
     }
 
-    /// It takes one conditional put if the server has those and `old` was put by this. Otherwise it reads first.
+    /// It takes one conditional put if `old` was put by this. Otherwise it reads first.
     fn replace(&self, name: &str, old: Option<&Bytes>, new: Bytes) -> io::Result<bool> {
         let known = self.replaced.lock().take().filter(|(bytes, _)| Some(bytes) == old);
-        let update = |(_, version): (_, PutResult)| {
-            self.upload(name, new.clone(), PutMode::Update(version.into()))
+        let (found, unchanged) = match known {
+            Some((bytes, version)) => (Some(bytes), PutMode::Update(version.into())),
+            None => self.download(name)?,
         };
-        // Some servers refuse even a true condition.
-        let is_refusal = |it: &object_store::Error| {
-            matches!(it, object_store::Error::Precondition { .. }) || is_not_implemented(it)
+        if found.as_ref() != old {
+            return Ok(false);
+        }
+        let answer = match self.put_if(name, &new, unchanged)? {
+            Some(answer) => answer,
+            None if self.keeps_conditions.load(Relaxed) || self.get(name)?.as_ref() != old => {
+                return Ok(false);
+            }
+            // Some servers refuse even a true condition.
+            None => self.upload(name, new.clone(), PutMode::Overwrite)?.map_err(with_root_cause)?,
         };
-        let answer = match known.map(update).transpose()? {
-            Some(answer) if !answer.as_ref().is_err_and(is_refusal) => answer,
-            _ if self.get(name)?.as_ref() != old => return Ok(false),
-            _ => self.upload(name, new.clone(), PutMode::Overwrite)?,
-        };
-        *self.replaced.lock() = Some((new, answer.map_err(with_root_cause)?));
+        *self.replaced.lock() = Some((new, answer));
         Ok(true)
+    }
+
+    fn require_conditions(&self) -> io::Result<()> {
+        let takes = |condition| {
+            self.put_if(TRIAL, &Bytes::from_static(MAGIC), condition).map(|it| it.is_some())
+        };
+        if self.keeps_conditions.load(Relaxed)
+            || takes(self.download(TRIAL)?.1)?
+                && !takes(PutMode::Create)?
+                && !takes(if_tagged("\"0\"".into()))?
+                && takes(self.download(TRIAL)?.1)?
+        {
+            self.keeps_conditions.store(true, Relaxed);
+            return Ok(());
+        }
+        Err(io::Error::other(
+            "the bucket does not keep the conditions If-Match and If-None-Match, so a late put could \
+             undo its note: name a `witness.folder`",
+        ))
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {
@@ -219,7 +274,7 @@ impl Archive for BucketArchive {
     }
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let answer = self.download(name)?;
+        let (answer, _) = self.download(name)?;
         if let Some(bytes) = answer.as_ref().filter(|bytes| !bytes.starts_with(MAGIC)) {
             let (folder, last_part) = name.rsplit_once('/').unwrap_or(("", name));
             if !self.sizes(folder)?.contains(&(last_part.to_owned(), bytes.len() as u64)) {

@@ -37,6 +37,11 @@ pub trait Archive: Send + Sync {
         self.put(name, new).map(|()| true)
     }
 
+    /// Fails unless, from now on, no [replacement](Self::replace) that takes effect late can undo a later one.
+    fn require_conditions(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// An object, or `None` if the archive itself says that it has none of this name.
     fn get(&self, name: &str) -> io::Result<Option<Bytes>>;
 

@@ -164,6 +164,11 @@ impl Packs {
         self.write("store", "the name of its owner", || Ok(()))
     }
 
+    /// See [`Archive::require_conditions`].
+    pub fn require_conditions(&self) -> io::Result<()> {
+        self.archive.require_conditions()
+    }
+
     /// Makes the values durable. Putting the same slots again overwrites the same packs, if they
     /// [may be overwritten](Self::may_overwrite). Whatever called for a second copy may strike that too, so
     /// it is read back before the caller deletes its own. The caller must add the packs to the [catalogue](Spills).

@@ -2,12 +2,14 @@
 
 use std::{
     io::Write,
+    iter,
     net::TcpListener,
     sync::{Arc, Barrier, mpsc},
     thread,
     time::Duration,
 };
 
+use bytes::Bytes;
 use tidelog_core::{NodeId, ValidatorId};
 use tidelog_store::{Archive, BucketArchive, MemoryDisk, Settings, Store};
 
@@ -118,6 +120,53 @@ fn a_server_needs_no_conditional_puts() {
         bucket.put_if_absent("owner", content.into()).unwrap();
         assert_eq!(bucket.get("owner").unwrap(), Some("first".into()));
     }
+}
+
+#[test]
+fn a_replacement_that_lands_late_undoes_no_later_one() {
+    let (objects, (hold, held)) = (Arc::new(Objects::default()), mpsc::channel());
+    let server = objects.clone();
+    let endpoint = serve(move |mut request| match &*request.body {
+        // A proxy gives up on the put, which the server still has.
+        b"late" => {
+            request.begin_answer(504, "server: proxy", 0);
+            hold.send(request).unwrap();
+        }
+        _ => server.serve(request),
+    });
+    let (bucket, mut old) = (bucket_at(&endpoint), None);
+    for new in ["first", "second"].map(Bytes::from) {
+        // A put that follows a failure cannot go by the version of the one before it.
+        for _ in 0..2 {
+            bucket.replace("note", old.as_ref(), "late".into()).unwrap_err();
+        }
+        assert!(bucket.replace("note", old.as_ref(), new.clone()).unwrap());
+        iter::once(held.recv().unwrap()).chain(held.try_iter()).for_each(|it| objects.serve(it));
+        old = Some(new);
+        assert_eq!(bucket.get("note").unwrap(), old);
+    }
+}
+
+#[test]
+fn a_server_that_ignores_or_refuses_conditions_replaces_objects_but_is_found_out() {
+    for (header, refusal) in ["if-match", "if-none-match"]
+        .into_iter()
+        .flat_map(|header| [None, Some(412), Some(501)].map(|refusal| (header, refusal)))
+    {
+        let objects = Objects::default();
+        let bucket = bucket_at(&serve(move |request| match request.header(header).and(refusal) {
+            Some(status) => request.answer(status, "<Error><Code>Refused</Code></Error>"),
+            None => objects.serve(request.without(header)),
+        }));
+        assert!(bucket.replace("note", None, "first".into()).unwrap());
+        assert!(bucket.replace("note", Some(&"first".into()), "second".into()).unwrap());
+        assert!(!bucket.replace("note", Some(&"first".into()), "third".into()).unwrap());
+        let failure = bucket.require_conditions().unwrap_err().to_string();
+        assert!(failure.contains("`witness.folder`"), "{header} {refusal:?}: {failure}");
+    }
+    let objects = Objects::default();
+    let endpoint = serve(move |request| objects.serve(request));
+    (0..2).for_each(|_| bucket_at(&endpoint).require_conditions().unwrap());
 }
 
 #[test]

@@ -66,9 +66,25 @@ impl Request {
 
     /// Answers a put with the checksum of its body.
     pub fn confirm(self) {
-        let tag = format!("etag: \"{}\"", hex::encode(Md5::digest(&self.body)));
-        self.answer_with(200, &tag, "");
+        let header = format!("etag: {}", tag_of(&self.body));
+        self.answer_with(200, &header, "");
     }
+
+    /// Whether its conditions, if it has any, hold for this `object`.
+    fn applies_to(&self, object: Option<&Vec<u8>>) -> bool {
+        (self.header("if-none-match").is_none() || object.is_none())
+            && self.header("if-match").is_none_or(|tag| object.is_some_and(|it| tag_of(it) == tag))
+    }
+
+    /// What a server makes of it that does not know the header `name`.
+    pub fn without(mut self, name: &str) -> Self {
+        self.head.retain(|line| !line.starts_with(name));
+        self
+    }
+}
+
+fn tag_of(bytes: &[u8]) -> String {
+    format!("\"{}\"", hex::encode(Md5::digest(bytes)))
 }
 
 /// The answer to a listing that finds objects of these keys and sizes.
@@ -93,11 +109,7 @@ impl Objects {
         let ((method, target), mut objects) = (request.line(), self.objects.lock().unwrap());
         let key = target.splitn(3, '/').nth(2).unwrap_or_default();
         match (method, target.split_once("prefix=")) {
-            ("put", _)
-                if request.header("if-none-match").is_some() && objects.contains_key(key) =>
-            {
-                request.answer(412, "");
-            }
+            ("put", _) if !request.applies_to(objects.get(key)) => request.answer(412, ""),
             ("put", _) => {
                 *self.puts.lock().unwrap() += 1;
                 objects.insert(key.to_owned(), request.body.clone());
@@ -111,7 +123,7 @@ impl Objects {
                 request.answer(200, listing(sizes.filter(|(key, _)| is_inside(key))));
             }
             ("get", _) => match objects.get(key) {
-                Some(bytes) => request.answer(200, bytes),
+                Some(bytes) => request.answer_with(200, &format!("etag: {}", tag_of(bytes)), bytes),
                 None => request.answer(404, NO_SUCH_KEY),
             },
             _ => request.answer(501, ""),
