@@ -402,13 +402,18 @@ tests:
               summary: "The mirror bad gains nothing on the log"
               description: It catches up only while it downloads faster than the log grows. See "Sizing" in docs/mirrors.md.
 
-  - name: fewer mirrors than must agree, but not just enough
+  - name: fewer mirrors than must agree, but not just enough, and not at a newcomer
     interval: 1m
     input_series:
       - { series: 'tidelog_mirrors_ready{instance="bad"}', values: 1x5 }
       - { series: 'tidelog_mirrors_needed{instance="bad"}', values: 2x5 }
       - { series: 'tidelog_mirrors_ready{instance="good"}', values: 2x5 }
       - { series: 'tidelog_mirrors_needed{instance="good"}', values: 2x5 }
+      - { series: 'tidelog_membership{instance="bad",membership="member"}', values: 1x5 }
+      - { series: 'tidelog_membership{instance="bad",membership="newcomer"}', values: 0x5 }
+      - { series: 'tidelog_mirrors_ready{instance="new"}', values: 0x5 }
+      - { series: 'tidelog_mirrors_needed{instance="new"}', values: 2x5 }
+      - { series: 'tidelog_membership{instance="new",membership="newcomer"}', values: 1x5 }
     alert_rule_test:
       - alertname: TidelogTooFewMirrors
         eval_time: 3m

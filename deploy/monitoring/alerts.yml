@@ -207,7 +207,9 @@ groups:
           description: It catches up only while it downloads faster than the log grows. See "Sizing" in docs/mirrors.md.
 
       - alert: TidelogTooFewMirrors
-        expr: tidelog_mirrors_ready < tidelog_mirrors_needed
+        expr: >
+          tidelog_mirrors_ready < tidelog_mirrors_needed
+          unless ignoring (membership) tidelog_membership{membership!="member"} == 1
         for: 1m
         labels: { severity: page }
         annotations:

@@ -47,9 +47,12 @@ impl Status {
         self.mirror && (self.catching_up || self.lag_ms >= LAGGING_MS)
     }
 
-    /// Whether it is a mirror that keeps up with the log.
+    /// Whether it is a mirror that keeps up with the log. One that is outdated or removed sees no lag, since it hears of no block.
     pub fn is_ready_mirror(&self) -> bool {
-        self.state() == State::Mirroring && !self.is_stalled() && !self.is_lagging_mirror()
+        self.membership() == crate::Membership::Member
+            && self.state() == State::Mirroring
+            && !self.is_stalled()
+            && !self.is_lagging_mirror()
     }
 
     /// Whether a lane lives at its quota, going by its entry in `quota_used_percent`.
@@ -93,5 +96,7 @@ mod tests {
         assert!(!Status { lag_ms: 8000, ..ready() }.is_ready_mirror());
         assert!(!Status { stalled_ms: 7000, ..ready() }.is_ready_mirror());
         assert!(!Status { catching_up: true, ..ready() }.is_ready_mirror());
+        let membership = crate::Membership::Outdated.into();
+        assert!(!Status { membership, ..ready() }.is_ready_mirror());
     }
 }
