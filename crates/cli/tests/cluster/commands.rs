@@ -58,7 +58,11 @@ async fn dev_starts_a_gateway_that_keeps_its_keys_and_does_not_outlive_it() {
         drop(dev);
         let ports = cluster.client_port(0)..=cluster.spare_port();
         let is_closed = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
-        until("all are gone", || ports.clone().all(is_closed));
+        until("all ports are closed", || ports.clone().all(is_closed));
+        let folders =
+            (0..4).map(|it| cluster.data(it)).chain([cluster.path(".tidelog/dev-gateway")]);
+        let is_free = |folder| std::fs::File::open(folder).unwrap().try_lock().is_ok();
+        until("all have let go of their folders", || folders.clone().all(is_free));
     }
     assert_eq!(answers[0], answers[1]);
 }
