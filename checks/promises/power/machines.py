@@ -30,6 +30,7 @@ cluster = "../cluster.toml"
 key = "node.key"
 data = "{data}"
 vote_only = {vote_only}
+witness.folder = "{witness}"
 [listen]
 peers = "127.0.0.1:{peer_port}"
 clients = "127.0.0.1:{port}"
@@ -130,12 +131,15 @@ class Validator(Machine):
         self.may_restore = False
         self.config = rig.config(node)
         shutil.copytree(self.config.parent / "data", self.root / "data")
+        # The witness loses its power too, and a disk whose syncs are lies fools it as well.
+        (self.root / "witness").mkdir()
         self.tell("flush")
         self.tell("watch", LIST_OF_LOSSES)
 
     def start(self):
         text = CONFIG.format(
             data=self.root / "data",
+            witness=self.root / "witness",
             vote_only=json.dumps(self.vote_only),
             port=PORT + self.node,
             peer_port=PORT + 4 + self.node,

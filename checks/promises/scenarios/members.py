@@ -376,7 +376,6 @@ def bad_charters(world):
         world.expect("N49", f"{body} at the port", call(PORT, "/v1/charters", body)[0], 400)
     future = Charter(world, "--protocol", world.status(0)["newest_protocol"] + 1)
     expect_refusal("approving an unknown protocol", *future.approving(0), promises="N56")
-    world.skip("N56", "a roll from one release to another, since only one has handovers")
     time.sleep(2)
     epochs = [world.status(it)["epoch"] for it in NODES]
     world.expect("N49", "the epochs after those refusals", epochs, [0] * len(NODES))
