@@ -8,6 +8,7 @@ mod address;
 mod database;
 mod frozen;
 mod hosts;
+mod restores;
 mod table;
 mod watch;
 
@@ -31,6 +32,7 @@ use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
 use crate::state;
 use database::{Database, is_passing, state_of};
+use restores::KnownTables;
 use table::{Incomplete, Names, Rows, Source, Table, Written};
 use watch::{Patience, Watch};
 
@@ -92,7 +94,7 @@ async fn connect_and_export(args: Args) -> Result<()> {
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
     let options = Options { failover: access.node.is_none(), memos, proofs, ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
-    let table = Table { names: &names, source: &source };
+    let table = Table { names: &names, source: &source, known: KnownTables::default() };
     let mut export = Export {
         client: mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?,
         table,
@@ -173,7 +175,7 @@ enum Tables {
 }
 
 impl Export<'_> {
-    /// Whether `error` is what a restore looks like: the tables come back first, then their rows, and then the rights.
+    /// Whether `error` is what a restore looks like: the tables come back first, then their rows, triggers and rights.
     fn awaits_tables(&mut self, error: &anyhow::Error) -> bool {
         let is_awaited = match (self.tables, state_of(error)) {
             (Tables::Unseen, _) => false,

@@ -19,6 +19,7 @@ use tokio_postgres::types::{IsNull, ToSql, Type};
 use tokio_postgres::{Client, GenericClient, Transaction};
 
 use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
+use super::restores::KnownTables;
 use crate::read::printable;
 
 const SUFFIX: &str = "_position";
@@ -110,7 +111,7 @@ struct Position {
     version: i32,
 }
 
-/// A table or the position is missing.
+/// A table, a part of one or the position is missing.
 #[derive(Debug)]
 pub struct Incomplete(String);
 
@@ -123,6 +124,7 @@ impl fmt::Display for Incomplete {
 pub struct Table<'a> {
     pub names: &'a Names,
     pub source: &'a Source,
+    pub known: KnownTables,
 }
 
 impl Table<'_> {
@@ -240,7 +242,7 @@ impl Table<'_> {
         let mut copiers = Copiers::default();
         // Only this is ever tried again on one connection. A `COPY` that fails at its start leaves the
         // library out of step with the server.
-        let (transaction, Position { next, landmark, .. }) = loop {
+        let (transaction, Position { next, landmark, version, .. }) = loop {
             let transaction = client.transaction().await?;
             transaction.batch_execute(LIMIT_WAIT).await?;
             match self.position(&transaction, "FOR UPDATE").await {
@@ -249,6 +251,8 @@ impl Table<'_> {
             }
             copiers.end_frozen(client, &self.names.rows).await;
         };
+        // The next opening migrates them.
+        ensure!(version >= VERSION, Incomplete("an earlier release's tables are back".into()));
         if !(rows.from..rows.next).contains(&next) {
             return Ok(Written { next, landmark, rows: 0 });
         }
@@ -333,6 +337,15 @@ impl Table<'_> {
             source.first.is_none_or(|it| it == first),
             "the table {rows} begins at slot {first}\n\
              remedy: leave --from out, or name another table with --table"
+        );
+        let missing = self.known.missing_parts(client, [rows, position]).await?;
+        ensure!(
+            missing.is_empty(),
+            Incomplete(format!(
+                "the table {rows} has been replaced, and still lacks {}\n\
+                 remedy: finish the restore, or restart the exporter to go on without",
+                printable(missing.join(", ").as_bytes())
+            ))
         );
         let has_version = row.columns().iter().any(|it| it.name() == "version");
         let version = if has_version { row.try_get("version")? } else { 1 };

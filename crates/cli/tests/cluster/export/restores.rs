@@ -27,12 +27,60 @@ fn an_exporter_waits_for_its_tables_while_a_dump_is_restored() {
     };
     until_logged("have gone");
     postgres.query(
-        "CREATE TABLE tidelog (LIKE dump.tidelog); CREATE TABLE tidelog_position (LIKE dump.tidelog_position)",
+        "CREATE TABLE tidelog (LIKE dump.tidelog INCLUDING ALL);
+         CREATE TABLE tidelog_position (LIKE dump.tidelog_position INCLUDING ALL)",
     );
     until_logged("must have exactly one row");
     postgres.query("INSERT INTO tidelog_position SELECT * FROM dump.tidelog_position");
     exporter.until_beyond(&postgres, "tidelog", unbooked);
     assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM tidelog"), "unbooked");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_writes_no_row_before_a_restore_has_brought_back_its_triggers() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    super::export(&cluster, &postgres, &[]);
+    let trigger =
+        "CREATE TRIGGER book AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()";
+    postgres.query(&format!(
+        "CREATE TABLE ledger (data bytea);
+         CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql
+         AS 'BEGIN INSERT INTO ledger VALUES (NEW.data); RETURN NULL; END'; {trigger}"
+    ));
+    let exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it follows", || exporter.logged().contains("exporting to"));
+    postgres.query(
+        "LOCK tidelog_position; CREATE SCHEMA dump; ALTER TABLE tidelog SET SCHEMA dump;
+         CREATE TABLE tidelog (LIKE dump.tidelog INCLUDING ALL)",
+    );
+    cluster.submit(0, "pay alice");
+    let is_exported = || postgres.query("SELECT count(*) FROM tidelog") == "1";
+    until("it has noticed", || {
+        assert!(!is_exported(), "the row has passed by the trigger");
+        exporter.logged().contains("still lacks trigger book")
+    });
+    postgres.query(trigger);
+    until("it goes on", is_exported);
+    assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM ledger"), "pay alice");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_migrates_a_restored_dump_of_the_last_release() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it follows", || exporter.logged().contains("exporting to"));
+    postgres.query(
+        "ALTER TABLE tidelog_position DROP landmark; UPDATE tidelog_position SET version = 3",
+    );
+    cluster.submit(0, "pay alice");
+    until("it goes on", || {
+        exporter.assert_running();
+        postgres.query("SELECT count(*) FROM tidelog") == "1"
+    });
 }
 
 #[test]
