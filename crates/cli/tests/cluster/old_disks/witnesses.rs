@@ -244,7 +244,7 @@ fn a_note_in_the_bucket_that_was_not_waited_for_is_judged_before_it_is_overwritt
 }
 
 #[test]
-fn a_bucket_that_refuses_every_condition_serves_as_a_witness() {
+fn a_bucket_that_refuses_every_condition_serves_only_beside_a_witness_folder() {
     let (mut cluster, objects) = (Cluster::created(4), Objects::default());
     let endpoint = serve(move |request| match request.header("if-match") {
         Some(_) => request.answer(412, ""),
@@ -252,6 +252,12 @@ fn a_bucket_that_refuses_every_condition_serves_as_a_witness() {
     });
     give_bucket(&cluster, &endpoint);
     configure(&cluster, 3, "same_disk = false");
+    cluster.start(3);
+    until("it says what to do", || cluster.logged(3).contains("name a `witness.folder`"));
+    assert_ne!(cluster.status(3)["state"], "voting");
+    cluster.kill(3);
+
+    configure(&cluster, 3, "");
     cluster.start_all();
     cluster.submit(3, "is saved");
     assert_eq!(cluster.status(3)["halts"], 0);
