@@ -19,6 +19,7 @@ mod peers;
 pub mod port;
 mod quota_use;
 pub mod reading;
+mod refusals;
 mod reload;
 mod run;
 mod status;

@@ -6,13 +6,15 @@
 
 use std::sync::Arc;
 
+use tidelog_store::Disk;
+use tokio::runtime::Handle;
 use tokio::signal::unix::Signal;
 use tokio::task::spawn_blocking;
 
 use crate::epochs::Epochs;
 use crate::port::Port;
 use crate::status::{ReloadOutcome, StatusBoard};
-use crate::{Config, Error};
+use crate::{Config, Error, refusals};
 
 /// The parts of a running node that a reload touches.
 pub(crate) struct Reloader {
@@ -20,6 +22,7 @@ pub(crate) struct Reloader {
     pub started: Arc<Config>,
     pub port: Arc<Port>,
     pub epochs: Arc<Epochs>,
+    pub disk: Arc<dyn Disk>,
     pub board: Arc<StatusBoard>,
 }
 
@@ -37,6 +40,8 @@ impl Reloader {
     /// Returns the keys whose change needs a restart.
     fn apply(&self) -> Result<Vec<String>, Error> {
         let new = self.started.load_again(&self.epochs.known().cluster)?;
+        let store = self.board.log_stores().map(|it| it.store());
+        Handle::current().block_on(refusals::check(&new, &self.disk, store))?;
         // This step comes first, since no other fails.
         self.port.reload(&new.file.port)?;
         _ = new.file.port.record_lock(self.started.data(), self.started.key_path());

@@ -35,8 +35,8 @@ use crate::port::{Admission, Backend, Members, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
-use crate::witnessing::{self, Witnessing};
-use crate::{Config, Error, Hooks, archive_size, observer, vote_only, warnings};
+use crate::witnessing::Witnessing;
+use crate::{Config, Error, Hooks, archive_size, observer, refusals, vote_only, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -183,8 +183,7 @@ async fn serve(
     if let Some(wrap) = hooks.disk {
         disk = wrap(disk);
     }
-    config.check_no_archive_is_left_behind(disk.clone())?;
-    witnessing::check(config).await?;
+    refusals::check(config, &disk, None).await?;
     let (epochs, inboxes) =
         Epochs::start(config, hooks.wire_versions.unwrap_or(tidelog_net::WIRE_VERSIONS))?;
     let (mesh, committee) = (epochs.mesh.clone(), &config.cluster.committee);
@@ -202,7 +201,7 @@ async fn serve(
     tokio::spawn(warnings::watch_submissions(port.clone(), board.clone()));
     if let Some(requests) = reloads {
         let (started, port, epochs) = (config.clone(), port.clone(), epochs.clone());
-        let reloader = Reloader { started, port, epochs, board: board.clone() };
+        let reloader = Reloader { started, port, epochs, disk: disk.clone(), board: board.clone() };
         tokio::spawn(Arc::new(reloader).run(requests));
     }
     let (peers_at, clients_at) = (config.file.listen.peers, port.address());

@@ -71,6 +71,8 @@ struct Notes {
     /// When the summary last showed a new block.
     last_block: Instant,
     halts: Halts,
+    /// Why the last write to the witness has failed.
+    uncovered: Option<String>,
     halt_count: u64,
     /// What is wrong with its settings, by topic.
     warnings: BTreeMap<&'static str, String>,
@@ -101,6 +103,7 @@ impl StatusBoard {
     pub fn new(config: &Config, epochs: Arc<Epochs>) -> Self {
         let Config { cluster, me, .. } = config;
         let notes = Notes {
+            uncovered: None,
             summary: None,
             last_block: Instant::now(),
             halts: Halts::default(),
@@ -195,6 +198,11 @@ impl StatusBoard {
         if self.notes.lock().halts.resume(Instant::now()) {
             tracing::warn!("its disk works again");
         }
+    }
+
+    /// Says why the last write to the witness has failed, if it has. A new incarnation does not end that halt.
+    pub fn set_uncovered(&self, why: Option<String>) {
+        self.notes.lock().uncovered = why;
     }
 
     /// Shows `warning` in the status in place of the last on `topic`, and says if there was one.
@@ -389,14 +397,18 @@ impl StatusBoard {
             ..Status::default()
         };
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
-        let halted = notes.halts.why(Instant::now());
+        let summary = notes.summary.as_ref().map(|(summary, _)| summary);
+        // One that asks for its horizon has nothing to write yet, and says what else it waits for.
+        let is_asking =
+            summary.is_some_and(|it| it.state == VotingState::Recovering { horizon: None });
+        let uncovered = notes.uncovered.as_deref().filter(|_| !is_asking);
+        let halted = notes.halts.why(Instant::now()).or(uncovered);
         let mut details = Vec::from_iter(halted.map(String::from));
         let (needed, without_voters) = (self.peers_needed(), notes.voters_heard.elapsed());
         let needed = match self.seat {
             Some(_) => format!("{needed} peers that a quorum needs"),
             None => format!("{needed} validators that a mirror needs"),
         };
-        let summary = notes.summary.as_ref().map(|(summary, _)| summary);
         status.accused = self.accused(known, summary);
         details.extend(self.epochs.describe(known, summary, &mut status));
         let is_member = status.membership() == Membership::Member;

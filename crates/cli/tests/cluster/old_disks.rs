@@ -7,6 +7,8 @@ mod witnesses;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -402,4 +404,59 @@ fn a_founding_on_empty_volumes_names_its_remedy_which_works() {
         cp("-r", &founded(&cluster, node), &cluster.data(node));
     }
     assert_goes_on_without_a_recovery(&mut cluster, Vec::new());
+}
+
+#[test]
+fn a_reload_refuses_a_witness_or_a_bucket_that_a_start_would_refuse() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    give_bucket(&cluster, &serve(move |request| objects.serve(request)));
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    let original = fs::read_to_string(cluster.path(&config(3))).unwrap();
+    let mistakes = [
+        ("allow_http", "alow_http", "correct `archive.bucket`"),
+        ("same_disk = false", "same_disk = false\nfolder = '..'", "the data folder's file system"),
+        ("s3://logs/3", "s3://logs/other", "its witness was s3://logs/3"),
+    ];
+    for (count, (old, new, reason)) in (1..).zip(mistakes) {
+        fs::write(cluster.path(&config(3)), original.replace(old, new)).unwrap();
+        cluster.signal(3, Signal::HUP);
+        let reloads = |outcome| cluster.status(3)["reloads"][outcome].as_u64().unwrap_or(0);
+        until("it has reloaded", || reloads("refused") + reloads("needs_restart") == count);
+        assert_eq!(reloads("needs_restart"), 0, "with {new}");
+        until("it says why", || cluster.logged(3).contains(reason));
+    }
+}
+
+#[test]
+fn a_validator_stays_halted_until_its_witness_has_taken_a_write() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    // Once the test has a receiver here, each put of a note waits to be told whether it works.
+    let puts = Arc::new(Mutex::new(None::<mpsc::Sender<mpsc::Sender<bool>>>));
+    let watched = puts.clone();
+    let endpoint = serve(move |request| {
+        let (verdict, works) = mpsc::channel();
+        let is_note = matches!(request.line(), ("put", target) if target.contains("/witness-"));
+        let test = watched.lock().unwrap().clone().filter(|_| is_note);
+        match test.is_some_and(|it| it.send(verdict).is_ok()) && works.recv() == Ok(false) {
+            true => request.answer(403, ""),
+            false => objects.serve(request),
+        }
+    });
+    give_bucket(&cluster, &endpoint);
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    cluster.submit(3, "first");
+    let (put, waiting) = mpsc::channel();
+    *puts.lock().unwrap() = Some(put);
+    cluster.submit(0, "makes a new stamp");
+    let next = || waiting.recv_timeout(Duration::from_secs(120)).unwrap();
+    next().send(false).unwrap();
+
+    // It has read its witness again, and has begun anew. Its first vote waits for this put.
+    let hanging = next();
+    assert_eq!(cluster.status(3)["state"], "halted");
+    assert_eq!(cluster.get(3, "/readyz").0, 503);
+    drop((waiting, hanging));
+    cluster.until_voting(3);
 }

@@ -53,6 +53,8 @@ struct Health {
     /// Whether that call is a write, which the commit thread is in.
     holds_up_votes: bool,
     failure: Option<String>,
+    /// Why the last write has failed. A read that works says nothing against that.
+    failed_write: Option<String>,
 }
 
 impl Keeper {
@@ -85,6 +87,8 @@ impl Keeper {
             && let Ok(testimony) = self.watched(false, || self.read(&mut state, &store))
         {
             state.standing = if testimony.is_lost { Standing::Open } else { Standing::Vouches };
+            // A lost note explains a failed write, and the orderer reports that loss.
+            self.health.lock().failed_write.take_if(|_| testimony.is_lost);
             self.evidence.update(|it| it.witness = Some(testimony));
         }
     }
@@ -152,7 +156,12 @@ impl Keeper {
         if holds_up_votes && health.hangs() && outcome.is_ok() {
             self.board.resume();
         }
-        *health = Health { failure: outcome.as_ref().err().map(E::to_string), ..Health::default() };
+        let failure = outcome.as_ref().err().map(E::to_string);
+        if holds_up_votes {
+            health.failed_write = failure.clone();
+            self.board.set_uncovered(failure.clone());
+        }
+        (health.waited, health.failure) = (None, failure);
         outcome
     }
 
@@ -170,7 +179,7 @@ impl Keeper {
         if let Some(hang) = hang.clone().filter(|_| health.holds_up_votes) {
             self.board.halt(&Error::Witness(io::Error::other(hang)));
         }
-        let failure = hang.or_else(|| health.failure.clone());
+        let failure = hang.or(health.failure.clone()).or(health.failed_write.clone());
         let warning = failure.is_some().then(|| "it cannot use its witness".into());
         match (failure, self.board.set_warning("witness", warning)) {
             (Some(why), false) => tracing::error!("cannot use the witness: {why}"),

@@ -48,6 +48,20 @@ pub(crate) async fn check(config: &Config) -> Result<(), Error> {
     Ok(())
 }
 
+/// Refuses a validator that would leave behind a bucket which is, or was, its witness.
+pub(crate) fn check_former(
+    config: &Config,
+    bucket: Option<Arc<dyn Archive>>,
+    store: &Store,
+) -> Result<(), Error> {
+    let gates = Gates::new(config, bucket);
+    // The keeper reads the list again, and waits while it cannot.
+    for site in store.witnesses().unwrap_or_default() {
+        gates.at(&site).map_err(|it| config.refuse(it, LeftBehind::REMEDY))?;
+    }
+    Ok(())
+}
+
 /// See [`Gate::take_word`].
 pub fn take_word(
     config: &Config,
@@ -91,11 +105,8 @@ impl Witnessing {
             return Ok(witnessing);
         }
         let (folder, cluster) = (Folder::of(config)?, config.store_settings().owner().cluster);
+        check_former(config, bucket.clone(), store)?;
         let gates = Gates::new(config, bucket);
-        // The keeper reads the list again, and waits while it cannot.
-        for site in store.witnesses().unwrap_or_default() {
-            gates.at(&site).map_err(|it| config.refuse(it, LeftBehind::REMEDY))?;
-        }
 
         let trailing = folder.as_ref().and_then(|_| gates.in_bucket());
         let awaits_bucket = trailing.is_some() && config.file.witness.wait;
