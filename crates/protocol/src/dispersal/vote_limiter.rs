@@ -4,7 +4,7 @@
 //! twice its quota, by offering its batches to different halves. So a voter holds a lane to each rate
 //! twice: in what it votes for, and in what blocks order, whoever voted for that.
 //!
-//! Blocks can put an honest lane in debt too, and by hours, if others have voted under a higher quota. So that debt
+//! Either can put an honest lane in debt too, and by hours, if its batches were sealed under a higher quota. So debt
 //! stops no lane. It halves the rate, and each batch must be paid for in advance. Even different halves
 //! then certify less than the rate, so a liar cannot add to its debt (journal/attacking-the-speed-changes.md).
 
@@ -52,7 +52,10 @@ impl VoteLimiter {
     pub fn ready_at(&self, header: &Header) -> Duration {
         let ready_at = |(limit, amount): (&Limit, usize)| {
             let price = Duration::from_secs_f64(2.0 * amount as f64 / limit.per_second);
-            limit.ordered.ready_at().min(limit.paying_since + price).max(limit.voted.ready_at())
+            let voted = limit.voted.ready_at();
+            let paid = limit.ordered.ready_at().max(voted).min(limit.paying_since + price);
+            // A lane that is only a little ahead in votes just waits, and keeps its whole rate.
+            if voted <= limit.paying_since + VOTED_BURST { paid.max(voted) } else { paid }
         };
         let used = self.0.iter().zip(amounts(header)).filter(|(_, amount)| *amount > 0);
         used.map(ready_at).max().unwrap_or_default()
@@ -77,6 +80,9 @@ impl VoteLimiter {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+    use rand::seq::IndexedRandom;
+    use rand_chacha::ChaCha8Rng;
     use tidelog_core::{Generation, ValidatorId};
 
     use super::*;
@@ -104,11 +110,33 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_batch_from_before_a_quota_was_lowered_does_not_hold_up_the_next() {
         let mut limiter = limiter();
         limiter.on_voted(SECOND, &batch(20_000));
-        assert!(limiter.ready_at(&batch(1)) < 20 * SECOND, "known issue");
+        assert!(limiter.ready_at(&batch(1)) < 20 * SECOND);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn two_batches_from_before_a_quota_was_lowered_do_not_hold_up_the_lane() {
+        let mut limiter = limiter();
+        limiter.on_voted(SECOND, &batch(20_000));
+        assert!(limiter.ready_at(&batch(20_000)) < 20 * SECOND, "known issue");
+    }
+
+    /// Nothing is ordered, so only its votes hold the lane back.
+    #[test]
+    fn no_mix_of_sizes_gets_further_ahead_at_one_voter_than_the_burst_and_a_batch() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(0);
+        let (mut limiter, mut now, mut ahead) = (limiter(), Duration::ZERO, 0.0_f64);
+        for _ in 0..100_000 {
+            let header = batch(*[1, 30, 100, 1500, 20_000].choose(rng).unwrap());
+            let wait = limiter.ready_at(&header).saturating_sub(now);
+            now += wait;
+            limiter.on_voted(now, &header);
+            ahead = (ahead - 100.0 * wait.as_secs_f64()).max(0.0) + f64::from(header.count);
+            assert!(ahead.round() <= 200.0 + 20_000.0, "{ahead} after {now:?}");
+        }
     }
 
     /// The liar needs only one of two voters here, which is less than any committee asks.

@@ -189,22 +189,26 @@ fn after_a_much_lower_quota(lost: fn(&Packet) -> bool) -> Cluster {
     cluster
 }
 
+fn assert_half_the_new_rate_is_saved(mut cluster: Cluster, has_new_disk: bool) {
+    if has_new_disk {
+        cluster.wipe(0).start(0).run_for(10 * SECOND);
+    }
+    // Every voter is needed now. Two a second are just under half of the new rate.
+    cluster.kill(2).run_for(5 * SECOND);
+    let mut payments = Vec::new();
+    for _ in 0..40 {
+        payments.push(cluster.submit_any(0, 16));
+        cluster.run_for(SECOND / 2);
+    }
+    cluster.run_for(SECOND);
+    assert!(payments.iter().all(|it| cluster.is_saved(*it)));
+}
+
 #[test]
 fn batches_that_were_certified_before_a_quota_was_lowered_do_not_stop_their_lane() {
     for has_new_disk in [false, true] {
-        let mut cluster = after_a_much_lower_quota(|packet| packet.agreement().is_some());
-        if has_new_disk {
-            cluster.wipe(0).start(0).run_for(10 * SECOND);
-        }
-        // Every voter is needed now. Two a second are just under half of the new rate.
-        cluster.kill(2).run_for(5 * SECOND);
-        let mut payments = Vec::new();
-        for _ in 0..40 {
-            payments.push(cluster.submit_any(0, 16));
-            cluster.run_for(SECOND / 2);
-        }
-        cluster.run_for(SECOND);
-        assert!(payments.iter().all(|it| cluster.is_saved(*it)));
+        let cluster = after_a_much_lower_quota(|packet| packet.agreement().is_some());
+        assert_half_the_new_rate_is_saved(cluster, has_new_disk);
     }
 }
 
@@ -226,4 +230,11 @@ fn a_lane_that_a_lower_quota_has_stopped_goes_on_once_its_batches_are_paid_for()
     let payment = cluster.submit_any(0, 16);
     cluster.run_for(5 * SECOND);
     assert!(cluster.is_saved(payment), "{:?}", cluster.outcome(payment));
+}
+
+#[test]
+fn a_large_batch_that_gets_its_votes_under_a_lowered_quota_leaves_its_lane_half_the_new_rates() {
+    for has_new_disk in [false, true] {
+        assert_half_the_new_rate_is_saved(after_a_much_lower_quota(|_| true), has_new_disk);
+    }
 }
