@@ -489,3 +489,40 @@ fn the_longest_deadline_is_never_missed() {
     let copy = writer(&mut world, Config { deadline: Some(Duration::MAX), ..config(0) });
     assert!(copy.is_saved("first"));
 }
+
+/// A gateway brings so many `mbps` over a link of 100, and its home hangs. Returns the longest wait of the payments that come
+/// 2 to 4 s later. Each lane takes 96 Mbps from one client and saves in 0.9 s, as among 128 busy validators.
+fn longest_wait_after_a_move(mbps: usize) -> Duration {
+    let mut world = World::new();
+    let (bytes, bytes_per_s) = (1_200_000, 12_000_000);
+    world.advice =
+        [Advice { interval: 2 * TICK, bytes, bytes_per_s, count: 10_000, ..world.advice[0] }; 4];
+    (world.save, world.link_bytes_per_s) = (18 * TICK, 12.5e6);
+    let (mut copy, data) = (writer(&mut world, config(0)), "x".repeat(25_000));
+    let (mut open, mut longest, mut tick) = (Vec::new(), Duration::ZERO, 0);
+    while tick < 160 || !open.is_empty() {
+        assert!(tick < 2000, "{} payments are never saved", open.len());
+        if tick == 80 {
+            world.silent.insert(ValidatorId(0));
+            world.void_lanes();
+        }
+        for key in (0..mbps / 4).filter(|_| tick < 160).map(|it| format!("{tick} {it}")) {
+            copy.pay(world.now, &key, &data);
+            open.extend((tick >= 120).then_some((key, world.now)));
+        }
+        world.run_for(&mut copy, TICK);
+        longest = open.first().map_or(longest, |(_, since)| longest.max(world.now - *since));
+        open.retain(|(key, _)| !copy.is_saved(key));
+        tick += 1;
+    }
+    assert!(copy.payer.moves() > 0);
+    longest
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_gateway_that_nearly_fills_a_lane_soon_works_off_the_backlog_of_a_move() {
+    let [light, heavy] = [24, 92].map(longest_wait_after_a_move);
+    assert!(light < 30 * TICK, "{light:?}");
+    assert!(heavy < 50 * TICK, "known issue: later payments still wait {heavy:?}");
+}

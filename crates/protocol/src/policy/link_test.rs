@@ -87,12 +87,25 @@ impl LinkTest {
 mod tests {
     use tidelog_core::{Rules, Thresholds};
 
+    use super::super::idle_link::IdleLink;
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(4);
 
     /// What four tests among `n` near validators show of a `link`, if those peers echo that `is_honest` picks.
     fn shown(n: usize, link: f64, is_honest: fn(usize) -> bool) -> Option<f64> {
+        trusted_after(4, n, link, |place, _| is_honest(place), |_, shown| shown)
+    }
+
+    /// The same for so many `tests`, of which each is sized by the `trust` that the one before has left.
+    /// Only the first 32 validators are near.
+    fn trusted_after(
+        tests: usize,
+        n: usize,
+        link: f64,
+        is_honest: impl Fn(usize, ValidatorId) -> bool,
+        mut trust: impl FnMut(Duration, f64) -> f64,
+    ) -> Option<f64> {
         let (me, rules) = (ValidatorId(0), Rules::for_size(n));
         let env = &mut Env::new(me, Thresholds::of(n), rules, Duration::ZERO, 0);
         let (mut links, mut test, mut rate) =
@@ -100,20 +113,20 @@ mod tests {
         let (nonce, _) = links.ping(env, true, true).unwrap();
         env.now += ROUND_TRIP;
         env.thresholds.validators().for_each(|id| links.on_pong(env, id, nonce));
-        links.neighbours = env.everyone();
-        for _ in 0..4 {
+        links.neighbours = env.thresholds.validators().take(32).collect();
+        for _ in 0..tests {
             let Padding { bytes, to } = (0..20).find_map(|_| {
                 env.now += EVERY / 10;
                 test.begin(env, &links, rate)
             })?;
             for (place, (id, nonce)) in to.into_iter().enumerate() {
                 let sent = Duration::from_secs_f64((bytes * (place + 1)) as f64 / link);
-                match is_honest(place) {
+                match is_honest(place, id) {
                     true => test.on_pong(env.now + sent + ROUND_TRIP, id, nonce),
                     false => test.on_pong(env.now, id, !nonce),
                 }
             }
-            rate = test.take_result(env.now + ROUND_TRIP + ECHOES_WITHIN)?;
+            rate = trust(env.now, test.take_result(env.now + ROUND_TRIP + ECHOES_WITHIN)?);
         }
         Some(rate / link)
     }
@@ -128,6 +141,25 @@ mod tests {
     #[test]
     fn a_third_of_liars_cannot_raise_the_result_and_lower_it_by_a_third_at_most() {
         assert!((0.65..1.02).contains(&shown(16, 10e6, |place| place % 3 > 0).unwrap()));
+    }
+
+    /// The 24 liars are far fewer than f, and the mesh's estimate of 200 Mbps is right.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn liars_that_are_most_of_its_neighbours_do_not_make_an_idle_uplink_look_thin() {
+        const LINK: f64 = 25e6;
+        let trusted_beside = |liars: u16| {
+            let mut idle = IdleLink::default();
+            let trust = |now, shown| {
+                idle.on_test(shown);
+                idle.on_estimate(now, LINK);
+                idle.rate
+            };
+            trusted_after(20, 128, LINK, |_, id| id.0 > liars, trust).unwrap()
+        };
+        assert!(trusted_beside(0) > 0.9);
+        let share = trusted_beside(24);
+        assert!(share > 0.5, "known issue: 200 Mbps are taken for {:.0}", 200.0 * share);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What an honest validator's port makes of a lying owner's batches (rules F6, O7 and P9).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,10 @@ use tidelog_node::Hooks;
 use tidelog_protocol::wire::{
     AvailabilityCertificate, DispersalMessage, Message, Offer, SignedHeader,
 };
-use tidelog_protocol::{Event, Input, Ordering, Outgoing, Setup, Step, Summary};
+use tidelog_protocol::{
+    Event, Input, Ordering, Outgoing, Retriever, Retrieving, Setup, Step, Summary, retrieval,
+};
+use tokio::sync::mpsc;
 
 use super::http::get;
 use super::raw::soon;
@@ -111,19 +114,32 @@ async fn with_miscoded(false_chunk: bool, false_row: bool) -> (Cluster, Slot, bo
 }
 
 async fn add_miscoded(
-    mut cluster: Cluster,
+    cluster: Cluster,
     false_chunk: bool,
     false_row: bool,
 ) -> (Cluster, Slot, bool) {
-    let (header, chunks) = miscoded(false_chunk, false_row);
-    let owner = move |honest, setup: &Setup| -> Box<dyn Ordering> {
-        Box::new(Owner {
-            honest,
-            verifier: setup.verifier.clone(),
-            signed: SignedHeader::new(header, &*setup.signer),
-            chunks: chunks.clone(),
-            votes: BTreeMap::new(),
-            deadline: Duration::ZERO,
+    add_copies(cluster, 1, miscoded(false_chunk, false_row)).await
+}
+
+/// The liar's lane gets the batch `count` times. The slot is that of the last.
+async fn add_copies(
+    mut cluster: Cluster,
+    count: usize,
+    (first, chunks): (Header, Vec<Chunk>),
+) -> (Cluster, Slot, bool) {
+    let next = |it: &Header| Some(Header { height: it.height.next(), parent: it.digest(), ..*it });
+    let headers = Vec::from_iter(std::iter::successors(Some(first), next).take(count));
+    let header = headers[count - 1];
+    let owner = move |honest, setup: &Setup| {
+        headers.iter().fold(honest, |honest, header| -> Box<dyn Ordering> {
+            Box::new(Owner {
+                honest,
+                verifier: setup.verifier.clone(),
+                signed: SignedHeader::new(*header, &*setup.signer),
+                chunks: chunks.clone(),
+                votes: BTreeMap::new(),
+                deadline: Duration::ZERO,
+            })
         })
     };
     cluster.stop(LIAR.index());
@@ -189,30 +205,85 @@ async fn an_invalid_batch_is_read_as_that_and_has_no_receipt() {
     assert!(!is_valid && matches!(receipt, Err(Error::NotFound { .. })));
 }
 
+/// Only validator 0 downloads, and it has archived `count` unclean batches, the last at this slot. It now runs with `hooks`.
+async fn with_archived_unclean(count: usize, false_row: bool, hooks: Hooks) -> (Cluster, Slot) {
+    let mut cluster = Cluster::without_ticks();
+    (1..4).for_each(|id| cluster.restart_as(id, true));
+    cluster.restart_with_log_budget(0, 16);
+    let (mut cluster, slot, is_valid) = add_copies(cluster, count, miscoded(true, false_row)).await;
+    assert_eq!(is_valid, !false_row);
+
+    let load = Vec::from_iter((0..40).map(|byte| Bytes::from(vec![byte; 500_000])));
+    let client = cluster.pinned(0);
+    let end = save(&client, &load).await.iter().map(|it| it.position.slot).max().unwrap();
+    let is_thinned = |it: &Status| it.retrieved > end.0 && it.whole_log_bytes < 16_000_000;
+    eventually(async || client.status(ValidatorId(0)).await.ok().filter(is_thinned)).await;
+    // That empties its memory.
+    cluster.stop(0);
+    cluster.run_with(0, hooks);
+    cluster.wait_until_ready().await;
+    (cluster, slot)
+}
+
 /// No checkpoint can be had, so the chunks that the archive did not take must come from the voters.
 #[tokio::test]
 async fn an_archived_unclean_batch_is_proven_to_a_reader_though_nobody_else_downloads() {
     for false_row in [true, false] {
-        let mut cluster = Cluster::without_ticks();
-        (1..4).for_each(|id| cluster.restart_as(id, true));
-        cluster.restart_with_log_budget(0, 16);
-        let (mut cluster, slot, is_valid) = add_miscoded(cluster, true, false_row).await;
-        assert_eq!(is_valid, !false_row);
-
-        let load = Vec::from_iter((0..40).map(|byte| Bytes::from(vec![byte; 500_000])));
-        let client = cluster.pinned(0);
-        let end = save(&client, &load).await.iter().map(|it| it.position.slot).max().unwrap();
-        let is_thinned = |it: &Status| it.retrieved > end.0 && it.whole_log_bytes < 16_000_000;
-        eventually(async || client.status(ValidatorId(0)).await.ok().filter(is_thinned)).await;
-        // That empties its memory.
-        cluster.stop(0);
-        cluster.run(0);
-        cluster.wait_until_ready().await;
-
+        let (cluster, slot) = with_archived_unclean(1, false_row, Hooks::default()).await;
         let from = Position { slot, index: 0 };
         let mut reader = cluster.pinned(0).read(Read { from, limit: Some(1), ..Read::default() });
         let page = soon(reader.next()).await.unwrap().unwrap();
-        assert_eq!((page.slots[0].slot, page.slots[0].valid), (slot, is_valid));
+        assert_eq!((page.slots[0].slot, page.slots[0].valid), (slot, !false_row));
+    }
+}
+
+/// Reports the slots whose evidence it is asked for, and never finds any.
+struct WithoutEvidence(Retriever, mpsc::UnboundedSender<Slot>);
+
+impl Retrieving for WithoutEvidence {
+    fn handle(&mut self, now: Duration, input: retrieval::Input) {
+        match input {
+            retrieval::Input::RecallEvidence(slot) => _ = self.1.send(slot),
+            input => self.0.handle(now, input),
+        }
+    }
+
+    fn poll(&mut self, now: Duration, storage: &dyn retrieval::Storage) -> retrieval::Step {
+        self.0.poll(now, storage)
+    }
+
+    fn deadline(&self) -> Duration {
+        self.0.deadline()
+    }
+
+    fn retrieved(&self) -> Slot {
+        self.0.retrieved()
+    }
+
+    fn behind_since(&self) -> Option<Duration> {
+        self.0.behind_since()
+    }
+}
+
+/// A read repeats each request that it waits for, so its first few show all that are open.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_read_asks_for_the_evidence_of_several_archived_unclean_batches_at_once() {
+    let (report, mut requests) = mpsc::unbounded_channel();
+    let wrap = |honest, _: Option<&Setup>| -> Box<dyn Retrieving> {
+        Box::new(WithoutEvidence(honest, report))
+    };
+    let hooks = Hooks { retrieval: Some(Box::new(wrap)), ..Hooks::default() };
+    let (cluster, _) = with_archived_unclean(4, true, hooks).await;
+    let (client, mut slots) = (cluster.pinned(0), BTreeSet::new());
+    let listen = async {
+        for _ in 0..4 {
+            slots.extend(requests.recv().await);
+        }
+    };
+    tokio::select! {
+        _ = eventually(async || read(&client, Read::default()).await.ok()) => panic!("it needs no evidence"),
+        () = listen => assert!(slots.len() > 1, "known issue: it asks only about {slots:?}"),
     }
 }
 
