@@ -80,7 +80,9 @@ pub struct Limits {
     pub unprocessed_bytes: u32,
     /// The sustained inbound rate in bytes, apart from downloads that have credit.
     pub bytes_per_second: u64,
-    /// Bytes that a peer may send at once after a quiet time, besides two seconds of that rate.
+    /// The part of that rate which a peer has only while it is [invited](crate::Mesh::invite).
+    pub invited_bytes_per_second: u64,
+    /// Bytes that a peer may send at once after a quiet time, besides two seconds of the whole rate.
     pub burst_bytes: usize,
     /// The sustained inbound rate in messages.
     pub messages_per_second: u64,
@@ -96,6 +98,12 @@ impl Limits {
     /// How long so many `bytes` take at the rate in bytes.
     pub(crate) fn time_for(&self, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.max(1) as f64)
+    }
+
+    /// How long a peer that is not invited takes for the bytes that take `time` at the whole rate.
+    pub(crate) fn uninvited(&self, time: Duration) -> Duration {
+        let rate = self.bytes_per_second.saturating_sub(self.invited_bytes_per_second);
+        time.mul_f64(self.bytes_per_second as f64 / rate.max(1) as f64)
     }
 }
 

@@ -1,6 +1,9 @@
 //! One peer on one channel: what lasts while connections come and go.
 //!
 //! The inbound budgets live here, so that a peer gains nothing by reconnecting.
+//!
+//! Few peers at a time have reason to send much, and this node knows which: it has invited them. All others are also
+//! held to a lower rate. That has the same burst in bytes, which covers what comes before or after an invitation.
 
 use std::fmt::Display;
 use std::io;
@@ -25,6 +28,8 @@ use crate::{Channel, Event, Hello, Limits, Pin, RateLimiter};
 
 /// A peer that has been quiet may send this much time's worth of its rates at once.
 const BURST: Duration = Duration::from_secs(2);
+/// How long an invitation lasts.
+const INVITATION: Duration = Duration::from_secs(5);
 /// The least time between two warnings about one link, so that a peer cannot fill the log.
 const WARNING_GAP: Duration = Duration::from_secs(60);
 
@@ -44,6 +49,8 @@ pub(crate) struct Link {
     /// One permit for each byte that may still be put in the inbox.
     room: Arc<Semaphore>,
     rate: RateLimiter,
+    uninvited_rate: RateLimiter,
+    invited_until: Mutex<tokio::time::Instant>,
     warnings: RateLimiter,
     /// Held during a delivery, so that none follows the retirement.
     is_retired: Mutex<bool>,
@@ -57,6 +64,7 @@ impl Link {
         route: Route,
         local: Arc<Local>,
     ) -> Self {
+        let burst = BURST + limits.time_for(limits.burst_bytes);
         Self {
             peer,
             channel,
@@ -70,7 +78,9 @@ impl Link {
             heard: Mutex::default(),
             processes: Mutex::default(),
             room: Arc::new(Semaphore::new(limits.unprocessed_bytes as usize)),
-            rate: RateLimiter::new(BURST + limits.time_for(limits.burst_bytes)),
+            rate: RateLimiter::new(burst),
+            uninvited_rate: RateLimiter::new(limits.uninvited(burst)),
+            invited_until: tokio::time::Instant::now().into(),
             warnings: RateLimiter::new(Duration::ZERO),
             is_retired: Mutex::new(false),
         }
@@ -105,7 +115,19 @@ impl Link {
 
     /// Waits until the peer's rate allows so many `bytes` that nobody asked for, and charges it.
     pub async fn charge(&self, bytes: usize) {
-        self.rate.spend(self.limits().cost(bytes)).await;
+        let limits = self.limits();
+        if limits.invited_bytes_per_second > 0 && !self.is_invited() {
+            self.uninvited_rate.spend(limits.uninvited(limits.time_for(bytes))).await;
+        }
+        self.rate.spend(limits.cost(bytes)).await;
+    }
+
+    pub fn invite(&self) {
+        *self.invited_until.lock() = tokio::time::Instant::now() + INVITATION;
+    }
+
+    fn is_invited(&self) -> bool {
+        tokio::time::Instant::now() < *self.invited_until.lock()
     }
 
     pub fn report(&self, mismatch: Mismatch) {
@@ -200,6 +222,7 @@ mod tests {
             queued_bytes: 1,
             unprocessed_bytes: 1,
             bytes_per_second: 1,
+            invited_bytes_per_second: 0,
             burst_bytes: 0,
             messages_per_second: 1,
         };

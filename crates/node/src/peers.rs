@@ -27,6 +27,10 @@ const CONTROL_BYTES_A_BATCH: u64 = 1000;
 const HEADER_BYTES: u64 = 192;
 /// A certificate in its frame, without the set of its signers.
 const CERTIFICATE_BYTES: u64 = 320;
+/// How often a peer is asked for the proofs of 2W decisions at most, which does not invite it (rule O4).
+const PROOF_REQUESTS_PER_S: u64 = 5;
+/// The acks on old blocks that the budget of requests buys. Asking for those is no invitation either.
+const OLD_ACKS_BYTES_PER_S: u64 = 10_000;
 /// What any f peers together may send for agreement and pacing. Blocks are rarer in a larger cluster,
 /// but a leader's proposals are longer, so each peer has at least a fixed rate and its part of a smaller sum.
 const LIARS_AGREEMENT_BYTES_PER_S: u64 = 1_600_000;
@@ -96,18 +100,19 @@ fn limits(thresholds: Thresholds, rules: &Rules, peer: ValidatorId, channel: Cha
             let batches_per_s = most_batches_of_a_lane(rules, thresholds);
             let (fixed, shared) = LEAST_AGREEMENT_BYTES_PER_S;
             let agreement = (LIARS_AGREEMENT_BYTES_PER_S / f).max(fixed + shared / f);
+            let certificate = CERTIFICATE_BYTES + thresholds.n as u64 / 8;
             // It forwards to a leader the certificates that liars keep from that (rule V3).
-            let forwarded = most_batches_of_liars(rules, thresholds)
-                * (CERTIFICATE_BYTES + thresholds.n as u64 / 8);
+            let forwarded = most_batches_of_liars(rules, thresholds) * certificate;
+            let answers = answer_bytes_per_s(thresholds).max(forwarded);
+            let proofs = PROOF_REQUESTS_PER_S * 2 * u64::from(rules.window) * certificate;
             let spare_headers =
                 LedgerMessage::DECISIONS * all_spare_batches(rules, thresholds) * HEADER_BYTES;
             Limits {
                 message_bytes,
                 queued_bytes: 4 * message_bytes + (1 << 20),
                 unprocessed_bytes: 256 << 10,
-                bytes_per_second: agreement
-                    + CONTROL_BYTES_A_BATCH * batches_per_s
-                    + answer_bytes_per_s(thresholds).max(forwarded),
+                bytes_per_second: agreement + CONTROL_BYTES_A_BATCH * batches_per_s + answers,
+                invited_bytes_per_second: answers.saturating_sub(proofs + OLD_ACKS_BYTES_PER_S),
                 // The decisions that one request brings come on top of the budget of answers.
                 burst_bytes: (ANSWER_BURST_BYTES + spare_headers) as usize + 2 * message_bytes,
                 messages_per_second: 8000 + 8 * batches_per_s,
@@ -126,6 +131,7 @@ fn limits(thresholds: Thresholds, rules: &Rules, peer: ValidatorId, channel: Cha
                 unprocessed_bytes: 256 << 10,
                 // Twice its quota, since offers may be repeated.
                 bytes_per_second: 2 * (chunk_bytes_per_s + batches_per_s * OFFER_OVERHEAD),
+                invited_bytes_per_second: 0,
                 burst_bytes: 0,
                 messages_per_second: 50 + 2 * batches_per_s,
             }
@@ -149,6 +155,7 @@ fn seatless_limits(
         queued_bytes: block_bytes + answer_bytes + (1 << 20),
         unprocessed_bytes: 64 << 10,
         bytes_per_second: SEATLESS_BYTES_PER_S,
+        invited_bytes_per_second: 0,
         burst_bytes: 0,
         messages_per_second: 2000,
     };
@@ -173,6 +180,7 @@ fn bulk_limits(thresholds: Thresholds) -> Limits {
         queued_bytes: 4 << 20,
         unprocessed_bytes: 2 << 20,
         bytes_per_second: LIARS_BULK_BYTES_PER_S / thresholds.f.max(1) as u64,
+        invited_bytes_per_second: 0,
         burst_bytes: 0,
         messages_per_second: 50_000,
     }

@@ -16,6 +16,7 @@ fn link(channel: Channel) -> Link {
         queued_bytes: 1000,
         unprocessed_bytes: 1 << 20,
         bytes_per_second: 1000,
+        invited_bytes_per_second: 0,
         burst_bytes: 0,
         messages_per_second: 1000,
     };
@@ -63,6 +64,32 @@ async fn a_burst_is_read_at_once_and_only_what_follows_it_at_the_peers_rate() {
         let messages = frame(Kind::Message, 1000).repeat(20);
         assert_eq!(seconds_for(&link, &messages[..]).await, seconds, "with {burst_bytes}");
     }
+}
+
+/// Its peer may send 1,000 bytes a second, or 4,000 while invited, and 8,000 at once.
+fn with_invitations() -> Link {
+    let usual = link(Channel::Control).limits();
+    let limits = Limits { bytes_per_second: 4000, invited_bytes_per_second: 3000, ..usual };
+    Link::new(NodeId(1), Channel::Control, limits, Route::Bulk, Local::new(hello(6..=6)))
+}
+
+fn kilobytes(count: usize) -> Vec<u8> {
+    frame(Kind::Message, 1000 - FRAMING).repeat(count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_is_not_invited_has_the_whole_burst_and_only_the_lower_rate() {
+    for (count, seconds) in [(9, 0), (109, 100)] {
+        assert_eq!(seconds_for(&with_invitations(), &kilobytes(count)[..]).await, seconds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_invitation_gives_the_whole_rate_until_it_ends() {
+    let link = with_invitations();
+    link.invite();
+    assert_eq!(seconds_for(&link, &kilobytes(9 + 20)[..]).await, 5);
+    assert!(seconds_for(&link, &kilobytes(100)[..]).await >= 90);
 }
 
 #[tokio::test(start_paused = true)]

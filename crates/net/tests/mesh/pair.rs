@@ -19,6 +19,7 @@ pub const GENEROUS: Limits = Limits {
     queued_bytes: 8 << 20,
     unprocessed_bytes: 1 << 20,
     bytes_per_second: 1 << 40,
+    invited_bytes_per_second: 0,
     burst_bytes: 0,
     messages_per_second: 1 << 30,
 };

@@ -33,7 +33,7 @@ impl Outlet {
     /// Takes the messages out of `step` that commit this node to nothing, and sends them.
     pub(super) fn send(&self, step: &mut Step) {
         let mut outbox = self.mesh.outbox();
-        step.now.drain(..).for_each(|outgoing| post(&mut outbox, step.epoch, outgoing));
+        step.now.drain(..).for_each(|outgoing| self.post(&mut outbox, step.epoch, outgoing));
         for (validator, request) in step.to_feeds.drain(..) {
             outbox.send(validator, Channel::Control, request.to_wire(step.epoch), Urgency::Prompt);
         }
@@ -49,7 +49,7 @@ impl Outlet {
                 self.reading.epoch(entered.clone());
                 self.epochs.on_durable(entered);
             }
-            after_sync.into_iter().for_each(|outgoing| post(&mut outbox, epoch, outgoing));
+            after_sync.into_iter().for_each(|outgoing| self.post(&mut outbox, epoch, outgoing));
             for (mirror, answer) in to_mirrors {
                 outbox.send(mirror, Channel::Control, answer.to_wire(epoch), Urgency::Prompt);
             }
@@ -67,6 +67,16 @@ impl Outlet {
             }
         }
     }
+
+    fn post(&self, outbox: &mut Outbox<'_>, epoch: u64, Outgoing { to, message, lazy }: Outgoing) {
+        let channel = channel_of(&message);
+        if message.invites() {
+            to.iter().for_each(|peer| self.mesh.invite(peer, channel));
+        }
+        let urgency = if lazy { Urgency::Lazy } else { Urgency::Prompt };
+        let bytes = message.to_wire(epoch);
+        to.iter().for_each(|peer| outbox.send(peer, channel, bytes.clone(), urgency));
+    }
 }
 
 pub(super) fn channel_of(message: &Message) -> Channel {
@@ -74,11 +84,4 @@ pub(super) fn channel_of(message: &Message) -> Channel {
         tidelog_protocol::wire::Channel::Control => Channel::Control,
         tidelog_protocol::wire::Channel::Chunks => Channel::Chunks,
     }
-}
-
-fn post(outbox: &mut Outbox<'_>, epoch: u64, Outgoing { to, message, lazy }: Outgoing) {
-    let channel = channel_of(&message);
-    let urgency = if lazy { Urgency::Lazy } else { Urgency::Prompt };
-    let bytes = message.to_wire(epoch);
-    to.iter().for_each(|peer| outbox.send(peer, channel, bytes.clone(), urgency));
 }

@@ -22,11 +22,19 @@ const OLD: u64 = 1 << 34;
 /// What f of `n` validators, with lanes of a megabyte a second, may send unasked on `channels`.
 /// Validator 0 has a far larger lane.
 fn liars_mbps(n: usize, channels: &[Channel]) -> u64 {
+    liars_mbps_at(n, channels, |it| it.bytes_per_second)
+}
+
+fn uninvited(limits: Limits) -> u64 {
+    limits.bytes_per_second - limits.invited_bytes_per_second
+}
+
+fn liars_mbps_at(n: usize, channels: &[Channel], rate: fn(Limits) -> u64) -> u64 {
     let (thresholds, mut rules) = (Thresholds::of(n), Rules::for_size(n));
     rules.default_quota.bytes_per_s = 1_000_000;
     let large = LaneRates { bytes_per_s: Some(100_000_000), ..LaneRates::default() };
     rules.lane_rates.insert(ValidatorId(0), large);
-    let rate = |channel: &Channel| limits(thresholds, &rules, PEER, *channel).bytes_per_second;
+    let rate = |channel: &Channel| rate(limits(thresholds, &rules, PEER, *channel));
     thresholds.f as u64 * channels.iter().map(rate).sum::<u64>() / 125_000
 }
 
@@ -51,6 +59,18 @@ fn among_up_to_128_they_leave_80_mbps_of_it() {
     }
 }
 
+#[test]
+fn liars_that_are_not_invited_leave_120_mbps_among_up_to_128_and_80_among_256() {
+    for n in 4..=256 {
+        let mbps = liars_mbps_at(n, &Channel::ALL, uninvited);
+        assert!(
+            mbps <= if n <= 128 { 200 - 120 } else { 200 - 80 },
+            "liars among {n} may send {mbps} Mbps"
+        );
+    }
+}
+
+/// A leader invites them all.
 #[test]
 #[should_panic(expected = "known issue")]
 fn liars_among_256_leave_80_mbps_too() {
@@ -168,6 +188,13 @@ fn an_honest_peer_that_does_all_it_can_at_once_keeps_within_its_rate_of_control_
         let forwarded = most_batches_of_liars(&rules, thresholds) as f64;
         let bytes = dispersal + agreement + links + answers.max(forwarded * frame(it.certificate));
         assert!(bytes < limits.bytes_per_second as f64, "{bytes} for {limits:?}, {thresholds:?}");
+
+        // Without an invitation it answers only with acks, and with proofs, each of which may have a coin.
+        let proof = it.quorum_certificate - FRAMING + size_of::<AggregateSignature>() as f64;
+        let proofs = PROOF_REQUESTS_PER_S as f64 * 2.0 * f64::from(rules.window) * proof;
+        let acks = ANSWERS_PER_S * (write + frame(it.vote));
+        let bytes = dispersal + agreement + links + proofs + acks;
+        assert!(bytes < uninvited(limits) as f64, "{bytes} for {limits:?}, {thresholds:?}");
     }
 }
 

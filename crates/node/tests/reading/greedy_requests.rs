@@ -113,6 +113,7 @@ async fn lonely_mesh(committee: &Committee) -> (Mesh, Inbox) {
         queued_bytes: 4 << 20,
         unprocessed_bytes: 2 << 20,
         bytes_per_second: u64::MAX,
+        invited_bytes_per_second: 0,
         burst_bytes: 0,
         messages_per_second: 50_000,
     };

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, DecodeError};
 use tidelog_core::{Ack, Charter, Quota, Thresholds, chunk_size};
 
-use super::agreement::AgreementMessage;
+use super::agreement::{AgreementMessage, ViewMessage};
 use super::dispersal::DispersalMessage;
 use super::fits::Fits;
 use super::handover::HandoverMessage;
@@ -125,6 +125,23 @@ impl Message {
                 Channel::Chunks
             }
             _ => Channel::Control,
+        }
+    }
+
+    /// Whether an honest receiver may send much in return on the control connection (rule M5): an answer, or the
+    /// certificates that a proposal leaves out (rule V3). Proofs and acks are small. They must not count, since any liar
+    /// is asked for them if it claims a newer block.
+    pub fn invites(&self) -> bool {
+        use LedgerMessage::{WantCut, WantDecisions, WantHeaders, WantRecentBlocks, WantSlot};
+        match self {
+            Self::Agreement(it) => {
+                matches!(it.body, ViewMessage::Propose(_) | ViewMessage::WantCut(_))
+            }
+            Self::Ledger(
+                WantDecisions(_) | WantCut(..) | WantHeaders(..) | WantRecentBlocks(_)
+                | WantSlot(..),
+            ) => true,
+            _ => false,
         }
     }
 
