@@ -23,7 +23,18 @@ To close that, each peer needs a fair queue of all late questions, in bounded me
 which matters only if no peer still has the decisions. And real connections end after a long silence, with all that was under way.
 
 `a_late_answer_about_each_wanted_batch_counts_in_the_end_however_it_is_timed` plays that scheduler, and is expected to fail. To keep several late requests for each peer only makes it need several such slots.
-To have searches take turns at the one request would end it, but real connections would still drop what is under way. So neither was built.
+
+## A fair queue, which was tried and not kept
+We gave each peer a queue of the different questions that were cancelled while its one late request was open. When that was answered, the oldest was asked again, with no deadline. That took about ten lines.
+The test's nine answers were then about the slots 0, 0, 1, 1, 0, 1, 0, 1 and 0, where all had been about slot 0. The queue held at most three questions, and the five stories still passed.
+
+It would have ended the expected failure, and not the bug:
+
+- A control connection ends after about 10 s of silence, and takes the others with it. The test's answers are 260 s or more apart. Whoever controls the network can end each connection first, and the queue's request with it.
+- It needs no bound only in that test. Questions differ in their slots and form, so each late round can add some. With a bound, the scheduler again chooses which get a place.
+- It gets one answer for each round trip. The first about slot 1 came after 891 s, and where each round trip doubles the time so far, so does each place in the queue.
+
+A real fix must let requests outlast their connections, which changes the protocol.
 
 ## Cost
 Each peer may hold one of its 16 requests, with the credit for it, until it answers, reconnects or is no longer needed. That answer may be a duplicate. The wire is unchanged.

@@ -21,7 +21,7 @@ An independent review then found an honest owner that exceeded its rate of chunk
 made the next batch late. After a restart, four saves in a row took 36, 46, 69 and 120 s, where the quota explains 40. So a lane's repeats now keep within its quota (L2), as that rate assumes.
 
 **Still open:** no peer's share can fall below what an honest leader needs, so in a much larger cluster liars still fill such a link. At n = 256, leaving 80 Mbps means 176 KB/s for each peer.
-With real encodings, a leader's agreement, credit, offers and full cuts take 155 KB/s, and the certificates that liars keep from its voter about 80 more. Two ways out were weighed, and neither was built:
+With real encodings, a leader's agreement, credit, offers and full cuts take 155 KB/s, and the certificates that liars keep from its voter about 80 more. Two ways out were weighed, and turned down. [The first was built later](invitations.md), and helps all but leaders:
 
 - *Allow answers only from a peer that was asked.* Any peer may still forward 91 KB/s of certificates to a leader unasked (V3), and a liar can send the same bytes. Telling the roles apart needs both ends
   to agree on who leads, and a validator that lags would hold up honest votes.
