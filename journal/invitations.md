@@ -40,6 +40,18 @@ Without the acks, the sum of an honest peer's messages exceeded it at n = 1,000.
 | One pool for all peers, shared fairly | Beside f greedy liars, an honest leader gets the same small part as from a fixed rate. |
 | Send answers on the bulk connection, under credit. | It changes the protocol, and a vote would wait for downloads. |
 
+## On real processes
+
+Five liars of 16 flooded three validators for 50 s, under 200 transactions a second. Dev builds with and without the lower rate ran side by side, three times, on a saturated machine. No promise broke.
+
+| | without | with |
+| --- | --- | --- |
+| control connections, mean Mbps of all downlinks | 8.9, 9.1, 8.6 | 7.3, 7.1, 7.3 |
+| p50 of saving, ms | 671, 783, 1,783 | 775, 811, 1,503 |
+| p99, ms | 1,375, 1,303, 5,567 | 1,423, 1,711, 9,727 |
+
+**The p99 was higher in each pair, and we did not trace why.** It may be noise. These liars also vote, and their votes now wait longer behind their own garbage. It should be measured again on a quiet machine.
+
 ## What is left
 
 - A leader invites everybody, since any peer may forward all the liars' certificates to it (V3). In asynchronous views everybody proposes. Less would take a rule by which only some peers forward each certificate.
