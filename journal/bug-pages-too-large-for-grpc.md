@@ -24,3 +24,10 @@ Python's `Gateway` had the same fault over HTTP. It refused any answer over 64 M
 
 ## Cost
 `gateway.proto` has three new fields. An application that neither sets `parts` nor raises its limit still fails at such a batch, with an error. That is a known issue.
+
+## Honest batches
+A later look at that issue showed that it took no liar. Validators advise batches of up to 4,000,000 bytes, and each payment takes up to 86 bytes in a page beside its envelope. So a busy gateway's own batches stopped a stock client.
+A gateway now ends a batch where its page would pass 4 MiB. `no_batch_is_too_large_for_one_grpc_page_whatever_the_advice` shows that.
+
+The largest batch of 250-byte payments is about a fifth smaller, by calculation. That can lower the rate of one account whose lane is at its limit of batches a second, which we have not measured.
+What is left are a liar's batches, those of earlier releases, and plain transactions in an unsigned read. The argument above shows that those cannot be mended.

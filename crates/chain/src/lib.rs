@@ -34,6 +34,6 @@ pub use calls::{Action, Answer, CallId, Question};
 pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip};
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
-    Admission, Backlog, Lists, Outbox, Pending, Postponed, Predecessors, Promise, Reach, Retention,
-    Trust, WINDOW, states_retention,
+    Admission, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Lists, Outbox, Pending, Postponed,
+    Predecessors, Promise, Reach, Retention, Trust, WINDOW, states_retention,
 };

@@ -109,6 +109,20 @@ impl Chains {
         self.ask(validator, |stub| judged_batch(epochs, validator, stub, slot)).await
     }
 
+    /// Whether `node`, which has served some page, says that its log begins after `slot`. Nothing proves that.
+    pub async fn begins_after(&self, node: ValidatorId, slot: Slot) -> bool {
+        let source = NodeId(node.0);
+        // A race would hide the kind of a mirror's error.
+        let call = |_, stub| async move {
+            match order(&self.validators.epochs, node, stub, slot).await {
+                Err(Error::VoteOnly { .. }) => Ok(true),
+                other => other.map(|_| false),
+            }
+        };
+        self.validators.require_node(node).is_ok()
+            && first_answer(&self.validators, || self.only(source), call).await.unwrap_or(false)
+    }
+
     /// As [`Self::order`], from whichever validator answers first, or else from a mirror.
     pub async fn fetch_order(&self, slot: Slot) -> Result<OrderProof, Error> {
         let ask = |source, stub| order(&self.validators.epochs, numbered(source), stub, slot);
@@ -175,10 +189,13 @@ impl Chains {
         F: Future<Output = Result<T, Error>> + Send,
     {
         self.validators.require_member(validator)?;
-        let source = NodeId::founder(validator);
-        let (sources, patience) = (vec![(source, self.validators.role(source))], Some(SILENCE));
-        let plan = Plan { sources, liars: 0, retries: false, patience, deadline: None };
+        let plan = self.only(NodeId::founder(validator));
         first_answer(&self.validators, || plan.clone(), move |_, stub| call(stub)).await
+    }
+
+    fn only(&self, source: NodeId) -> Plan {
+        let (sources, patience) = (vec![(source, self.validators.role(source))], Some(SILENCE));
+        Plan { sources, liars: 0, retries: false, patience, deadline: None }
     }
 }
 

@@ -54,7 +54,7 @@ impl ReadWatch {
         let slot = |landmark: Option<Landmark>| landmark.map(|it| it.slot);
         let is_beyond = |furthest| slot(page.landmark) > slot(furthest);
         if *checked != Some(page.stream) && is_beyond(*self.furthest.lock()) {
-            if let Err(error) = self.check(follows).await {
+            if let Err(error) = self.check_for(page, follows).await {
                 return Err(self
                     .doubt
                     .lock()
@@ -76,6 +76,30 @@ impl ReadWatch {
             match tokio::time::timeout(CHECK_EVERY, self.contradicted.wait()).await {
                 Ok(slot) => return *slot,
                 Err(_) => drop(self.check(false).await),
+            }
+        }
+    }
+
+    /// As [`Self::check`], but gives that slot up if the mirror that has served `page` begins behind it, and no
+    /// validator can be asked. The only other way out would be a restart, which gives it up as well.
+    async fn check_for(&self, page: &Entries, follows: bool) -> Result<(), tidelog_client::Error> {
+        use tidelog_client::Error::{Denied, Forked, Unserved};
+        loop {
+            let Some(Landmark { slot, .. }) = *self.furthest.lock() else { return Ok(()) };
+            let Err(error) = self.check(false).await else { return Ok(()) };
+            if matches!(error, Unserved(_) | Denied { .. })
+                && self.client.chains().begins_after(page.validator, slot).await
+            {
+                tracing::warn!("reads go on without a check for a fork at slot {slot}: {error}");
+                *self.doubt.lock() = None;
+                return Ok(());
+            }
+            if !follows || matches!(error, Forked(_)) {
+                return Err(error);
+            }
+            // The mirror may come back without that slot while a follower waits.
+            if let Ok(checked) = tokio::time::timeout(CHECK_EVERY, self.check(true)).await {
+                return checked;
             }
         }
     }

@@ -31,6 +31,8 @@ const PAGE_BYTES: usize = 8 << 20;
 const ENTRY_FRAME_BYTES: usize = 24;
 /// What its time adds to that.
 const TIME_BYTES: usize = 22;
+// A payer's name has up to 40 bytes.
+const _: () = assert!(ENTRY_FRAME_BYTES + TIME_BYTES + 40 <= tidelog_chain::GRPC_ENTRY_BYTES);
 /// For how long a validator's word on its prefix is passed on with entries that were read ahead.
 const PREFIX_AGE: Duration = Duration::from_secs(1);
 /// A read from here has one empty page, which names the validator's prefix.

@@ -13,5 +13,5 @@ pub use promise::{Promise, states_retention};
 pub(crate) use reader::Reader;
 pub(crate) use retention::Horizon;
 pub use retention::{Outbox, Reach, Retention, Trust, WINDOW};
-pub use writer::Admission;
+pub use writer::{Admission, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES};
 pub(crate) use writer::{Size, Writer};

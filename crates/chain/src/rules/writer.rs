@@ -25,6 +25,12 @@ use super::reader::Proven;
 use super::retention::WINDOW;
 use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip};
 
+/// What gRPC's libraries take by default, less a page's own fields. A payee that does not ask for parts gets each
+/// batch in one page, so none is made larger.
+pub const GRPC_PAGE_BYTES: usize = (4 << 20) - 1024;
+/// The most that a payment takes in such a page beside its envelope.
+pub const GRPC_ENTRY_BYTES: usize = 86;
+
 /// What has become of a key that was offered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
@@ -242,10 +248,12 @@ impl Writer {
         let term = self.tip?.term.filter(|_| self.may_sign())?;
         let mut keys = self.pending.within(self.first_unsigned()..Number::MAX).peekable();
         let first = keys.peek()?.0;
-        let (mut bytes, most_bytes) = (0, size.bytes.min(MAX_BATCH_BYTES));
+        let (mut bytes, mut page_bytes, most_bytes) = (0, 0, size.bytes.min(MAX_BATCH_BYTES));
         let fitting = keys.take(size.count.max(1)).take_while(|(number, request)| {
-            bytes += Batch::LENGTH_BYTES + envelope(*number, request, cancels_below).len();
-            *number == first || bytes <= most_bytes
+            let length = envelope(*number, request, cancels_below).len();
+            bytes += Batch::LENGTH_BYTES + length;
+            page_bytes += GRPC_ENTRY_BYTES + length;
+            *number == first || (bytes <= most_bytes && page_bytes <= GRPC_PAGE_BYTES)
         });
         let numbers = first..fitting.last()?.0 + 1;
         let batch = self.batch_of(numbers.clone(), cancels_below);

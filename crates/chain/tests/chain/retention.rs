@@ -453,3 +453,28 @@ fn a_standby_keeps_an_old_lowering_when_it_gets_a_spare() {
         assert_eq!(standby.payer.keep(), keep);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_spare_takes_back_a_thiefs_word_about_keys_of_the_last_release() {
+    let mut world = paid_by_the_last_release();
+    let (mut usual, mut thief) = (world.start(config(0)), world.start(lowering(0)));
+    world.pay(&mut thief, "stolen");
+    world.run_until(&mut usual, |it| it.is_saved("stolen"));
+    usual.config.signer = signer(1);
+    usual.restart(world.now);
+    assert!(usual.payer.unstated_from().is_some(), "known issue: it goes by its own hours");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn no_number_of_takeovers_by_the_last_release_states_a_retention() {
+    let mut world = World::new();
+    let mut writer = world.start(config(0));
+    world.pay(&mut writer, "before the rollback");
+    let counter = world.log.row().unwrap().term.counter + 1023;
+    let takeover = signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default());
+    world.log.order(world.now, &takeover);
+    pay_as_last_release(&mut world);
+    assert!(world.start(config(0)).is_saved("k"), "known issue: k is new to it");
+}

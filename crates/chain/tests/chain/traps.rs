@@ -212,3 +212,18 @@ fn a_slot_that_a_list_names_falsely_costs_only_time() {
     world.pay(&mut old, "k");
     assert!(first.index.iter().all(|(key, outcome)| old.index.get(key) == Some(outcome)));
 }
+
+#[test]
+fn no_batch_is_too_large_for_one_grpc_page_whatever_the_advice() {
+    let mut world = World::new();
+    world.advice.iter_mut().for_each(|it| (it.bytes, it.count) = (4_000_000, 100_000));
+    let (mut copy, data) = (world.start(config(0)), "x".repeat(250));
+    for key in 0..150_000 {
+        copy.payer.handle_request(world.now, &request(&key.to_string(), &data), Digest::ZERO);
+    }
+    copy.drain();
+    world.run_until(&mut copy, |it| it.payer.pending().is_empty());
+    let pages = copy.sent.iter().map(|it| it.header.length + 82 * it.header.count);
+    let largest = pages.max().unwrap();
+    assert!((4_000_000..4 << 20).contains(&largest), "{largest}");
+}

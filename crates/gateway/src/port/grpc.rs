@@ -38,7 +38,7 @@ use crate::reads::{self, Cursor, Page};
 use crate::rights::Right;
 
 /// The entries of one page. gRPC's libraries take messages of up to 4 MiB by default.
-const PAGE_BYTES: usize = (4 << 20) - 1024;
+const PAGE_BYTES: usize = tidelog_chain::GRPC_PAGE_BYTES;
 /// A read that has waited this long for its application closes its requests. Their untaken pages would use up the
 /// gateway's room for answers at a node, which all applications share.
 const PAUSE_AFTER: Duration = Duration::from_millis(250);
