@@ -1,6 +1,6 @@
 # Any outbox may be a backup whose original has cancelled a key
 
-**Found by** reasoning about [the last fix for backups](bug-backup-whose-original-only-cancelled.md). It was a known issue.
+**Found by** reasoning about [the last fix for backups](bug-backup-whose-original-only-cancelled.md). It is open.
 
 ## How it showed
 
@@ -17,17 +17,13 @@ The import assumed that the original had kept at least half of the backup's life
 | Assume a lifetime of one slot. | That doubts nearly every outbox, and is still no proof, since the head could be stale. |
 | Compare the folder's inode and birth time. | A snapshot keeps both, and 77a5a8b stored neither. |
 | Pay pending keys only on a retry. | A retry of the cancelled key would still be paid. |
-| **Ask the operator.** | Chosen. The backup and the log are byte for byte those of a true outbox that stopped at that moment, so nobody else can know. |
+| Ask the operator. | We built this, as a flag without which every outbox lacked keys, and it closed the hole. We took it out again: no true outbox would then pay after an upgrade by the manual of 0.3.0. |
 
-## The fix
+## Why no other fix is possible
 
-Without `--true-outbox`, an import ends in a step of its own. The outbox then answers its settled keys, and is otherwise one that lacks keys. The 503 names the flag, and one start with it finishes the import for good.
-Signs of a backup still overrule the flag, since it may have been left in a unit file. An import that 0.3.0 has searched needs no flag.
-
-## What it costs
-
-The upgrade from before 0.3.0 has one more flag in the step that already changes the gateway's flags. It is needed again if `imported/` is damaged within `--keep-hours`.
+A payment that expires before any validator has ordered it leaves nothing in the log. So the backup and the log are byte for byte those of a true outbox that was stopped at that moment, and a gateway must treat both alike.
+Either the true outbox does not pay unasked, or the backup does.
 
 ## The test
 
-`an_outbox_pays_nothing_until_the_operator_says_that_it_is_no_backup`.
+`a_backup_pays_no_key_that_its_original_could_cancel_with_a_shorter_lifetime` is expected to fail.

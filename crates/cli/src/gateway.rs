@@ -74,9 +74,6 @@ pub struct Args {
     /// In a cluster from before 0.3.0: your word that the account has no key of that time which will be retried
     #[arg(long, requires = "payer_key")]
     forget_earlier_keys: bool,
-    /// For one start: your word that the outbox from before 0.3.0 in --dir is the one that ran last, and no backup
-    #[arg(long, requires = "payer_key")]
-    true_outbox: bool,
     /// The memory for payments that have no outcome yet
     #[arg(long, default_value_t = 128, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -147,7 +144,6 @@ pub async fn run(args: Args) -> Result<()> {
         disk_bytes: disk_bytes - memo_bytes,
         pending_bytes: u64::from(args.pending_mb) * MB,
         deadline: args.deadline,
-        is_true_outbox: args.true_outbox,
         retention: Retention {
             keep: Duration::from_hours(args.keep_hours.into()),
             lowers: args.lower_keep_hours,

@@ -54,8 +54,6 @@ pub struct Paying {
     pub deadline: Option<Duration>,
     /// For how long keys are remembered (rule X11). The gateway finds out itself whether it has an outbox.
     pub retention: Retention,
-    /// The operator's word that an earlier release's outbox in the folder is the one that ran last (rule X17).
-    pub is_true_outbox: bool,
 }
 
 /// A gateway that has its folder and its socket.
@@ -143,7 +141,7 @@ fn start_paying(
     let disk = watch.wrap(Arc::new(disk));
     let evidence = Evidence::new(disk.clone());
     let import = |earlier| Import::new(earlier, client.clone(), evidence.clone());
-    let import = Earlier::open(&disk, committee.id(), paying.is_true_outbox)?.map(import);
+    let import = Earlier::open(&disk, committee.id())?.map(import);
     let receipts = Receipts::new(evidence, client.clone());
     let chains = client.chains();
     let (prover, account) = (chains.clone(), signer.account());

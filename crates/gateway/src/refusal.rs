@@ -84,12 +84,6 @@ pub enum Refusal {
          --forget-earlier-keys"
     )]
     LacksEarlier(u64),
-    #[error(
-        "if this folder's outbox from before 0.3.0 is a backup, its original may have cancelled keys that it \
-         would pay. If it is the one that ran last, restart the gateway once with --true-outbox. Otherwise use \
-         that one, or see that no key of that time is retried and restart with --forget-earlier-keys"
-    )]
-    Unvouched,
     #[error("this folder does not have all of its account's keys, and {UNSTATED}")]
     LacksUnstated,
     #[error("the folder is full and forgets no key, since {UNSTATED}")]
@@ -177,7 +171,6 @@ impl Refusal {
             Self::Starting(_)
             | Self::TooSmall
             | Self::LacksEarlier(_)
-            | Self::Unvouched
             | Self::LacksUnstated
             | Self::Behind(_)
             | Self::Importing

@@ -68,10 +68,8 @@ impl Args {
         let payer = cluster.committee.rules().payers.iter().next()?;
         let folder = self.dir.join("dev-gateway");
         // Its account has had no other gateway, and so has no earlier keys without this one's outbox.
-        let word = match folder.join("identity").try_exists() {
-            Ok(false) => "--forget-earlier-keys",
-            _ => "--true-outbox",
-        };
+        let word = matches!(folder.join("identity").try_exists(), Ok(false));
+        let word = word.then(|| "--forget-earlier-keys".into());
         let flags = [
             ("--cluster", self.cluster_file().into()),
             ("--listen", gateway_address(cluster)?.into()),
@@ -81,7 +79,7 @@ impl Args {
         let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
         Some(Child {
             name: "the gateway".into(),
-            arguments: ["gateway".into()].into_iter().chain(flags).chain([word.into()]).collect(),
+            arguments: ["gateway".into()].into_iter().chain(flags).chain(word).collect(),
             pid_file: self.dir.join("gateway.pid"),
         })
     }

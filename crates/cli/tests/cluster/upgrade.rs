@@ -53,7 +53,7 @@ fn upgraded(release: &str) -> Cluster {
 }
 
 fn gateway(cluster: &Cluster) -> (Process, App) {
-    start_in(cluster, OUTBOX, 0, &["--true-outbox"])
+    start_in(cluster, OUTBOX, 0, &[])
 }
 
 fn earlier_answers(cluster: &Cluster) -> Map<String, Value> {
@@ -160,7 +160,7 @@ fn emptied<const N: usize>(cluster: &Cluster, logs: [&'static str; N]) -> [Recor
 
 /// A gateway that pays new keys although its outbox lacks some.
 fn assured_gateway(cluster: &Cluster) -> (Process, App) {
-    start_in(cluster, OUTBOX, 0, &["--true-outbox", "--forget-earlier-keys"])
+    start_in(cluster, OUTBOX, 0, &["--forget-earlier-keys"])
 }
 
 async fn assert_settled_keys_are_found((_, app): &(Process, App), cluster: &Cluster) {

@@ -87,8 +87,6 @@ pub struct State {
     pub is_struck_off: bool,
     /// For how much longer applications may retry keys from before the chain that the folder lacks.
     pub lacks_earlier_for: Option<Duration>,
-    /// Whether that is only because nobody has said that its outbox is no backup.
-    pub is_unvouched: bool,
     /// From here on the chain may have keys of 0.3.0, whose retention nobody has stated.
     pub unstated_from: Option<Slot>,
     pub usage: Usage,
@@ -127,7 +125,6 @@ impl State {
             }
             Role::Starting if is_stuck => Some(Refusal::TooSmall),
             Role::Starting => Some(Refusal::Starting(self.next_slot)),
-            _ if self.is_unvouched => self.lacks_earlier_for.map(|_| Refusal::Unvouched),
             _ => self.lacks_earlier_for.map(|it| Refusal::LacksEarlier(it.as_secs().div_ceil(60))),
         }
     }

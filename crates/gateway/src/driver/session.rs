@@ -456,7 +456,6 @@ impl Session {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
             lacks_earlier_for: self.payer.lacks_earlier_for(),
-            is_unvouched: self.import.as_ref().is_some_and(Import::is_unvouched),
             unstated_from: self.payer.unstated_from(),
             usage: self.folder.usage(),
             pending: pending.len(),

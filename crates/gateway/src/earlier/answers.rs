@@ -154,12 +154,7 @@ impl Import {
 
     /// Whether [`Self::finish`] is yet to come.
     pub fn is_under_way(&self) -> bool {
-        !matches!(self.earlier.step(), Step::Unvouched | Step::Paid)
-    }
-
-    /// Whether the outbox would count as whole if the operator said so.
-    pub fn is_unvouched(&self) -> bool {
-        self.earlier.step() == Step::Unvouched
+        self.earlier.step() != Step::Paid
     }
 
     /// Ends the import, once each of [`Self::unpaid`] has its outcome.

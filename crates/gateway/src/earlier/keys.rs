@@ -61,8 +61,6 @@ pub(super) enum Step {
     Listed(Search),
     Searched,
     Paid,
-    /// The search has found no sign that it is a backup, but only the operator can know that it is none.
-    Unvouched,
 }
 
 /// What to look for in the log.
@@ -136,8 +134,6 @@ pub struct Earlier {
     pub(super) topic: Bytes,
     /// Until the search has ended: see [`Pending::first_expiry`].
     pub(super) first_expiry: Option<Slot>,
-    /// The operator's word that no copy of it has run since its last record.
-    is_vouched_for: bool,
     /// `None` if it is too damaged to be opened.
     settled: Option<RecordLog>,
     settlements: Vec<Location>,
@@ -190,11 +186,7 @@ impl Progress {
 impl Earlier {
     /// Opens the earlier outbox on `disk`, if there is one. The first time, this reads all of it.
     /// Damage stops no start: the list is made again, and an outbox that cannot be listed whole lacks keys.
-    pub fn open(
-        disk: &Arc<dyn Disk>,
-        cluster: Digest,
-        is_vouched_for: bool,
-    ) -> Result<Option<Self>, ImportError> {
+    pub fn open(disk: &Arc<dyn Disk>, cluster: Digest) -> Result<Option<Self>, ImportError> {
         let label = match Label::claim(disk, cluster) {
             Ok(None) => return Ok(None),
             Err(ImportError::Store(error)) => unless_damaged(Err(error))?,
@@ -219,14 +211,11 @@ impl Earlier {
             list(disk, &label, earlier.settled.as_ref(), earlier.log.get_mut())?;
             earlier.load()?;
         }
-        if is_vouched_for && earlier.step() == Step::Unvouched {
-            earlier.write(Record::Reached(Step::Searched))?;
-        }
         let first_expiry = match earlier.step() {
-            Step::Unvouched | Step::Searched | Step::Paid => None,
+            Step::Searched | Step::Paid => None,
             _ => Some(unless_damaged(earlier.read_first_expiry(disk))?.unwrap_or_default()),
         };
-        Ok(Some(Self { topic: label.topic, first_expiry, is_vouched_for, ..earlier }))
+        Ok(Some(Self { topic: label.topic, first_expiry, ..earlier }))
     }
 
     fn read_first_expiry(&self, disk: &Arc<dyn Disk>) -> Result<Slot, Error> {
@@ -242,7 +231,6 @@ impl Earlier {
         let mut earlier = Self {
             topic,
             first_expiry: None,
-            is_vouched_for: false,
             settled,
             settlements,
             rows,
@@ -256,10 +244,9 @@ impl Earlier {
     /// A stray may be the original's payment, so it too shows that keys may be missing.
     pub(super) fn outbox(&self) -> Outbox {
         let progress = self.progress.lock();
-        let is_doubted = progress.step == Some(Step::Unvouched);
         Outbox {
-            is_whole: !is_doubted && !progress.is_incomplete && progress.strays.is_empty(),
-            has_unpaid: !is_doubted && progress.unplaced > 0 && progress.step != Some(Step::Paid),
+            is_whole: !progress.is_incomplete && progress.strays.is_empty(),
+            has_unpaid: progress.unplaced > 0 && progress.step != Some(Step::Paid),
         }
     }
 
@@ -445,11 +432,7 @@ impl Earlier {
 
     /// An outbox that lacks keys may also lack the word that a payment has expired. So it pays only on a retry.
     pub(super) fn mark_searched(&self) -> Result<(), ImportError> {
-        let step = match (self.outbox().is_whole, self.is_vouched_for) {
-            (false, _) => Step::Paid,
-            (true, false) => Step::Unvouched,
-            (true, true) => Step::Searched,
-        };
+        let step = if self.outbox().is_whole { Step::Searched } else { Step::Paid };
         Ok(self.write(Record::Reached(step))?)
     }
 

@@ -6,8 +6,7 @@
 //! 1. [`Earlier::open`] lists its keys, and marks it so that its own release refuses it.
 //! 2. [`Import::search`] looks in the log for the payments that were still pending, and for any that the
 //!    folder lacks. That is final only up to a slot beyond the cut-over, after which no unsigned payment can count.
-//! 3. Those that never counted are [paid](Import::unpaid) through the chain, under their keys. That takes the
-//!    operator's word that the outbox is no backup, since a key that its original has cancelled leaves no trace.
+//! 3. Those that never counted are [paid](Import::unpaid) through the chain, under their keys.
 //!
 //! This module is all that the gateway knows of the earlier formats.
 
