@@ -10,9 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_client::{
-    CROWDED_ENTRIES, Client, Entries, Entry, EntryReader, Origin, Reached, Read, Select,
-};
+use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Reached, Read, Select};
 use tidelog_core::{Envelope, Minute, Position, Slot};
 use tokio::time::Instant;
 
@@ -53,6 +51,8 @@ struct Ahead {
     next: Slot,
     retrieved: Slot,
     current: bool,
+    /// Whether `retrieved` is the end of the period. The reader can learn of that end without returning a page.
+    is_period_over: bool,
 }
 
 #[derive(Clone)]
@@ -67,8 +67,8 @@ pub struct Cursor {
     reader: EntryReader,
     follows: bool,
     forks: ReadWatch,
-    /// What the reader has returned, until `forks` admits it.
-    unchecked: Option<Entries>,
+    /// Whether a page of the reader is lost, because `forks` did not get to admit it.
+    has_gap: bool,
     checked_request: Option<u64>,
     topic: Option<Bytes>,
     unsigned: bool,
@@ -100,7 +100,7 @@ impl Reads {
     /// It is also dropped unless its period is proven to be open still, since a prefix may end before a period does.
     pub async fn update_prefix(&self, select: &Select, limit: u64) {
         let is_meant = |cursor: &Cursor| {
-            cursor.is_at(select) && cursor.overflows(limit) && !cursor.reader.is_period_over()
+            cursor.is_at(select) && cursor.overflows(limit) && !cursor.ahead.is_period_over
         };
         if let Some(until) = select.until
             && self.kept.lock().iter().any(|(it, _)| is_meant(it))
@@ -134,11 +134,13 @@ impl Reads {
         };
         cursor.reader.resume(select.follow, select.current);
         (cursor.ahead.current, cursor.has_ended) = (false, false);
-        cursor.unchecked.iter_mut().for_each(|it| it.current = false);
         Ok(cursor)
     }
 
     pub fn keep(&self, mut cursor: Cursor) {
+        if cursor.has_gap {
+            return;
+        }
         cursor.stop_reading();
         let (bytes, mut kept) = (cursor.bytes(), self.kept.lock());
         kept.truncate(KEPT - 1);
@@ -155,13 +157,19 @@ impl Reads {
         let Select { from, since, until, ref topic, unsigned, .. } = select;
         let checked = topic.as_deref().map_or(Ok(()), Envelope::check_topic);
         checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let ahead = Ahead { entries: Vec::new(), next: from, retrieved: from, current: false };
+        let ahead = Ahead {
+            entries: Vec::new(),
+            next: from,
+            retrieved: from,
+            current: false,
+            is_period_over: false,
+        };
         let from = Position { slot: from, index };
         let (topic, told_at) = (topic.clone(), Instant::now());
         Ok(Cursor {
             follows: select.follow,
             forks: self.forks.clone(),
-            unchecked: None,
+            has_gap: false,
             checked_request: None,
             topic,
             unsigned,
@@ -181,21 +189,19 @@ impl Cursor {
             == (select.from, &select.topic, select.unsigned, [select.since, select.until])
     }
 
-    /// Reads on, and returns false at the end. Cancelling this loses nothing.
+    /// Reads on, and returns false at the end. If this fails or is cancelled, the cursor can still give a page of
+    /// what it had, and must then be dropped or [kept](Reads::keep).
     pub async fn advance(&mut self) -> Result<bool, Refusal> {
         let ahead = &mut self.ahead;
-        if self.unchecked.is_none() {
-            self.unchecked = self.reader.next().await.transpose()?;
-        }
-        if let Some(page) = &self.unchecked {
-            self.forks.admit(page, self.follows, &mut self.checked_request).await?;
-        }
-        let Some(more) = self.unchecked.take() else {
+        let Some(more) = self.reader.next().await.transpose()? else {
             // Whatever the validator claims to have, this is all that it gives.
             ahead.retrieved = ahead.retrieved.min(ahead.next);
             self.has_ended = true;
             return Ok(false);
         };
+        self.has_gap = true;
+        self.forks.admit(&more, self.follows, &mut self.checked_request).await?;
+        (self.has_gap, ahead.is_period_over) = (false, self.reader.is_period_over());
         ahead.entries.extend(more.entries.into_iter().filter(|it| it.position >= self.from));
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
         self.told_at = Instant::now();
@@ -288,9 +294,7 @@ impl Cursor {
 
     /// The memory that it holds. What it has read ahead can be a batch of millions of tiny transactions.
     fn bytes(&self) -> usize {
-        let unchecked = self.unchecked.iter().flat_map(|it| &it.entries);
-        let ahead = self.ahead.entries.iter().chain(unchecked);
-        let ahead = ahead.map(|it| size_of::<Entry>() + it.transaction.len());
+        let ahead = self.ahead.entries.iter().map(|it| size_of::<Entry>() + it.transaction.len());
         self.reader.remembered() * REMEMBERED_BYTES + ahead.sum::<usize>()
     }
 

@@ -1,8 +1,10 @@
 //! What a page says of the log's end, when the validator is slow or misstates its prefix.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_api::{OrderedBatch, Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_core::ValidatorId;
 use tidelog_node::port::Tamper;
 use tokio::task::block_in_place;
@@ -106,4 +108,41 @@ async fn such_a_page_comes_also_while_there_is_no_quorum() {
     let second = insist(app.get(&format!("/v1/log?from={}&limit=1", first["next"])));
     let (_, second) = tokio::time::timeout(Duration::from_secs(60), second).await.unwrap();
     assert_eq!(second["entries"].as_array().unwrap().len(), 1, "{second}");
+}
+
+/// Fails a gateway's check for a fork while this is set.
+struct Unproven(Arc<AtomicBool>);
+
+impl Tamper for Unproven {
+    fn submission(&self, _: &mut SubmitRequest) {}
+
+    fn answer(&self, _: &mut SubmitResponse) {}
+
+    fn read(&self, _: &mut ReadRequest) {}
+
+    fn page(&self, _: &ReadRequest, _: &mut Page) {}
+
+    fn batch(&self, answer: &mut OrderedBatch) {
+        answer.order.take_if(|_| self.0.load(Ordering::SeqCst));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_does_not_get_the_prefix_of_a_request_that_ended_in_the_check_for_a_fork() {
+    let fails = Arc::new(AtomicBool::new(false));
+    let (cluster, _stop) = tampered(Unproven(fails.clone()));
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    app.pay("first", "", "10").await;
+    let (_, first) = insist(app.get("/v1/log?from=0&current=true")).await;
+    for key in 0..8 {
+        app.pay(&key.to_string(), "", "10").await;
+    }
+    let read = || app.get(&format!("/v1/log?from={}&limit=1&current=true", first["next"]));
+    fails.store(true, Ordering::SeqCst);
+    assert_eq!(send(read()).await.0, 503);
+    fails.store(false, Ordering::SeqCst);
+
+    let later = position(&app.pay("later", "", "10").await).slot;
+    let (_, page) = insist(read()).await;
+    assert!(page["current"] == true && page["retrieved"].as_u64().unwrap() > later.0, "{page}");
 }
