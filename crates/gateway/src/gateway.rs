@@ -151,6 +151,7 @@ fn start_paying(
         async move { prover.end(account).await.ok() }
     });
     let (validators, seed) = (Vec::new(), Digest::ZERO);
+    let denial = tokio::sync::watch::Sender::new(None);
     let driver = Handle::start(Setup {
         disk,
         config: tidelog_chain::Config {
@@ -162,6 +163,7 @@ fn start_paying(
             seed,
         },
         import: import.clone(),
+        denial: denial.subscribe(),
         disk_bytes,
         pending_bytes,
         client: client.clone(),
@@ -170,7 +172,15 @@ fn start_paying(
         metrics: metrics.clone(),
     })?;
     Ok((
-        Payments { driver, chain_end, receipts, import, disk: watch, metrics: metrics.clone() },
+        Payments {
+            driver,
+            chain_end,
+            receipts,
+            import,
+            denial,
+            disk: watch,
+            metrics: metrics.clone(),
+        },
         forks,
     ))
 }

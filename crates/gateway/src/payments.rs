@@ -8,7 +8,7 @@ use tidelog_chain::{KeyHash, Request, Role};
 use tidelog_client::check_key;
 use tidelog_core::{Envelope, Position, Receipt, Slot};
 use tidelog_daemon::DiskWatch;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use crate::Refusal;
@@ -35,6 +35,8 @@ pub struct Payments {
     pub receipts: Receipts,
     /// The keys of an earlier release's outbox, which the chain does not know.
     pub import: Option<Import>,
+    /// Tells the driver what the nodes say while none lets it submit.
+    pub denial: watch::Sender<Option<Refusal>>,
     pub disk: DiskWatch,
     pub metrics: Metrics,
 }
@@ -225,12 +227,10 @@ impl Payments {
         }
     }
 
-    /// A gateway that is cut off calls no key pending, since it will never finish one.
+    /// A gateway that is cut off or shut out calls no key pending, since it may never finish one.
     pub async fn status(&self, key: &str) -> Result<Status, Refusal> {
-        match (self.find(key).await?, self.driver.condition()) {
-            (Status::Pending, Ok(State { role: Role::CutOff, .. })) => {
-                Err(self.driver.why_dropped())
-            }
+        match (self.find(key).await?, self.driver.condition().ok().and_then(|it| it.exclusion())) {
+            (Status::Pending, Some(exclusion)) => Err(exclusion),
             (status, _) => Ok(status),
         }
     }

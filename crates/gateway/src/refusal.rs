@@ -124,7 +124,10 @@ pub enum Refusal {
          gateway's batches. The last trouble: {1}"
     )]
     Stuck(u64, String),
-    #[error("{0}, and no other node admits this gateway; see to its entry in their access lists")]
+    #[error(
+        "{0}, and no other node admits this gateway; see to its entry in their access lists, and that no \
+         charter has struck its payer off"
+    )]
     Denied(String),
     #[error(
         "no node proves that the log still has the last slot which this gateway has read: {0}. Try again \

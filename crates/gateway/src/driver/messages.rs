@@ -85,6 +85,8 @@ pub struct State {
     pub role: Role,
     /// Whether the newest charter lacks its key.
     pub is_struck_off: bool,
+    /// What the nodes say while none lets it submit. It would not hear of such a charter then.
+    pub denial: Option<Refusal>,
     /// For how much longer applications may retry keys from before the chain that the folder lacks.
     pub lacks_earlier_for: Option<Duration>,
     /// From here on the chain may have keys of 0.3.0, whose retention nobody has stated.
@@ -142,13 +144,22 @@ impl State {
         is_stuck.then(|| Refusal::Stuck(self.longest_wait.as_secs(), trouble.into()))
     }
 
+    /// Why no waiting will bring a pending key its outcome.
+    pub fn exclusion(&self) -> Option<Refusal> {
+        match self.role {
+            Role::CutOff if self.is_struck_off => Some(Refusal::StruckOff),
+            Role::CutOff => Some(Refusal::CutOff),
+            _ => self.denial.clone(),
+        }
+    }
+
     /// Why a new key is not taken now.
     pub fn obstacle(&self) -> Option<Refusal> {
         match self.role {
+            Role::CutOff => self.exclusion(),
+            _ if self.denial.is_some() => self.exclusion(),
             Role::Starting => self.ignorance(),
             Role::Yielding => Some(Refusal::Yielding),
-            Role::CutOff if self.is_struck_off => Some(Refusal::StruckOff),
-            Role::CutOff => Some(Refusal::CutOff),
             Role::Standby | Role::Writer if self.usage.is_full => {
                 Some(self.unstated_from.map_or(Refusal::Full, |_| Refusal::FullOfUnstated))
             }

@@ -105,11 +105,9 @@ impl Handle {
 
     /// What to tell somebody whose request the thread has dropped.
     pub fn why_dropped(&self) -> Refusal {
-        match self.condition() {
-            Ok(State { is_struck_off: true, .. }) => Refusal::StruckOff,
-            Ok(State { role: Role::CutOff, .. }) => Refusal::CutOff,
-            other => Refusal::Halted(other.err().unwrap_or("its disk has just failed".into())),
-        }
+        let exclusion =
+            self.condition().map_or_else(|why| Some(Refusal::Halted(why)), |it| it.exclusion());
+        exclusion.unwrap_or(Refusal::Halted("its disk has just failed".into()))
     }
 
     async fn call<T>(

@@ -33,6 +33,8 @@ pub struct Setup {
     /// Its cluster, its validators and its seed are set anew for each session.
     pub config: Config,
     pub import: Option<Import>,
+    /// What the nodes say while none lets it submit.
+    pub denial: watch::Receiver<Option<Refusal>>,
     pub disk_bytes: u64,
     pub pending_bytes: u64,
     pub client: Client,
@@ -45,6 +47,7 @@ pub struct Session {
     payer: Payer,
     folder: Folder,
     import: Option<Import>,
+    denial: watch::Receiver<Option<Refusal>>,
     calls: Calls,
     waiting: Waiting,
     rounds: Rounds,
@@ -101,6 +104,7 @@ impl Session {
             payer: Payer::new(now, config, folder.tip().zip(folder.reach(now)), backlog),
             folder,
             import: import.clone(),
+            denial: setup.denial.clone(),
             calls: Calls::new(chains.clone(), runtime.clone()),
             waiting: Waiting::default(),
             rounds: Rounds::default(),
@@ -184,8 +188,8 @@ impl Session {
         announce(report.send_replace(Ok(state.clone())).ok().as_ref(), &state);
         settled.answer();
         releases.into_iter().for_each(|release| release());
-        if state.role == Role::CutOff {
-            // Only a gateway that has the spare can end their keys.
+        if state.exclusion().is_some() {
+            // Only another gateway, or an operator, can end their keys.
             self.waiting = Waiting::default();
         }
     }
@@ -455,6 +459,7 @@ impl Session {
         State {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
+            denial: self.denial.borrow().clone(),
             lacks_earlier_for: self.payer.lacks_earlier_for(),
             unstated_from: self.payer.unstated_from(),
             usage: self.folder.usage(),

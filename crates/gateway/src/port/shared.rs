@@ -63,7 +63,11 @@ impl Shared {
             let (before, trouble) = (self.denial(), self.try_right().await.err());
             pause = if trouble.is_some() { TRY_AGAIN_EVERY } else { TRY_RIGHT_EVERY };
             *self.trouble.lock() = trouble;
-            self.denial().filter(|_| before.is_none()).inspect(|it| tracing::warn!("{it}"));
+            match (&self.payments, self.denial()) {
+                (Some(payments), denial) => drop(payments.denial.send_replace(denial)),
+                (None, Some(denial)) if before.is_none() => tracing::warn!("{denial}"),
+                (None, _) => {}
+            }
         }
     }
 

@@ -60,3 +60,30 @@ async fn a_gateway_that_may_not_read_further_back_answers_the_keys_that_it_has()
     let (status, problem) = send(app.post("0", "", "10")).await;
     assert!(status == 503 && problem.to_string().contains("lets it read"), "{problem}");
 }
+
+/// The charter that strikes a payer off also shuts its gateways out, so they may never get the proof.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_no_node_admits_takes_no_key_and_calls_none_pending() {
+    let mut cluster = granting("submit");
+    let (_gateway, app) = start(&cluster, &LISTED);
+    let paid = app.pay("settled", "", "10").await;
+    cluster.kill(0);
+    let waiting = tokio::spawn(send(app.post("pending", "", "10")));
+    app.until_metric("pending", 1).await;
+    cluster.edit(&cluster.config(0), "['submit']", "['read']");
+    cluster.start(0);
+    until("it knows", || logged(&cluster).contains("no other node admits"));
+
+    assert!([503, 504].contains(&waiting.await.unwrap().0));
+    let [new, retry] = ["new", "pending"].map(|key| app.post(key, "", "10"));
+    for request in [new, retry, app.get("/v1/transactions/pending")] {
+        let (status, problem) = send(request).await;
+        assert!(status == 503 && problem.to_string().contains("denies access"), "{problem}");
+    }
+    assert_eq!(send(app.post("settled", "", "10")).await, (200, paid));
+
+    cluster.edit(&cluster.config(0), "['read']", "['submit']");
+    cluster.signal(0, Signal::HUP);
+    app.until_metric("pending", 0).await;
+    app.pay("new", "", "10").await;
+}
