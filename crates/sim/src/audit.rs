@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, BlockNumber, Digest, DropReason, FullBlock, Leaf, OrderProof, Position, Slot,
+    Batch, BlockNumber, Digest, DropReason, FullBlock, Leaf, Lease, OrderProof, Position, Slot,
     ValidatorId, ValidatorSet, Verifier,
 };
 use tidelog_protocol::retrieval::Entry;
@@ -225,6 +225,10 @@ impl Audit {
             self.ordered = block.end_slot();
             for (slot, header) in full.slots() {
                 agree("prefix", &mut self.headers, slot, header.digest());
+                if let Some(lease) = Lease::of(&header.nonce) {
+                    let is_late = block.number > lease.last;
+                    self.chains.note(if is_late { "late-piece" } else { "ordered-piece" });
+                }
             }
         }
     }

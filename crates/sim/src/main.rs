@@ -68,6 +68,11 @@ struct Arguments {
     // to blocks, ticks or handovers. See journal/agreed-time.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "mirrors"])]
     time: bool,
+    /// Plays the histories in which the leases on leavers' pieces end amid faults and handovers.
+    // Tries rules H14 and L5 amid other faults. Off because it replaces the ordinary histories, which are shorter than
+    // a lease. Turn it on after a change to lanes or handovers. See journal/leases-on-pieces.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "resizes", "mirrors", "time"])]
+    leases: bool,
 }
 
 #[derive(Subcommand)]
@@ -111,6 +116,7 @@ fn main() -> ExitCode {
         resizes,
         mirrors,
         time,
+        leases,
     } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
@@ -119,6 +125,7 @@ fn main() -> ExitCode {
                 (true, _) => play_all_ailing(seeds),
                 (_, true) => play_all_kept_archives(seeds),
                 _ if time => tidelog_sim::play_all_time(seeds),
+                _ if leases => tidelog_sim::play_all_leases(seeds),
                 _ if payers => play_all_payers(seeds),
                 _ if restoring => play_all_restoring(seeds),
                 _ if old_disks => play_all_old_disks(seeds),
@@ -139,6 +146,7 @@ fn main() -> ExitCode {
                 (true, _) => play_ailing(seed),
                 (_, true) => play_kept_archives(seed),
                 _ if time => tidelog_sim::play_time(seed),
+                _ if leases => tidelog_sim::play_leases(seed),
                 _ if payers => play_payers(seed),
                 _ if restoring => play_restoring(seed),
                 _ if old_disks => play_old_disks(seed),

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidelog_core::View;
 
 use crate::{
-    History, play, play_ailing, play_handovers, play_kept_archives, play_mirrors,
+    History, play, play_ailing, play_handovers, play_kept_archives, play_leases, play_mirrors,
     play_mirrors_and_handovers, play_old_disks, play_payers, play_resizes, play_restoring,
     play_time,
 };
@@ -97,6 +97,11 @@ pub fn play_all_mirrors_and_handovers(seeds: Range<u64>) -> Tally {
 /// Like [`play_all`], for the histories of [`play_time`].
 pub fn play_all_time(seeds: Range<u64>) -> Tally {
     tally(seeds, " --time", play_time)
+}
+
+/// Like [`play_all`], for the histories of [`play_leases`].
+pub fn play_all_leases(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --leases", play_leases)
 }
 
 /// `flags` make the command replay a history of `play`.

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidelog_core::{Batch, Digest};
+use tidelog_core::{Batch, Digest, Lease, NodeId};
 use tidelog_protocol::wire::HandoverMessage;
 use tidelog_protocol::{Input, retrieval};
 
@@ -98,9 +98,11 @@ impl World {
         let leaver = &self.hosts[host];
         let root = leaver.summary()?.left_over.first()?.0.root;
         let batch = Batch::parse(leaver.stores()?.store().own_batch(&root).ok()??)?;
+        let last = self.hosts[member].summary()?.block.plus(2 * Lease::LEAST_BLOCKS);
+        let nonce = Lease { leaver: NodeId(leaver.id.0), last }.nonce();
         let request = self.audit.hand_on(leaver.id, self.hosts[member].id, &batch);
         self.audit.chains.note("handed-on");
-        self.tell_orderer(member, Input::TakeOn { ticket: request.0, batch, nonce: root });
+        self.tell_orderer(member, Input::TakeOn { ticket: request.0, batch, nonce });
         Some(HandingOn { root, request, until: self.now + PATIENCE })
     }
 }

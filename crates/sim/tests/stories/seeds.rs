@@ -203,3 +203,11 @@ fn histories_with_time_and_wrong_clocks_keep_every_promise() {
         assert!(tally.troubles.get(what) > Some(&20), "{what} is rare");
     }
 }
+
+#[test]
+fn histories_in_which_leases_end_keep_every_promise() {
+    let tally = tidelog_sim::play_all_leases(0..60);
+    assert_passed(&tally);
+    let [stalled, ordered] = ["stalled-piece", "ordered-piece"].map(|it| tally.troubles[it]);
+    assert!(ordered > 15 && stalled > ordered + 15, "{ordered} of {stalled} pieces were ordered");
+}
