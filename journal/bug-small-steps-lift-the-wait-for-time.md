@@ -1,9 +1,16 @@
-# Small steps of the clocks lift the wait for the time
+# Small steps of the clocks lifted the wait for the time
 
-**Found by** an independent test of time. It is open.
+## How it showed
+In an independent test of time, all clocks were 5 minutes late, and stepped by 3 s three times. When they were then set right, 14 of 22 payments got a time 5 minutes early.
 
-**How it showed.** All clocks were 5 minutes late, and stepped by 3 s three times. When they were then set right, 14 of 22 payments got a time 5 minutes early.
+## Cause
+[The fix for a clock that keeps stepping](bug-a-stepping-late-clock-stopped-saving.md) counted steps until there had been none for 10 minutes, also those that were believed. After three, entries no longer waited for a doubt.
 
-**Cause.** [The fix for a clock that keeps stepping](bug-a-stepping-late-clock-stopped-saving.md) counts steps until there has been none for 10 minutes, also those that were believed. After three, entries no longer wait for a doubt. We kept that fix, since the bug before it stopped all saving.
+## Fix
+The count belongs to one doubt, and ends with it. A step of under a minute neither counts nor begins that doubt anew. When the doubt ends, the validator believes the lower of the two settings, and doubts the rest as a new step.
+The count may now reach eight, since [the wait has a bound of its own](whom-entries-wait-for.md).
 
-**What to try.** Count only steps that interrupt a doubt, or bound the length of all doubts together. It has no test yet.
+Counting every step that interrupts a doubt would not have done. Small steps every few seconds would still lift the wait, and would keep a corrected clock from ever being believed.
+
+## Tests
+`small_steps_before_clocks_are_set_right_backdate_no_entry` and `small_steps_after_clocks_are_set_right_backdate_no_entry`, in the simulator.

@@ -25,7 +25,7 @@ No format changes, so the rule needs no charter. It holds once n − f running v
 ## When the wait ends
 
 One wrong clock used to delay only its own lane. Beside a validator that is down it could now delay everybody, so validators ask each other about their clocks.
-Denials by half of them end the wait in one round trip. Otherwise only the time in which a quorum answers counts against it, so no stall uses it up.
+Denials by half of them end the wait in one round trip. Otherwise only the time in which a quorum answers counts against it, so no stall uses it up. [A later change](whom-entries-wait-for.md) simplified this.
 
 The question rides in the nonce of an echo. A new message would have needed a version of the wire, and would have got no answer from 0.3.0, whose answers are needed for the wait to end.
 
@@ -44,7 +44,7 @@ The same answers keep [false ticks](bug-a-stopped-validators-false-tick.md) out 
 - **A clock that nobody supports can name the log's next minute.** Two such clocks and a liar then made the time a minute early. It now names the minute that most clocks have reached.
 - **A validator that has just started can always serve its whole doubt.** Two of four that had been down for ten minutes then cost 30 s, although the others had never stopped. It now takes the word of f + 1 peers that are sure, if nobody denies it.
 - **One upgraded validator in each quorum is enough.** With one of four down and one on 0.3.0, a payment after a day off waited for 50 s, and still got the old time. A late clock does the same in the simulator.
-  Such a validator proposes a stale cut, and an asynchronous view cannot end without the cuts of a quorum. So the others must give up, and the coin may pick that cut. This is still open.
+  Such a validator proposes a stale cut, and an asynchronous view cannot end without the cuts of a quorum. So the others must give up, and the coin may pick that cut. [That was mended later.](bug-stale-cut-in-a-bare-quorum.md)
 
 ## What it costs
 

@@ -53,6 +53,13 @@ impl WallClocks {
         *self.by_number.last_key_value()?.1
     }
 
+    /// Whether a block is known, and has less than the true minute.
+    pub fn is_behind(&self, block: BlockNumber) -> bool {
+        self.by_number
+            .get(&block)
+            .map_or(block == BlockNumber(0), |time| *time < Some(Minute::at(self.true_time())))
+    }
+
     pub fn on_block(&mut self, block: &Block) {
         let (number, time) = (block.number, block.time());
         assert!(

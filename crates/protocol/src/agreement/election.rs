@@ -68,21 +68,24 @@ impl Election {
         self.coin == Some(coin)
     }
 
-    /// Returns this validator's share, once, when it may be released.
-    pub fn release_share(&mut self, cx: &mut Context) -> Option<CoinShare> {
+    /// Returns this validator's share, once, when it may be released. It does not wait for the `stale` proposers.
+    pub fn release_share(&mut self, cx: &mut Context, stale: &ValidatorSet) -> Option<CoinShare> {
         if self.share.is_some() {
             return None;
         }
-        // One of f + 1 shares is honest, and so q proposers have a commit certificate.
-        let due = self.shares.len() > cx.thresholds().f || self.has_quorum_of_commits(cx);
+        // One of f + 1 shares is honest, and so q proposers have a commit certificate or are stale.
+        let due = self.shares.len() > cx.thresholds().f || self.has_quorum_of_commits(cx, stale);
         self.share = due.then(|| cx.signer.share(&self.statement)).flatten();
         self.share
     }
 
     /// Verifies the commit certificates all at once, and one by one only if that fails.
-    fn has_quorum_of_commits(&mut self, cx: &mut Context) -> bool {
+    fn has_quorum_of_commits(&mut self, cx: &mut Context, stale: &ValidatorSet) -> bool {
         let q = cx.thresholds().q;
-        if self.commits.len() < q {
+        let are_enough = |commits: &BTreeMap<_, _>| {
+            commits.len() + stale.iter().filter(|it| !commits.contains_key(it)).count() >= q
+        };
+        if !are_enough(&self.commits) {
             return false;
         }
         let unverified = self.commits.values().filter(|(_, verified)| !verified);
@@ -96,7 +99,7 @@ impl Election {
         for proposer in cx.thresholds().validators() {
             self.verified_commit(cx, proposer);
         }
-        self.commits.len() >= q
+        are_enough(&self.commits)
     }
 
     fn verified_commit(

@@ -83,8 +83,8 @@ impl Instance {
                 Record::Proposal(own) if own.ballot.view == view => {
                     current.proposer = Some(Proposer::new(cx, own.clone()))
                 }
-                Record::LockVote(ballot, _) if ballot.view == view => {
-                    current.voter.note_lock_vote(ballot)
+                Record::LockVote(ballot, fresh) if ballot.view == view => {
+                    current.voter.note_lock_vote(ballot, fresh.is_some())
                 }
                 Record::CommitVote(certificate) if certificate.ballot.view == view => {
                     current.voter.note_commit_vote(certificate.clone())
@@ -342,7 +342,8 @@ impl Instance {
         routes: &Routes,
     ) -> Option<ElectedCertificate> {
         self.relay(cx, routes);
-        if let Some(share) = self.current.election.release_share(cx) {
+        let stale = self.stale_proposers(cx, lanes);
+        if let Some(share) = self.current.election.release_share(cx, &stale) {
             cx.broadcast(self.message(ViewMessage::CoinShare(share)));
         }
         self.current.election.make_coin(cx);
@@ -370,6 +371,17 @@ impl Instance {
             self.resend(cx, &cx.env.everyone());
         }
         None
+    }
+
+    /// Whose cuts lack the ticks that entries wait for, although those have come. A proposer cannot change its cut, so
+    /// an asynchronous view must be able to end without theirs (rules A5 and X16).
+    fn stale_proposers(&self, cx: &Context, lanes: &Lanes) -> ValidatorSet {
+        if self.leader().is_some() || !lanes.can_bring_time(&cx.env, self.number) {
+            return ValidatorSet::default();
+        }
+        let cuts = self.current.voter.fresh_cuts(&self.records);
+        let stale = cuts.filter(|(_, cut)| !lanes.is_timely(&cx.env, self.number, &cut.tips));
+        stale.map(|(proposer, _)| proposer).collect()
     }
 
     /// Whether this validator is a proposer of the view, and has yet to propose.

@@ -17,6 +17,8 @@ use crate::wire::{
 pub(super) struct Voter {
     /// The cut that each proposer got a lock vote for.
     lock_votes: BTreeMap<ValidatorId, (Digest, Option<Vote>)>,
+    /// Those of these proposers whose cut no lock dictated.
+    fresh: ValidatorSet,
     /// The lock certificate that each proposer got a commit vote for.
     commit_votes: BTreeMap<ValidatorId, (QuorumCertificate, Option<Vote>)>,
     /// The lock certificates that have come since the last poll, and are verified together.
@@ -54,7 +56,8 @@ fn expand(compact: &CompactCut, digest: &Digest, lanes: &Lanes) -> Option<Cut> {
 }
 
 impl Voter {
-    pub fn note_lock_vote(&mut self, ballot: &Ballot) {
+    pub fn note_lock_vote(&mut self, ballot: &Ballot, is_fresh: bool) {
+        self.fresh.extend(is_fresh.then_some(ballot.proposer));
         let earlier = self.lock_votes.insert(ballot.proposer, (ballot.cut, None));
         assert!(earlier.is_none(), "a proposer gets one lock vote in a view (rule A2)");
     }
@@ -102,8 +105,8 @@ impl Voter {
     ) {
         debug_assert!(fresh.as_ref().is_none_or(|cut| cut.digest() == ballot.cut));
         self.waiting.remove(&ballot.proposer);
+        self.note_lock_vote(&ballot, fresh.is_some());
         records.add(cx, &Record::LockVote(ballot, fresh));
-        self.note_lock_vote(&ballot);
         self.repeat_lock_vote(cx, &ballot);
     }
 
@@ -123,6 +126,16 @@ impl Voter {
         if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal) {
             reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
+    }
+
+    /// The fresh cuts that have or wait for its vote, with their proposers.
+    pub fn fresh_cuts<'a>(
+        &'a self,
+        records: &'a Records,
+    ) -> impl Iterator<Item = (ValidatorId, &'a Cut)> {
+        let voted = self.fresh.iter().map(|it| (it, records.cut(&self.lock_votes[&it].0)));
+        let waiting = self.waiting.iter().map(|(proposer, it)| (*proposer, it.cut.as_ref()));
+        voted.chain(waiting).filter_map(|(proposer, cut)| Some((proposer, cut?)))
     }
 
     /// Whether a proposal of this proposer waits for its vote.

@@ -23,9 +23,15 @@ impl Lanes {
     }
 
     /// Whether the claimed tips would bring the minute that entries wait for.
-    pub fn has_awaited_ticks(&self, env: &Env) -> bool {
+    fn has_awaited_ticks(&self, env: &Env) -> bool {
         let headers = self.claimed().filter_map(|tip| self.unordered(*tip)).flatten();
         env.awaited.as_ref().is_some_and(|it| brings(env, it, &Vec::from_iter(headers)))
+    }
+
+    /// Whether entries wait for the time, and a fresh cut in `instance` could bring it.
+    pub fn can_bring_time(&self, env: &Env, instance: BlockNumber) -> bool {
+        env.awaited.as_ref().is_some_and(|it| instance == it.head.next())
+            && self.has_awaited_ticks(env)
     }
 
     /// Whether the log's time allows a vote for a cut with these `tips`.

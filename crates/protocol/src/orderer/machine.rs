@@ -159,22 +159,19 @@ impl Orderer {
 
     /// Decides whether entries wait for the log's time. No vote may go by an earlier look or head (rule X16).
     fn look_at_clock(&mut self) {
-        let (ticker, head) = (&mut self.policy.ticker, self.ledger.head());
-        ticker.look(&mut self.cx.env, head.block.time());
+        let head = self.ledger.head();
         let awaited =
             |minute| AwaitedTime { minute, head: head.block.number, clocks: head.clocks.clone() };
-        self.cx.env.awaited = ticker.awaited(&self.cx.env).map(awaited);
+        self.cx.env.awaited = self.policy.ticker.look(&mut self.cx.env, head).map(awaited);
     }
 
     /// Answers about clocks show that the order can move. So only a voter gives one, and it waits for the disk like a vote.
-    fn echo(&mut self, to: ValidatorId, nonce: u64) {
-        let Some(question) = ClockClaim::in_nonce(nonce) else {
-            return self.cx.send_now([to], LinkMessage::Pong { nonce });
-        };
+    fn tell_time(&mut self, to: ValidatorId, question: ClockClaim) {
         if self.recovery.state(self.head()) == VotingState::Voting {
             self.look_at_clock();
-            let nonce = self.policy.ticker.answer(question).nonce();
-            self.cx.send(to, LinkMessage::Pong { nonce });
+            if let Some(answer) = self.policy.ticker.answer(&self.cx.env, to, question) {
+                self.cx.send(to, LinkMessage::Pong { nonce: answer.nonce() });
+            }
         }
     }
 
@@ -235,11 +232,13 @@ impl Orderer {
                 self.on_link_message(from, LinkMessage::Echo(nonce));
             }
             LinkMessage::Padding(_) => {}
-            LinkMessage::Echo(nonce) => {
-                if self.cx.admits(from, 1) {
-                    self.echo(from, nonce);
+            LinkMessage::Echo(nonce) => match ClockClaim::in_nonce(nonce) {
+                Some(question) => self.tell_time(from, question),
+                None if self.cx.admits(from, 1) => {
+                    self.cx.send_now([from], LinkMessage::Pong { nonce })
                 }
-            }
+                None => {}
+            },
             LinkMessage::Pong { nonce } => match ClockClaim::in_nonce(nonce) {
                 Some(answer) => self.policy.ticker.on_answer(&self.cx.env, from, answer),
                 None => self.policy.on_pong(&self.cx.env, from, nonce),
@@ -373,9 +372,6 @@ impl Orderer {
         if fit_to_lead && let Some(question) = policy.ticker.question(&mut cx.env) {
             let peers = cx.thresholds().validators().filter(|it| *it != cx.me()).collect();
             cx.send_to(peers, LinkMessage::Echo(question.nonce()));
-            if lanes.has_awaited_ticks(&cx.env) {
-                policy.ticker.on_awaited_ticks();
-            }
         }
         if let Some(padding) = policy.padding(&mut cx.env) {
             let peers = padding.to.iter().map(|(peer, _)| *peer);

@@ -3,17 +3,19 @@
 //! A tick is due whenever the lane's newest names another minute than it should. That covers a new minute, a start, a
 //! new epoch, a void tick and a clock that was set back. The lanes take turns, so that their ticks come as no burst.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Minute, ValidatorId};
+use tidelog_core::{BlockNumber, FullBlock, Minute, ValidatorId};
 
 use super::parameters::ordering::ticker::{
-    LONGEST_LAG, SHORTEST_INTERVAL, SLOWEST_TICK, SMALLEST_STEP, TURN,
+    ANSWERS_PER_S, LONGEST_LAG, SHORTEST_INTERVAL, SMALLEST_STEP, STALL, TURN,
 };
-use super::time_lag::TimeLag;
-use super::trusted_clock::{Bounds, TrustedClock, wait_at_start};
+use super::time_lag::{Silences, TimeLag};
+use super::trusted_clock::{Bounds, TrustedClock};
 use crate::clock::ClockReading;
 use crate::env::Env;
+use crate::rate_limiter::RateLimiter;
 use crate::wire::ClockClaim;
 
 #[derive(Default)]
@@ -23,8 +25,9 @@ pub(crate) struct Ticker {
     /// What it made of that at the last look.
     time: Bounds,
     lag: Option<TimeLag>,
-    /// A lag that begins before this is not waited for, or a clock that is seconds off would cost a wait in each minute.
-    given_up_until: Duration,
+    silences: Silences,
+    /// A peer that has used up its budget for other requests must still learn when to stop waiting.
+    answer_budgets: BTreeMap<ValidatorId, RateLimiter>,
     next_at: Duration,
 }
 
@@ -33,34 +36,29 @@ impl Ticker {
         self.clock.get_or_insert(TrustedClock::new(env, reading)).on_reading(env, reading);
     }
 
-    /// Holds the clock against the log's `agreed` time. All else goes by the last such look.
-    pub fn look(&mut self, env: &mut Env, agreed: Option<Minute>) {
-        let Some(clock) = &mut self.clock else { return };
-        let undisputed = self.lag.as_ref().and_then(|it| it.undisputed(env));
-        self.time = clock.bounds(env, agreed, undisputed);
-        let Bounds { earliest, latest } = self.time;
+    /// Holds the clock against the log's `head`, and returns the minute that the log must reach before it orders an
+    /// entry, if it lacks one. All else goes by the last such look.
+    pub fn look(&mut self, env: &mut Env, head: &FullBlock) -> Option<Minute> {
+        let (agreed, word) = (head.block.time(), self.lag.as_ref().map(|it| it.word(env)));
+        self.time = self.clock.as_mut()?.bounds(env, agreed, word.unwrap_or_default());
         let has_time = env.rules.protocol.has_time()
             && (agreed.is_some() || env.first_block == BlockNumber(0));
-        let needed = latest.map(|it| Minute::at(it.saturating_sub(LONGEST_LAG)));
-        let Some(needed) = needed.filter(|it| has_time && agreed.unwrap_or_default() < *it) else {
-            self.lag = None;
-            return;
+        let overdue = |time: Option<Duration>| {
+            Minute::at(time.unwrap_or_default().saturating_sub(LONGEST_LAG))
         };
-        let leap = latest.zip(agreed).map(|(it, log)| it.saturating_sub(next(log).start()));
-        let has_given_up = env.now < self.given_up_until;
-        let lag = self.lag.get_or_insert_with(|| TimeLag::new(env, needed, has_given_up));
-        // Peers that have just started doubt their clocks, and a tick may be behind a large batch on a thin link.
-        let is_coming = lag.supported(env) > agreed;
-        let ticks_take = leap.map(|it| if is_coming { SLOWEST_TICK } else { wait_at_start(it) });
-        lag.update(env, needed, ticks_take.unwrap_or_default(), earliest != latest);
-        if lag.has_given_up {
-            self.given_up_until = env.now + Minute::LENGTH;
+        if !has_time || overdue(self.time.latest) <= agreed.unwrap_or_default() {
+            self.silences.retain(|peer, _| Some(head.clocks.of(*peer)) < agreed);
+            self.lag = None;
+            return None;
         }
-    }
-
-    /// The minute that the log must reach before it orders an entry, if it lacks one.
-    pub fn awaited(&self, env: &Env) -> Option<Minute> {
-        self.lag.as_ref().filter(|it| it.is_awaited(env)).map(|it| it.needed)
+        let lag = self.lag.get_or_insert_with(|| TimeLag::new(env));
+        lag.ask_about(env, overdue(self.time.latest));
+        if self.time.is_lasting && lag.has_heard_peers() {
+            self.time.latest = self.time.earliest;
+        }
+        let needed = overdue(self.time.latest);
+        let doubts = self.time.earliest < Some(needed.start());
+        lag.awaited(env, &self.silences, (agreed, needed), doubts)
     }
 
     /// What to ask all peers now, if anything.
@@ -68,22 +66,28 @@ impl Ticker {
         self.lag.as_mut()?.question(env)
     }
 
-    pub fn answer(&self, question: ClockClaim) -> ClockClaim {
-        let (asked, Bounds { earliest, latest }) = (question.minute(), self.time);
-        match Minute::at(latest.unwrap_or_default()) {
+    pub fn answer(
+        &mut self,
+        env: &Env,
+        peer: ValidatorId,
+        question: ClockClaim,
+    ) -> Option<ClockClaim> {
+        let (asked, Bounds { earliest, latest, .. }) = (question.minute(), self.time);
+        self.silences.remove(&peer);
+        self.lag.iter_mut().for_each(|it| it.on_question(peer, asked));
+        let budget = RateLimiter::new(ANSWERS_PER_S, STALL);
+        let budget = self.answer_budgets.entry(peer).or_insert(budget);
+        (budget.ready_at() <= env.now).then(|| budget.spend(env.now, 1))?;
+        Some(match Minute::at(latest.unwrap_or_default()) {
             own if own < asked => ClockClaim::Behind(own),
             _ if earliest < Some(asked.start()) => ClockClaim::Reached(asked),
             _ => ClockClaim::Sure(asked),
-        }
+        })
     }
 
     pub fn on_answer(&mut self, env: &Env, peer: ValidatorId, answer: ClockClaim) {
-        self.lag.iter_mut().for_each(|it| it.on_answer(env, peer, answer));
-    }
-
-    /// Enough ticks have their certificates, so only agreement is left to wait for.
-    pub fn on_awaited_ticks(&mut self) {
-        self.lag.iter_mut().for_each(TimeLag::on_ticks);
+        self.silences.remove(&peer);
+        self.lag.iter_mut().for_each(|it| it.on_answer(env, &mut self.silences, peer, answer));
     }
 
     /// The minute to name now, if the log has the time `agreed`, and the lane's newest tick has `named` another.

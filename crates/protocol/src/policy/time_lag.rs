@@ -1,70 +1,112 @@
 //! For how long entries wait while the log's time is behind this validator's clock (rule X16).
 //!
 //! The wait must end, since this clock may be the wrong one, and liars can vote and never tick. So the validator asks
-//! its peers again and again whether their clocks have reached the minute that it waits for. It stops waiting if so many
-//! deny it that no majority is left, or if a quorum has been answering for long enough. A stall uses up no patience.
+//! its peers again and again how far their clocks have come. Entries wait only for a minute that more than half of the
+//! validators may yet name, and only until the patience for this lag is used up. All of that is measured in the time
+//! for which a quorum has been answering, so a stall counts for nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_core::{Minute, ValidatorId, ValidatorSet};
 
-use super::parameters::ordering::ticker::{ASK_EVERY, LONGEST_ROUND, PATIENCE, STALL};
+use super::parameters::ordering::ticker::{
+    ASK_EVERY, HEARING, LONGEST_EXCUSE, LONGEST_ROUND, PATIENCE, SLOWEST_TICK, STALL,
+};
+use super::trusted_clock::{PeersWord, wait_at_start};
 use crate::env::Env;
 use crate::wire::ClockClaim;
 
-/// One stretch for which the log lacks the minute `needed`, or an earlier one.
+/// For how long each peer has left the questions unanswered. It adds up over lags, or a peer that is down would cost a
+/// wait in each minute.
+pub(super) type Silences = BTreeMap<ValidatorId, Duration>;
+
+/// One stretch for which the log lacks a minute that the clock may have reached.
+#[derive(Default)]
 pub(super) struct TimeLag {
-    pub needed: Minute,
+    /// That minute, and for how long the peers have been answering since it last leapt.
+    asked: Minute,
+    heard_for: Duration,
+    ask_at: Duration,
     /// The newest of each peer.
     answers: BTreeMap<ValidatorId, ClockClaim>,
     /// Who has answered in this round, which lasts until a quorum has.
     answered: ValidatorSet,
     round_began: Duration,
-    /// How long the rounds have lasted in all.
+    /// The length of the rounds that have ended since the last look.
+    uncounted: Duration,
+    /// How long entries have waited for the doubt of this validator's own clock, and for all else.
+    excused: Duration,
     waited: Duration,
-    /// The same when the ticks for the needed minute had come.
-    ticks_took: Option<Duration>,
-    ask_at: Duration,
-    pub has_given_up: bool,
+    is_awaited: bool,
+    has_warned: bool,
 }
 
 impl TimeLag {
-    pub fn new(env: &Env, needed: Minute, has_given_up: bool) -> Self {
-        let (answers, answered, waited, ticks_took, ask_at) = Default::default();
-        let round_began = env.now;
-        Self { needed, answers, answered, round_began, waited, ticks_took, ask_at, has_given_up }
+    pub fn new(env: &Env) -> Self {
+        Self { round_began: env.now, ..Self::default() }
     }
 
-    /// The peers' ticks may `take` so long. No patience runs out while it `doubts` its own clock.
-    pub fn update(&mut self, env: &Env, needed: Minute, take: Duration, doubts: bool) {
-        if std::mem::replace(&mut self.needed, needed) != needed {
-            self.ticks_took = None;
+    pub fn ask_about(&mut self, env: &Env, minute: Minute) {
+        // Those who end a stall may have other clocks.
+        if !self.is_awaited && env.now >= self.round_began + STALL {
+            *self = Self::new(env);
+        }
+        let before = std::mem::replace(&mut self.asked, minute);
+        if before != minute {
+            if before != previous(minute) {
+                self.heard_for = Duration::ZERO;
+            }
             // A peer that has fallen silent supports no minute for long, and is no likelier to tick than before.
-            let is_recent =
-                |it: &ClockClaim| it.minute().start() + Minute::LENGTH >= needed.start();
             self.answers.retain(|peer, it| {
-                env.thresholds.contains(*peer) && (is_denial(it) || is_recent(it))
+                env.thresholds.contains(*peer)
+                    && (matches!(it, ClockClaim::Behind(_)) || it.minute() >= previous(minute))
             });
         }
-        // Those who end a stall may have other clocks.
-        if self.has_given_up && env.now >= self.round_began + STALL {
-            *self = Self::new(env, needed, false);
+    }
+
+    /// The minute that entries wait for, if the log has the time `agreed` and should have `needed`. The validator
+    /// may still `doubt` that this has come.
+    pub fn awaited(
+        &mut self,
+        env: &Env,
+        silences: &Silences,
+        (agreed, needed): (Option<Minute>, Minute),
+        doubt: bool,
+    ) -> Option<Minute> {
+        let rounds = std::mem::take(&mut self.uncounted);
+        match self.is_awaited {
+            true if doubt && self.excused < LONGEST_EXCUSE => self.excused += rounds,
+            true => self.waited += rounds,
+            false => {}
         }
-        let take = self.ticks_took.map_or(take, |it| it.min(take));
-        if doubts {
-            (self.has_given_up, self.waited) = (false, self.waited.min(take));
-        }
-        if self.waited > take + PATIENCE && !std::mem::replace(&mut self.has_given_up, true) {
+        // The longer the log has stood still, the farther apart the validators may come back.
+        let lag = agreed.map(|it| previous(needed).start().saturating_sub(it.start()));
+        let longest_silence = PATIENCE + wait_at_start(lag.unwrap_or_default());
+        let peers = env.thresholds.validators().filter(|it| *it != env.me);
+        let present = peers.filter(|it| silences.get(it) <= Some(&longest_silence));
+        let hopes = present.map(|peer| match self.answers.get(&peer) {
+            // Its own minute may have begun just now.
+            Some(ClockClaim::Behind(own)) if *own < needed => previous(*own),
+            _ => needed,
+        });
+        // A tick may be behind a large batch on a thin link.
+        let patience = PATIENCE + agreed.map_or(Duration::ZERO, |_| SLOWEST_TICK);
+        let is_lacking = |minute: &Minute| agreed.unwrap_or_default() < *minute;
+        let awaited = reached_by(env.thresholds.n / 2, hopes)
+            .filter(|it| is_lacking(it) && self.waited <= patience);
+        self.is_awaited = awaited.is_some();
+        if !self.is_awaited
+            && is_lacking(&needed)
+            && self.heard_for > longest_silence
+            && !std::mem::replace(&mut self.has_warned, true)
+        {
             tracing::warn!(
                 "the log's time stays behind this clock, and entries go on with that time: \
                  check the clocks of all validators"
             );
         }
-    }
-
-    pub fn on_ticks(&mut self) {
-        self.ticks_took.get_or_insert(self.waited);
+        awaited
     }
 
     /// What to ask all peers now, if anything.
@@ -72,44 +114,71 @@ impl TimeLag {
         env.reached(self.ask_at).then(|| {
             self.ask_at = env.now + ASK_EVERY;
             env.wake_at(self.ask_at);
-            ClockClaim::Reached(self.needed)
+            ClockClaim::Reached(self.asked)
         })
     }
 
-    pub fn on_answer(&mut self, env: &Env, peer: ValidatorId, answer: ClockClaim) {
+    /// A peer that asks about a `minute` no longer denies it.
+    pub fn on_question(&mut self, peer: ValidatorId, minute: Minute) {
+        if let Some(answer @ ClockClaim::Behind(_)) = self.answers.get_mut(&peer)
+            && minute >= self.asked
+        {
+            *answer = ClockClaim::Reached(minute);
+        }
+    }
+
+    pub fn on_answer(
+        &mut self,
+        env: &Env,
+        silences: &mut Silences,
+        peer: ValidatorId,
+        answer: ClockClaim,
+    ) {
         self.answers.insert(peer, answer);
-        self.answered.insert(peer);
-        if self.answered.len() + 1 >= env.thresholds.q {
-            self.waited += env.now.saturating_sub(self.round_began).min(LONGEST_ROUND);
+        self.answered.extend([peer, env.me]);
+        if self.answered.len() >= env.thresholds.q {
+            let round = env.now.saturating_sub(self.round_began).min(LONGEST_ROUND);
+            for silent in env.thresholds.validators().filter(|it| !self.answered.contains(*it)) {
+                *silences.entry(silent).or_default() += round;
+            }
+            self.heard_for += round;
+            self.uncounted += round;
             (self.answered, self.round_began) = (ValidatorSet::default(), env.now);
         }
     }
 
-    /// The latest minute, up to the needed one, that more than half of the clocks have reached.
+    /// Whether the peers have had the time to second the minute.
+    pub fn has_heard_peers(&self) -> bool {
+        self.heard_for > HEARING
+    }
+
+    /// The latest minute, up to the one that it asks about, that more than half of the clocks have reached.
     pub fn supported(&self, env: &Env) -> Option<Minute> {
-        let mut minutes = Vec::from_iter(self.answers.values().map(|it| it.minute()));
-        minutes.sort_unstable();
-        minutes.into_iter().nth_back(env.thresholds.n / 2 - 1).min(Some(self.needed))
+        let minutes = self.answers.values().map(|it| it.minute());
+        reached_by(env.thresholds.n / 2, minutes).min(Some(self.asked))
     }
 
-    /// The needed minute, if an honest peer is sure of it, and none has denied it although it had the time. A silent
-    /// peer might deny it, so then the sure ones must be more than the liars and one wrong clock.
-    pub fn undisputed(&self, env: &Env) -> Option<Minute> {
-        let sure = self.answers.values().filter(|it| **it == ClockClaim::Sure(self.needed));
+    pub fn word(&self, env: &Env) -> PeersWord {
+        let answers = || self.answers.values();
+        let sure =
+            || answers().filter(|it| matches!(it, ClockClaim::Sure(_))).map(|it| it.minute());
+        // A silent peer might deny it, so then the sure ones must be more than the liars and one wrong clock.
         let is_any_silent = self.answers.len() + 1 < env.thresholds.n;
-        let are_enough = sure.count() > env.thresholds.f + usize::from(is_any_silent);
-        (self.waited > LONGEST_ROUND && are_enough && self.denials() == 0).then_some(self.needed)
-    }
-
-    pub fn is_awaited(&self, env: &Env) -> bool {
-        !self.has_given_up && 2 * self.denials() < env.thresholds.n
-    }
-
-    fn denials(&self) -> usize {
-        self.answers.values().filter(|it| is_denial(it)).count()
+        let is_undenied = self.heard_for > LONGEST_ROUND
+            && !answers().any(|it| matches!(it, ClockClaim::Behind(_)));
+        let [seconded, undisputed] = [false, is_any_silent]
+            .map(|one_more| reached_by(env.thresholds.f + 1 + usize::from(one_more), sure()));
+        PeersWord { seconded, undisputed: undisputed.filter(|_| is_undenied) }
     }
 }
 
-fn is_denial(answer: &ClockClaim) -> bool {
-    matches!(answer, ClockClaim::Behind(_))
+/// The latest minute that `count` of these have reached.
+fn reached_by(count: usize, minutes: impl Iterator<Item = Minute>) -> Option<Minute> {
+    let mut minutes = Vec::from_iter(minutes);
+    minutes.sort_unstable();
+    minutes.into_iter().nth_back(count - 1)
+}
+
+fn previous(minute: Minute) -> Minute {
+    Minute::at(minute.start().saturating_sub(Minute::LENGTH))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidelog_core::Minute;
 
 use super::parameters::ordering::ticker::{
-    LEAP_PER_WAIT, LONGEST_WAIT_AT_START, MOST_STEPS, SETTLING, SMALLEST_STEP, WAIT_AFTER_STEP,
+    LEAP_PER_WAIT, LONGEST_WAIT_AT_START, MOST_LEAPS, SETTLING, SMALLEST_STEP, WAIT_AFTER_STEP,
 };
 use crate::clock::ClockReading;
 use crate::env::Env;
@@ -18,12 +18,18 @@ pub(super) struct TrustedClock {
     reading: ClockReading,
     read_at: Duration,
     first_read_at: Duration,
-    /// When it was first read, or last stepped.
-    steady_since: Duration,
-    /// How often it has stepped since it was last steady for [`SETTLING`].
-    steps: u32,
-    /// The [`ClockReading::boot`] of the last reading that was believed.
+    /// The [`ClockReading::boot`] that was last believed.
     believed_boot: Option<Duration>,
+    doubt: Option<Doubt>,
+}
+
+/// A setting of the clock that is not yet believed. The clock keeps to it while it stays within a minute.
+#[derive(Clone, Copy)]
+struct Doubt {
+    boot: Duration,
+    since: Duration,
+    /// How many others the clock has left since it was last believed.
+    leaps: u32,
 }
 
 /// The Unix time, as far as it is known. The two differ while a leap may as well be true as false.
@@ -33,20 +39,37 @@ pub(super) struct Bounds {
     pub earliest: Option<Duration>,
     /// What may have come. Entries wait for this.
     pub latest: Option<Duration>,
+    /// Whether they will differ for longer than entries can wait.
+    pub is_lasting: bool,
+}
+
+/// The latest minutes that an honest peer is sure of.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PeersWord {
+    pub seconded: Option<Minute>,
+    /// No peer denies this one.
+    pub undisputed: Option<Minute>,
 }
 
 impl TrustedClock {
     pub fn new(env: &Env, reading: ClockReading) -> Self {
-        let [read_at, first_read_at, steady_since] = [env.now; 3];
-        Self { reading, read_at, first_read_at, steady_since, steps: 0, believed_boot: None }
+        let doubt = Some(Doubt { boot: reading.boot, since: env.now, leaps: 0 });
+        Self { reading, read_at: env.now, first_read_at: env.now, believed_boot: None, doubt }
     }
 
     pub fn on_reading(&mut self, env: &Env, reading: ClockReading) {
-        if reading.boot.abs_diff(self.reading.boot) >= SMALLEST_STEP {
-            let earlier = if env.now < self.steady_since + SETTLING { self.steps } else { 0 };
-            (self.steady_since, self.steps) = (env.now, earlier.saturating_add(1));
-        }
         (self.reading, self.read_at) = (reading, env.now);
+        self.update_doubt(env);
+    }
+
+    fn update_doubt(&mut self, env: &Env) {
+        let boot = self.reading.boot;
+        if self.believed_boot.is_some_and(|it| it.abs_diff(boot) < SMALLEST_STEP) {
+            (self.believed_boot, self.doubt) = (Some(boot), None);
+        } else if self.doubt.is_none_or(|it| it.boot.abs_diff(boot) >= Minute::LENGTH) {
+            let leaps = self.doubt.map_or(0, |it| it.leaps.saturating_add(1));
+            self.doubt = Some(Doubt { boot, since: env.now, leaps });
+        }
     }
 
     /// The Unix time that the clock shows, whether or not that is believed.
@@ -54,36 +77,36 @@ impl TrustedClock {
         self.reading.time.saturating_add(env.now.saturating_sub(self.read_at))
     }
 
-    /// What time it is, if the log has the time `agreed`, and the peers call a later one `undisputed`.
-    pub fn bounds(
-        &mut self,
-        env: &mut Env,
-        agreed: Option<Minute>,
-        undisputed: Option<Minute>,
-    ) -> Bounds {
+    /// What time it is, if the log has the time `agreed`.
+    pub fn bounds(&mut self, env: &mut Env, agreed: Option<Minute>, word: PeersWord) -> Bounds {
         let (shown, ClockReading { boot, founded, .. }) = (self.shown(env), self.reading);
-        let counted = self.believed_boot.map(|it| it.saturating_add(shown).saturating_sub(boot));
-        // A count that is behind the log's time began at a wrong clock.
-        let counted =
-            counted.filter(|it| agreed.is_none_or(|log| *it + Minute::LENGTH >= log.start()));
-        let known =
-            counted.max(agreed.or(founded).max(undisputed).map(|it| it.start() + Minute::LENGTH));
-        let leap = shown.saturating_sub(known.unwrap_or(shown));
-        let (least, most) = WAIT_AFTER_STEP.into_inner();
-        let has_settled = self.steady_since >= self.first_read_at + SETTLING;
-        let wait = match counted {
-            Some(counted) if counted.abs_diff(shown) < SMALLEST_STEP => Duration::ZERO,
-            Some(_) if has_settled => (leap / LEAP_PER_WAIT).clamp(least, most),
-            Some(_) => wait_at_start(leap).max(least),
-            None => wait_at_start(leap),
-        };
-        if env.reached(self.steady_since + wait) {
-            self.believed_boot = Some(boot);
-            return Bounds { earliest: Some(shown), latest: Some(shown) };
+        let end = |minute: Option<Minute>| minute.map(|it| it.start() + Minute::LENGTH);
+        let leap = |from: Option<Duration>| shown.saturating_sub(from.unwrap_or(shown));
+        while let Some(doubt) = self.doubt {
+            let counted =
+                self.believed_boot.map(|it| it.saturating_add(shown).saturating_sub(boot));
+            // A count that is behind the log's time began at a wrong clock.
+            let counted =
+                counted.filter(|it| agreed.is_none_or(|log| *it + Minute::LENGTH >= log.start()));
+            let known = counted.max(end(agreed.or(founded).max(word.undisputed)));
+            let mut wait = wait_at_start(leap(known));
+            if counted.is_some() {
+                let (least, most) = WAIT_AFTER_STEP.into_inner();
+                let most = if doubt.since < self.first_read_at + SETTLING { least } else { most };
+                let unseconded = leap(known.max(end(word.seconded)));
+                wait = wait.max((unseconded / LEAP_PER_WAIT).clamp(least, most));
+            }
+            if !env.reached(doubt.since + wait) {
+                let earliest = counted.map(|it| it.min(shown));
+                let latest = counted.max(Some(shown));
+                let latest = if doubt.leaps > MOST_LEAPS { earliest } else { latest };
+                return Bounds { earliest, latest, is_lasting: wait > LONGEST_WAIT_AT_START };
+            }
+            // What the clock has gained meanwhile is a step of its own.
+            (self.believed_boot, self.doubt) = (Some(doubt.boot.min(boot)), None);
+            self.update_doubt(env);
         }
-        let ends_soon = wait <= LONGEST_WAIT_AT_START && self.steps <= MOST_STEPS;
-        let earliest = counted.map(|it| it.min(shown));
-        Bounds { earliest, latest: if ends_soon { counted.max(Some(shown)) } else { earliest } }
+        Bounds { earliest: Some(shown), latest: Some(shown), is_lasting: false }
     }
 }
 

@@ -10,7 +10,12 @@ use super::Cluster;
 impl Cluster {
     /// The minute that a right clock shows.
     pub fn true_time(&self) -> Minute {
-        Minute::at(self.world.audit.clocks.true_time())
+        Minute::at(self.unix_time())
+    }
+
+    /// The Unix time that a right clock shows.
+    pub fn unix_time(&self) -> Duration {
+        self.world.audit.clocks.true_time()
     }
 
     /// The time of the newest block of any honest validator.

@@ -11,7 +11,7 @@
 //! | sends a lock vote | the winner of an earlier view has a commit certificate for another cut, or another proposer has had votes in this leader view |
 //! | sends a lock vote | the cut has a batch that it did not vote for, and that has no quorum of votes (L5) |
 //! | sends a commit vote | the ballot has no quorum of lock votes (A3) |
-//! | releases its coin share | fewer than q proposers have a commit certificate (A5) |
+//! | releases its coin share | fewer than q proposers have a commit certificate, or a fresh cut after a block whose minute is over (A5) |
 //! | orders a batch | it has no quorum of votes, without those whose disk has been replaced and restored since (L5, K6) |
 //! | takes a horizon | the instance that it counts from is not decided (K4) |
 //!
@@ -35,6 +35,7 @@ use tidelog_protocol::{Event, retrieval};
 
 pub(crate) use self::epochs::Epochs;
 pub(crate) use self::signed::Signed;
+use crate::clocks::WallClocks;
 use crate::keys::Keys;
 use crate::witness::Watched;
 
@@ -65,6 +66,8 @@ struct Instance {
     committed: BTreeMap<View, ValidatorSet>,
     /// The earliest ballot of a winner among those.
     decided: Option<Ballot>,
+    /// The proposers that have sent a fresh cut with a tip in each view.
+    fresh: BTreeMap<View, ValidatorSet>,
 }
 
 impl Truth {
@@ -107,9 +110,13 @@ impl Truth {
     }
 
     /// Notes a message of anybody's as it leaves.
-    pub fn overhear(&mut self, message: &Message) {
+    pub fn overhear(&mut self, from: ValidatorId, message: &Message) {
         match message {
-            Message::Agreement(AgreementMessage { instance, body, .. }) => match body {
+            Message::Agreement(AgreementMessage { instance, view, body }) => match body {
+                ViewMessage::Propose(it) if it.compact.iter().any(|it| !it.tips.is_empty()) => {
+                    let fresh = &mut self.instances.entry(*instance).or_default().fresh;
+                    fresh.entry(*view).or_default().insert(from);
+                }
                 ViewMessage::Cut(cut, _) => {
                     let cuts = &mut self.instances.entry(*instance).or_default().cuts;
                     cuts.insert(cut.digest(), cut.tips.clone());
@@ -149,7 +156,7 @@ impl Truth {
     }
 
     /// Checks a message of an honest validator as it leaves.
-    pub fn see(&mut self, sender: &Watched, epoch: u64, message: &Message) {
+    pub fn see(&mut self, sender: &Watched, epoch: u64, message: &Message, clocks: &WallClocks) {
         let who = sender.id();
         if let Message::Agreement(it) = message {
             self.epochs.check_instance(who, epoch, it.instance);
@@ -163,7 +170,7 @@ impl Truth {
             Message::Agreement(it)
                 if self.signed.given_away().len() <= self.thresholds(it.instance).f =>
             {
-                if let Some(flaw) = self.flaw(sender, it) {
+                if let Some(flaw) = self.flaw(sender, it, clocks) {
                     panic!("validator {who} says this though {flaw}: {it:?}");
                 }
             }
@@ -172,7 +179,12 @@ impl Truth {
     }
 
     /// Why an honest validator has no grounds for `message`, if it has none.
-    fn flaw(&mut self, sender: &Watched, message: &AgreementMessage) -> Option<&'static str> {
+    fn flaw(
+        &mut self,
+        sender: &Watched,
+        message: &AgreementMessage,
+        clocks: &WallClocks,
+    ) -> Option<&'static str> {
         let (&AgreementMessage { instance, view, ref body }, q) =
             (message, self.thresholds(message.instance).q);
         if !self.is_open(sender.id(), instance) {
@@ -190,11 +202,14 @@ impl Truth {
                 _ => Some("the ballot has no lock certificate"),
             },
             ViewMessage::CoinShare(_) => {
-                let committed =
-                    self.instances.get(&instance).and_then(|it| it.committed.get(&view));
-                committed
-                    .is_none_or(|it| it.len() < q)
-                    .then_some("fewer than q have a commit certificate")
+                let may_be_stale =
+                    self.rules(instance).protocol.has_time() && clocks.is_behind(instance.minus(1));
+                let it = self.instances.entry(instance).or_default();
+                let done = [it.committed.get(&view), it.fresh.get(&view).filter(|_| may_be_stale)];
+                let done = ValidatorSet::from_iter(
+                    done.into_iter().flatten().flat_map(ValidatorSet::iter),
+                );
+                (done.len() < q).then_some("fewer than q have a commit certificate")
             }
             _ => None,
         }

@@ -180,7 +180,7 @@ impl World {
             let sender = &mut self.hosts[host];
             if sender.misbehaviour.is_none() {
                 sender.witness.see(&sender.signer, &message);
-                self.truth.see(&sender.signer, epoch, &message);
+                self.truth.see(&sender.signer, epoch, &message, &self.audit.clocks);
             }
             self.send_order(host, epoch, &to, message);
         }

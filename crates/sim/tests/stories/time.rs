@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidelog_core::{Minute, Protocol, Terms};
 use tidelog_protocol::wire::DispersalMessage;
+use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Conditions, Packet, Request, Shape};
 
 use crate::delays::REGIONS;
@@ -268,4 +269,16 @@ fn a_new_cluster_saves_without_a_time_if_its_quorum_has_voters_that_never_tick()
     assert_eq!(time_when_saved(&mut cluster, request), None);
     assert!(cluster.now() < 15 * SECOND);
     cluster.start(3).run_until_on_time();
+}
+
+/// Its offers use up its budget of requests at every peer.
+#[test]
+fn a_voter_that_asks_too_much_of_its_peers_stops_waiting_for_a_time_when_they_do() {
+    let mut shape = Shape::of(4).with_liar(2);
+    shape.rules.protocol = Protocol::TIMED;
+    let mut cluster = Cluster::starting(shape);
+    cluster.kill(3).lie(2, [Lie::Squat { batch_bytes: 1000, bare_quorum: false }]);
+    let request = cluster.submit_any(0, 100);
+    assert_eq!(time_when_saved(&mut cluster, request), None);
+    assert!(cluster.now() < 15 * SECOND, "{:?}", cluster.now());
 }

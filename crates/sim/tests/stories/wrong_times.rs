@@ -309,7 +309,6 @@ fn clocks_that_are_set_right_long_after_a_start_backdate_no_payment() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_late_clock_in_a_bare_quorum_backdates_no_entry() {
     for seed in 0..30 {
         let mut shape = Shape { seed, ..Shape::of(7) };
@@ -319,6 +318,112 @@ fn a_late_clock_in_a_bare_quorum_backdates_no_entry() {
         let sent = (0..5).fold(cluster.set_clock(0, -YEAR), Cluster::start).true_time();
         let request = cluster.run_for(5 * SECOND).submit_any(1, 100);
         let time = time_when_saved(&mut cluster, request);
-        assert!(time >= Some(sent), "known issue: the view needs the late validator's stale cut");
+        assert!(time >= Some(sent), "seed {seed}: {time:?} for {sent}");
+    }
+}
+
+/// A cluster that has been off for as long as the clocks of `late` now lag, and has since run for `uptime`.
+fn started_late(late: &[u16], seconds: i64, uptime: Duration) -> Cluster {
+    let mut cluster = timed(4);
+    (0..4).fold(&mut cluster, Cluster::kill).skip_time(SECOND * seconds as u32);
+    step_clocks(&mut cluster, late, -seconds);
+    (0..4).fold(&mut cluster, Cluster::start).run_for(uptime);
+    cluster
+}
+
+fn step_clocks<'a>(cluster: &'a mut Cluster, of: &[u16], seconds: i64) -> &'a mut Cluster {
+    of.iter().fold(cluster, |it, id| it.step_clock(*id, seconds))
+}
+
+/// Submits twice a second for so many `seconds`. All must be saved, with at least the minute of 5 s before their sending.
+#[track_caller]
+fn assert_no_backdating(cluster: &mut Cluster, seconds: u32) {
+    let submit = |_| {
+        let least = Minute::at(cluster.unix_time() - 5 * SECOND);
+        let request = cluster.submit_any(0, 100);
+        cluster.run_for(SECOND / 2);
+        (request, least)
+    };
+    let mut sent = Vec::from_iter((0..2 * seconds).map(submit));
+    cluster.run_for(MINUTE);
+    sent.retain(|(request, _)| cluster.outcome(*request).refused.is_none());
+    assert!(!sent.is_empty());
+    for (request, least) in sent {
+        let time = time_when_saved(cluster, request);
+        assert!(time >= Some(least), "{time:?} for {least}");
+    }
+}
+
+const ALL: &[u16] = &[0, 1, 2, 3];
+
+#[test]
+fn small_steps_before_clocks_are_set_right_backdate_no_entry() {
+    for every in [20, 4] {
+        let mut cluster = started_late(ALL, 300, MINUTE);
+        for step in 1..=12 {
+            step_clocks(&mut cluster, ALL, 3 * step - 300).run_for(every * SECOND);
+        }
+        assert_no_backdating(step_clocks(&mut cluster, ALL, 0), 30);
+    }
+}
+
+#[test]
+fn small_steps_after_clocks_are_set_right_backdate_no_entry() {
+    let mut cluster = started_late(ALL, 300, MINUTE);
+    let (sent, request) = (cluster.true_time(), step_clocks(&mut cluster, ALL, 0).submit_any(0, 9));
+    for step in 1..=12 {
+        step_clocks(&mut cluster, ALL, -3 * (step % 2)).run_for(4 * SECOND);
+    }
+    assert!(cluster.is_saved(request) && time_when_saved(&mut cluster, request) >= Some(sent));
+}
+
+#[test]
+fn entries_wait_again_as_soon_as_one_of_two_late_clocks_is_set_right() {
+    let mut cluster = started_late(&[2, 3], 300, 3 * MINUTE);
+    assert_no_backdating(cluster.step_clock(2, 0), 30);
+}
+
+#[test]
+fn a_late_step_backdates_no_entry_if_an_honest_peer_has_had_that_time_all_along() {
+    for (set_right, down) in [(&[2, 3][..], None), (&[2], None), (&[2], Some(3))] {
+        let mut cluster = started_late(&[2, 3], 86_400, 11 * MINUTE);
+        down.into_iter().fold(&mut cluster, Cluster::kill).run_for(MINUTE);
+        assert_no_backdating(step_clocks(&mut cluster, set_right, 0), 60);
+    }
+}
+
+#[test]
+fn a_needed_clock_that_is_seconds_late_pauses_saving_only_at_first() {
+    for seconds in [8, 12, 14, 30] {
+        let (mut cluster, gateway) = paying(0);
+        cluster.set_clock(2, -seconds).kill(3).run_for(5 * MINUTE);
+        let longest = (1..130).map(|key| pay(&mut cluster, gateway, key).0).max();
+        assert!(longest < Some(SECOND), "{longest:?} with a clock that is {seconds} s late");
+    }
+}
+
+#[test]
+fn a_short_stall_soon_after_entries_went_on_with_an_old_time_backdates_no_entry() {
+    let mut cluster = timed(4);
+    // Minutes begin 30 s after the founding, and every 60 s from then on.
+    cluster.kill(3).hold(|it| it.from.0 == 2 && is_offer(it)).run_for(3 * MINUTE);
+    cluster.release().start(3).run_until_on_time();
+    cluster.run_for(209 * SECOND - cluster.now()).hold(|it| it.from.0 > 0 && is_offer(it));
+    let (sent, request) = (cluster.run_for(7 * SECOND).true_time(), cluster.submit_any(0, 100));
+    assert_eq!(time_when_saved(cluster.run_for(SECOND).release(), request), Some(sent));
+}
+
+#[test]
+fn a_proposal_from_before_a_stall_costs_an_asynchronous_view_no_wait() {
+    for seed in 0..24 {
+        let mut shape = Shape { seed, ..Shape::of(4) };
+        (shape.rules.protocol, shape.rules.leader_views) = (Protocol::TIMED, 0);
+        let mut cluster = Cluster::of(shape);
+        let early = cluster.run_until_on_time().kill(3).run_for(SECOND).submit_any(0, 100);
+        cluster.run_for(Duration::from_millis(3 * seed)).kill(2).run_for(2 * MINUTE);
+        let (sent, late) = (cluster.true_time(), cluster.submit_any(1, 100));
+        cluster.start(2).run_for(10 * SECOND);
+        assert!(cluster.is_saved(early) && cluster.is_saved(late), "seed {seed}");
+        assert!(time_when_saved(&mut cluster, late) >= Some(sent), "seed {seed}");
     }
 }

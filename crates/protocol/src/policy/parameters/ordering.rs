@@ -81,10 +81,16 @@ pub mod ticker {
     pub const LONGEST_LAG: Duration = ms(5000);
     /// Peers are then asked this often whether their clocks have reached that minute.
     pub const ASK_EVERY: Duration = ms(500);
-    /// The wait ends once a quorum has been answering for so long, beyond what the ticks may take.
+    /// Each peer gets this many answers a second.
+    pub const ANSWERS_PER_S: f64 = 4.0;
+    /// The least time for which entries wait for a peer's answer or tick, while a quorum is answering.
     pub const PATIENCE: Duration = ms(10_000);
-    /// They may take this long if most clocks are beyond the log's time.
+    /// Ticks may take this much longer once the log has a time.
     pub const SLOWEST_TICK: Duration = ms(60_000);
+    /// So much of a validator's doubts of its own clock does not count against that.
+    pub const LONGEST_EXCUSE: Duration = ms(80_000);
+    /// If no peer has seconded a step after so long, entries do not wait for a doubt that takes minutes.
+    pub const HEARING: Duration = ms(3000);
     /// One round of a quorum's answers counts for no more of that than this.
     pub const LONGEST_ROUND: Duration = ms(1000);
     /// After a round of this length, the wait begins anew.
@@ -100,8 +106,8 @@ pub mod ticker {
     pub const LONGEST_WAIT_AT_START: Duration = ms(40_000);
     /// That bound also holds for a step this soon after a start, which is most likely the clock being set right.
     pub const SETTLING: Duration = ms(600_000);
-    /// No entry waits for the doubt of a clock that has stepped more often than this without settling.
-    pub const MOST_STEPS: u32 = 3;
+    /// No entry waits for the doubt of a clock that has leapt on more often than this without being believed.
+    pub const MOST_LEAPS: u32 = 8;
 }
 
 pub mod batch_limit {
