@@ -10,7 +10,7 @@ import pytest
 from conftest import Local
 from nacl.signing import SigningKey
 
-from tidelog import Client, Cluster, RetiredKeys, Unproven, verify, verify_statement
+from tidelog import Client, Cluster, Gateway, RetiredKeys, Unproven, verify, verify_statement
 from tidelog.order import ORDER_ACK, block_hash
 from tidelog.port import Port
 
@@ -20,17 +20,20 @@ def retire_key(local: Local, node: int) -> SigningKey:
     text = (local.folder / f".tidelog/node-{node}/node.key").read_text()
     [secret] = re.findall(r'signing\w* = "(\w{64})"', text)
     local.run("charter", "rotate", f"--config=.tidelog/node-{node}/node.toml")
-    draft = local.run("charter", "draft", f"--seat={node}=node-{node}.member")
-    (local.folder / "next.charter").write_text(draft)
+    pass_charter(local, node + 1, f"--seat={node}=node-{node}.member")
+    return SigningKey(bytes.fromhex(secret))
+
+
+def pass_charter(local: Local, epoch: int, *changes: str) -> None:
+    (local.folder / "next.charter").write_text(local.run("charter", "draft", *changes))
     for seat in range(4):
         config = f"--config=.tidelog/node-{seat}/node.toml"
-        local.run("charter", "approve", "next.charter", config, f"--out=approvals-{node}")
-    local.run("charter", "submit", "next.charter", f"approvals-{node}", "--timeout=110s")
+        local.run("charter", "approve", "next.charter", config, f"--out=approvals-{epoch}")
+    local.run("charter", "submit", "next.charter", f"approvals-{epoch}", "--timeout=110s")
     for address in local.cluster.addresses:
-        while Port(address, None, None, 120).ask("/v1/status", dict)["epoch"] <= node:
+        while Port(address, None, None, 120).ask("/v1/status", dict)["epoch"] < epoch:
             time.sleep(0.05)
     local.run("charter", "update", ".tidelog/cluster.toml")
-    return SigningKey(bytes.fromhex(secret))
 
 
 def test_proofs_of_retired_keys_need_the_present_members(local: Local) -> None:
@@ -67,3 +70,27 @@ def test_proofs_of_retired_keys_need_the_present_members(local: Local) -> None:
     assert verify(cluster.accepting_retired_keys(), backdated) == old.entry
     with pytest.raises(Unproven, match="is forged"):
         client.renew(backdated)
+
+
+@pytest.mark.parametrize("created", [2], indirect=True)
+def test_attestations_of_a_removed_mirror_need_the_present_members(created: Local) -> None:
+    for node in range(4):
+        created.start(node)
+    for node in 4, 5:
+        created.spawn(node, "mirror", "--config", f".tidelog/mirror-{node}/node.toml")
+    created.start_gateway()
+    Gateway(created.gateway, timeout=120).pay("invoice", b"10", topics=["a"])
+    next(Client(created.cluster, signers=[4, 5], timeout=120).entries(topic="a"))
+    path, yesterday = created.folder / "statement", (datetime.now(UTC) - timedelta(1)).date()
+    period = "--topic=a", "--since=2020-01-01", f"--until={yesterday}"
+    path.write_text(created.run("statement", "--signers=4,5", *period))
+    pass_charter(created, 1, "--remove-mirror=mirror-5", "--agree=1")
+
+    cluster = Cluster.load(created.folder / ".tidelog/cluster.toml")
+    for signers in [5], [4, 5]:
+        with pytest.raises(RetiredKeys):
+            verify_statement(cluster, path, signers=signers)
+        for trusting in created.cluster, cluster.accepting_retired_keys():
+            assert verify_statement(trusting, path, signers=signers).payments == 0
+    assert verify_statement(cluster, path, signers=[4, 5], agree=1).payments == 0
+    assert Client(cluster, timeout=120).verify_statement(path, signers=[5]).payments == 0

@@ -2,13 +2,13 @@
 
 use anyhow::{Result, anyhow};
 use tidelog_client::{Client, Error, Options, Right};
-use tidelog_core::Cluster;
+use tidelog_core::{Cluster, NodeId, StatementChecker};
 
 use crate::access::{Access, with_remedy};
 
 #[derive(clap::Args)]
 pub struct PresentMembers {
-    /// Trust a proof of an epoch of which more than f keys are retired, without asking the present members
+    /// Trust a proof that retired keys of validators or mirrors could have forged, without asking the present members
     // Gains a verdict with no network. Off because whoever has collected those keys can forge such a proof. Turn
     // it on for files that you have kept yourself since before the keys were retired. See
     // journal/bug-retired-keys-forge-a-receipt.md.
@@ -26,6 +26,12 @@ impl PresentMembers {
             && cluster.retired_keys_can_forge(epoch)
     }
 
+    /// Why they must confirm a statement that has passed `checker` and is of `epoch`, if they must.
+    pub fn doubt(&self, checker: &StatementChecker, epoch: u64) -> Option<Doubt> {
+        let acks = self.must_confirm(checker.cluster(), epoch).then_some(Doubt::Epoch(epoch));
+        acks.or(checker.retired_signer().filter(|_| !self.accept_retired_keys).map(Doubt::Signer))
+    }
+
     /// A client whose epoch a barrier has proven to be the present one.
     pub async fn client(&self, cluster: &Cluster, options: Options) -> Result<Client> {
         let client = self.access.client(cluster, options, &[Right::Read], false).await?;
@@ -34,14 +40,27 @@ impl PresentMembers {
     }
 }
 
-/// What to say of the file `name`, a proof of `epoch`, after asking them has failed with `error`.
-pub fn unconfirmed(name: &str, epoch: u64, error: anyhow::Error) -> anyhow::Error {
+/// The retired keys on which a proof rests.
+pub enum Doubt {
+    Epoch(u64),
+    Signer(NodeId),
+}
+
+/// What to say of the file `name` after asking them has failed with `error`.
+pub fn unconfirmed(name: &str, doubt: Doubt, error: anyhow::Error) -> anyhow::Error {
     if let Some(forged @ Error::Forged(_)) = error.downcast_ref::<Error>() {
         return with_remedy(forged.clone());
     }
+    let keys = match doubt {
+        Doubt::Epoch(epoch) => {
+            format!("the keys of epoch {epoch}, of which enough are retired to forge it")
+        }
+        Doubt::Signer(node) => {
+            format!("the signer {node}, which has since left or got another key or name")
+        }
+    };
     anyhow!(
-        "{name} rests on the keys of epoch {epoch}, of which enough are retired to forge it, and the present \
-         members have not confirmed it: {}\n\
+        "{name} rests on {keys}, and the present members have not confirmed it: {}\n\
          remedy: verify it where they can be reached; if you have had it since before those keys were retired, \
          add --accept-retired-keys",
         format!("{error:#}").lines().next().unwrap_or_default()

@@ -109,9 +109,8 @@ pub async fn verify(
     while let Some(line) = lines.next_if(|it| matches!(it, Ok(StatementLine::Handover(_)))) {
         checker.take(line?).map_err(unproven)?;
     }
-    let (cluster, chosen) = (checker.cluster().clone(), signers.of(checker.cluster())?);
-    let mut checker =
-        StatementChecker::new(cluster, chosen.clone(), heading.clone()).map_err(unproven)?;
+    let chosen = signers.of(checker.cluster())?;
+    checker.choose(chosen.clone());
     let (mut out, mut count, mut stated) = (BufWriter::new(io::stdout()), 0_u64, Digest::ZERO);
     for line in lines {
         for StatedPayment { position, time, account, envelope } in
@@ -128,14 +127,15 @@ pub async fn verify(
         }
     }
     let (epoch, cluster) = (checker.finish().map_err(unproven)?, checker.cluster());
-    if members.must_confirm(cluster, epoch) {
-        // The chosen signers have attested to the statement itself, so the listed ones can stand in once they have left.
+    if let Some(doubt) = members.doubt(&checker, epoch) {
+        // The chosen signers have attested to the statement itself, so the listed ones can stand in once too few are left.
         let is_listed = |id| cluster.charter().terms().nodes().any(|(node, _)| node.id == id);
-        let signers = chosen.filter(|it| it.iter().all(|it| is_listed(it.id)));
+        let signers =
+            chosen.filter(|it| it.iter().filter(|it| is_listed(it.id)).count() >= it.agree());
         let read =
             read_again(members, cluster, Options { signers, ..Options::default() }, &heading);
         ensure!(
-            read.await.map_err(|error| unconfirmed(name, epoch, error))? == stated,
+            read.await.map_err(|error| unconfirmed(name, doubt, error))? == stated,
             "the log has other payments in that period, so {name} is forged\n\
              remedy: do not count any of its payments; retired keys have leaked"
         );

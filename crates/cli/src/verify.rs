@@ -17,7 +17,7 @@ use tidelog_store::durable::replace_file;
 
 use crate::access::with_remedy;
 use crate::mirror_choice::SignerChoice;
-use crate::present_members::{PresentMembers, unconfirmed};
+use crate::present_members::{Doubt, PresentMembers, unconfirmed};
 use crate::read::{describe, describe_unsigned, one_word, printable};
 use crate::statement;
 use crate::strict_json::parse;
@@ -137,7 +137,7 @@ impl Judge<'_> {
             return Ok(false);
         }
         let confirm = async { Ok(self.present_client().await?.confirm(receipt).await?) };
-        confirm.await.map(|()| true).map_err(|error| unconfirmed(&name, epoch, error))
+        confirm.await.map(|()| true).map_err(|error| unconfirmed(&name, Doubt::Epoch(epoch), error))
     }
 
     async fn fetch_proofs_of(&mut self, epoch: u64) -> Result<()> {

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Account, Ack, Attestation, AttestedPage, AttestedStream, Block, Body, Charter, Checkpoint,
-    Claim, ClaimedSlot, Cluster, Digest, Envelope, Handover, HandoverError, KeyNumber, Meaning,
-    Minute, MirrorList, NodeId, Position, ProofError, Signers, SignersError, Slot, SlotKind,
-    SlotProof, TopicIndex, TopicPage, verify_acks,
+    Account, Ack, Attestation, AttestedPage, AttestedStream, Attester, Block, Body, Charter,
+    Checkpoint, Claim, ClaimedSlot, Cluster, Digest, Envelope, Handover, HandoverError, KeyNumber,
+    Meaning, Minute, MirrorList, NodeId, Position, ProofError, Signers, SignersError, Slot,
+    SlotKind, SlotProof, TopicIndex, TopicPage, verify_acks,
 };
 
 /// What a statement is about.
@@ -127,6 +127,8 @@ type Proven = (ClaimedSlot, Option<Minute>);
 pub struct StatementChecker {
     cluster: Cluster,
     charters: Vec<Arc<Charter>>,
+    /// The newest of those that the verifier had without the statement.
+    known: Arc<Charter>,
     chosen: Option<Signers>,
     /// The mirrors of epoch 0, if the statement has proven them.
     proven_mirrors: Option<Signers>,
@@ -142,6 +144,7 @@ pub struct StatementChecker {
     attested: (AttestedStream, u64),
     faulty: BTreeSet<(Account, KeyNumber)>,
     oldest_epoch: u64,
+    retired_signer: Option<NodeId>,
 }
 
 impl StatementChecker {
@@ -159,6 +162,7 @@ impl StatementChecker {
         }
         Ok(Self {
             charters: cluster.charters(),
+            known: cluster.charter(),
             cluster,
             chosen,
             proven_mirrors: None,
@@ -170,12 +174,18 @@ impl StatementChecker {
             attested: Default::default(),
             faulty: BTreeSet::new(),
             oldest_epoch: u64::MAX,
+            retired_signer: None,
         })
     }
 
     /// The cluster, with the handovers that the statement has brought.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
+    }
+
+    /// Replaces the chosen signers, for a verifier that names some whom only the statement's handovers list.
+    pub fn choose(&mut self, chosen: Option<Signers>) {
+        self.chosen = chosen;
     }
 
     /// Checks the next line, and returns the period's payments in it. After [`StatementError::Disputed`] the same line
@@ -202,6 +212,19 @@ impl StatementChecker {
     /// Succeeds if the lines so far cover the period, and returns the oldest epoch whose keys they rest on.
     pub fn finish(&self) -> Result<u64, StatementError> {
         self.is_complete.then_some(self.oldest_epoch).ok_or(StatementError::EarlyEnd)
+    }
+
+    /// A signer that a page has needed, though the verifier knew it to be retired. The statement then counts only once
+    /// the present members confirm it (rule H9).
+    pub fn retired_signer(&self) -> Option<NodeId> {
+        self.retired_signer
+    }
+
+    /// Whether this signer of `epoch` has since lost its key, or the name by which it was chosen.
+    fn is_retired(&self, Attester { id, key, .. }: &Attester, epoch: u64) -> bool {
+        let mut nodes = Signers::candidates(&self.known, &self.known.terms().mirrors);
+        (epoch < self.known.terms().epoch && nodes.all(|it| it.key != *key))
+            || self.chosen.iter().any(|chosen| chosen.iter().all(|it| it.id != *id))
     }
 
     fn count(
@@ -328,16 +351,23 @@ impl StatementChecker {
                 let word = words.iter().find(|(node, _)| *node == signer.id);
                 word.inspect(|(_, word)| _ = claim.hear(verifier, signer, word));
             }
-            self.believe(&claim, signers.agree())?;
+            self.believe(&claim, &signers)?;
             let time = claim.block().time();
             slots.extend(claim.take_slots().into_iter().map(|slot| (slot, time)));
         }
         Ok(slots)
     }
 
-    fn believe(&self, claim: &Claim, agree: usize) -> Result<(), StatementError> {
-        if claim.attested.values().filter(|root| **root == claim.root()).count() < agree {
+    fn believe(&mut self, claim: &Claim, signers: &Signers) -> Result<(), StatementError> {
+        let (retired, present): (Vec<_>, Vec<_>) = signers
+            .iter()
+            .filter(|it| claim.attested.get(&it.id) == Some(&claim.root()))
+            .partition(|it| self.is_retired(it, self.attested.1));
+        if retired.len() + present.len() < signers.agree() {
             return Err(StatementError::Unattested(claim.block().first_slot));
+        }
+        if present.len() < signers.agree() {
+            self.retired_signer = retired.first().map(|it| it.id);
         }
         let open = claim.disputes.iter().find(|it| !self.faulty.contains(&(it.account, it.key)));
         open.map_or(Ok(()), |it| Err(StatementError::Disputed(it.slot)))

@@ -58,15 +58,16 @@ def as_node(value: object) -> int:
 
 def attesters(
     epoch: Cluster, keys: Mapping[int, bytes], block: Json, root: bytes, words: list[Json]
-) -> int:
-    """How many of the nodes with these `keys` attest to `root` for `block`. Each one's first word counts."""
+) -> list[bytes]:
+    """Those of these nodes' `keys` that attest to `root` for `block`. Each one's first word counts."""
     first: dict[int, tuple[bytes, bytes]] = {}
     for node, word in map(as_list, as_list(words)):
         as_number(as_object(word, ["end", "topics", "signature"])["end"])
         said = as_digest(word["topics"]), as_hex(word["signature"], SIGNATURE_BYTES)
         first.setdefault(as_node(node), said)
     message = epoch.statement(ATTEST, block_hash(block), root)
-    return sum(
-        node in keys and topics == root and has_signed(keys[node], message, signature)
+    return [
+        keys[node]
         for node, (topics, signature) in first.items()
-    )
+        if node in keys and topics == root and has_signed(keys[node], message, signature)
+    ]

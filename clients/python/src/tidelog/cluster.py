@@ -244,6 +244,16 @@ class Cluster:
                 "`Cluster.accepting_retired_keys`"
             )
 
+    def refuse_retired_signers(self, epoch: int, keys: list[bytes], agree: int) -> None:
+        """Raises `RetiredKeys` unless `agree` of these `keys`, which attest in `epoch`, are left."""
+        left = {*keys} & {*self.node_keys.values()}
+        if epoch < self.epoch and len(left) < agree and not self.accepts_retired_keys:
+            raise RetiredKeys(
+                "it rests on a signer that has since left or got another key: use "
+                "`Client.verify_statement`, or, if you have had it since before then, "
+                "`Cluster.accepting_retired_keys`"
+            )
+
     def _check_signatures(self, messages: list[bytes], acks: list[Json], needed: int) -> None:
         fields = ["signer", "signature", *(["epoch"] if self.epoch else [])]
         signers = {as_number(as_object(ack, fields)["signer"]) for ack in acks}

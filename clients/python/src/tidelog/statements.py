@@ -104,6 +104,8 @@ class _Checker:
         self.since, self.until = as_minute(heading["since"]), as_minute(heading["until"])
         require(self.since < self.until, "its period does not end after it begins")
         self.oldest_epoch = 1 << 64
+        # Without the handovers that the statement brings.
+        self._known = cluster
         self._signers, self._agree = signers, agree
         # The blocks that were proven last, and the epoch of their acks.
         self._blocks, self._epoch = list[Json](), 0
@@ -193,8 +195,9 @@ class _Checker:
             block = next((it for it in self._blocks if slot < _reach(it)[1]), {})
             require(bool(block), f"it has no block for slot {slot}")
             slots, root = block_part(block, slot, self.topic, part, self._faulty)
-            is_attested = attesters(epoch, keys, block, root, words) >= agree
-            require(is_attested, f"too few of the signers attest to slot {slot}")
+            agreeing = attesters(epoch, keys, block, root, words)
+            require(len(agreeing) >= agree, f"too few of the signers attest to slot {slot}")
+            self._known.refuse_retired_signers(self._epoch, agreeing, agree)
             found += slots
         return found
 

@@ -152,6 +152,38 @@ fn a_statement_of_retired_keys_counts_only_once_the_present_members_confirm_it()
 }
 
 #[test]
+fn a_removed_mirrors_attestations_count_only_once_the_present_members_confirm_them() {
+    let mut cluster = Cluster::created_with_mirrors(4, 2);
+    let clocks = Clocked::start(&cluster);
+    (4..6).for_each(|node| cluster.start(node));
+    clocks.reach(&cluster, "09:00");
+    (4..6).for_each(|node| cluster.until_ready(node));
+    Writer::new(&cluster, 0).extend(&[payment("one", "bob", "10")]);
+    clocks.reach(&cluster, "09:01");
+    let (both, end) = ("--signers=mirror-4,mirror-5", &at("09:01"));
+    let text =
+        cluster.ok(&["statement", both, "--topic=bob", "--since=2027-01-08", "--until", end]);
+    fs::write(cluster.path("statement"), text).unwrap();
+    cluster.change_charter(&["--remove-mirror", "mirror-5", "--agree", "1"]);
+    cluster.kill(5);
+    let verify = ["verify", "statement", &offline(&cluster)];
+    // The founding file knows of no charter.
+    cluster.ok(&[&verify[..], &["--signers=mirror-5"]].concat());
+
+    until("the handover is known", || {
+        cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]) == "1\n"
+            && (0..5).all(|it| cluster.status(it)["epoch"] == 1)
+    });
+    for signers in ["--signers=mirror-5", "--signers=5", both] {
+        let refusal = cluster.refusal(&[&verify[..], &[signers]].concat());
+        assert!(refusal.contains("rests on the signer 5"), "{refusal}");
+        cluster.ok(&[&verify[..], &[signers, "--accept-retired-keys"]].concat());
+        assert!(cluster.ok(&["verify", "statement", signers]).contains("has 1 payment"));
+    }
+    cluster.ok(&[&verify[..], &[both, "--agree=1"]].concat());
+}
+
+#[test]
 fn verify_fetches_a_damaged_stored_proof_again_or_fails() {
     let cluster = Cluster::running(4);
     cluster.ok(&["submit", "old", "--receipt", "old.json"]);
