@@ -1,7 +1,7 @@
 //! The options that all client commands share: which cluster, which validator, and as whom.
 //!
 //! A firm usually has credentials for its own validator only. `--via` names that one, and then no other
-//! is contacted. Without it, a command that has a certificate asks all validators which one gives it
+//! is used. Without it, a command that has a certificate asks all validators which one gives it
 //! the rights that it needs, and goes on asking until one does.
 //! Whoever has seen a token can use it, so a token goes only to the validator that `--via` or `--node` names.
 //!
@@ -37,7 +37,7 @@ pub struct Access {
     /// The validator or mirror to ask
     #[arg(long, value_name = "I")]
     pub node: Option<u16>,
-    /// Contact only this validator or mirror, given by its id, its name or a URL; `status` then shows what it
+    /// Use only this validator or mirror, given by its id, its name or a URL; `status` then shows what it
     /// has heard of the others
     #[arg(long, env = "TIDELOG_VIA", value_name = "VALIDATOR")]
     via: Option<String>,
@@ -385,8 +385,12 @@ impl Access {
              loopback that is not yet locked, as in --via http://127.0.0.1:7400"
         );
         let Self { token_file, identity, ca, .. } = self;
-        let credentials =
+        let mut credentials =
             Credentials::read(token_file.as_deref(), identity.as_deref(), ca.as_deref())?;
+        // A name does not pass to the next holder of a seat, as its number does.
+        let name = self.via.iter().filter(|it| it.parse::<u16>().is_err() && !it.contains("://"));
+        credentials.token_node =
+            name.flat_map(|it| nodes_called(cluster, it)).map(|it| it.1.id).next();
         let proofs = options.proofs.or_else(|| state::proofs(None));
         Ok(Client::of(cluster.clone(), Options { credentials, proofs, ..options })?)
     }

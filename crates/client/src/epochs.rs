@@ -4,7 +4,8 @@
 //!
 //! - A source names a later epoch. Its answers are then held until it has been asked for the proofs, so a false
 //!   claim delays only the liar's own answers.
-//! - A source cannot be reached, and so may have left. Another is then asked, at most once in [`SEARCH_EVERY`].
+//! - A source cannot be reached, and so may have left. Another is then asked, at most once in [`SEARCH_EVERY`]. That is
+//!   also so for a client that keeps to one node, since a leaver that is switched off cannot tell it.
 //!
 //! A client with a store takes answers only in an epoch that its next start would know of.
 
@@ -171,7 +172,8 @@ impl Epochs {
         let Ok(mut last) = self.searching.clone().try_lock_owned() else { return };
         let is_recent =
             |(epoch, at): (u64, Instant)| epoch == self.newest() && at.elapsed() < SEARCH_EVERY;
-        if !self.members().has_one_port && !last.is_some_and(is_recent) {
+        let is_confined = self.members().has_one_port && self.options.spares == Some(Vec::new());
+        if !is_confined && !last.is_some_and(is_recent) {
             let epochs = self.clone();
             tokio::spawn(async move {
                 // One that has left knows only the handovers up to its own.
@@ -191,7 +193,14 @@ impl Epochs {
 
     /// Asks one source after another, until one answers.
     async fn search(self: &Arc<Self>) {
-        let (mut left, mut open, mut denials) = (self.questions(), FuturesUnordered::new(), 0);
+        let (mut left, mut open, mut denials) =
+            (self.questions(self.sources()), FuturesUnordered::new(), 0);
+        let members = self.members();
+        if let Some(home) = left.pop_if(|_| members.has_one_port)
+            && let (_, Err(Error::Unavailable { .. })) = home.await
+        {
+            left = self.questions(members.without_token(&self.options));
+        }
         while denials < MOST_DENIALS {
             open.extend(left.pop());
             tokio::select! {
@@ -210,8 +219,8 @@ impl Epochs {
         loop {
             let members = self.members();
             let (thresholds, mut level) = (members.committee.thresholds(), 0);
-            let mut outcomes =
-                futures::stream::iter(self.questions()).buffer_unordered(ASKED_AT_ONCE);
+            let mut outcomes = futures::stream::iter(self.questions(self.sources()))
+                .buffer_unordered(ASKED_AT_ONCE);
             while level < thresholds.q
                 && self.newest() == members.epoch()
                 && let Some((source, outcome)) = outcomes.next().await
@@ -228,13 +237,20 @@ impl Epochs {
         }
     }
 
-    /// A question to each source that the client may contact, in random order. None is asked until it is polled.
+    /// A new connection to each source that the client uses.
+    fn sources(&self) -> BTreeMap<NodeId, Connection> {
+        let (members, home) = (self.members(), self.home());
+        let used =
+            members.sources().filter(|(it, _)| !members.has_one_port || numbered(*it) == home);
+        used.map(|(it, way)| (it, way.separate())).collect()
+    }
+
+    /// A question to each of `sources`, in random order. None is asked until it is polled.
     fn questions(
         self: &Arc<Self>,
+        sources: BTreeMap<NodeId, Connection>,
     ) -> Vec<impl Future<Output = (NodeId, Result<(), Error>)> + use<>> {
-        let (members, home) = (self.members(), self.home());
-        let mut sources = Vec::from_iter(members.sources().map(|(it, way)| (it, way.separate())));
-        sources.retain(|(it, _)| !members.has_one_port || numbered(*it) == home);
+        let mut sources = Vec::from_iter(sources);
         sources.shuffle(&mut rand::rng());
         let question = |(source, connection): (NodeId, Connection)| {
             let epochs = self.clone();

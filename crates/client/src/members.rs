@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidelog_core::{
     Attester, Charter, Cluster, Committee, Node, NodeId, Protocol, Signers, Terms, Thresholds,
@@ -17,8 +18,9 @@ use tokio::time::Instant;
 
 use crate::connection::{Connection, hosts};
 use crate::findings::SharedFindings;
+use crate::holder_check::HolderCheck;
 use crate::options::Via;
-use crate::{Error, LOST_PROOF_ADVICE, Options, Traffic};
+use crate::{Error, LOST_PROOF_ADVICE, Options, STALE_FILE_ADVICE, Traffic};
 
 /// All that changes with the epoch.
 pub(crate) struct Members {
@@ -40,6 +42,8 @@ pub(crate) struct Members {
     pub leaver: Option<String>,
     /// The node that was home when the client was made. Only that is shown the token.
     first_home: Node,
+    /// Whether that is known to be the node which the token is for.
+    is_home_confirmed: Arc<AtomicBool>,
 }
 
 impl Members {
@@ -50,6 +54,12 @@ impl Members {
         let Some(home) = home.or_else(|| last_holder(&cluster, options.home)) else {
             return Err(no_validator(options.home, cluster.thresholds().n));
         };
+        if let Some(node) = options.credentials.token_node.filter(|it| *it != home.id) {
+            return Err(Error::Setup(format!(
+                "the token is for node {node}, and home is node {}; {STALE_FILE_ADVICE}",
+                home.id
+            )));
+        }
         let (members, faults) = Self::new(cluster, options, home, None);
         // Each firm chooses its own address and certificate, so a fault there only makes its node unreachable.
         // But the client's own settings must fit the founders, and its home.
@@ -144,7 +154,7 @@ impl Members {
             ways.insert(*source, way);
         }
         let mut connections = before.map(|it| it.connections.clone()).unwrap_or_default();
-        let faults = connect(&mut connections, &ways, options, first_home.id);
+        let faults = connect(&mut connections, &ways, options, Some(first_home.id));
 
         let name = |source: &NodeId| (*source, nodes[source].0.operator.name.clone());
         let mirrors = BTreeMap::from_iter(ways.keys().filter(|it| is_mirror(it)).map(name));
@@ -164,7 +174,14 @@ impl Members {
             before.inspect(|before| before.pass_on_findings(&findings, &nodes));
             Ok(findings)
         });
-        let members = Self {
+        let needs_no_check = || {
+            options.credentials.token.is_none()
+                || matches!(options.via, Some(Via::Url(_)))
+                || options.credentials.single_out_home(&first_home.addresses.client)
+        };
+        let is_home_confirmed = before
+            .map_or_else(|| Arc::new(needs_no_check().into()), |it| it.is_home_confirmed.clone());
+        let mut members = Self {
             committee: cluster.charter().signers().clone(),
             cluster: Arc::new(cluster),
             since: Instant::now(),
@@ -175,8 +192,37 @@ impl Members {
             has_one_port,
             leaver: is_adrift.then(|| first_home.operator.name.clone()),
             first_home,
+            is_home_confirmed,
         };
+        members.guard_token(options, &nodes);
         (members, faults)
+    }
+
+    /// Has requests to home wait for a [`HolderCheck`], unless it is confirmed.
+    fn guard_token(&mut self, options: &Options, nodes: &Nodes) {
+        let (home, first_home) = (NodeId(options.home.0), self.first_home.id);
+        let check = (!self.is_home_confirmed.load(Relaxed)).then(|| {
+            HolderCheck {
+                number: options.home,
+                charter: self.cluster.charter(),
+                has_passed_on: nodes.get(&home).is_none_or(|(node, _)| node.id != first_home),
+                awaited: self.without_token(options).into(),
+                is_confirmed: self.is_home_confirmed.clone(),
+            }
+            .shared()
+        });
+        for (source, connection) in &mut self.connections {
+            let is_home = *source == home || connection.way().0 == first_home;
+            connection.check = check.clone().filter(|_| is_home);
+        }
+    }
+
+    /// A new way to each validator's own address, whatever [`Options::via`] says. None of them carries the token.
+    pub fn without_token(&self, options: &Options) -> BTreeMap<NodeId, Connection> {
+        let (validators, mut connections) = (self.cluster.validators(), BTreeMap::new());
+        let ways = validators.iter().map(|it| (it.id, &*it.addresses.client));
+        connect(&mut connections, &(0..).map(NodeId).zip(ways).collect(), options, None);
+        connections
     }
 
     pub fn epoch(&self) -> u64 {
@@ -296,7 +342,7 @@ fn connect(
     connections: &mut BTreeMap<NodeId, Connection>,
     ways: &BTreeMap<NodeId, (NodeId, &str)>,
     options: &Options,
-    home: NodeId,
+    home: Option<NodeId>,
 ) -> Vec<(NodeId, Error)> {
     let (hosts, mut faults) = (hosts(ways.values().map(|(_, address)| *address)), Vec::new());
     for (&source, &(node, address)) in ways {
@@ -305,7 +351,7 @@ fn connect(
             continue;
         }
         let connection =
-            Connection::new((node, address), &hosts, &options.credentials, node == home);
+            Connection::new((node, address), &hosts, &options.credentials, Some(node) == home);
         let mut connection = connection.unwrap_or_else(|fault| {
             let unreachable = Connection::unreachable((node, address), fault.to_string());
             faults.push((source, fault));

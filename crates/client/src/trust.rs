@@ -21,7 +21,11 @@ struct Trusted<'a> {
     fields: TbsCertificate,
 }
 
-impl Trusted<'_> {
+impl<'a> Trusted<'a> {
+    fn parse(der: &'a CertificateDer<'static>) -> Option<Self> {
+        Some(Self { der, fields: Certificate::from_der(der).ok()?.tbs_certificate })
+    }
+
     fn is_authority(&self) -> bool {
         matches!(self.fields.get(), Ok(Some((_, BasicConstraints { ca: true, .. }))))
     }
@@ -36,6 +40,14 @@ impl Trusted<'_> {
     }
 }
 
+/// Whether the `shared` certificates let nobody but the holder of one key finish a handshake.
+pub fn are_of_one_port(shared: &[CertificateDer<'static>]) -> bool {
+    let all: Option<Vec<_>> = shared.iter().map(Trusted::parse).collect();
+    all.is_some_and(|all| {
+        all.iter().all(|it| !it.is_authority() && !it.has_other_holder_than(&all[0]))
+    })
+}
+
 /// Those of the `shared` certificates that vouch for `host`, which is one of all validators' `hosts`.
 /// There may be none, and then no connection to it succeeds.
 pub fn vouching_for(
@@ -43,9 +55,7 @@ pub fn vouching_for(
     hosts: &[ServerName],
     shared: &[CertificateDer<'static>],
 ) -> Result<Vec<CertificateDer<'static>>, String> {
-    let parse =
-        |der| Some(Trusted { der, fields: Certificate::from_der(der).ok()?.tbs_certificate });
-    let usable = Vec::from_iter(shared.iter().filter_map(parse));
+    let usable = Vec::from_iter(shared.iter().filter_map(Trusted::parse));
     if usable.is_empty() {
         return Err("there is no usable certificate among those to trust".into());
     }

@@ -12,8 +12,9 @@ _Signed = tuple[str, bytes, list[bytes]]
 class _Settings(TypedDict):
     cluster_file: str
     addresses: list[str]
-    home: int
-    spares: list[int]
+    home: str
+    spares: list[str]
+    trusts_one_port: bool
     mirror: str | None
     signers: list[str] | None
     agree: int | None

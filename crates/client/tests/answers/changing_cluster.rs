@@ -332,7 +332,12 @@ impl Tidelog for Port {
         Ok(Response::new(api::Overview::default()))
     }
 
-    async fn get_status(&self, _: Request<api::StatusRequest>) -> Result<Response<api::Status>> {
+    async fn get_status(
+        &self,
+        request: Request<api::StatusRequest>,
+    ) -> Result<Response<api::Status>> {
+        self.cluster.nodes[self.id].lock().has_seen_token |=
+            request.metadata().contains_key("authorization");
         Ok(Response::new(api::Status::default()))
     }
 }

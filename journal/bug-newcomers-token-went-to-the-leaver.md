@@ -1,0 +1,35 @@
+# A newcomer's token went to the node that had its number before
+
+## How it showed
+
+It was a known issue. After seat 3 had changed hands, `read --via 3 --token-file` with the founding file showed the newcomer's token to the leaver, whose firm could then use it. `--node` and both libraries did the same.
+
+## Cause
+
+A number names a seat, and the client looked it up in its own file. Its first request carried the token, so it could hear of the handover only afterwards.
+
+## Fix
+
+A token whose node is named by a number is held back until a quorum of the validators has confirmed the holder. They are asked without the token. One confirms if it knows no later epoch, or names the same holder in the new header `tidelog-holder`.
+Locked ports send both headers with their refusal. If the number turns out to have passed on, nobody gets the token, since it may be the leaver's.
+A name, a URL, or trust in only one port's certificate already singles out a node, and needs no check. So Python's `node` now takes a name too, and Rust has `Credentials::token_node`.
+
+| option | why not |
+| --- | --- |
+| Refuse every number beside a token. | Each such program would stop at its upgrade, though no seat had changed hands. |
+| Take the number for a node's id. | The newcomer's first try with its seat would still leak. |
+| Fetch the proofs first. | Locked ports refuse them to a client without its token. |
+| Go by `tidelog-epoch` alone. | Any charter would lock out the tokens of all seats. |
+| Ask f + 1, or go ahead if nobody answers. | A lying leaver and one validator that has missed the handover would be enough. |
+| Have the port prove that it knows the token's hash. | That is a cryptographic protocol of our own, and a leaver could claim to run 0.3.0. |
+
+## Cost
+
+Such a client contacts each validator once at its start, also with `--via`, and cannot start unless it reaches a quorum. Locked ports of 0.3.0 confirm nothing to a file that lacks a charter. In both cases the error says to give the name.
+
+With a file that has the handover, a number still means the new holder. A leaver's token may go there, and opens only a node that has left.
+
+## Tests
+
+`a_seats_former_holder_is_not_shown_a_newcomers_token` in `client/tests/answers/epochs.rs`, `locked_ports_confirm_only_a_seat_that_has_not_changed_hands` in `cli/tests/cluster/readers/tokens.rs`, and `test_a_seat_s_holder_is_shown_no_token_…` in Python.
+`the_next_holder_of_the_home_seat_is_not_shown_the_token` asserted the leak, so its client now starts before the handover. Four Python tests with a lone mock port now name it, and assert what they did.
