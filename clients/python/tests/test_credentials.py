@@ -27,7 +27,7 @@ def test_a_seat_s_holder_is_shown_no_token_until_a_quorum_has_confirmed_it():
         Client(cluster_at(address), 0, token="sesame", timeout=10).receipt(0, 0)
     assert not any(shown)
     with pytest.raises(ValueError, match="exactly one present validator"):
-        Client(cluster_at(), "newcomer", token="sesame")
+        Client(cluster_at(address), "newcomer", token="sesame")
 
 
 def test_validator_0_is_not_shown_the_token_of_a_client_that_names_no_validator():

@@ -32,7 +32,8 @@ class Client:
     or a client certificate: in one context, or in one for each node by its number. A context that
     trusts a port's own certificate may trust no other. `token` goes only to the first validator that is
     named, so it needs `node`. If that is a number and not a name, the token is held back until a quorum has
-    confirmed that the seat has not changed hands. Threads may share a client, but a forked child must make its own.
+    confirmed that the seat has not changed hands. Threads may share a client, but a forked child must
+    make its own.
 
     It reads the log from the mirrors that the cluster file lists, and first from the one called `mirror`.
     A read by topic then rests on their attestations. With `signers`, which are mirrors or validators by name
