@@ -33,8 +33,11 @@ pub(super) fn stall_a_piece(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
     cluster.world.audit.chains.note("stalled-piece");
     let end = last.minus(rng.random_range(0..16));
     cluster.run_until("a lease to near its end", |cluster| {
-        cluster.read_current(busy);
-        cluster.run_for(Duration::from_millis(50)).newest_block() >= end
+        // The pauses between these calls grow, so one barrier in each would be too few.
+        (0..10).any(|_| {
+            cluster.read_current(busy);
+            cluster.run_for(Duration::from_millis(50)).newest_block() >= end
+        })
     });
     cluster.release();
 }
