@@ -165,9 +165,12 @@ impl Orderer {
         self.cx.env.awaited = self.policy.ticker.look(&mut self.cx.env, head).map(awaited);
     }
 
-    /// Answers about clocks show that the order can move. So only a voter gives one, and it waits for the disk like a vote.
+    /// Answers about clocks show that the order can move. So only a validator that can vote, also on batches, gives
+    /// one, and it waits for the disk like a vote.
     fn tell_time(&mut self, to: ValidatorId, question: ClockClaim) {
-        if self.recovery.state(self.head()) == VotingState::Voting {
+        if self.recovery.state(self.head()) == VotingState::Voting
+            && self.ledger.storage().has_room_for_chunks()
+        {
             self.look_at_clock();
             if let Some(answer) = self.policy.ticker.answer(&self.cx.env, to, question) {
                 self.cx.send(to, LinkMessage::Pong { nonce: answer.nonce() });

@@ -118,12 +118,11 @@ impl TimeLag {
         })
     }
 
-    /// A peer that asks about a `minute` no longer denies it.
+    /// A peer that asks about a `minute` has reached it, whether or not it answers.
     pub fn on_question(&mut self, peer: ValidatorId, minute: Minute) {
-        if let Some(answer @ ClockClaim::Behind(_)) = self.answers.get_mut(&peer)
-            && minute >= self.asked
-        {
-            *answer = ClockClaim::Reached(minute);
+        let is_news = matches!(self.answers.get(&peer), None | Some(ClockClaim::Behind(_)));
+        if is_news && minute >= self.asked {
+            self.answers.insert(peer, ClockClaim::Reached(minute));
         }
     }
 

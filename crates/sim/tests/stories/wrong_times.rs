@@ -427,3 +427,25 @@ fn a_proposal_from_before_a_stall_costs_an_asynchronous_view_no_wait() {
         assert!(time_when_saved(&mut cluster, late) >= Some(sent), "seed {seed}");
     }
 }
+
+#[test]
+fn full_chunk_stores_use_up_no_patience() {
+    for full in [ALL, &[2, 3]] {
+        let mut shape = Shape::of(4);
+        let quota = &mut shape.rules.default_quota;
+        (quota.unordered_bytes, quota.batches_per_s) = (48_000, 20);
+        (shape.rules.protocol, shape.vote_only) =
+            (Protocol::TIMED, shape.thresholds().validators().collect());
+        let mut cluster = Cluster::of(shape.with_least_chunk_budget());
+        full.iter().for_each(|id| cluster.disk(*id).fail_writes(Some("archive")));
+        for at in (0..4).cycle().take(400) {
+            cluster.run_for(SECOND / 20).submit_any(at, 20_000);
+        }
+        let stalled_at = cluster.run_for(4 * MINUTE).agreed_time();
+        let (sent, request) = (cluster.true_time(), cluster.submit_any(0, 100));
+        assert!(stalled_at < Some(sent));
+        full.iter().for_each(|id| cluster.disk(*id).fail_writes(None));
+        let time = time_when_saved(&mut cluster, request);
+        assert!(time >= Some(sent), "{time:?} for {sent}");
+    }
+}
