@@ -553,7 +553,8 @@ impl Payer {
     }
 
     fn poll(&mut self) {
-        if self.reader.is_idle() || self.room == 0 {
+        // The proof of its own takeover can come first, and nothing is read before the survey has ended.
+        if self.reader.is_idle() || self.room == 0 || !self.has_surveyed {
             let query = self.reader.poll(self.tip());
             let is_idle = self.unanswered() == 0 || self.writer.is_struck_off();
             let failure_at = self.carriers.failure_at().max(self.asked_to_poll_at);

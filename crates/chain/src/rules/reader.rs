@@ -162,7 +162,10 @@ impl Reader {
                 self.listed.iter().take(most).filter_map(|it| lacking(&it.counted)).collect()
             }
             _ if follows(&lowest.counted) => Vec::from_iter(lacking(&lowest.counted)),
-            Some(far) if far.before != lowest.counted.before => vec![Question::Order(far.slot)],
+            // A late answer can have proven an even earlier batch, from which the walk then goes on.
+            Some(far) if far.slot < lowest.counted.slot && far.before != lowest.counted.before => {
+                vec![Question::Order(far.slot)]
+            }
             _ => {
                 let below = Some(lowest.counted.slot);
                 vec![Question::List(self.query(tip, below, ChainPage::MAX_BATCHES))]

@@ -478,3 +478,21 @@ fn no_number_of_takeovers_by_the_last_release_states_a_retention() {
     pay_as_last_release(&mut world);
     assert!(world.start(config(0)).is_saved("k"), "known issue: k is new to it");
 }
+
+#[test]
+fn a_spare_fills_its_folder_again_although_its_takeover_counts_before_any_poll_is_answered() {
+    let (mut world, _) = paid_a_while_ago(forgetful());
+    let mut spare = world.start(forgetful());
+    spare.config = config(1);
+    spare.restart(world.now);
+    world.run_until(&mut spare, |it| it.payer.tip().is_none());
+    for _ in 0..20 {
+        while let Some((call, _)) = spare.questions.pop_first() {
+            spare.payer.handle_failure(world.now, call);
+            spare.drain();
+        }
+        world.tick(&mut [&mut spare]);
+    }
+    assert!(spare.payer.polled_at().is_none() && spare.payer.slots_behind() > 0);
+    assert_knows_k(&mut world, &mut spare);
+}
