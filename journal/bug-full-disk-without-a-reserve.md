@@ -21,7 +21,7 @@ To delete the segment first would need no write at all, but the reopening would 
 A written reserve costs up to 50 MB of writes at each start. A crash in the midst of an eviction in place loses nothing, but the next start may withdraw its votes and look for all its shares.
 
 ## What is left
-Without a reserve, an operator must still make a little room if the oldest segment has unordered chunks, if the disk needs room even to overwrite, or if the validator was restarted and has only chunks to move.
-The last would need the eviction to run on a view of the disk, and to carry two files back. `a_start_moves_chunks_off_a_full_disk_that_has_no_reserve` is expected to fail.
+Without a reserve, an operator must still make a little room if the oldest segment has unordered chunks, or if the disk needs room even to overwrite.
+[A start can now move chunks too](bug-start-could-not-move-chunks.md).
 
 An archive on the same disk cannot take chunks or whole batches off it, since they must be kept. No program can mend that.

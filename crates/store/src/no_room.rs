@@ -1,61 +1,110 @@
 //! Making room for a start on a full disk that has no [reserve](crate::reserve) to give up (rule S6).
 //!
 //! The stores are opened on a view of the disk whose changes stay in memory, and there the oldest segment
-//! of the log is thinned as usual, to the real archive. The real manifest is then overwritten in place, which
-//! takes no room, and only then is the segment deleted.
+//! of the log, or else of the chunks, is put in the real archive. The real manifest is then overwritten in place,
+//! which takes no room, and only then is the segment deleted.
 
 use std::sync::Arc;
 
-use tidelog_core::Slot;
+use serde::{Serialize, de::DeserializeOwned};
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::{
     Archive, Disk, Result, Settings, Store,
+    archive::spills,
+    chunks::{self, Progress},
     disk::{Files, ScratchDisk},
-    format::{Manifest, segment_path},
-    log::{Closed, FOLDER},
+    format::{Manifest, note, segment_path},
+    log::{self, Closed},
 };
 
-/// Moves one segment to the archive if the log's budget calls for that, and says whether it did.
-pub(crate) fn thin_without_room(
+/// Moves one segment to the archive if a budget calls for that, and says whether it did.
+pub(crate) fn free_a_segment(
     disk: &Arc<dyn Disk>,
     archive: &Arc<dyn Archive>,
     settings: Settings,
-) -> Result<bool> {
-    let files = Files::new(disk.clone());
-    let (mut manifest, is_found) = Manifest::<Closed>::read(&files, FOLDER)?;
-    if settings.log_budget.is_none() || !is_found {
-        return Ok(false);
-    }
-    let last_thinned = |manifest: &Manifest<Closed>| segment_path(FOLDER, manifest.first - 1);
-    // A crash can come between the change of the manifest and the removal that goes with it.
-    let is_half_done = manifest.first > 0 && files.size(&last_thinned(&manifest))? > 0;
-    if is_half_done {
-        // It is written again, since it may never have been synced.
-        manifest.first -= 1;
-    } else {
-        // Earlier releases would take the new packs for lost, and the view keeps them out only in memory.
-        if manifest.first == manifest.last || !settings.owner().renew_in_place(&files)? {
-            return Ok(false);
-        }
-        let Some(below) = thin_in_a_view(disk, archive, settings)? else { return Ok(false) };
-        manifest.note_thinning(&files, below)?;
-    }
-    manifest.delete_first_in_place(&files, FOLDER).map(|()| true)
+) -> bool {
+    let full = FullDisk { disk, archive, settings, files: Files::new(disk.clone()) };
+    // Whatever stops these, the want of room is what the operator must hear of.
+    full.thin().unwrap_or(false) || full.evict().unwrap_or(false)
 }
 
-/// Returns the first slot of the next segment, if the oldest is now in the archive and may go.
-fn thin_in_a_view(
-    disk: &Arc<dyn Disk>,
-    archive: &Arc<dyn Archive>,
+struct FullDisk<'a> {
+    disk: &'a Arc<dyn Disk>,
+    archive: &'a Arc<dyn Archive>,
     settings: Settings,
-) -> Result<Option<Slot>> {
-    // A start that waits for room comes here twice a second, and has already said why it waits.
-    with_default(NoSubscriber::new(), || {
-        let view = Arc::new(ScratchDisk::over(disk.clone()));
-        let (store, _) = Store::open_once(view, archive.clone(), settings.into())?;
-        // A loss must be durable before anything is deleted, and the view's list of them is not.
-        let is_done = store.log().thin(&store.reserve)? && store.losses.search_wanted().is_none();
-        Ok(is_done.then(|| store.log().thinned_below()))
-    })
+    files: Files,
+}
+
+impl FullDisk<'_> {
+    fn thin(&self) -> Result<bool> {
+        if self.settings.log_budget.is_none() {
+            return Ok(false);
+        }
+        self.delete_first(log::FOLDER, |view, manifest: &mut Manifest<Closed>| {
+            let is_archived = view.log().thin(&view.reserve)?;
+            manifest.note_thinning(&self.files, view.log().thinned_below())?;
+            Ok(is_archived)
+        })
+    }
+
+    fn evict(&self) -> Result<bool> {
+        let mut complete = None;
+        let is_deleted =
+            self.delete_first(chunks::FOLDER, |view, old: &mut Manifest<Progress>| {
+                let Some((ordered, state)) = view.chunks.plan_eviction(view.blocks())? else {
+                    return Ok(false);
+                };
+                // Nothing is overwritten while the archive is away, nor uploaded while nothing can be overwritten.
+                view.packs.claim()?;
+                if !spills::set_partial_before_opening(&self.files)? {
+                    return Ok(false);
+                }
+                view.packs.put_spilled(&ordered)?;
+                complete = Some(Manifest { first: old.first + 1, last: old.last, state });
+                Ok(true)
+            })?;
+        // This state may be longer, so it has waited for room. Without it a start looks for all its shares.
+        if let Some(manifest) = complete.filter(|_| is_deleted) {
+            note::write(&self.files, &Manifest::<Progress>::path(chunks::FOLDER), &manifest)?;
+        }
+        Ok(is_deleted)
+    }
+
+    /// Deletes the first segment in `folder` if `archive` says, given a view of the stores, that it may go.
+    fn delete_first<S: Default + Serialize + DeserializeOwned>(
+        &self,
+        folder: &str,
+        archive: impl FnOnce(&Store, &mut Manifest<S>) -> Result<bool>,
+    ) -> Result<bool> {
+        let files = &self.files;
+        let (mut manifest, is_found) = Manifest::<S>::read(files, folder)?;
+        if !is_found {
+            return Ok(false);
+        }
+        // A crash can come between the change of the manifest and the removal that goes with it.
+        if manifest.first > 0 && files.size(&segment_path(folder, manifest.first - 1))? > 0 {
+            // It is written again, since it may never have been synced.
+            manifest.first -= 1;
+        } else if manifest.first == manifest.last
+            // Earlier releases would take the new packs for lost, and the view keeps them out only in memory.
+            || !self.settings.owner().renew_in_place(files)?
+            || !self.in_a_view(|view| archive(view, &mut manifest))?
+        {
+            return Ok(false);
+        }
+        manifest.delete_first_in_place(files, folder).map(|()| true)
+    }
+
+    /// Says whether `work` has said `true`, and no loss was found.
+    fn in_a_view(&self, work: impl FnOnce(&Store) -> Result<bool>) -> Result<bool> {
+        // A start that waits for room comes here twice a second, and has already said why it waits.
+        with_default(NoSubscriber::new(), || {
+            let disk = Arc::new(ScratchDisk::over(self.disk.clone()));
+            let (view, _) = Store::open_once(disk, self.archive.clone(), self.settings.into())?;
+            // A loss must be durable before anything is deleted, and the view's list of them is not.
+            let is_sound = || view.losses.search_wanted().is_none();
+            Ok(is_sound() && work(&view)? && is_sound())
+        })
+    }
 }

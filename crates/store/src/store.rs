@@ -24,7 +24,7 @@ use crate::{
     format::{Draft, segment_path},
     legacy::{Release, read_release},
     losses::{Loss, Losses, Lost},
-    no_room::thin_without_room,
+    no_room::free_a_segment,
     openings::mend_marks,
     reserve::Reserve,
     restoring::Restoring,
@@ -112,8 +112,7 @@ impl Store {
         opening: impl Into<Opening>,
     ) -> Result<(Self, Found)> {
         let opening @ Opening { settings, .. } = opening.into();
-        // Whatever stops the thinning, the want of room is what the operator must hear of.
-        let has_made_room = || thin_without_room(&disk, &archive, settings).unwrap_or(false);
+        let has_made_room = || free_a_segment(&disk, &archive, settings);
         loop {
             match Self::open_once(disk.clone(), archive.clone(), opening.clone()) {
                 Err(error) if error.is_for_want_of_room() && has_made_room() => {}

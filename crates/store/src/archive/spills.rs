@@ -63,6 +63,12 @@ fn path(folder: u64) -> String {
     format!("spilled/{folder:09}")
 }
 
+/// Like [`Spills::set_partial_in_place`], for a store that is not open. It says whether the index can be read.
+pub(crate) fn set_partial_before_opening(files: &Files) -> Result<bool> {
+    let Some(index) = note::read::<Index>(files, INDEX)? else { return Ok(false) };
+    note::overwrite(files, INDEX, &Index { is_partial: true, ..index }).map(|()| true)
+}
+
 impl Spills {
     pub fn open(files: &Files, losses: Arc<Losses>) -> Result<Self> {
         let found: Option<Index> = note::read(files, INDEX)?;

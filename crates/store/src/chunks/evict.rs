@@ -71,24 +71,8 @@ impl Chunks {
         needless: impl Fn(Slot) -> Result<bool>,
     ) -> Result<bool> {
         let segment = self.oldest_closed()?;
-        let is_indexed = |(location, stored): &(Location, Stored)| {
-            let (digest, index) = (stored.header.digest(), self.index.lock());
-            index.locations.get(&digest) == Some(location) && index.has_written(*location, stored)
-        };
-        let frames = Location::scan(&self.files, FOLDER, segment)?.filter(is_indexed);
-        let chunks: Vec<_> = frames.map(|(_, stored)| stored).collect();
-        self.forget_all_but(segment, chunks.iter().map(|it| it.header.digest()).collect());
+        let (mut copied, spilled) = self.sort(segment, blocks, needless)?;
         let held = self.index.lock().charges.get(&segment).copied().unwrap_or(0);
-
-        let (mut copied, mut spilled) = (Vec::new(), BTreeMap::new());
-        for (fate, stored) in fates(&chunks, blocks)?.into_iter().zip(chunks) {
-            match fate {
-                Fate::Void => {}
-                Fate::Ordered(slot) if needless(slot)? => {}
-                Fate::Ordered(slot) => drop(spilled.insert(slot, stored)),
-                Fate::Open(unordered_at) => copied.push(Stored { unordered_at, ..stored }),
-            }
-        }
         // Copying stands in for the archive in two cases: a few chunks are not worth waiting for it, and an archive
         // that is down should not hold up deleting a quarter of the segment.
         let (to_keep, open) = (self.charge_all(spilled.values().chain(&copied)), copied.len());
@@ -125,6 +109,48 @@ impl Chunks {
         }
         *self.uploaded.lock() = Uploaded::default();
         Ok(self.charge_all(&copied) < held)
+    }
+
+    /// The chunks of `segment` that must be kept: those that are not known to be ordered, and the others by their slots.
+    fn sort(
+        &self,
+        segment: u32,
+        blocks: &Blocks,
+        needless: impl Fn(Slot) -> Result<bool>,
+    ) -> Result<(Vec<Stored>, BTreeMap<Slot, Stored>)> {
+        let is_indexed = |(location, stored): &(Location, Stored)| {
+            let (digest, index) = (stored.header.digest(), self.index.lock());
+            index.locations.get(&digest) == Some(location) && index.has_written(*location, stored)
+        };
+        let frames = Location::scan(&self.files, FOLDER, segment)?.filter(is_indexed);
+        let chunks: Vec<_> = frames.map(|(_, stored)| stored).collect();
+        self.forget_all_but(segment, chunks.iter().map(|it| it.header.digest()).collect());
+
+        let (mut copied, mut spilled) = (Vec::new(), BTreeMap::new());
+        for (fate, stored) in fates(&chunks, blocks)?.into_iter().zip(chunks) {
+            match fate {
+                Fate::Void => {}
+                Fate::Ordered(slot) if needless(slot)? => {}
+                Fate::Ordered(slot) => drop(spilled.insert(slot, stored)),
+                Fate::Open(unordered_at) => copied.push(Stored { unordered_at, ..stored }),
+            }
+        }
+        Ok((copied, spilled))
+    }
+
+    /// For [a start without room](crate::no_room): the chunks to spill so that the oldest segment can go, and the
+    /// manifest's state after that. It is `None` if the store is not crowded, or some chunk would have to be copied.
+    pub fn plan_eviction(
+        &self,
+        blocks: &Blocks,
+    ) -> Result<Option<(BTreeMap<Slot, Stored>, Progress)>> {
+        if !self.is_crowded() {
+            return Ok(None);
+        }
+        let segment = self.oldest_closed()?;
+        // No chunk is needless, since such a start has not made the end of the log durable.
+        let (open, ordered) = self.sort(segment, blocks, |_| Ok(false))?;
+        Ok(open.is_empty().then(|| (ordered, self.index.lock().progress_without(segment))))
     }
 
     /// The oldest segment, which is written no more. The writer may need room to recover, so it is left alone if it can be.
@@ -175,8 +201,7 @@ impl Chunks {
         self.losses.save()?;
         let mut index = self.index.lock();
         index.locations.retain(|_, location| location.segment != segment);
-        let evicted = index.written.get(&segment).map(|it| it.size_and_sum());
-        series.manifest.state = Progress { evicted, ..index.progress };
+        series.manifest.state = index.progress_without(segment);
         drop(index);
         series.delete_first()?;
         self.index.lock().remove_segment(segment);

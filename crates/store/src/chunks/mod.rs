@@ -105,6 +105,10 @@ impl Index {
         self.progress.newest_block = self.progress.newest_block.max(stored.unordered_at.0);
     }
 
+    fn progress_without(&self, segment: u32) -> Progress {
+        Progress { evicted: self.written.get(&segment).map(Written::size_and_sum), ..self.progress }
+    }
+
     fn remove_segment(&mut self, segment: u32) {
         self.charges.remove(&segment);
         self.progress.evicted = self.written.remove(&segment).map(|it| it.size_and_sum());

@@ -109,7 +109,13 @@ impl Appender {
         let doubt = || log.losses.add(Loss::Unknown);
         let mut series = Series::<Closed>::resume(&log.files, FOLDER, segment_bytes, doubt)?;
         let Closed { len, thinned_below, .. } = &mut series.manifest.state;
-        (*len, *thinned_below) = (log.start().max(*len), log.start().max(*thinned_below));
+        if (*len).min(*thinned_below) < log.start() {
+            (*len, *thinned_below) = (log.start().max(*len), log.start().max(*thinned_below));
+            // A manifest that differs from memory passes for damaged. A lost one is saved once it is whole.
+            if !series.state_was_lost {
+                series.save()?;
+            }
+        }
         let (first, last) = (series.manifest.first, series.manifest.last);
         let closed = series.manifest.state;
         let rows = log.rows.len()?;
@@ -300,11 +306,6 @@ impl Appender {
             self.roll(log)?;
         }
         Ok(self.series.manifest.first)
-    }
-
-    /// Writes the manifest anew.
-    pub fn save(&mut self) -> Result<()> {
-        self.series.save()
     }
 
     /// Deletes `segment`, whose content is in the archive, if it is the oldest and is closed. So the same

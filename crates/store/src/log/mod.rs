@@ -183,8 +183,9 @@ pub struct WholeLog {
     /// The edge over the slots that this process knows to be durable. It outlives a writer that fails.
     synced: Mutex<Option<Edge>>,
     writer: Writer<Appender>,
-    /// Held throughout a thinning. It says whether the last one had no room to delete its segment.
-    thinning: Mutex<bool>,
+    /// Held throughout a thinning. If the last one had no room to delete its segment, it has that segment's
+    /// number and the first slot of the next, so that it is not uploaded again.
+    thinning: Mutex<Option<(u32, Slot)>>,
     adoption: Mutex<Adoption>,
     /// Where its packs ended at the opening, once the archive has said so.
     archive_end: OnceLock<Slot>,

@@ -118,47 +118,54 @@ impl WholeLog {
     }
 
     pub(super) fn thin_oldest(&self, reserve: &Reserve) -> Result<()> {
-        let mut lacked_room = self.thinning.lock();
-        if *lacked_room {
-            // The segment is not uploaded again until its deletion can be written down.
-            reserve.lend_to(|| self.losses.save().and_then(|()| self.write(Appender::save)))?;
-            *lacked_room = false;
-        }
+        let mut uploaded = self.thinning.lock();
         let segment = self.oldest_closed()?;
-        let sizes = self.losses.sizes(&self.settings);
-        let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
-            .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings, &sizes)))
-            .collect();
-        let put = || {
-            self.put_tagged(&archived)?;
-            let thinned_below = self.audit(segment, &archived)?;
-            if self.files.has_damage(&segment_path(FOLDER, segment)) {
-                // It may also have held the repairs of older slots, which the audit does not go back to.
-                self.losses.add(Loss::Unknown);
-            }
-            Ok(thinned_below)
-        };
         let delete = |thinned_below| {
             self.losses.save()?;
             self.write(|appender| appender.delete_first(self, segment, thinned_below))
         };
-        let deleted = match put() {
-            Ok(thinned_below) => match reserve.lend_to(|| delete(thinned_below)) {
-                Err(error) if error.is_for_want_of_room() && self.losses.are_durable() => {
-                    self.delete_in_place(segment, thinned_below)
+        let thinned_below = match uploaded.take().filter(|(it, _)| *it == segment) {
+            Some((_, thinned_below)) => thinned_below,
+            None => {
+                let archived = self.as_archived(segment)?;
+                match self.upload(segment, &archived) {
+                    // Only an archive in a folder fails like this, and that shares the disk.
+                    Err(Error::Archive { cause, .. })
+                        if is_full(&cause) && !self.settings.archives_whole() =>
+                    {
+                        return reserve.without(|| delete(self.upload(segment, &archived)?));
+                    }
+                    outcome => outcome?,
                 }
-                deleted => deleted,
-            },
-            // Only an archive in a folder fails like this, and that shares the disk.
-            Err(Error::Archive { cause, .. })
-                if is_full(&cause) && !self.settings.archives_whole() =>
-            {
-                reserve.without(|| delete(put()?))
             }
-            Err(error) => return Err(error),
         };
-        *lacked_room = deleted.as_ref().is_err_and(|error| error.is_for_want_of_room());
+        let deleted = match reserve.lend_to(|| delete(thinned_below)) {
+            Err(error) if error.is_for_want_of_room() && self.losses.are_durable() => {
+                self.delete_in_place(segment, thinned_below)
+            }
+            deleted => deleted,
+        };
+        let lacks_room = deleted.as_ref().is_err_and(Error::is_for_want_of_room);
+        *uploaded = lacks_room.then_some((segment, thinned_below));
         deleted
+    }
+
+    fn as_archived(&self, segment: u32) -> Result<BTreeMap<Slot, Archived>> {
+        let sizes = self.losses.sizes(&self.settings);
+        Ok(Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
+            .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings, &sizes)))
+            .collect())
+    }
+
+    /// Puts the slots of `segment` in the archive, and returns the first slot of the next.
+    fn upload(&self, segment: u32, archived: &BTreeMap<Slot, Archived>) -> Result<Slot> {
+        self.put_tagged(archived)?;
+        let thinned_below = self.audit(segment, archived)?;
+        if self.files.has_damage(&segment_path(FOLDER, segment)) {
+            // It may also have held the repairs of older slots, which the audit does not go back to.
+            self.losses.add(Loss::Unknown);
+        }
+        Ok(thinned_below)
     }
 
     /// The last resort on a full disk whose reserve is gone or too small.

@@ -455,3 +455,18 @@ fn a_running_validator_thins_its_log_without_a_reserve_and_a_power_cut_meanwhile
         assert!(changes < 100, "it never thins");
     }
 }
+
+#[test]
+fn a_deletion_that_has_failed_once_is_tried_again_without_a_reserve() {
+    let (machine, history) = filled();
+    let (store, _) = halted_by_a_start_without_its_bucket(&machine);
+    machine.disk.free_reserve().unwrap();
+    machine.disk.set_full(true);
+    (0..20).for_each(|_| drop(archive_step(&store)));
+    machine.disk.set_full(false);
+    // A write that failed has left half a draft, whose room the next would get.
+    let drafts = machine.files_in("").into_iter().filter(|it| it.ends_with("draft"));
+    drafts.for_each(|it| machine.disk.remove(&it).unwrap());
+    machine.disk.leave_room(0);
+    assert_resumes(&store, &history);
+}

@@ -67,3 +67,12 @@ fn a_first_slot_that_is_yet_to_come_can_be_taken_back() {
         assert!(!machine.open().awaits_log_start());
     }
 }
+
+#[test]
+fn a_log_that_begins_late_does_not_take_its_manifest_for_damaged() {
+    let (machine, history) = (mirror(Slot(80)), History::of(50, 100));
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[31..]).unwrap();
+    (0..1000).for_each(|_| _ = store.maintain(Maintenance::StartFiles).unwrap());
+    assert_eq!((store.log().start(), store.health().damaged_files), (Slot(80), vec![]));
+}

@@ -1,9 +1,10 @@
 //! Once an archive is back, all goes on with no operator and no new block.
 
 use tidelog_core::Slot;
-use tidelog_store::{Disk, Maintenance, Settings, Store};
+use tidelog_store::{Disk, Maintenance, Result, Settings, Store};
 
 use crate::{
+    cue::STEPS_TO_SCRUB,
     history::{History, decide, record, settings, vote},
     machine::{Machine, archive_step, produce, tidy},
 };
@@ -15,14 +16,20 @@ fn add(store: &Store, history: &mut History, size: usize) {
     store.commit(&decide(&history.order(&batches))).unwrap();
 }
 
-/// A validator whose chunk store has filled while its bucket was down, and that bucket.
-fn filled(batch_size: usize) -> (Machine, Store, History, Machine) {
+/// A new validator whose bucket is down, and that bucket.
+fn in_an_outage() -> (Machine, Store, History, Machine) {
     let machine =
         Machine::new(Settings { chunk_budget: 320_000, segment_bytes: 10_000, ..settings() });
-    let (bucket, mut history) = (Machine::new(settings()), History::new());
+    let bucket = Machine::new(settings());
     let (store, _) =
         Store::open(machine.disk.clone(), bucket.archive.clone(), machine.settings).unwrap();
     bucket.archive.set_down(true);
+    (machine, store, History::new(), bucket)
+}
+
+/// The same, once its chunk store has filled.
+fn filled(batch_size: usize) -> (Machine, Store, History, Machine) {
+    let (machine, store, mut history, bucket) = in_an_outage();
     while store.has_room_for_chunks() {
         add(&store, &mut history, batch_size);
         tidy(&store).unwrap();
@@ -79,6 +86,11 @@ fn cut_the_power_at_each_write_of_an_eviction(has_reserve: bool) {
 
 #[test]
 fn chunks_are_not_uploaded_again_while_there_is_no_room_to_delete_them() {
+    [None, Some(50_000), Some(0)].into_iter().for_each(upload_once_and_go_on_with);
+}
+
+/// With a limit on its `room`, the disk has no reserve either.
+fn upload_once_and_go_on_with(room: Option<u64>) {
     let (machine, store, history, bucket) = filled(18_000);
     machine.disk.set_full(true);
     bucket.archive.set_down(false);
@@ -89,6 +101,10 @@ fn chunks_are_not_uploaded_again_while_there_is_no_room_to_delete_them() {
     let once = uploaded();
     assert!(once > 0 && uploaded() == once);
     machine.disk.set_full(false);
+    if let Some(room) = room {
+        machine.disk.free_reserve().unwrap();
+        machine.disk.leave_room(room);
+    }
     tidy(&store).unwrap();
     assert!(store.has_room_for_chunks());
     assert_has_all(&store, &history);
@@ -119,25 +135,78 @@ fn chunks_leave_a_full_disk_that_has_no_reserve() {
     store.reopen().unwrap();
     store.commit(&record("any", "thing")).unwrap();
     assert_has_all(&store, &history);
+    assert_eq!(store.chunk_losses(), 0);
+    assert_lists_its_first_pack(&machine, &bucket);
+}
 
+fn assert_lists_its_first_pack(machine: &Machine, bucket: &Machine) {
     let fsck = || {
         let (disk, archive) = (machine.disk.clone(), bucket.archive.clone());
         tidelog_store::fsck(disk, archive, machine.settings, |_, _| ()).unwrap()
     };
-    assert!(store.chunk_losses() == 0 && fsck().is_clean());
+    assert!(fsck().is_clean());
     bucket.disk.remove(&bucket.files_in("archive/spilled/")[0]).unwrap();
     assert!(fsck().has_losses(), "the catalogue lacks the first pack");
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_start_moves_chunks_off_a_full_disk_that_has_no_reserve() {
-    let (machine, _, _, bucket) = filled(18_000);
+/// Takes all room and the reserve from a stopped validator, and brings its bucket back.
+fn without_room(machine: &Machine, bucket: &Machine) -> impl Fn() -> Result<Store> {
     machine.disk.free_reserve().unwrap();
     machine.disk.leave_room(0);
     bucket.archive.set_down(false);
-    let opened = Store::open(machine.disk, bucket.archive, machine.settings);
-    assert!(opened.is_ok(), "known issue: such a start can move only the log");
+    || Ok(Store::open(machine.disk.clone(), bucket.archive.clone(), machine.settings)?.0)
+}
+
+#[test]
+fn a_start_moves_chunks_off_a_full_disk_that_has_no_reserve() {
+    for size in [3000, 18_000] {
+        let (machine, _, history, bucket) = filled(size);
+        let store = without_room(&machine, &bucket)().unwrap();
+        assert_has_all(&store, &history);
+        tidy(&store).unwrap();
+        store.commit(&record("any", "thing")).unwrap();
+        assert_eq!((store.chunk_losses(), store.health().damaged_files), (0, vec![]));
+
+        (0..STEPS_TO_SCRUB).for_each(|_| drop(archive_step(&store)));
+        assert_lists_its_first_pack(&machine, &bucket);
+    }
+}
+
+#[test]
+fn a_start_without_room_deletes_no_chunks_while_its_bucket_is_down() {
+    let (machine, _, _, bucket) = filled(18_000);
+    let (start, segments) = (without_room(&machine, &bucket), machine.files_in("chunks/0"));
+    bucket.archive.set_down(true);
+    assert!(start().is_err_and(|error| error.is_for_want_of_room()));
+    assert_eq!(machine.files_in("chunks/0"), segments);
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_a_start_that_moves_chunks_loses_none() {
+    for changes in 0.. {
+        let (machine, _, history, bucket) = filled(18_000);
+        let start = without_room(&machine, &bucket);
+        machine.disk.cut_power_after(changes);
+        let has_started = start().is_ok();
+        machine.disk.power_cut();
+        assert_has_all(&start().unwrap(), &history);
+        if has_started {
+            return;
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn chunks_leave_a_full_disk_without_a_reserve_though_the_oldest_is_unordered() {
+    let (machine, store, mut history, bucket) = in_an_outage();
+    store.commit(&vote(&[history.disperse(1, 18_000)])).unwrap();
+    while store.has_room_for_chunks() {
+        add(&store, &mut history, 18_000);
+    }
+    drop(store);
+    let opened = without_room(&machine, &bucket)();
+    assert!(opened.is_ok(), "known issue: there is no room to copy that chunk");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use tidelog_store::{Commit, Disk, Found, Maintenance, ReadFault, Settings, Store
 use crate::{
     cue::STEPS_TO_SCRUB,
     history::{History, decide, record, settings, vote},
-    machine::{Machine, tidy},
+    machine::{Machine, owe_shares, tidy},
     workload::Workload,
 };
 
@@ -443,4 +443,26 @@ fn sound_files_are_not_taken_for_damaged_while_they_are_written() {
     let changes = machine.disk.changes();
     maintain(&store, STEPS_TO_SCRUB);
     assert_eq!((store.health().damaged_files, machine.disk.changes()), (vec![], changes));
+}
+
+/// A frame states its length twice, and a scan ends at one whose two heads are both bad.
+#[test]
+fn flips_in_both_heads_of_a_frame_in_turn_cost_only_what_peers_can_restore() {
+    let workload = Workload::new();
+    let segments = ["own/0", "chunks/0", "blocks/0", "log/0"];
+    let segments = segments.map(|it| Running::new(&workload, 0).machine.files_in(it)).concat();
+    for path in segments.iter().map(String::as_str).chain([JOURNAL]).chain(NOTES) {
+        let running = Running::new(&workload, 0);
+        for head in [40, 52] {
+            running.machine.disk.flip_bit(path, 8 * head);
+            maintain(&running.store, STEPS_TO_SCRUB);
+        }
+        let store = running.restart(path);
+        maintain(&store, STEPS_TO_SCRUB);
+        if store.chunk_losses() > 0 {
+            owe_shares(&store, Slot(workload.history.slots.len() as u64));
+        }
+        workload.repair(&store);
+        workload.assert_complete(&store);
+    }
 }
