@@ -44,11 +44,12 @@ fn note_moved(path: &Path) -> Result<()> {
     let disk = open_stopped(&config, path, true)?;
     let (archive, data) = (config.archive(disk.clone())?, config.data().display());
     let tell_witness =
-        |store: &_, commit: &mut _| take_word(&config, archive.clone(), store, commit);
+        |store: &_, last, commit: &mut _| take_word(&config, archive.clone(), store, last, commit);
     ensure!(
         ordering::note_moved(disk, archive.clone(), config.store_settings(), tell_witness)?,
-        "{data} has no intact journal, so the validator will recover from its peers\n\
-         remedy: if the original is still there, empty this folder and copy all of the original again"
+        "{data} has no intact journal, or has begun to recover from its peers, which `--moved` cannot spare it\n\
+         remedy: if the original is still there, empty this folder and copy all of the original again. \
+         Start a newcomer once in its epoch, before you run this"
     );
     Ok(writeln!(
         io::stdout(),

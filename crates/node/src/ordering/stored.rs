@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Header};
+use tidelog_protocol::wire::last_counter;
 use tidelog_protocol::{Orderer, Setup, Storage, Unreadable, Write};
 use tidelog_store::{Archive, Commit, Disk, FolderArchive, Found, Result, Settings, Store};
 
@@ -19,19 +20,23 @@ pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
 }
 
 /// Takes the operator's word that a stopped validator's folder is its newest, though it was copied or its witness
-/// is lost (rules X18 and X19). Returns whether it has any records for that to matter. No other recovery ends by it.
+/// is lost (rules X18 and X19). `tell_witness` gets the counter of its last stamp.
+///
+/// Returns `false`, and takes no word, if the folder must recover anyway.
 pub fn note_moved<E: From<tidelog_store::Error>>(
     disk: Arc<dyn Disk>,
     archive: Arc<dyn Archive>,
     settings: Settings,
-    tell_witness: impl FnOnce(&Store, &mut Commit) -> Result<(), E>,
+    tell_witness: impl FnOnce(&Store, u64, &mut Commit) -> Result<(), E>,
 ) -> Result<bool, E> {
-    let (store, found) = Store::open(disk, archive, settings)?;
+    // Opening the stores would mark a newcomer's folder as one that has lost its journal.
+    let Some(last) = last_counter(&Store::peek_records(disk.clone())?) else { return Ok(false) };
+    let (store, Found::Intact(_)) = Store::open(disk, archive, settings)? else { return Ok(false) };
     let mut commit = Commit::default();
     commit.bind();
-    tell_witness(&store, &mut commit)?;
+    tell_witness(&store, last, &mut commit)?;
     store.commit(&commit)?;
-    Ok(matches!(found, Found::Intact(_)))
+    Ok(true)
 }
 
 /// The orderer that goes on from what was `found` in `store`, or recovers if that is nothing. With it

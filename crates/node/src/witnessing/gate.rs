@@ -84,9 +84,12 @@ impl Gate {
 
     /// Takes the operator's word that `store` is the newest disk, and has `commit` make this its witness. The word is
     /// kept at the witness, since on the disk it would stay good in every backup.
-    pub fn take_word(mut self, store: &Store, commit: &mut Commit) -> Result<(), Error> {
-        let counter = store.witnessed().map_or(0, |it| it.counter);
+    ///
+    /// It stands for the stamp after the disk's `last`, so it vouches for no disk from another moment.
+    pub fn take_word(mut self, store: &Store, last: u64, commit: &mut Commit) -> Result<(), Error> {
         let stamps = self.witness.read().map_err(Error::Witness)?;
+        let known = store.witnessed().map(|it| it.counter);
+        let counter = known.filter(|it| reach(&stamps, *it)).unwrap_or(last.saturating_add(1));
         if !reach(&stamps, counter) {
             self.witness.write(&word_for(counter)).map_err(Error::Witness)?;
         }

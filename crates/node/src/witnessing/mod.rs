@@ -67,6 +67,7 @@ pub fn take_word(
     config: &Config,
     archive: Arc<dyn Archive>,
     store: &Store,
+    last: u64,
     commit: &mut Commit,
 ) -> Result<(), Error> {
     let folder = Folder::of(config)?;
@@ -80,7 +81,7 @@ pub fn take_word(
     former.retain(|site| gates.at(site).inspect_err(warn).is_ok());
     gate.consult(store).map_err(tidelog_store::Error::Witness)?;
     gate.list(store, former)?;
-    Ok(gate.take_word(store, commit)?)
+    Ok(gate.take_word(store, last, commit)?)
 }
 
 /// Dropping this writes the last trailing notes, and waits for that.

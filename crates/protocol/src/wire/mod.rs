@@ -28,6 +28,6 @@ pub(crate) use link::ClockClaim;
 pub use link::{Complaint, ComplaintReport, LinkMessage, RoundTrips};
 pub use message::{Channel, Message, Unheard};
 pub use mirroring::{FEED_BYTES_PER_S, FeedAnswer, FeedRequest, SharedBarrier};
-pub use record::shows_unlisted_loss;
 pub(crate) use record::{Incarnation, Key, OwnProposal, Record, Restoration, ViewState};
+pub use record::{last_counter, shows_unlisted_loss};
 pub use recovery::{Newest, RecoveryMessage, Stamp, WitnessStamp};

@@ -164,3 +164,16 @@ pub fn shows_unlisted_loss(records: &[bytes::Bytes], owed_up_to: BlockNumber) ->
         _ => false,
     })
 }
+
+/// The counter of the last stamp that was made with these safety `records`, unless they call for a recovery (rule K3).
+pub fn last_counter(records: &[bytes::Bytes]) -> Option<u64> {
+    let (mut horizon, mut last) = (None, 0);
+    for bytes in records {
+        match tidelog_core::codec::decode(bytes).ok()? {
+            Record::Horizon(stored) => horizon = stored,
+            Record::Incarnation(it) => last = last.max(it.last),
+            _ => {}
+        }
+    }
+    horizon.map(|_| last)
+}

@@ -42,8 +42,9 @@ impl Cluster {
         let (disk, id) = (self.kill(id).host(id).disk.clone(), self.host(id).id);
         let archive = Arc::new(FolderArchive::new(disk.clone()));
         let gate = self.host(id.0).off_disk.as_ref().map(|it| it.gate(&self.world.shape, id));
-        let tell_witness =
-            |store: &_, commit: &mut _| gate.map_or(Ok(()), |it| it.take_word(store, commit));
+        let tell_witness = |store: &_, last, commit: &mut _| {
+            gate.map_or(Ok(()), |it| it.take_word(store, last, commit))
+        };
         note_moved(disk, archive, self.world.shape.settings(id), tell_witness)
             .expect("its disk works");
         self

@@ -4,8 +4,8 @@ use std::fs;
 use std::sync::{Arc, Mutex};
 
 use super::{
-    ALL, Restore, back_up, configure, folder, give_bucket_to, replace, trusts_its_disk,
-    until_exposed,
+    ALL, Restore, back_up, configure, folder, give_bucket_to, pay_and_stop, replace,
+    trusts_its_disk, until_exposed,
 };
 use crate::harness::{Cluster, until};
 use crate::s3_server::{Objects, serve};
@@ -118,6 +118,32 @@ fn founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote() {
     replace(&cluster.data(0), &cluster.path("true"));
     cluster.start(0);
     [2, 3].into_iter().for_each(|node| until_exposed(&cluster, node));
+}
+
+#[test]
+fn the_operators_word_for_one_disk_vouches_for_no_snapshot_from_before_the_first_start() {
+    for is_emptied in [false, true] {
+        let (mut cluster, buckets) = founded();
+        ALL.into_iter().for_each(|node| cluster.say_moved(node));
+        let backups = [1, 2, 3].map(|node| (node, back_up(&cluster, node, Restore::InPlace)));
+        cluster.start_all();
+        pay_and_stop(&mut cluster, "saved");
+        for (node, backup) in backups {
+            *buckets[node].lock().unwrap() = Objects::default();
+            if is_emptied {
+                fs::remove_dir_all(cluster.data(node)).unwrap();
+                fs::create_dir(cluster.data(node)).unwrap();
+                let moved = ["node", "--config", &cluster.config(node), "--moved"];
+                assert!(cluster.refusal(&moved).contains("no intact journal"));
+                // A newcomer's folder has none either, and could not begin with one.
+                assert!(!cluster.data(node).join("safety/journal").exists());
+            } else {
+                cluster.say_moved(node);
+            }
+            replace(&folder(&cluster, node), &backup);
+        }
+        assert!(!trusts_its_disk(&mut cluster));
+    }
 }
 
 #[test]
