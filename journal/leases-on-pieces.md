@@ -40,3 +40,6 @@ A leaver whose disk is put back does not know of a lease that is still running.
 
 `leases.rs` among the protocol's tests, `a_stalled_members_piece_is_ordered_within_its_lease_or_never_and_its_lane_goes_on` in the simulator, and
 `a_restarted_leaver_turns_to_another_member_only_once_the_first_lease_has_expired` on real nodes.
+The latter runs under protocols 3 and 4.
+
+The histories of `--leases` let a lease end amid random faults. Giving leases to the leavers of `--handovers` was not enough: 40 of those histories had 64 blocks on average, and none handed a batch on.
