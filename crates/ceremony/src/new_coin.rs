@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Charter, Digest, FileError, SecretKeys};
-use tidelog_node::config::{KeyFile, read_secret, write_secret};
+use tidelog_node::config::{KeyFile, coin_seed_file, read_secret, write_secret};
 use tidelog_node::found::{NODE_FILE, replace_file};
 
 use crate::charter::{NodeFiles, Proposal};
@@ -52,8 +52,8 @@ impl NewCoin {
         })?;
         let exchange = Exchange::open(exchange.to_owned(), roster, without)?;
 
-        let folder = folder.join(format!("coin-{}", proposal.next.terms().epoch));
-        let seed_file = folder.join("dealing.key");
+        let seed_file = folder.join(coin_seed_file(proposal.next.terms().epoch));
+        let folder = seed_file.parent().expect("the file has a folder of its own").to_owned();
         if !seed_file.exists() {
             write_secret(&seed_file, &Seed { dealing: Digest(rand::random()) })?;
         }

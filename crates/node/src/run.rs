@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tidelog_core::{Epoch, FileError, Slot, Thresholds, Verifier};
+use tidelog_core::{Charter, Epoch, FileError, Slot, Thresholds, Verifier};
 use tidelog_net::Mesh;
 use tidelog_protocol::{Ordering, Setup, Unreadable};
 use tidelog_store::{Disk, FolderDisk, Found, Opening, Store};
@@ -193,9 +193,9 @@ async fn serve(
     tokio::spawn(board.clone().watch_room());
     tokio::spawn(board.clone().publish());
     tokio::spawn(observer::run(board.clone()));
-    let changes = epochs.watch_known();
+    let (changes, proven) = (epochs.watch_known(), epochs.keys.watch_proven());
     let port = Arc::new(open_port(config, &epochs.known(), &board, hooks.port, clients).await?);
-    clients.spawn(follow_members(config.clone(), changes, port.clone()));
+    clients.spawn(follow_members(config.clone(), changes, proven, port.clone()));
     port.watch_disk(board.disk.clone());
     tokio::spawn(warnings::watch_certificate(port.clone(), board.clone()));
     tokio::spawn(warnings::watch_submissions(port.clone(), board.clone()));
@@ -384,7 +384,7 @@ async fn open_port(
     let watched = board.clone();
     let overview = Arc::new(move || watched.overview());
     let status = Arc::new(move || board.status());
-    let members = members(config, known);
+    let members = members(config, known, &known.cluster.charter());
     let was_locked = settings.record_lock(config.data(), config.key_path())?;
     let bind = clients.spawn(async move {
         let access = Admission::new(&settings, quota, connections, members)?;
@@ -396,19 +396,22 @@ async fn open_port(
     Ok(bind.await.map_err(|_| Error::Crashed)??)
 }
 
-fn members(config: &Config, known: &Known) -> Members {
-    Members::of(&known.cluster, config.coming.as_deref(), config.me.node)
+fn members(config: &Config, known: &Known, proven: &Arc<Charter>) -> Members {
+    Members::of(&known.cluster, proven, config.coming.as_deref(), config.me.node)
 }
 
-/// The port goes by the newest proven charter, also while the node starts or is halted, and so enters no epoch.
+/// The port goes by the newest proven charter, also while the node starts, is halted or waits for its key file, and
+/// so enters no epoch.
 async fn follow_members(
     config: Arc<Config>,
     mut changes: watch::Receiver<Arc<Known>>,
+    mut proven: watch::Receiver<Arc<Charter>>,
     port: Arc<Port>,
 ) {
-    while changes.changed().await.is_ok() {
+    while tokio::select! { it = changes.changed() => it, it = proven.changed() => it }.is_ok() {
         let known = changes.borrow_and_update().clone();
-        port.set_members(members(&config, &known));
+        let newest = proven.borrow_and_update().clone();
+        port.set_members(members(&config, &known, &newest));
         if let Err(error) = port.leave_room_for(known.present().count()) {
             tracing::error!("epoch {} may take too many open files: {error}", known.epoch());
         }

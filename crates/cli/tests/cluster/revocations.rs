@@ -102,6 +102,61 @@ fn whoever_is_revoked_is_out_at_validators_and_mirrors_and_after_restarts() {
     assert_out(&cluster, 4, "last");
 }
 
+/// Drafts `next.charter` with a new coin and no key of `payer-0`, and has all four validators approve it.
+fn approve_new_coin(cluster: &Cluster) {
+    let draft = cluster.ok(&["charter", "draft", "--strike-key=payer-0=all"]);
+    for step in ["deal", "check", "close", "finish"] {
+        for node in 0..4 {
+            fs::write(cluster.path("next.charter"), &draft).unwrap();
+            let dir = format!(".tidelog/node-{node}");
+            cluster.ok(&["found", step, "--dir", &dir, "--charter", "next.charter"]);
+        }
+    }
+    for node in 0..4 {
+        cluster.ok(&["charter", "approve", "next.charter", "--config", &cluster.config(node)]);
+    }
+}
+
+/// Locks the port of `node`, with one client of this `name`, whose token is "token".
+fn admit_only(cluster: &Cluster, node: usize, name: &str) {
+    let (path, hash) = (cluster.path(&cluster.config(node)), Digest::of(b"token"));
+    let entry =
+        format!("\n[[port.clients]]\nname = '{name}'\ntoken_sha256 = '{hash}'\nrights = []\n");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + &entry).unwrap();
+}
+
+#[test]
+fn a_revoked_client_is_out_while_the_handover_waits_for_the_key_file() {
+    let mut cluster = Cluster::created(4);
+    admit_only(&cluster, 2, "payer-0");
+    (0..4).for_each(|node| cluster.start(node));
+    (0..4).for_each(|node| cluster.until_ready(node));
+    let status = || ask(cluster.client_port(2), "token", "GET /v1/status");
+    assert_eq!(status(), 200);
+
+    approve_new_coin(&cluster);
+    let (key, away) = (cluster.path(".tidelog/node-2/node.key"), cluster.path("away"));
+    fs::rename(&key, &away).unwrap();
+    assert!(cluster.submit_charter().0.wait().unwrap().success());
+    until("the handover waits", || cluster.logged(2).contains("once it can read its keys"));
+    until("the client is out", || status() == 401);
+
+    fs::rename(&away, &key).unwrap();
+    until("the proofs are stored", || cluster.data(2).join("handovers").exists());
+    assert_out(&cluster, 2, "token");
+}
+
+#[test]
+fn the_secret_that_a_validator_dealt_for_a_coin_is_deleted_once_that_is_in_force() {
+    let cluster = Cluster::running(4);
+    approve_new_coin(&cluster);
+    let has_seed =
+        |node| cluster.path(&format!(".tidelog/node-{node}/coin-1/dealing.key")).exists();
+    assert!((0..4).all(has_seed));
+    assert!(cluster.submit_charter().0.wait().unwrap().success());
+    until("the seeds are gone", || !(0..4).any(has_seed));
+}
+
 #[test]
 fn a_contact_can_be_changed_after_the_first_charter() {
     let cluster = Cluster::running(4);
@@ -135,10 +190,7 @@ fn a_mirror_that_has_lost_its_proofs_waits_for_those_of_its_blocks() {
 #[test]
 fn a_client_with_the_name_of_a_mirror_is_out_once_set_mirrors_removes_that() {
     let mut cluster = Cluster::created_with_mirrors(4, 3);
-    let (path, hash) = (cluster.path(&cluster.config(0)), Digest::of(b"token"));
-    let entry =
-        format!("\n[[port.clients]]\nname = 'mirror-6'\ntoken_sha256 = '{hash}'\nrights = []\n");
-    fs::write(&path, fs::read_to_string(&path).unwrap() + &entry).unwrap();
+    admit_only(&cluster, 0, "mirror-6");
     cluster.ok(&["found", "set-mirrors", ".tidelog/cluster.toml", "--remove=mirror-6"]);
     cluster.start(0);
     until("it listens", || cluster.get(0, "/livez").0 == 200);

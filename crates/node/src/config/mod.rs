@@ -30,6 +30,11 @@ use tidelog_core::{
 };
 use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings, Store};
 
+/// The file beside `node.toml` with the secret that a validator has dealt towards the coin of `epoch`.
+pub fn coin_seed_file(epoch: u64) -> String {
+    format!("coin-{epoch}/dealing.key")
+}
+
 /// All that a validator or a mirror needs to start, checked.
 pub struct Config {
     path: PathBuf,

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use tokio::task::spawn_blocking;
 
 use super::known::{Known, Role};
 use super::tracker::Epochs;
-use crate::config::{KeyFile, proofs};
+use crate::Config;
+use crate::config::{KeyFile, coin_seed_file, proofs};
 use crate::status::StatusBoard;
 
 const RETRY: Duration = Duration::from_secs(5);
@@ -66,5 +68,16 @@ fn write(epochs: &Epochs) -> Result<(), (&'static str, String)> {
             );
         }
     }
-    Ok(())
+    (1..=known.epoch()).try_for_each(|epoch| {
+        delete_coin_seed(config, epoch).map_err(|error| {
+            let warning = "it cannot delete the secret of a past ceremony: delete the `coin-EPOCH` folder that its log names";
+            (warning, format!("{}: {error}", coin_seed_file(epoch)))
+        })
+    })
+}
+
+/// The dealers' seeds together give the coin's secret, and no step of a ceremony is taken once its epoch has begun.
+fn delete_coin_seed(config: &Config, epoch: u64) -> io::Result<()> {
+    let seed = config.beside(&coin_seed_file(epoch));
+    if seed.try_exists()? { fs::remove_file(seed) } else { Ok(()) }
 }

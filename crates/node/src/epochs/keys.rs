@@ -9,6 +9,7 @@ use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tidelog_core::{Charter, Keychain, OwnKeys, SecretKeys, Signer, Verifier};
+use tokio::sync::watch;
 
 use crate::config::{Config, Holder, KeyFile, Secrets};
 
@@ -24,6 +25,7 @@ pub(crate) struct HeldKeys {
     /// The newest epoch for which it has taken up the file.
     epoch: AtomicU64,
     is_unreadable: AtomicBool,
+    proven: watch::Sender<Arc<Charter>>,
 }
 
 impl HeldKeys {
@@ -35,12 +37,22 @@ impl HeldKeys {
             secrets: config.me.secrets.clone().into(),
             epoch: config.cluster.epoch().into(),
             is_unreadable: false.into(),
+            proven: watch::Sender::new(config.cluster.charter()),
         }
     }
 
-    /// Reads the file again, once for each new `charter`. If that fails, and the charter may call for secrets that it
+    /// The newest charter that any part of the node has the proof of, also while that waits for the file.
+    pub fn watch_proven(&self) -> watch::Receiver<Arc<Charter>> {
+        self.proven.subscribe()
+    }
+
+    /// Reads the file again, once for each proven `charter`. If that fails, and the charter may call for secrets that it
     /// does not hold, this waits until the file can be read: an epoch that is entered without them stays so.
     pub fn take_up(&self, charter: &Charter) {
+        self.proven.send_if_modified(|proven| {
+            let is_later = charter.terms().epoch > proven.terms().epoch;
+            is_later.then(|| *proven = Arc::new(charter.clone())).is_some()
+        });
         let (Some(holder), terms) = (self.holder, charter.terms()) else { return };
         let may_lack_secrets = || {
             terms.seats.iter().any(|it| it.node.id == holder.node)

@@ -4,6 +4,7 @@
 //! it must not take each of those operators to lock them out.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidelog_core::{Charter, Cluster, NodeId};
 
@@ -17,12 +18,21 @@ pub struct Members {
 }
 
 impl Members {
-    /// As of the newest epoch of `cluster`. A node keeps every name that it has had. This node, `me`, always counts as present,
+    /// As of the newest epoch of `cluster`, or of the `proven` charter if that is later.
+    ///
+    /// A node keeps every name that it has had. This node, `me`, always counts as present,
     /// also if only a `coming` charter lists it, so that the operator of a leaver or a newcomer can see its status.
-    pub(crate) fn of(cluster: &Cluster, coming: Option<&Charter>, me: NodeId) -> Self {
-        let (charters, mirrors) = (cluster.charters(), cluster.present_mirrors());
+    pub(crate) fn of(
+        cluster: &Cluster,
+        proven: &Arc<Charter>,
+        coming: Option<&Charter>,
+        me: NodeId,
+    ) -> Self {
+        let mut charters = cluster.charters();
+        charters.extend((proven.terms().epoch > cluster.epoch()).then(|| proven.clone()));
         let newest = charters.last().expect("the founding charter is one").terms();
-        let present = newest.nodes().map(|it| it.0).chain(mirrors.iter().map(|it| &it.node));
+        let unchartered = cluster.mirrors.iter().filter(|_| newest.epoch == 0);
+        let present = newest.nodes().map(|it| it.0).chain(unchartered.map(|it| &it.node));
         let stay = BTreeSet::from_iter(present.map(|node| node.id).chain([me]));
         let mut members = Self { former: cluster.former_mirror_names.clone(), ..Self::default() };
         for payer in newest.payers.iter() {
