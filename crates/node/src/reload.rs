@@ -1,8 +1,9 @@
 //! What SIGHUP does: read the configuration again, and apply what can change while running.
 //!
 //! That is the `[port]` table with its certificate and key, the peers' names and addresses, the list of
-//! mirrors, and new handover proofs. Files that would be refused at a start, or that describe another node, change nothing.
-//! Any other change is named, and waits for a restart. The outcome goes to the log, the status and the metrics.
+//! mirrors, and new handover proofs. Files that would be refused at a start, that describe another node, or that rename
+//! one that a charter lists, change nothing. Any other change is named, and waits for a restart.
+//! The outcome goes to the log, the status and the metrics.
 
 use std::sync::Arc;
 

@@ -138,6 +138,32 @@ fn what_a_reload_cannot_apply_shows_in_the_log_and_the_metrics() {
 }
 
 #[test]
+fn another_path_of_the_key_or_the_cluster_file_needs_a_restart() {
+    let cluster = Cluster::running(4);
+    for (old, new) in [("node.key", "moved.key"), ("../cluster.toml", "moved.toml")] {
+        let beside = |name| cluster.path(NODE_0).with_file_name(name);
+        fs::copy(beside(old), beside(new)).unwrap();
+        cluster.edit(NODE_0, old, new);
+    }
+    reload(&cluster, 0, "reloaded");
+    assert!(cluster.logged(0).contains("needs a restart for the change to `cluster`, `key`"));
+}
+
+#[test]
+fn a_reload_takes_a_new_name_until_the_first_charter_and_then_refuses_one() {
+    let cluster = Cluster::running(4);
+    cluster.edit(CLUSTER_FILE, "\"node-2\"", "\"early\"");
+    reload(&cluster, 0, "reloaded the clients");
+    cluster.change_charter(&[]);
+    until("it has the charter", || cluster.data(0).join("handovers").exists());
+
+    cluster.edit(CLUSTER_FILE, "\"early\"", "\"late\"");
+    reload(&cluster, 0, "names are now the charter's");
+    cluster.edit(CLUSTER_FILE, "\"late\"", "\"early\"");
+    reload(&cluster, 0, "reloaded the clients");
+}
+
+#[test]
 fn a_signal_that_comes_while_the_configuration_is_read_is_kept_for_later() {
     let mut cluster = Cluster::created(4);
     let (path, copy) = (cluster.path(NODE_0), cluster.path("node.toml"));

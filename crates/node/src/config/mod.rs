@@ -163,12 +163,16 @@ impl Config {
             let problem = "`cluster` and `key` now describe another validator or cluster";
             return Err(self.refuse(problem, "put back the files that it was started with"));
         }
+        if let Some(name) = unchartered_new_name(known, &new.cluster) {
+            let problem = format!("it renames a node to {name:?}, but names are now the charter's");
+            return Err(FileError::new(&new.file.cluster, problem, "put back the former name"));
+        }
         Ok(new)
     }
 
     /// The keys that differ in `new` and that a reload does not apply, each in backquotes.
     pub(crate) fn needs_restart_for(&self, new_config: &Self) -> Vec<String> {
-        const RELOADED: [&str; 4] = ["cluster", "key", "dial", "port"];
+        const RELOADED: [&str; 2] = ["dial", "port"];
         let [old_file, new_file] = [self, new_config]
             .map(|config| toml::Table::try_from(&config.file).unwrap_or_default());
         let keys: BTreeSet<&str> = old_file.keys().chain(new_file.keys()).map(|it| &**it).collect();
@@ -355,4 +359,21 @@ fn redirect(cluster: &mut Cluster, file: &NodeFile, path: &Path) -> Result<(), F
         }
     }
     Ok(())
+}
+
+/// A name in a table of `new` that can have no effect, and that `old` did not have. After the first handover a node has
+/// the name that a charter gives it, since its clients' access goes by that.
+fn unchartered_new_name(old: &Cluster, new: &Cluster) -> Option<String> {
+    let names = |cluster: &Cluster| {
+        let mirrors = cluster.mirrors.iter().map(|it| (it.node.id, &it.node.operator));
+        let tables = (0..).map(NodeId).zip(&cluster.operators).chain(mirrors);
+        BTreeSet::from_iter(tables.map(|(id, operator)| (id, operator.name.clone())))
+    };
+    let charters = new.charters();
+    let listed = || charters[1..].iter().flat_map(|it| it.terms().nodes()).map(|it| it.0);
+    let is_overruled = |(id, name): &(NodeId, String)| {
+        listed().any(|it| it.id == *id)
+            && !listed().any(|it| it.id == *id && it.operator.name == *name)
+    };
+    (&names(new) - &names(old)).into_iter().find(is_overruled).map(|it| it.1)
 }
