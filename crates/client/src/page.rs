@@ -22,8 +22,10 @@ pub struct Page {
     pub(crate) landmark: Option<Landmark>,
     /// Tells the request that has brought it from all others.
     pub(crate) stream: u64,
-    /// The slot after them.
+    /// The slot after them, or the last of them if the read's limit has cut that short. See [`Self::next_position`].
     pub next: Slot,
+    /// The first index in `next` that the read has neither returned nor been told to skip.
+    pub(crate) next_index: u32,
     /// How long the validator says that its prefix is. The log may be longer. In a verified current read
     /// that does not follow, it is the proven length instead, which `next` may pass.
     pub retrieved: Slot,
@@ -35,6 +37,11 @@ pub struct Page {
 }
 
 impl Page {
+    /// Where another read goes on from this page, with no gap and no repeat.
+    pub fn next_position(&self) -> Position {
+        Position { slot: self.next, index: self.next_index }
+    }
+
     /// The agreed time of one of its slots, if that has one (rule X16).
     pub fn time(&self, slot: Slot) -> Option<Minute> {
         self.times[..self.times.partition_point(|(first, _)| *first <= slot)].last().map(|it| it.1)
@@ -135,15 +142,17 @@ impl SlotContent {
         found.ok().map(|found| self.repeats[found].1)
     }
 
-    /// Keeps at most `limit` transactions, from index `from` on. Empty indices do not count.
-    pub(crate) fn trim(&mut self, from: u32, limit: u64) {
+    /// Keeps at most `limit` transactions, from index `from` on. Empty indices do not count. Returns the position of
+    /// the first that is over the limit.
+    pub(crate) fn trim(&mut self, from: u32, limit: u64) -> Option<Position> {
         self.transactions.drain(..self.transactions.len().min(from as usize));
         self.first_index = from;
-        let surplus = self.entries().nth(limit.try_into().unwrap_or(usize::MAX));
-        if let Some((position, _)) = surplus {
+        let surplus = self.entries().nth(limit.try_into().unwrap_or(usize::MAX)).map(|it| it.0);
+        if let Some(position) = surplus {
             self.transactions.truncate((position.index - from) as usize);
         }
         let kept = from..from.saturating_add(self.transactions.len() as u32);
         self.repeats.retain(|(index, _)| kept.contains(index));
+        surplus
     }
 }

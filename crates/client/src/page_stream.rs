@@ -155,6 +155,7 @@ impl PageStream {
             landmark: self.landmark.take(),
             stream: self.id,
             next: self.next,
+            next_index: 0,
             retrieved: Slot(page.retrieved),
             current: if self.request.proofs { self.barrier.is_some() } else { page.current },
             validator: source,

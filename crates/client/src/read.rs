@@ -37,7 +37,7 @@ const END_CHECK: Duration = Duration::from_secs(1);
 pub struct Read {
     /// The first position. It need not exist yet.
     pub from: Position,
-    /// The most transactions to return.
+    /// The most transactions to return. Another read can go on from [`Page::next_position`].
     pub limit: Option<u64>,
     /// Whether to wait for more at the end, and to outlast failures.
     // Gains each new slot without another request, which was not measured. Off so that a read ends. Turn it
@@ -310,7 +310,7 @@ impl Reader {
 
     /// What the read wants of `page`, and does not have yet.
     fn take_new(&mut self, mut page: Page) -> Page {
-        let (had, start) = (self.next, self.read.from);
+        let (had, start, mut cut_at) = (self.next, self.read.from, None);
         page.matches.retain(|it| it.position.slot >= had);
         self.next = had.max(page.next);
         for mut content in std::mem::take(&mut page.slots).into_iter().filter(|it| it.slot >= had) {
@@ -319,7 +319,8 @@ impl Reader {
                 repeats.mark(&mut content);
             }
             if slot >= start.slot {
-                content.trim(if slot == start.slot { start.index } else { 0 }, self.remaining);
+                let first_index = if slot == start.slot { start.index } else { 0 };
+                cut_at = content.trim(first_index, self.remaining);
                 self.remaining -= content.entries().count() as u64;
                 page.slots.push(content);
             }
@@ -334,7 +335,8 @@ impl Reader {
             barrier => page.retrieved.max(barrier.max(self.proven_end()).unwrap_or_default()),
         };
         let current = page.current || self.barrier.is_some();
-        Page { next: self.next.max(start.slot), retrieved, current, ..page }
+        let next = cut_at.unwrap_or(Position { slot: self.next, index: 0 }).max(start);
+        Page { next: next.slot, next_index: next.index, retrieved, current, ..page }
     }
 }
 

@@ -80,8 +80,22 @@ async fn a_read_starts_and_stops_inside_slots_and_asks_for_no_more_than_it_needs
     let part = Read { from: at("1.3"), limit: Some(4), ..Read::default() };
     let read = pages(&client, part).await.unwrap();
     assert_eq!(text(&read), "1.3=d 1.4=e 3.0=f 3.1=a");
-    assert_eq!(read[0].next, at("4").slot);
+    assert_eq!(read[0].next, at("3").slot);
     assert_eq!(Vec::from_iter(requests.lock().iter().map(|it| it.limit)), [0, 7]);
+}
+
+#[tokio::test]
+async fn limited_reads_that_each_go_on_from_the_last_give_the_log_once() {
+    let (client, _) = serving(false, |page| vec![Ok(page)]);
+    for limit in 1..=9 {
+        let (mut from, mut all) = (Position::default(), Vec::new());
+        for _ in 0..9u64.div_ceil(limit) {
+            let part = Read { from, limit: Some(limit), ..Read::default() };
+            all.extend(pages(&client, part).await.unwrap());
+            from = all.last().unwrap().next_position();
+        }
+        assert_eq!(text(&all), ALL, "{limit} at a time");
+    }
 }
 
 #[tokio::test]
