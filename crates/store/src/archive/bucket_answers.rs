@@ -25,8 +25,11 @@ use object_store::{
 use tower_http::follow_redirect::RequestUri;
 use url::Url;
 
+/// More than any of S3's codes and regions has.
+const LONGEST_CODE: usize = 64;
+
 /// Makes the library's usual HTTP client, but for two things that the library would accept: an answer
-/// after a redirect, and any page of XML or HTML as an empty listing.
+/// after a redirect, and any page of XML or HTML as an empty listing. It also cuts each error down to its [`gist`].
 #[derive(Debug)]
 pub(super) struct StrictConnector;
 
@@ -49,9 +52,13 @@ impl HttpService for StrictClient {
         if answered.is_some_and(|answered| answered != asked) {
             return Err(refusal(not_the_bucket("the request was redirected")));
         }
+        if !head.status.is_success() {
+            let gist = gist(&String::from_utf8_lossy(&body.bytes().await?));
+            return Ok(HttpResponse::from_parts(head, gist.into()));
+        }
         let is_listing =
             asked.is_ok_and(|url| url.query_pairs().any(|(key, _)| key == "list-type"));
-        if !is_listing || !head.status.is_success() {
+        if !is_listing {
             return Ok(HttpResponse::from_parts(head, body));
         }
         let page = body.bytes().await?;
@@ -60,6 +67,18 @@ impl HttpService for StrictClient {
         }
         Ok(HttpResponse::from_parts(head, page.into()))
     }
+}
+
+/// The code of an error's `page`, and the region that it may name. The rest can echo the request with its credentials,
+/// and the library quotes it in errors, which reach the log and every client's status.
+fn gist(page: &str) -> String {
+    let element = |name: &str| {
+        let (open, close) = (format!("<{name}>"), format!("</{name}>"));
+        let word = page.split_once(&open)?.1.split_once(&close)?.0;
+        let is_word = word.chars().all(|it| it.is_ascii_alphanumeric() || ".-_".contains(it));
+        (is_word && word.len() <= LONGEST_CODE).then(|| format!("{open}{word}{close}"))
+    };
+    ["Code", "Region"].into_iter().filter_map(element).collect()
 }
 
 pub(super) fn not_the_bucket(sign: &str) -> io::Error {

@@ -177,6 +177,27 @@ fn a_bucket_that_is_missing_is_not_taken_for_an_empty_one() {
 }
 
 #[test]
+fn an_error_quotes_the_code_of_an_answer_and_no_credential_that_it_echoes() {
+    let of_s3 = "<Error><Code>ExpiredToken</Code><Message>hunter2 has expired</Message>\
+                 <Token-0>hunter2</Token-0><Region>eu-west-1</Region></Error>";
+    for status in [400, 403, 404, 500] {
+        for page in [of_s3, "<html><Code>x-amz-security-token: hunter2</Code></html>"] {
+            let bucket = bucket_at(&serve(move |request| request.answer(status, page)));
+            let put = bucket.put("owner", Bytes::new());
+            for failure in [put, bucket.get("owner").map(drop), bucket.list("log").map(drop)] {
+                let text = failure.unwrap_err().to_string();
+                assert!(
+                    text.contains(&format!(" {status} ")) && !text.contains("hunter2"),
+                    "{text}"
+                );
+                let is_explained = text.contains("ExpiredToken") && text.contains("eu-west-1");
+                assert_eq!(is_explained, page == of_s3, "{text}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_folder_is_not_listed_inside_itself() {
     let object = |key| {
         let rest = "<Size>0</Size><LastModified>2027-01-01T00:00:00Z</LastModified>";
