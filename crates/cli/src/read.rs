@@ -212,8 +212,10 @@ pub fn one_word(key: &[u8]) -> Cow<'_, str> {
 /// Plain text as it is, and all else in base64, so that no transaction can pass for two entries or
 /// send commands to a terminal.
 pub fn printable(transaction: &[u8]) -> Cow<'_, str> {
+    // Unicode's separators of lines and paragraphs end a line for many programs.
+    let is_special = |it: char| it.is_control() || matches!(it, '\u{2028}' | '\u{2029}');
     match str::from_utf8(transaction) {
-        Ok(text) if !text.contains(char::is_control) && !text.starts_with(ENCODED) => text.into(),
+        Ok(text) if !text.contains(is_special) && !text.starts_with(ENCODED) => text.into(),
         _ => format!("{ENCODED}{}", STANDARD.encode(transaction)).into(),
     }
 }

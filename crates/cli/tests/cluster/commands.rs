@@ -189,6 +189,11 @@ fn a_follower_sees_what_comes_later_and_binary_data_stays_on_one_line() {
     assert_eq!(Some(cluster.submit(1, "pay bob 5")), seen.next());
     cluster.piped(&["submit", "-"], b"two\nlines");
     assert!(seen.next().unwrap().ends_with(" base64:dHdvCmxpbmVz"));
+    for (text, printed) in [("a\u{2028}b", " base64:YeKAqGI="), ("a\u{2029}b", " base64:YeKAqWI=")]
+    {
+        cluster.piped(&["submit", "-"], text.as_bytes());
+        assert!(seen.next().unwrap().ends_with(printed));
+    }
 }
 
 #[test]
