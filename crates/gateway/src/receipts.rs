@@ -78,8 +78,11 @@ impl Receipts {
     async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
         let slot = record.position.slot;
         let begun = self.downloads.lock().get(&slot).cloned();
-        if let Some(download) = begun {
-            return self.finish(slot, download).await;
+        // The failure of an earlier request's download may be long past.
+        if let Some(download) = begun
+            && let Ok(coded) = self.finish(slot, download).await
+        {
+            return Ok(coded);
         }
         let reading = turn(&self.reading).await;
         // Bytes that give no pages may be another batch's, which has taken the place of a lost one.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Barrier, Mutex};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::crashes::{Load, over_grpc};
@@ -86,6 +87,55 @@ async fn a_dropped_batch_that_takes_longer_than_a_request_gives_its_receipt_to_a
     std::fs::remove_dir_all(cluster.path("outbox/batches")).unwrap();
     let (_gateway, app) = start(&cluster, &["--via", &link(&cluster, TRICKLE).await]);
     assert!(app.state("large").await["receipt"] == paid["receipt"]);
+}
+
+/// The URL of a link to validator 0 that garbles the first long run of ones. Before that, it waits twice at `gate`.
+async fn garbling_link(cluster: &Cluster, gate: Arc<Barrier>) -> String {
+    let (listener, far) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.client_port(0));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let gate = Arc::new(Mutex::new(Some(gate)));
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (gate, mut near) = (gate.clone(), near.into_split());
+            let mut far = TcpStream::connect(("127.0.0.1", far)).await?.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut near.0, &mut far.1).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 1 << 16];
+                while let length @ 1.. = far.0.read(&mut buffer).await? {
+                    if let Some(run) =
+                        buffer[..length].windows(100).position(|it| it == [b'1'; 100])
+                        && let Some(gate) = gate.lock().await.take()
+                    {
+                        gate.wait().await;
+                        gate.wait().await;
+                        buffer[run + 50] = b'2';
+                    }
+                    near.1.write_all(&buffer[..length]).await?;
+                }
+                io::Result::Ok(())
+            });
+        }
+        io::Result::Ok(())
+    });
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_failure_of_an_abandoned_download_is_not_the_answer_to_the_next_request() {
+    let (cluster, gate) = (Cluster::running(4), Arc::new(Barrier::new(2)));
+    let (gateway, app) = start(&cluster, &[]);
+    let paid = app.pay("key", "", &"1".repeat(10_000)).await;
+    drop(gateway);
+    std::fs::remove_dir_all(cluster.path("outbox/batches")).unwrap();
+    let (_gateway, app) = start(&cluster, &["--via", &garbling_link(&cluster, gate.clone()).await]);
+    let ask = || send(app.get("/v1/transactions/key"));
+    let ((status, _), _) = tokio::join!(ask(), async {
+        tokio::time::timeout(TIMEOUT, gate.wait()).await.expect("the batch is downloaded")
+    });
+    assert_ne!(status, 200);
+    gate.wait().await;
+    let (_, state) = ask().await;
+    assert!(state["receipt"] == paid["receipt"], "{state}");
 }
 
 /// Stops the log, and waits until the gateway has signed batches that wait in its validator's lane.
