@@ -59,7 +59,12 @@ pub fn run(args: Args) -> Result<()> {
         Ok(false) => inspection.damaged_files.push(proofs::FILE.into()),
         Err(error) => inspection.read_errors.push(error.to_string()),
     }
-    let accounted = inspection.owed_up_to.max(departure(&cluster, config.me().node));
+    let (left_at, newest) = (departure(&cluster, config.me().node), inspection.newest_block);
+    // A leaver that was behind has skipped to its handover, and nobody gives it the blocks in between.
+    inspection
+        .missing_blocks
+        .retain(|gap| gap.end > newest || ![gap.end, gap.end.next()].contains(&left_at));
+    let accounted = inspection.owed_up_to.max(left_at);
     inspection.has_unlisted_loss = shows_unlisted_loss(&inspection.records, accounted);
 
     if args.json {

@@ -437,7 +437,10 @@ impl StatusBoard {
         let mut repairs = 0;
         if let Some((store, reader)) = self.stores.get() {
             describe_stores(store, reader, &mut status, &mut details);
-            repairs = describe_repairs(store, &mut details);
+            // A node that has left has no peer to get anything from.
+            if !matches!(status.membership(), Membership::Leaving | Membership::Left) {
+                repairs = describe_repairs(store, &mut details);
+            }
         }
         if let Some(((summary, _), (store, reader))) = notes.summary.as_ref().zip(self.stores.get())
             && self.seat.is_some()

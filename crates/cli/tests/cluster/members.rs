@@ -146,3 +146,28 @@ fn a_reload_does_not_hide_that_keys_which_came_too_late_need_a_restart() {
     cluster.start(0);
     cluster.until_voting(0);
 }
+
+#[test]
+fn a_leaver_that_slept_through_its_handover_misses_none_of_the_blocks_that_it_skipped() {
+    let mut cluster = Cluster::running(4);
+    cluster.submit(1, "before");
+    let port = cluster.spare_port();
+    let [client, peer] =
+        [format!("--client=http://127.0.0.1:{port}"), format!("--peer=127.0.0.1:{}", port + 1)];
+    cluster.ok(&["charter", "enrol", "bank", &peer, &client]);
+    approve(&cluster, &["--seat", "1=bank.member"], &founders(&cluster));
+    assert!(cluster.terminate(1).success());
+    for text in ["while", "it", "sleeps"] {
+        cluster.submit(0, text);
+    }
+    cluster.start_with(1, &["node", "--config", "bank/node.toml", "--charter", "next.charter"]);
+    let _newcomer = cluster.take_process(1);
+    cluster.ok(&SUBMIT);
+
+    cluster.start(1);
+    let status = || cluster.get(1, "/v1/status").1;
+    until("the leaver may go", || status().contains("may be switched off"));
+    assert!(!status().contains("fetching blocks"), "{}", status());
+    assert!(cluster.terminate(1).success());
+    cluster.ok(&["fsck", "--config", &cluster.config(1)]);
+}
