@@ -68,7 +68,8 @@ pub struct Options {
     /// How long [`Client::submit`](crate::Client::submit) may wait. [`Client::receipt`](crate::Client::receipt) and a read that does not follow
     /// wait longer only for an answer that is still arriving.
     pub timeout: Duration,
-    /// How much a pipeline holds that is not yet saved, before [`Sender::send`](crate::Sender::send) waits.
+    /// How much a pipeline holds before [`Sender::send`](crate::Sender::send) waits. A transaction counts until
+    /// [`Saves::next`](crate::Saves::next) has returned it, however long it has been saved.
     pub pipeline_bytes: u32,
     /// How much of what a lost validator owes a new pipeline may send elsewhere at once. It earns a tenth of what it
     /// saves, and the rest waits for up to 30 s. More makes failover quicker, and can leave more copies in the log.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidelog_client::{Error, Options, Receipts};
 use tidelog_core::{MAX_TRANSACTION_BYTES, Position, Proof, ValidatorId};
 
-use crate::cluster::{Cluster, payments, pinned, positions, save};
+use crate::cluster::{Cluster, LONG, payments, pinned, positions, save};
 
 #[tokio::test]
 async fn every_transaction_of_a_stream_is_in_the_log_where_its_receipt_says() {
@@ -105,4 +105,32 @@ async fn a_group_with_an_empty_or_oversized_transaction_is_not_sent() {
         assert!(matches!(sent, Err(Error::Size(said)) if said == length));
     }
     assert_eq!(sender.send(payments(0..2)).await.unwrap(), 0..2);
+}
+
+#[tokio::test]
+async fn the_manuals_example_ends_though_it_sends_more_than_a_pipeline_holds() {
+    let manual = include_str!("../../../../../docs/client-port.md");
+    let example =
+        manual.split_once("Options::default())?;\n").unwrap().1.split_once("```").unwrap().0;
+    let words = |text: &str| String::from_iter(text.split_whitespace());
+    assert!(words(include_str!("submissions.rs")).contains(&words(example)), "{example}");
+
+    let cluster = Cluster::start();
+    let client = cluster.client(Options { pipeline_bytes: 0, ..pinned(0) });
+    // The smallest pipeline holds under four of these.
+    let transactions =
+        Vec::from_iter((1..6).map(|it| Bytes::from(vec![it; MAX_TRANSACTION_BYTES])));
+    let example = async {
+        let (mut sender, mut saves) = client.pipeline();
+        // `send` waits while 64 MB have not come out of `saves`, so it needs a task of its own.
+        let sending = tokio::spawn(async move { sender.send(transactions).await });
+        // Each number comes once, verified. The loop ends when all have, and `sender` is dropped.
+        while let Some(saved) = saves.next().await {
+            let saved = saved?;
+            println!("{:?} from {} on", saved.numbers, saved.position);
+        }
+        let numbers = sending.await??;
+        Ok::<_, Box<dyn std::error::Error>>(numbers)
+    };
+    assert_eq!(tokio::time::timeout(LONG, example).await.unwrap().unwrap(), 0..5);
 }
