@@ -30,9 +30,9 @@ pub struct Promise {
     pub(crate) keep: Duration,
     /// The highest signing key to say that no key from before the chain will be retried.
     pub(crate) expired_by: Option<KeyNumber>,
-    /// The first slot in which another copy may have signed keys without stating their retention, as 0.3.0 does.
+    /// The first slot in which a copy may have signed keys without stating their retention, as 0.3.0 does.
     pub(crate) unstated_from: Option<Slot>,
-    /// This copy has signed such keys only before this slot. Its own retention holds for those.
+    /// If this copy [was alone](Self::alone_before), the slot after the last such key that it has signed. Otherwise 0.
     pub(crate) own_unstated_until: Slot,
     pub(crate) lowered: Option<Lowering>,
 }
@@ -53,6 +53,12 @@ impl Promise {
     /// What is known before the first batch of a history that begins at `first_slot`.
     pub fn before(first_slot: Slot) -> Self {
         Self { unstated_from: (first_slot > Slot(0)).then_some(Slot(0)), ..Self::default() }
+    }
+
+    /// The same for a folder that under 0.3.0 has signed all earlier batches, and forgotten them for lack of room. It
+    /// could not go on if it kept its keys of that time, so its own retention holds for those.
+    pub fn alone_before(first_slot: Slot) -> Self {
+        Self { own_unstated_until: first_slot, ..Self::default() }
     }
 
     /// What a chain has promised once it has `term`. That grows, unless the term says otherwise.
@@ -78,7 +84,7 @@ impl Promise {
         if states_all(&header) {
             (after.unstated_from, after.own_unstated_until) = Default::default();
         } else if header.length > 0 && !states_retention(term) {
-            match is_own {
+            match is_own && self.own_unstated_until > Slot(0) {
                 true => after.own_unstated_until = slot.next(),
                 false => after.unstated_from = self.unstated_from.or(Some(slot)),
             }

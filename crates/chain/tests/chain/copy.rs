@@ -84,8 +84,9 @@ impl Copy {
     /// Starts it again as if it had signed all of `log` itself, under 0.3.0.
     pub fn upgrade_as_writer(&mut self, now: Duration, log: &Log) {
         self.tip.as_mut().unwrap().is_own = true;
-        let promised =
-            log.chain().fold(Promise::default(), |it, next| it.after(now, &next.proof, true));
+        let promised = log
+            .chain()
+            .fold(Promise::alone_before(Slot(1)), |it, next| it.after(now, &next.proof, true));
         self.restart_with(now, Reach { promised, ..self.payer.reach() });
     }
 

@@ -472,7 +472,7 @@ fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<A
     let mut ages = Ages::new(now, trust, beginning);
     // While the account's very first term lasts, no other gateway has signed anything.
     if beginning.is_own && beginning.term == Some(Term { key: KeyNumber(0), counter: 0 }) {
-        ages.promised = Promise::default();
+        ages.promised = Promise::alone_before(beginning.next_slot);
     }
     let writer = |at: usize| bounds.get(at).map(|it| (it.tip.term, it.tip.is_own));
     for (at, segment) in segments.iter().enumerate() {

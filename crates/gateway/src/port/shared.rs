@@ -62,7 +62,10 @@ impl Shared {
             sleep(pause).await;
             let (before, trouble) = (self.denial(), self.try_right().await.err());
             pause = if trouble.is_some() { TRY_AGAIN_EVERY } else { TRY_RIGHT_EVERY };
-            *self.trouble.lock() = trouble;
+            // Only a node that admits it ends a denial, and not one that has gone down since.
+            if before.is_none() || matches!(trouble, None | Some(Error::Denied { .. })) {
+                *self.trouble.lock() = trouble;
+            }
             match (&self.payments, self.denial()) {
                 (Some(payments), denial) => drop(payments.denial.send_replace(denial)),
                 (None, Some(denial)) if before.is_none() => tracing::warn!("{denial}"),

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_chain::Role;
 use tidelog_store::{Disk, MemoryDisk};
@@ -43,24 +44,36 @@ fn pay_for_hours(gateway: &mut Gateway, log: &mut Log) {
 }
 
 #[test]
-fn a_lone_writer_goes_on_for_good_whether_or_not_it_has_forgotten_keys() {
-    for rounds in [3, 60] {
-        let (disk, mut log) = folder_of_the_last_release(rounds, true);
-        let mut gateway = Gateway::open(&disk, SMALL).unwrap();
-        assert_eq!(gateway.position(0).unwrap().is_some(), rounds == 3);
-        pay_for_hours(&mut gateway, &mut log);
-        assert!(!gateway.folder.usage().is_full && log.downloads == 0);
-    }
+fn a_lone_writer_whose_folder_was_full_goes_on_for_good() {
+    let (disk, mut log) = folder_of_the_last_release(60, true);
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    assert_eq!(gateway.position(0).unwrap(), None);
+    pay_for_hours(&mut gateway, &mut log);
+    assert!(!gateway.folder.usage().is_full && log.downloads == 0);
 }
 
 #[test]
-fn a_standby_fills_up_before_it_forgets_a_key_of_the_last_release() {
-    let (disk, mut log) = folder_of_the_last_release(10, false);
-    Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 99_000..99_001, 1).unwrap();
-    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
-    pay_for_hours(&mut gateway, &mut log);
-    assert!(gateway.folder.usage().is_full);
-    gateway.check(&log).unwrap();
+#[should_panic(expected = "known issue")]
+fn a_copy_of_a_lone_writers_full_folder_keeps_its_keys_for_the_originals_hours() {
+    let (disk, mut log) = folder_of_the_last_release(60, true);
+    let mut copy = Gateway::open(&disk, Limits { keep: Duration::ZERO, ..SMALL }).unwrap();
+    for first in (100_000..160_000).step_by(1000) {
+        copy.pay(&mut log, first..first + 1000, 1).unwrap();
+    }
+    assert!(copy.position(59_999).unwrap().is_some(), "known issue: it goes by its own");
+}
+
+/// Even a folder that has signed them may be a copy, with fewer hours than its original.
+#[test]
+fn a_folder_fills_up_before_it_forgets_its_first_key_of_the_last_release() {
+    for is_own in [false, true] {
+        let (disk, mut log) = folder_of_the_last_release(10, is_own);
+        Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 99_000..99_001, 1).unwrap();
+        let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+        pay_for_hours(&mut gateway, &mut log);
+        assert!(gateway.folder.usage().is_full);
+        gateway.check(&log).unwrap();
+    }
 }
 
 #[test]

@@ -82,8 +82,15 @@ async fn a_gateway_that_no_node_admits_takes_no_key_and_calls_none_pending() {
     }
     assert_eq!(send(app.post("settled", "", "10")).await, (200, paid));
 
+    // It tries its right every second, and a try that reaches nobody lifts no denial.
+    cluster.kill(0);
+    for _ in 0..30 {
+        assert_eq!(send(app.get("/v1/transactions/pending")).await.0, 503);
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+
     cluster.edit(&cluster.config(0), "['read']", "['submit']");
-    cluster.signal(0, Signal::HUP);
+    cluster.start(0);
     app.until_metric("pending", 0).await;
     app.pay("new", "", "10").await;
 }
