@@ -154,3 +154,18 @@ fn a_spare_that_cannot_hold_the_whole_chain_refuses_until_it_is_told_when_the_th
         assert!(log.downloads < downloads + 100, "it has gone on through all 240 batches");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once() {
+    let (disk, mut log) = (memory(1), Log::new());
+    Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 900_000..900_001, 1).unwrap();
+    let mut writer = Gateway::open(&memory(0), SMALL).unwrap();
+    for round in 0..60 {
+        writer.now += HOUR / 10;
+        writer.pay(&mut log, round * 1000..(round + 1) * 1000, 1).unwrap();
+    }
+    let mut standby = Gateway::open(&disk, SMALL).unwrap();
+    standby.run_until(&mut log, |it| it.now >= HOUR / 10).unwrap();
+    assert!(standby.position(59_999).unwrap().is_some(), "known issue: it waits for keys to age");
+}
