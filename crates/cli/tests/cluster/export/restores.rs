@@ -36,34 +36,65 @@ fn an_exporter_waits_for_its_tables_while_a_dump_is_restored() {
     assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM tidelog"), "unbooked");
 }
 
-#[test]
-#[ignore = "needs PostgreSQL: run checks/all"]
-fn an_exporter_writes_no_row_before_a_restore_has_brought_back_its_triggers() {
+const REPLACE_TABLE: &str =
+    "LOCK tidelog_position; CREATE SCHEMA dump; ALTER TABLE tidelog SET SCHEMA dump;
+    CREATE TABLE tidelog (LIKE dump.tidelog INCLUDING ALL)";
+
+/// After `restore` has left the table without its trigger, an exporter waits for one of this `name`, and for no other.
+fn assert_waits_for_trigger(name: &str, restore: impl FnOnce(&Cluster, &mut Postgres)) {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let mut postgres = Postgres::running(cluster.spare_port());
     super::export(&cluster, &postgres, &[]);
-    let trigger =
-        "CREATE TRIGGER book AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()";
+    let trigger = |name| {
+        format!(
+            "CREATE TRIGGER {name} AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()"
+        )
+    };
     postgres.query(&format!(
         "CREATE TABLE ledger (data bytea);
          CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql
-         AS 'BEGIN INSERT INTO ledger VALUES (NEW.data); RETURN NULL; END'; {trigger}"
+         AS 'BEGIN INSERT INTO ledger VALUES (NEW.data); RETURN NULL; END'; {}",
+        trigger("book")
     ));
     let exporter = Exporter::start(&cluster, &postgres, &[]);
     until("it follows", || exporter.logged().contains("exporting to"));
-    postgres.query(
-        "LOCK tidelog_position; CREATE SCHEMA dump; ALTER TABLE tidelog SET SCHEMA dump;
-         CREATE TABLE tidelog (LIKE dump.tidelog INCLUDING ALL)",
-    );
+    restore(&cluster, &mut postgres);
     cluster.submit(0, "pay alice");
     let is_exported = || postgres.query("SELECT count(*) FROM tidelog") == "1";
     until("it has noticed", || {
         assert!(!is_exported(), "the row has passed by the trigger");
-        exporter.logged().contains("still lacks trigger book")
+        exporter.logged().contains(&format!("still lacks trigger {name}\n"))
     });
-    postgres.query(trigger);
+    postgres.query(&trigger(name));
     until("it goes on", is_exported);
     assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM ledger"), "pay alice");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_writes_no_row_before_a_restore_has_brought_back_its_triggers() {
+    assert_waits_for_trigger("book", |_, postgres| drop(postgres.query(REPLACE_TABLE)));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_for_its_triggers_at_a_new_server_whose_tables_have_the_same_ids() {
+    assert_waits_for_trigger("book", |_, postgres| {
+        postgres.query("DROP TRIGGER book ON tidelog");
+        postgres.kill();
+        postgres.start();
+    });
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_for_a_renamed_trigger_under_its_new_name_alone() {
+    assert_waits_for_trigger("renamed", |cluster, postgres| {
+        postgres.query("ALTER TRIGGER book ON tidelog RENAME TO renamed");
+        cluster.submit(0, "before the restore");
+        until("that is booked", || postgres.query("SELECT count(*) FROM ledger") == "1");
+        postgres.query(&format!("{REPLACE_TABLE}; DELETE FROM ledger"));
+    });
 }
 
 #[test]
