@@ -10,8 +10,9 @@ The TLS adapter, tokio-postgres-rustls 0.14, has no binding hash for those two. 
 
 ## Fix
 
-The remedy now says what channel binding needs. Those certificates still do not work with it, since that would take a TLS adapter of our own. They work without it, and the exporter always verifies the server's certificate and name.
+The remedy now says what channel binding needs. That adapter has no later release, and hides the server's certificate from a wrapper. So `export/tls.rs` now joins rustls to the driver itself, and takes the hash of RSA-PSS from the signature's parameters.
 
 ## Test
 
 `a_server_that_is_not_named_as_local_must_have_tls_unless_the_address_says_otherwise` in `cli/tests/cluster/export/access.rs` draws the same error from a server without TLS.
+`channel_binding_works_with_a_certificate_that_is_signed_with_sha_512` and `channel_binding_works_with_either_padding_of_rsa` connect to a real server with such certificates.

@@ -20,10 +20,10 @@ use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config};
-use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::address;
 use super::hosts::{at_each_address, first_to_connect};
+use super::tls::Tls;
 
 const ADDRESS_VARIABLE: &str = "TIDELOG_DATABASE";
 /// What libpq takes in place of a file of authorities.
@@ -99,7 +99,7 @@ impl Database {
         Ok(config)
     }
 
-    fn tls(&self, mode: SslMode) -> Result<MakeRustlsConnect> {
+    fn tls(&self, mode: SslMode) -> Result<Tls> {
         let mut roots = RootCertStore::empty();
         if let Some(path) = self.database_ca.as_ref().filter(|path| *path != SYSTEM_ROOTS) {
             roots.add_parsable_certificates(certificates(path, &read(path)?)?);
@@ -110,12 +110,12 @@ impl Database {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots);
         let Some(path) = &self.database_identity else {
-            return Ok(MakeRustlsConnect::new(builder.with_no_client_auth()));
+            return Ok(Tls::new(builder.with_no_client_auth()));
         };
         let pem = read(path)?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
             .with_context(|| format!("{} holds no key in PEM", path.display()))?;
-        Ok(MakeRustlsConnect::new(builder.with_client_auth_cert(certificates(path, &pem)?, key)?))
+        Ok(Tls::new(builder.with_client_auth_cert(certificates(path, &pem)?, key)?))
     }
 }
 
@@ -123,7 +123,7 @@ impl Database {
 #[derive(Clone)]
 pub struct Server {
     config: Config,
-    tls: MakeRustlsConnect,
+    tls: Tls,
 }
 
 impl Server {
@@ -158,7 +158,7 @@ pub struct Session {
 
 impl Session {
     /// Tries the addresses of `host` in turn. The library would too, but does not tell which it has taken.
-    async fn open_any(host: Config, tls: &MakeRustlsConnect) -> Result<Self> {
+    async fn open_any(host: Config, tls: &Tls) -> Result<Self> {
         let mut addresses = at_each_address(host).await.into_iter().peekable();
         loop {
             let address = addresses.next().expect("a host has at least one");
@@ -169,7 +169,7 @@ impl Session {
         }
     }
 
-    async fn open(mut host: Config, tls: MakeRustlsConnect) -> Result<Self> {
+    async fn open(mut host: Config, tls: Tls) -> Result<Self> {
         host.connect_timeout(host.get_connect_timeout().copied().unwrap_or(SILENCE / 6));
         // No `tcp_user_timeout` at this end: it would also end a large write to a server that is in a trigger, and
         // so reads nothing. The watch over each call tells that from a server which is gone.
@@ -273,7 +273,7 @@ pub fn with_remedy(error: anyhow::Error) -> anyhow::Error {
         }
         None if text.contains("channel binding") => {
             "channel_binding=require needs TLS, a SCRAM password, and a server's certificate that is signed \
-             with RSA but not PSS, or with ECDSA and SHA-256 or SHA-384; otherwise leave that out"
+             with RSA or ECDSA; otherwise leave that out"
         }
         None if text.contains("TLS") => {
             "name its certificate's authority with --database-ca, or add sslmode=disable to its address"

@@ -10,6 +10,7 @@ mod frozen;
 mod hosts;
 mod restores;
 mod table;
+mod tls;
 mod watch;
 
 use std::io::{self, Write};

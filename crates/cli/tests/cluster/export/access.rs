@@ -1,6 +1,7 @@
 //! TLS, passwords and rights.
 
 use std::fs;
+use std::process::Command;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
@@ -10,13 +11,9 @@ use crate::harness::Cluster;
 type Authority = CertifiedIssuer<'static, KeyPair>;
 
 fn authority() -> Authority {
-    authority_with(KeyPair::generate().unwrap())
-}
-
-fn authority_with(key: KeyPair) -> Authority {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    Authority::self_signed(params, key).unwrap()
+    Authority::self_signed(params, KeyPair::generate().unwrap()).unwrap()
 }
 
 /// A certificate and its key, in one text.
@@ -136,17 +133,36 @@ fn a_server_that_is_not_named_as_local_must_have_tls_unless_the_address_says_oth
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-#[should_panic(expected = "known issue")]
 fn channel_binding_works_with_a_certificate_that_is_signed_with_sha_512() {
+    assert_bound("-newkey ec -pkeyopt ec_paramgen_curve:P-384 -sha512");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn channel_binding_works_with_either_padding_of_rsa() {
+    assert_bound("-newkey rsa:2048 -sha256");
+    assert_bound(
+        "-newkey rsa:2048 -sha384 -sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:digest",
+    );
+}
+
+/// Exports with `channel_binding=require` to a server whose certificate `openssl` makes with these `options`.
+fn assert_bound(options: &str) {
     let cluster = Cluster::running(4);
-    let ours = authority_with(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P521_SHA512).unwrap());
+    let certify = format!(
+        "req -x509 -nodes -keyout key.pem -out ca.pem -subj /CN=localhost -addext subjectAltName=DNS:localhost \
+         -addext basicConstraints=critical,CA:FALSE {options}"
+    );
+    let made =
+        Command::new("openssl").args(certify.split(' ')).current_dir(cluster.path("")).output();
+    assert!(made.unwrap().status.success());
+    let pems = ["ca.pem", "key.pem"].map(|it| fs::read_to_string(cluster.path(it)).unwrap());
     let mut postgres = Postgres::created(cluster.spare_port());
-    postgres.write("server.pem", &identity("localhost", &ours));
+    postgres.write("server.pem", &pems.concat());
     postgres.write("pg_hba.conf", "local all all trust\nhostssl all all all scram-sha-256\n");
     postgres.configure("ssl = on\nssl_cert_file = 'server.pem'\nssl_key_file = 'server.pem'");
     postgres.start();
     postgres.query("ALTER USER postgres PASSWORD 'sesame'");
-    fs::write(cluster.path("ca.pem"), ours.pem()).unwrap();
     let address = format!(
         "host=localhost port={} user=postgres channel_binding=require",
         cluster.spare_port()
@@ -155,6 +171,5 @@ fn channel_binding_works_with_a_certificate_that_is_signed_with_sha_512() {
         cluster.command(&["export", "--database", &address, "--database-ca", "ca.pem"]);
     let output = export.env("PGPASSWORD", "sesame").output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(!said.contains("channel binding"), "known issue: {said}");
     assert!(output.status.success(), "{said}");
 }
