@@ -15,10 +15,13 @@ The answer to a gRPC read names the client's rate in a header, before any wait, 
 
 The expected failure asked a client with a timeout of 5 s to wait for all 50 s. We did not build that. If a source's mere word lengthened a timeout, any liar could hold a call for ever at no cost. Padding the receipt so that it can trickle would spend the rate that it waits for.
 
+Python's own timer ran out a moment before the library's, so its error said "it is just slow" whatever the cause. It now waits for the library's error, for up to a quarter of the timeout and at most 3 s.
+
 ## What is left
 
-A read whose rate is too low for its timeout still fails. Python's own timeout and a gateway's HTTP readers may not name the rate.
+A read whose rate is too low for its timeout still fails. A gateway's HTTP readers may not name the rate.
 
 ## Tests
 
 `a_receipt_that_would_time_out_behind_an_earlier_one_is_told_of_its_rate_until_it_comes` and `a_reader_whose_rate_is_too_low_for_a_trickle_is_told_of_it` in the node's `port/rates.rs`.
+`test_a_call_that_times_out_names_the_rate_or_the_failure_that_held_it_up` in Python.

@@ -1,10 +1,12 @@
 """Validators that hang cost a call little, and an answer that is still arriving is waited for."""
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import client_of
-from ports import hung_port, saying, thin_link
+from grpclib import Status
+from ports import denying_port, grpc_port, hung_port, saying, thin_link
 
 from tidelog import Client
 
@@ -69,3 +71,19 @@ def test_a_follower_outlasts_an_idle_log_but_not_the_loss_of_its_validator(local
             waiting.exception(6)
         local.kill(0)
         assert "no answer in 4s" in str(waiting.exception())
+
+
+def test_a_call_that_times_out_names_the_rate_or_the_failure_that_held_it_up():
+    async def wait_for_rate(call):
+        await call.send_initial_metadata(metadata={"tidelog-read-rate": "200"})
+        await asyncio.Event().wait()
+
+    with (
+        grpc_port(wait_for_rate) as limited,
+        denying_port([], status=Status.UNAVAILABLE, words="no quorum") as failing,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        read = pool.submit(next, client_of(limited, timeout=12).follow())
+        head = pool.submit(client_of(failing, timeout=12).head)
+        assert "`read_bytes_per_s` of 200" in str(read.exception())
+        assert "no quorum" in str(head.exception())

@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep};
 use crate::failure::{exception, unanswered};
 
 const PAUSE: Duration = Duration::from_millis(200);
+/// The library gives up at the same timeout, and knows why. It may need this much longer to rule out a handover.
+const MOST_GRACE: Duration = Duration::from_secs(3);
 /// An answer that comes more slowly than this is being held back, and not just on a thin link.
 const THINNEST_BYTES_PER_SECOND: f64 = 4000.0;
 
@@ -86,7 +88,7 @@ impl Patience {
             let before = received();
             sleep(self.timeout).await;
             if (received() - before) as f64 <= least {
-                return;
+                return sleep(MOST_GRACE.min(self.timeout / 4)).await;
             }
         }
     }
