@@ -177,12 +177,23 @@ fn a_running_gateway_whose_only_validator_was_replaced_does_not_depend_on_the_ne
     let (_gateway, app) = start(&cluster, &["--via", "node-3"]);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(app.pay("one", "", "10"));
-    // It may contact nobody else, so only the leaver can tell it of the handover.
     let leaver = cluster.take_process(3);
     cluster.replace(3);
     until("it warns", || logged(&cluster).contains("node-3 has left the cluster"));
     drop(leaver);
     cluster.kill(3);
+    runtime.block_on(app.pay("two", "", "20"));
+}
+
+#[test]
+fn a_gateway_that_was_paused_until_its_only_validator_was_destroyed_pays_on() {
+    let mut cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &["--via", "node-3"]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(app.pay("one", "", "10"));
+    crate::gateway::harness::pause(gateway.0.id());
+    cluster.replace(3);
+    gateway.signal(rustix::process::Signal::CONT);
     runtime.block_on(app.pay("two", "", "20"));
 }
 
