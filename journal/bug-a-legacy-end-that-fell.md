@@ -39,3 +39,9 @@ So a cluster that was founded with signed batches, which no earlier program can 
 
 `a_liar_and_a_new_disk_that_repeats_its_end_confirm_no_legacy_slots` shows it, and is expected to fail. The new disk cannot do better. It hears f name an end and all others name none, just as if those f were the honest signers of a release that its lost disk had signed too, with the liars now denying it.
 Nor can the others leave its word out, since disks are replaced in turn until every word is such a repetition, and a true release would then be forgotten. That would lose data, where this costs a download.
+
+**On real processes** it repeats as described. Four validators were upgraded from 190bdfcc with an end of 2, and one had its own list edited to name 1,000,000. That changed nothing until another got a new disk.
+All four then confirmed the false end, and a second new disk that only votes downloaded 132 of 134 slots. Without the edit it downloaded one.
+
+**Untried.** A validator that has heard n − k + 1 ends knows that no release goes beyond their highest. It could name that bound as a fourth number, and a new disk could believe f + 1 such bounds.
+The argument above does not rule this out, since it assumes today's messages. It changes the wire, and 0.3.0 would name no such bound.

@@ -41,13 +41,19 @@ impl Reloader {
     /// Returns the keys whose change needs a restart.
     fn apply(&self) -> Result<Vec<String>, Error> {
         let new = self.started.load_again(&self.epochs.known().cluster)?;
-        let store = self.board.log_stores().map(|it| it.store());
-        Handle::current().block_on(refusals::check(&new, &self.disk, store))?;
+        let changed = self.started.needs_restart_for(&new);
+        // A fault of what is in use, such as a mount that is gone, must not hold up the revocation of a client.
+        if changed.iter().any(|key| ["`witness`", "`archive`"].contains(&&**key))
+            || new.is_witness_local() != self.started.is_witness_local()
+        {
+            let store = self.board.log_stores().map(|it| it.store());
+            Handle::current().block_on(refusals::check(&new, &self.disk, store))?;
+        }
         // This step comes first, since no other fails.
         self.port.reload(&new.file.port)?;
         _ = new.file.port.record_lock(self.started.data(), self.started.key_path());
         self.epochs.reload(new.cluster.clone());
-        Ok(self.started.needs_restart_for(&new))
+        Ok(changed)
     }
 
     fn report(&self, result: Result<Vec<String>, Error>) {

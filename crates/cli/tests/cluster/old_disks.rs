@@ -460,3 +460,15 @@ fn a_validator_stays_halted_until_its_witness_has_taken_a_write() {
     drop((waiting, hanging));
     cluster.until_voting(3);
 }
+
+/// A link into the data folder stands for a mount that is gone.
+#[test]
+fn a_fault_of_the_witness_in_use_holds_up_no_reload() {
+    let cluster = running(true);
+    fs::rename(cluster.path("witnesses"), cluster.path("away")).unwrap();
+    std::os::unix::fs::symlink(cluster.data(3), cluster.path("witnesses")).unwrap();
+    cluster.signal(3, Signal::HUP);
+    let has = |outcome| cluster.status(3)["reloads"][outcome] == 1;
+    until("it has reloaded", || has("refused") || has("applied"));
+    assert!(has("applied"));
+}

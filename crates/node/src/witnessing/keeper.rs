@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
+use tidelog_core::Protocol;
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
 use tidelog_store::{Commit, Error, Store};
@@ -25,6 +26,8 @@ pub(crate) struct Keeper {
     /// `None` for a bucket.
     folder: Option<Folder>,
     gates: Gates,
+    /// Whether 0.3.0 can run the cluster. That release needs no witness, and may have voted on the original of a copy.
+    can_roll_back: bool,
     store: Weak<Store>,
     evidence: Arc<Evidence>,
     board: Arc<StatusBoard>,
@@ -60,6 +63,7 @@ struct Health {
 impl Keeper {
     pub(super) fn new(
         gates: Gates,
+        protocol: Protocol,
         folder: Option<Folder>,
         store: &Arc<Store>,
         evidence: Arc<Evidence>,
@@ -73,6 +77,7 @@ impl Keeper {
             health,
             folder,
             gates,
+            can_roll_back: protocol <= Protocol::TIMED,
             store: Arc::downgrade(store),
             evidence,
             board,
@@ -98,7 +103,8 @@ impl Keeper {
         let mut testimony = state.gate.consult(store)?;
         testimony.for_a_copy.take_if(|_| self.folder.as_ref().is_some_and(|it| !it.is_named));
         // A rehearsal's witness may go back with its disk anyway, and must need no set-up.
-        testimony.needs_all_peers = store.witnessed().is_none()
+        testimony.needs_all_peers = (store.witnessed().is_none()
+            || self.can_roll_back && store.is_copy())
             && !self.folder.as_ref().is_some_and(|it| it.may_share_the_disk);
         for site in state.gate.former(store).map_err(io::Error::other)? {
             if state.former.iter().all(|it| it.site != site) {

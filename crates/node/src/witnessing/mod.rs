@@ -122,7 +122,9 @@ impl Witnessing {
             });
         }
 
-        let keeper = Arc::new(Keeper::new(gates, folder, store, evidence.clone(), board.clone()));
+        let protocol = config.cluster.charter().terms().protocol;
+        let keeper =
+            Arc::new(Keeper::new(gates, protocol, folder, store, evidence.clone(), board.clone()));
         tokio::spawn(Keeper::report(Arc::downgrade(&keeper)));
         let mut keep = |note: Note, part: fn(&mut Parts) -> &mut Option<_>| {
             let (evidence, board, newest) =

@@ -9,10 +9,14 @@ use super::{
 };
 use crate::harness::{Cluster, until};
 use crate::s3_server::{Objects, serve};
+use crate::upgrade::unpacked;
 
 /// Four validators that have never run, each with a bucket for its witness.
 fn founded() -> (Cluster, [Arc<Mutex<Objects>>; 4]) {
-    let cluster = Cluster::created(4);
+    with_buckets(Cluster::created(4))
+}
+
+fn with_buckets(cluster: Cluster) -> (Cluster, [Arc<Mutex<Objects>>; 4]) {
     let buckets = ALL.map(|node| {
         let bucket = Arc::<Mutex<Objects>>::default();
         let served = bucket.clone();
@@ -167,4 +171,30 @@ fn founding_folders_do_not_vote_if_all_are_put_back_and_all_witnesses_emptied() 
         ALL.into_iter().any(votes) || ALL.into_iter().all(knows)
     });
     assert!(ALL.into_iter().all(knows), "known issue: nothing tells this from the founding");
+}
+
+/// A stopped cluster with an earlier protocol, whose validator 3 has been put back to its last stamp. If 0.3.0 had
+/// voted since then without a witness, only peers would know.
+fn put_back_to_its_last_stamp(how: Restore) -> Cluster {
+    let (mut cluster, _) = with_buckets(unpacked("190bdfcc"));
+    cluster.start_all();
+    pay_and_stop(&mut cluster, "before");
+    replace(&folder(&cluster, 3), &back_up(&cluster, 3, how));
+    cluster
+}
+
+#[test]
+fn a_copy_needs_the_word_of_all_peers_while_0_3_0_can_run_the_cluster() {
+    let mut cluster = put_back_to_its_last_stamp(Restore::ByCp);
+    assert!(!trusts_its_disk(&mut cluster));
+    cluster.start(0);
+    cluster.submit(0, "after");
+    cluster.until_voting(3);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_snapshot_from_before_a_rollback_without_a_witness_does_not_vote() {
+    let mut cluster = put_back_to_its_last_stamp(Restore::InPlace);
+    assert!(!trusts_its_disk(&mut cluster), "known issue: nothing tells this from a restart");
 }
