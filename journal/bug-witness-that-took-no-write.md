@@ -11,4 +11,6 @@ We did not lengthen the 5 s in which a new halt counts as a relapse: that would 
 
 **What it costs.** A validator that hears no quorum makes no write, so it still says `halted` though its witness may be back.
 
-**Test.** `a_validator_stays_halted_until_its_witness_has_taken_a_write`.
+A second independent test found that a leaver then stayed halted for good, since it never writes again. Its failed write is now forgotten.
+
+**Tests.** `a_validator_stays_halted_until_its_witness_has_taken_a_write` and `a_leaver_whose_last_write_to_its_witness_failed_does_not_stay_halted`.

@@ -15,7 +15,7 @@ use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::{Accused, Store};
 use tokio::sync::Notify;
 
-use crate::epochs::{Epochs, Known};
+use crate::epochs::{Epochs, Known, Role};
 use crate::halts::Halts;
 use crate::quota_use::QuotaUse;
 use crate::reading::{LogStores, Reader};
@@ -198,6 +198,10 @@ impl StatusBoard {
         if self.notes.lock().halts.resume(Instant::now()) {
             tracing::warn!("its disk works again");
         }
+    }
+
+    pub fn is_leaver(&self) -> bool {
+        matches!(self.epochs.known().role, Role::Leaver)
     }
 
     /// Says why the last write to the witness has failed, if it has. A new incarnation does not end that halt.

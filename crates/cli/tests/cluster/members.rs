@@ -151,11 +151,7 @@ fn a_reload_does_not_hide_that_keys_which_came_too_late_need_a_restart() {
 fn a_leaver_that_slept_through_its_handover_misses_none_of_the_blocks_that_it_skipped() {
     let mut cluster = Cluster::running(4);
     cluster.submit(1, "before");
-    let port = cluster.spare_port();
-    let [client, peer] =
-        [format!("--client=http://127.0.0.1:{port}"), format!("--peer=127.0.0.1:{}", port + 1)];
-    cluster.ok(&["charter", "enrol", "bank", &peer, &client]);
-    approve(&cluster, &["--seat", "1=bank.member"], &founders(&cluster));
+    approve_a_successor_of_1(&cluster);
     assert!(cluster.terminate(1).success());
     for text in ["while", "it", "sleeps"] {
         cluster.submit(0, text);
@@ -170,4 +166,40 @@ fn a_leaver_that_slept_through_its_handover_misses_none_of_the_blocks_that_it_sk
     assert!(!status().contains("fetching blocks"), "{}", status());
     assert!(cluster.terminate(1).success());
     cluster.ok(&["fsck", "--config", &cluster.config(1)]);
+}
+
+#[test]
+fn a_leaver_whose_last_write_to_its_witness_failed_does_not_stay_halted() {
+    let mut cluster = Cluster::running(4);
+    cluster.submit(1, "before");
+    approve_a_successor_of_1(&cluster);
+    let witness = cluster.path(".tidelog/node-1/witness");
+    let leaver = cluster.take_process(1).unwrap();
+    leaver.signal(Signal::STOP);
+    fs::rename(&witness, cluster.path("away")).unwrap();
+    fs::write(&witness, "no folder").unwrap();
+    leaver.signal(Signal::CONT);
+    let status = |cluster: &Cluster| cluster.get(1, "/v1/status").1;
+    until("it is halted", || {
+        cluster.submit(0, "makes a new stamp");
+        status(&cluster).contains("\"halted\"")
+    });
+    cluster.start_with(1, &["node", "--config", "bank/node.toml", "--charter", "next.charter"]);
+    cluster.ok(&SUBMIT);
+    let is_member = || cluster.has_metric(1, r#"tidelog_membership{membership="member"} 1"#);
+    until("it has heard of the handover", || !is_member());
+
+    leaver.signal(Signal::STOP);
+    fs::remove_file(&witness).unwrap();
+    fs::rename(cluster.path("away"), witness).unwrap();
+    leaver.signal(Signal::CONT);
+    until("it is well", || !status(&cluster).contains("witness"));
+}
+
+fn approve_a_successor_of_1(cluster: &Cluster) {
+    let port = cluster.spare_port();
+    let [client, peer] =
+        [format!("--client=http://127.0.0.1:{port}"), format!("--peer=127.0.0.1:{}", port + 1)];
+    cluster.ok(&["charter", "enrol", "bank", &peer, &client]);
+    approve(cluster, &["--seat", "1=bank.member"], &founders(cluster));
 }

@@ -27,6 +27,6 @@ mod tasks;
 mod tracker;
 
 pub(crate) use handing_on::hand_on;
-pub(crate) use known::Known;
+pub(crate) use known::{Known, Role};
 pub(crate) use tasks::{start, start_with_stores};
 pub(crate) use tracker::Epochs;

@@ -180,6 +180,10 @@ impl Keeper {
 
     fn look(&self) {
         let mut health = self.health.lock();
+        // A leaver makes no stamp, so no later write could end that halt.
+        if health.failed_write.take_if(|_| self.board.is_leaver()).is_some() {
+            self.board.set_uncovered(None);
+        }
         health.waited = health.waited.map(|it| it + LOOK_EVERY);
         let hang = health.hangs().then(|| format!("it has not answered for {HANGS_AFTER:?}"));
         if let Some(hang) = hang.clone().filter(|_| health.holds_up_votes) {
