@@ -26,7 +26,6 @@ use tidelog_daemon::log::STDERR;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_postgres::error::SqlState;
 
 use crate::access::{self, Access};
 use crate::daemon::{WARNINGS, start_log};
@@ -178,11 +177,10 @@ enum Tables {
 impl Export<'_> {
     /// Whether `error` is what a restore looks like: the tables come back first, then their rows, triggers and rights.
     fn awaits_tables(&mut self, error: &anyhow::Error) -> bool {
-        let is_awaited = match (self.tables, state_of(error)) {
-            (Tables::Unseen, _) => false,
-            (_, Some(&SqlState::INSUFFICIENT_PRIVILEGE)) => true,
-            (_, state) => state == Some(&SqlState::UNDEFINED_TABLE) || error.is::<Incomplete>(),
-        };
+        // The class of errors about missing objects and rights, also those that a trigger needs.
+        let is_of_schema = state_of(error).is_some_and(|it| it.code().starts_with("42"));
+        let is_awaited =
+            self.tables != Tables::Unseen && (is_of_schema || error.is::<Incomplete>());
         if is_awaited {
             self.tables = Tables::Awaited;
         }

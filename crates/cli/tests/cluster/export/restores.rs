@@ -99,6 +99,28 @@ fn an_exporter_waits_for_a_renamed_trigger_under_its_new_name_alone() {
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_for_another_tables_key_that_its_trigger_needs() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it follows", || exporter.logged().contains("exporting to"));
+    postgres.query(
+        "CREATE TABLE ledger (data bytea);
+         CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql
+         AS 'BEGIN INSERT INTO ledger VALUES (NEW.data) ON CONFLICT (data) DO NOTHING; RETURN NULL; END';
+         CREATE TRIGGER book AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()",
+    );
+    cluster.submit(0, "pay alice");
+    until("the trigger fails", || exporter.logged().contains("ON CONFLICT"));
+    postgres.query("ALTER TABLE ledger ADD PRIMARY KEY (data)");
+    until("it goes on", || {
+        exporter.assert_running();
+        postgres.query("SELECT encode(data, 'escape') FROM ledger") == "pay alice"
+    });
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
 fn an_exporter_migrates_a_restored_dump_of_the_last_release() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
