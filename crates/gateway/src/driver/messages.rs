@@ -134,7 +134,9 @@ impl State {
     /// Why a new key would not be taken and paid now.
     pub fn unreadiness(&self) -> Option<Refusal> {
         let behind = (self.behind >= LONGEST_BEHIND).then_some(Refusal::Behind(self.next_slot));
-        self.obstacle().or(behind).or(self.stall()).or(self.is_busy().then_some(Refusal::Busy))
+        // A stall names a denial too, and adds that a payment waits.
+        let obstacle = self.denial.as_ref().and_then(|_| self.stall()).or(self.obstacle());
+        obstacle.or(behind).or(self.stall()).or(self.is_busy().then_some(Refusal::Busy))
     }
 
     /// Says so if a key has waited for too long, whatever the cause.

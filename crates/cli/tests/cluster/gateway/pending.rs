@@ -74,8 +74,9 @@ async fn a_gateway_that_is_cut_off_calls_no_key_pending() {
 async fn a_gateway_whose_payment_is_stuck_in_a_moving_log_is_not_ready_and_says_why() {
     let mut cluster = Cluster::running(4);
     let (config, hash) = (cluster.config(0), Digest::of(b"secret"));
-    let client =
-        format!("[[port.clients]]\nname = 'g'\ntoken_sha256 = '{hash}'\nrights = ['read']");
+    let client = format!(
+        "[[port.clients]]\nname = 'g'\ntoken_sha256 = '{hash}'\nrights = ['read', 'submit']"
+    );
     cluster.kill(0);
     cluster.edit(&config, "[listen]", &format!("{client}\n[listen]"));
     cluster.start(0);
@@ -83,7 +84,12 @@ async fn a_gateway_whose_payment_is_stuck_in_a_moving_log_is_not_ready_and_says_
     std::fs::write(cluster.path("token"), "secret").unwrap();
     let (_gateway, app) = start(&cluster, &["--via", "0", "--token-file", "token"]);
     assert_eq!(insist(app.get("/v1/transactions/stuck")).await.0, 404);
+    // A gateway that knows of a denial takes no key, so this one comes before it.
+    cluster.kill(0);
     leave_pending(&app, "stuck").await;
+    cluster.edit(&config, "['read', 'submit']", "['read']");
+    cluster.start(0);
+    cluster.until_ready(0);
 
     until("it says that it is stuck", || {
         let (status, why) = get(cluster.spare_port(), "/readyz");
