@@ -44,3 +44,7 @@ A new disk owes the share of an unclean batch whose chunks are gone, and at most
 
 Only q validators that have downloaded the slot end the doubt. To have those that know of the release download would pass `a_release_of_77a5a8b_that_only_a_few_have_heard_of_holds_up_no_new_disk`, but not the same story with other validators in the know.
 To have all download on one peer's word would let any liar make those that only vote fetch the old log. So that stays the operators' choice.
+
+**An attempt that was not kept.** Every validator retrieved the log up to its confirmed end, which f liars alone cannot raise. The expected failure then passed. Of the other stories of legacy slots and of only voting, just the one that asserts the wait failed.
+But each validator that only votes would download the whole old log at its next upgrade, in every such cluster, to spare a few a withheld cue. With [a false end](bug-a-legacy-end-that-fell.md) it would download more still.
+It could be narrowed to the time in which peers name different releases. That was not tried.
