@@ -29,4 +29,18 @@ c255348d adds the voters' look at the clock, the check of leases, a checksum of 
 | | 64 | 47.0 (43.1 to 52.5) | 663 (580 to 709) |
 
 The gap is no wider than before. The same runs played `scenarios/speed/third-slow-16.toml` on kernel links, and all six kept every bound. Both builds saved about 59,700 a second, with a p99 of 1.50 to 1.54 s before, and 1.52 to 1.58 s after.
-The allowance for a process's own stalls came later, and has not been timed.
+The allowance for a process's own stalls came later.
+
+761c8cd7 adds that allowance, conditional puts, invitations, votes in advance and the new wait for the time. Its runs lasted 4 s.
+
+| | ec3b636a | 761c8cd7 |
+| --- | --- | --- |
+| a folder, 1 application | 19.3 (18.9 to 20.3) | 20.3 (20.0 to 20.5) |
+| a folder, 64 | 42.4 (40.3 to 49.7) | 45.8 (44.6 to 47.3) |
+| a bucket, 1 | 19.8 (18.5 to 20.3) | 330 (329 to 380) |
+| a bucket, 64 | 44.2 (41.6 to 46.5) | 700 (641 to 704) |
+| `gateways/thin-link-16`, the median | 663 (659 to 771) | 667 (631 to 679) |
+| the same, the p99 of the other firms | 1,135 (1,039 to 1,383) | 1,199 (907 to 1,199) |
+| five liars flood three of 16 validators, at 200 transactions a second, the p99 | 799 (739 to 803) | 739 (727 to 843) |
+
+All runs kept every bound. On a saturated machine, invitations had seemed to raise that last p99 in three pairs of three. On the idle one they do not, so they stay. They have not run on more than 16 real validators.
