@@ -2,13 +2,13 @@
 
 ## How it showed
 
-It was a known issue. After seat 3 had changed hands, `read --via 3 --token-file` with the founding file showed the newcomer's token to the leaver, whose firm could then use it. `--node` and both libraries did the same.
+It is a known issue. After seat 3 had changed hands, `read --via 3 --token-file` with the founding file showed the newcomer's token to the leaver, whose firm could then use it. `--node` and both libraries did the same.
 
 ## Cause
 
 A number names a seat, and the client looked it up in its own file. Its first request carried the token, so it could hear of the handover only afterwards.
 
-## Fix
+## The attempt
 
 A token whose node is named by a number is held back until a quorum of the validators has confirmed the holder. They are asked without the token. One confirms if it knows no later epoch, or names the same holder in the new header `tidelog-holder`.
 Locked ports send both headers with their refusal. If the number turns out to have passed on, nobody gets the token, since it may be the leaver's.
@@ -29,7 +29,15 @@ Such a client contacts each validator once at its start, also with `--via`, and 
 
 With a file that has the handover, a number still means the new holder. A leaver's token may go there, and opens only a node that has left.
 
-## Tests
+## Why it was undone
 
-`a_seats_former_holder_is_not_shown_a_newcomers_token` in `client/tests/answers/epochs.rs`, `locked_ports_confirm_only_a_seat_that_has_not_changed_hands` in `cli/tests/cluster/readers/tokens.rs`, and `test_a_seat_s_holder_is_shown_no_token_…` in Python.
-`the_next_holder_of_the_home_seat_is_not_shown_the_token` asserted the leak, so its client now starts before the handover. Four Python tests with a lone mock port now name it, and assert what they did.
+An independent test of the clients found that this cost fell on documented set-ups that had never had a charter. A client that trusts only its own firm's authority, or has a TLS context only for its own ports, can never hear from a quorum.
+A gateway of 0.3.0 with `--via 0` and a token stopped paying at its upgrade, and often did not say why. With two validators down, `status --via 0` failed too.
+Nor was the leak closed: a newcomer may have its leaver's name, and a name skipped the check.
+
+The leak needs a file from before the newcomer's own charter, which that firm's operator has no reason to use. So we judged the hangs to be worse, and took the attempt out.
+What is left to try is a token that names its node's key, so that a client can check the holder without asking anybody.
+
+## Test
+
+`a_seats_former_holder_is_not_shown_a_newcomers_token` in `client/tests/answers/epochs.rs` is expected to fail.

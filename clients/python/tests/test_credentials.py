@@ -18,16 +18,8 @@ def test_only_the_first_validator_is_shown_the_token():
     shown = [[], [], []]
     with ExitStack() as ports, pytest.raises(Refused):
         addresses = [ports.enter_context(denying_port(it)) for it in shown]
-        Client(cluster_at(*addresses), ["node-2", 0, 1], token="sesame").head()
+        Client(cluster_at(*addresses), [2, 0, 1], token="sesame").head()
     assert shown == [[None], [None], ["Bearer sesame"]]
-
-
-def test_a_seat_s_holder_is_shown_no_token_until_a_quorum_has_confirmed_it():
-    with denying_port(shown := []) as address, pytest.raises(TimeoutError, match="is held back"):
-        Client(cluster_at(address), 0, token="sesame", timeout=10).receipt(0, 0)
-    assert not any(shown)
-    with pytest.raises(ValueError, match="exactly one present validator"):
-        Client(cluster_at(address), "newcomer", token="sesame")
 
 
 def test_validator_0_is_not_shown_the_token_of_a_client_that_names_no_validator():
@@ -59,7 +51,7 @@ def test_another_firm_that_is_trusted_cannot_pose_as_a_port(tmp_path):
     for served, outcome, timeout in (acme, Refused, 60), (forged, TimeoutError, 1):
         with denying_port(shown, served) as address, pytest.raises(outcome):
             cluster = cluster_at(address, "https://mallory.example")
-            Client(cluster, "node-0", token="sesame", tls=tls, timeout=timeout).head()
+            Client(cluster, 0, token="sesame", tls=tls, timeout=timeout).head()
     assert shown == ["Bearer sesame"]
 
 
@@ -81,7 +73,7 @@ def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(
     with denying_port(shown, greedy) as address:
         cluster = cluster_at(address, "https://mallory.example")
         tls = tls if given == "for all" else {0: tls}
-        assert_refused(lambda: Client(cluster, "node-0", token=token, tls=tls, timeout=1).head())
+        assert_refused(lambda: Client(cluster, 0, token=token, tls=tls, timeout=1).head())
     assert not shown
 
 
@@ -128,7 +120,7 @@ def test_a_validator_s_own_context_vouches_for_it_alone(tmp_path):
         cluster = cluster_at(home, other)
         while not elsewhere:
             with pytest.raises(TimeoutError):
-                Client(cluster, ["node-0", 1], token="sesame", tls=tls, timeout=2).head()
+                Client(cluster, [0, 1], token="sesame", tls=tls, timeout=2).head()
     assert not at_home and not any(elsewhere)
     with denying_port(at_home, acme) as home, pytest.raises(Refused):
         Client(cluster_at(home), 0, token="sesame", tls=tls[0]).head()

@@ -28,13 +28,6 @@ pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors"
 pub const EPOCH_HEADER: &str = "tidelog-epoch";
 /// The header in which the answer to a gRPC read names the client's `read_bytes_per_s`, if it has one.
 pub const READ_RATE_HEADER: &str = "tidelog-read-rate";
-/// The header in which a request may name a seat. A member's answer then has that seat's [`holder`] in it.
-pub const HOLDER_HEADER: &str = "tidelog-holder";
-
-/// The id of the node that has `seat` under `charter`, or `none`.
-pub fn holder(charter: &tidelog_core::Charter, seat: tidelog_core::ValidatorId) -> String {
-    charter.terms().seats.get(seat.index()).map_or("none".into(), |it| it.node.id.to_string())
-}
 
 /// The largest request, which has room for the largest transaction.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;

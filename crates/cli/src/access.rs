@@ -385,12 +385,8 @@ impl Access {
              loopback that is not yet locked, as in --via http://127.0.0.1:7400"
         );
         let Self { token_file, identity, ca, .. } = self;
-        let mut credentials =
+        let credentials =
             Credentials::read(token_file.as_deref(), identity.as_deref(), ca.as_deref())?;
-        // A name does not pass to the next holder of a seat, as its number does.
-        let name = self.via.iter().filter(|it| it.parse::<u16>().is_err() && !it.contains("://"));
-        credentials.token_node =
-            name.flat_map(|it| nodes_called(cluster, it)).map(|it| it.1.id).next();
         let proofs = options.proofs.or_else(|| state::proofs(None));
         Ok(Client::of(cluster.clone(), Options { credentials, proofs, ..options })?)
     }

@@ -23,9 +23,8 @@ use tower::{BoxError, service_fn};
 use crate::Error;
 use crate::congestion::with_bbr;
 use crate::dialer::Dialer;
-use crate::meter::{Arrived, Check, Metered, Observer};
-use crate::tls::{Handshake, Identity, OwnTls, Tls, Trust, certificates, server_name};
-use crate::trust::are_of_one_port;
+use crate::meter::{Arrived, Metered, Observer};
+use crate::tls::{Handshake, Identity, OwnTls, Tls, Trust, server_name};
 
 const PING_EVERY: Duration = Duration::from_secs(5);
 /// Long, because a ping queues behind receipts on a link that may have just collapsed. A TLS
@@ -40,9 +39,6 @@ pub struct Credentials {
     /// The token for the home validator, sent only over TLS or loopback. No other validator is shown it,
     /// since whoever has seen a token can use it. To fail over to locked ports, a client needs `identity`.
     pub token: Option<String>,
-    /// The id of the node that the token is for, which must be home. Without this, the token is held back until a quorum
-    /// of the validators has confirmed that home's number has not passed to another node.
-    pub token_node: Option<NodeId>,
     /// A client certificate with its key.
     pub identity: Option<Identity>,
     /// The certificates, in PEM, that `https` addresses are trusted by. One that is no authority's
@@ -88,17 +84,6 @@ impl Credentials {
             ..Self::default()
         })
     }
-
-    /// Whether only one node can get the token at `address`, whoever has home's number by now.
-    pub(crate) fn single_out_home(&self, address: &str) -> bool {
-        let Self { ca_pem, ca_pem_by_validator, ca_folder, own_tls, .. } = self;
-        let is_pinned = !address.starts_with("http:")
-            && ca_pem_by_validator.is_empty()
-            && ca_folder.is_none()
-            && own_tls.is_none()
-            && ca_pem.iter().flat_map(|it| certificates(it)).any(|it| are_of_one_port(&it));
-        self.token_node.is_some() || is_pinned
-    }
 }
 
 /// What a client has exchanged with one validator. Bytes include TLS, but not TCP/IP.
@@ -134,8 +119,6 @@ pub(crate) struct Connection {
     dialer: Dialer,
     tls: Option<Arc<dyn Handshake>>,
     bearer: Bearer,
-    /// What each request waits for, since it may carry the token.
-    pub check: Option<Check>,
     shared: Arc<OnceLock<Channel>>,
     sent_bytes: Arc<AtomicU64>,
     received_bytes: Arc<AtomicU64>,
@@ -151,9 +134,8 @@ impl Connection {
         credentials: &Credentials,
         is_home: bool,
     ) -> Result<Self, Error> {
-        let Credentials {
-            token, identity, ca_pem, ca_pem_by_validator, ca_folder, own_tls, ..
-        } = credentials;
+        let Credentials { token, identity, ca_pem, ca_pem_by_validator, ca_folder, own_tls } =
+            credentials;
         let (token, identity) = (token.as_deref().filter(|_| is_home), identity.as_ref());
         // No port takes a user or a password, and errors quote the address.
         let scheme = address.split_inclusive("://").next().filter(|it| it.ends_with("://"));
@@ -194,9 +176,9 @@ impl Connection {
 
     /// A way on which every call fails with this `fault`.
     pub fn unreachable((node, address): (NodeId, &str), fault: String) -> Self {
-        let (dialer, tls, check, shared, sent_bytes, received_bytes) = Default::default();
+        let (dialer, tls, shared, sent_bytes, received_bytes) = Default::default();
         let (address, uri, bearer) = (address.into(), Err(fault), Bearer(None));
-        Self { node, address, uri, dialer, tls, bearer, check, shared, sent_bytes, received_bytes }
+        Self { node, address, uri, dialer, tls, bearer, shared, sent_bytes, received_bytes }
     }
 
     /// The node that it leads to, and its address.
@@ -232,8 +214,7 @@ impl Connection {
     pub fn open(&self, observer: Option<Observer>) -> (Stub, Arrived) {
         let channel = self.shared.get_or_init(|| self.channel()).clone();
         let arrived = Arrived::new(self.received_bytes.clone());
-        let metered =
-            Metered { channel, arrived: arrived.clone(), observer, check: self.check.clone() };
+        let metered = Metered { channel, arrived: arrived.clone(), observer };
         let stub = TidelogClient::with_interceptor(metered, self.bearer.clone());
         (stub.max_decoding_message_size(MAX_RESPONSE_BYTES), arrived)
     }

@@ -44,7 +44,6 @@ mod error;
 mod findings;
 mod fork_watch;
 mod fresh_acks;
-mod holder_check;
 mod key;
 mod look_back;
 mod members;

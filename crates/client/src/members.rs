@@ -8,7 +8,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidelog_core::{
     Attester, Charter, Cluster, Committee, Node, NodeId, Protocol, Signers, Terms, Thresholds,
@@ -18,9 +17,8 @@ use tokio::time::Instant;
 
 use crate::connection::{Connection, hosts};
 use crate::findings::SharedFindings;
-use crate::holder_check::HolderCheck;
 use crate::options::Via;
-use crate::{Error, LOST_PROOF_ADVICE, Options, STALE_FILE_ADVICE, Traffic};
+use crate::{Error, LOST_PROOF_ADVICE, Options, Traffic};
 
 /// All that changes with the epoch.
 pub(crate) struct Members {
@@ -42,8 +40,6 @@ pub(crate) struct Members {
     pub leaver: Option<String>,
     /// The node that was home when the client was made. Only that is shown the token.
     first_home: Node,
-    /// Whether that is known to be the node which the token is for.
-    is_home_confirmed: Arc<AtomicBool>,
 }
 
 impl Members {
@@ -54,12 +50,6 @@ impl Members {
         let Some(home) = home.or_else(|| last_holder(&cluster, options.home)) else {
             return Err(no_validator(options.home, cluster.thresholds().n));
         };
-        if let Some(node) = options.credentials.token_node.filter(|it| *it != home.id) {
-            return Err(Error::Setup(format!(
-                "the token is for node {node}, and home is node {}; {STALE_FILE_ADVICE}",
-                home.id
-            )));
-        }
         let (members, faults) = Self::new(cluster, options, home, None);
         // Each firm chooses its own address and certificate, so a fault there only makes its node unreachable.
         // But the client's own settings must fit the founders, and its home.
@@ -174,14 +164,7 @@ impl Members {
             before.inspect(|before| before.pass_on_findings(&findings, &nodes));
             Ok(findings)
         });
-        let needs_no_check = || {
-            options.credentials.token.is_none()
-                || matches!(options.via, Some(Via::Url(_)))
-                || options.credentials.single_out_home(&first_home.addresses.client)
-        };
-        let is_home_confirmed = before
-            .map_or_else(|| Arc::new(needs_no_check().into()), |it| it.is_home_confirmed.clone());
-        let mut members = Self {
+        let members = Self {
             committee: cluster.charter().signers().clone(),
             cluster: Arc::new(cluster),
             since: Instant::now(),
@@ -192,29 +175,8 @@ impl Members {
             has_one_port,
             leaver: is_adrift.then(|| first_home.operator.name.clone()),
             first_home,
-            is_home_confirmed,
         };
-        members.guard_token(options, &nodes);
         (members, faults)
-    }
-
-    /// Has requests to home wait for a [`HolderCheck`], unless it is confirmed.
-    fn guard_token(&mut self, options: &Options, nodes: &Nodes) {
-        let (home, first_home) = (NodeId(options.home.0), self.first_home.id);
-        let check = (!self.is_home_confirmed.load(Relaxed)).then(|| {
-            HolderCheck {
-                number: options.home,
-                charter: self.cluster.charter(),
-                has_passed_on: nodes.get(&home).is_none_or(|(node, _)| node.id != first_home),
-                awaited: self.without_token(options).into(),
-                is_confirmed: self.is_home_confirmed.clone(),
-            }
-            .shared()
-        });
-        for (source, connection) in &mut self.connections {
-            let is_home = *source == home || connection.way().0 == first_home;
-            connection.check = check.clone().filter(|_| is_home);
-        }
     }
 
     /// A new way to each validator's own address, whatever [`Options::via`] says. None of them carries the token.

@@ -12,7 +12,7 @@ use tidelog_api::{EPOCH_HEADER, READ_RATE_HEADER};
 use tonic::body::Body;
 use tonic::codegen::http::{Request, Response};
 use tonic::transport::{Channel, Error};
-use tower::{Service, ServiceExt};
+use tower::Service;
 
 /// The largest frame of HTTP/2 that the client accepts.
 const FRAME_BYTES: u64 = 16 << 10;
@@ -50,16 +50,12 @@ impl Arrived {
 /// Is given the epoch that an answer names, or `None` if the connection has failed. The answer waits for it.
 pub(crate) type Observer = Arc<dyn Fn(Option<u64>) -> BoxFuture<'static, ()> + Send + Sync>;
 
-/// Says why a request must not leave, if it must not.
-pub(crate) type Check = Arc<dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
-
 /// A channel whose answers are counted.
 #[derive(Clone)]
 pub(crate) struct Metered {
     pub channel: Channel,
     pub arrived: Arrived,
     pub observer: Option<Observer>,
-    pub check: Option<Check>,
 }
 
 impl Service<Request<Body>> for Metered {
@@ -67,8 +63,8 @@ impl Service<Request<Body>> for Metered {
     type Error = Error;
     type Future = BoxFuture<'static, Result<Response<Body>, Error>>;
 
-    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Error>> {
-        Poll::Ready(Ok(()))
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
+        self.channel.poll_ready(context)
     }
 
     fn call(&mut self, request: Request<Body>) -> Self::Future {
@@ -80,19 +76,10 @@ impl Service<Request<Body>> for Metered {
                 frame
             }))
         };
-        let (channel, check) = (self.channel.clone(), self.check.clone());
-        let observer = self.observer.clone();
+        let (call, observer) = (self.channel.call(request), self.observer.clone());
         let rate = self.arrived.rate.clone();
         async move {
-            if let Some(check) = check
-                && let Err(why) = check().await
-            {
-                if let Some(observer) = observer {
-                    observer(None).await;
-                }
-                return Ok(tonic::Status::unavailable(why).into_http());
-            }
-            let response = channel.oneshot(request).await;
+            let response = call.await;
             if let Some(observer) = observer {
                 observer(response.as_ref().ok().map(|it| number(it, EPOCH_HEADER).unwrap_or(0)))
                     .await;

@@ -24,9 +24,8 @@ pub enum Receipts {
     Compact,
 }
 
-/// The one port to which a client sends all that is for validators. While that does not answer, the others are
-/// asked for handover proofs. Once home has left the cluster, it uses the present members too. They are shown no token.
-/// An empty list of [`Options::spares`] forbids both.
+/// The one port to which a client sends all that is for validators. Once home has left the cluster, it uses the
+/// present members too, and shows them no token. An empty list of [`Options::spares`] forbids that.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Via {
     /// That of the node which is home at the start, wherever a charter moves it.

@@ -136,7 +136,7 @@ pub(crate) fn server_name(host: &str) -> Option<ServerName<'static>> {
     host.trim_matches(['[', ']']).to_owned().try_into().ok()
 }
 
-pub(crate) fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
+fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
     let all = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>();
     all.map_err(|error| format!("a certificate is not in PEM: {error}"))
 }

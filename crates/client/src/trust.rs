@@ -21,11 +21,7 @@ struct Trusted<'a> {
     fields: TbsCertificate,
 }
 
-impl<'a> Trusted<'a> {
-    fn parse(der: &'a CertificateDer<'static>) -> Option<Self> {
-        Some(Self { der, fields: Certificate::from_der(der).ok()?.tbs_certificate })
-    }
-
+impl Trusted<'_> {
     fn is_authority(&self) -> bool {
         matches!(self.fields.get(), Ok(Some((_, BasicConstraints { ca: true, .. }))))
     }
@@ -40,14 +36,6 @@ impl<'a> Trusted<'a> {
     }
 }
 
-/// Whether the `shared` certificates let nobody but the holder of one key finish a handshake.
-pub fn are_of_one_port(shared: &[CertificateDer<'static>]) -> bool {
-    let all: Option<Vec<_>> = shared.iter().map(Trusted::parse).collect();
-    all.is_some_and(|all| {
-        all.iter().all(|it| !it.is_authority() && !it.has_other_holder_than(&all[0]))
-    })
-}
-
 /// Those of the `shared` certificates that vouch for `host`, which is one of all validators' `hosts`.
 /// There may be none, and then no connection to it succeeds.
 pub fn vouching_for(
@@ -55,7 +43,9 @@ pub fn vouching_for(
     hosts: &[ServerName],
     shared: &[CertificateDer<'static>],
 ) -> Result<Vec<CertificateDer<'static>>, String> {
-    let usable = Vec::from_iter(shared.iter().filter_map(Trusted::parse));
+    let parse =
+        |der| Some(Trusted { der, fields: Certificate::from_der(der).ok()?.tbs_certificate });
+    let usable = Vec::from_iter(shared.iter().filter_map(parse));
     if usable.is_empty() {
         return Err("there is no usable certificate among those to trust".into());
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidelog_client::{Credentials, Options, OwnTls, ProofStore, Receipts, Select, nodes_called};
+use tidelog_client::{Credentials, Options, OwnTls, ProofStore, Receipts, Select};
 use tidelog_core::{Cluster, Minute, Position, Signers, Slot, ValidatorId};
 
 use crate::failure::exception;
@@ -30,28 +30,14 @@ struct Settings {
     cluster_file: String,
     /// Those of all founders, in place of the file's.
     addresses: Vec<String>,
-    /// Validators by number or by name.
-    home: String,
-    spares: Vec<String>,
-    /// Whether TLS trusts one port's own certificate, and nothing else.
-    trusts_one_port: bool,
+    home: u16,
+    spares: Vec<u16>,
     mirror: Option<String>,
     signers: Option<Vec<String>>,
     agree: Option<usize>,
     token: Option<String>,
     timeout: f64,
     proofs: Option<PathBuf>,
-}
-
-/// The seat with this number, or that of the only validator with this name.
-fn seat(cluster: &Cluster, name: &str) -> PyResult<ValidatorId> {
-    match (name.parse(), &nodes_called(cluster, name)[..]) {
-        (Ok(number), _) => Ok(ValidatorId(number)),
-        (_, [(only, _)]) => Ok(*only),
-        _ => Err(PyValueError::new_err(format!(
-            "{name} must be the `name` of exactly one present validator; a newcomer needs a cluster file that lists it"
-        ))),
-    }
 }
 
 #[pyclass(frozen, module = "tidelog._native")]
@@ -67,7 +53,6 @@ impl Client {
             addresses,
             home,
             spares,
-            trusts_one_port,
             mirror,
             signers,
             agree,
@@ -96,19 +81,14 @@ impl Client {
             Arc::new(PythonTls { node: node.0, address: address.into(), jobs: jobs.clone() })
         }));
         let timeout = Duration::try_from_secs_f64(timeout.min(LONGEST_SECONDS)).unwrap_or_default();
-        let is_named = home.parse::<u16>().is_err();
-        let home = seat(&cluster, &home)?;
-        let token_node = (cluster.validators().get(home.index()))
-            .filter(|it| is_named || (trusts_one_port && it.addresses.client.starts_with("https:")))
-            .map(|it| it.id);
         let options = Options {
-            home,
+            home: ValidatorId(home),
             proofs,
             mirror,
             signers,
             retry_bytes: stream::BACKLOG_BYTES,
-            spares: Some(spares.iter().map(|it| seat(&cluster, it)).collect::<PyResult<_>>()?),
-            credentials: Credentials { token, token_node, own_tls, ..Credentials::default() },
+            spares: Some(spares.into_iter().map(ValidatorId).collect()),
+            credentials: Credentials { token, own_tls, ..Credentials::default() },
             timeout,
             ..Options::default()
         };

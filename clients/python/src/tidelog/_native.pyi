@@ -12,9 +12,8 @@ _Signed = tuple[str, bytes, list[bytes]]
 class _Settings(TypedDict):
     cluster_file: str
     addresses: list[str]
-    home: str
-    spares: list[str]
-    trusts_one_port: bool
+    home: int
+    spares: list[int]
     mirror: str | None
     signers: list[str] | None
     agree: int | None

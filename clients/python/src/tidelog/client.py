@@ -19,7 +19,7 @@ from .proofs import Entry, Saved, by_receipt, minute_of, verified
 from .statements import Statement, verify_statement
 from .stream import stream, submit
 from .tls import serve
-from .trust import refuse_ports_that_can_pose, refuse_ports_that_can_sign, trusts_one_port
+from .trust import refuse_ports_that_can_pose, refuse_ports_that_can_sign
 from .unsigned import UnsignedPayment
 from .untrusted import Json, require
 
@@ -31,9 +31,7 @@ class Client:
     validators lie, and `Refused` if they turn it away for good. `tls` can hold a private authority
     or a client certificate: in one context, or in one for each node by its number. A context that
     trusts a port's own certificate may trust no other. `token` goes only to the first validator that is
-    named, so it needs `node`. If that is a number and not a name, the token is held back until a quorum has
-    confirmed that the seat has not changed hands. Threads may share a client, but a forked child must
-    make its own.
+    named, so it needs `node`. Threads may share a client, but a forked child must make its own.
 
     It reads the log from the mirrors that the cluster file lists, and first from the one called `mirror`.
     A read by topic then rests on their attestations. With `signers`, which are mirrors or validators by name
@@ -56,7 +54,7 @@ class Client:
     def __init__(
         self,
         cluster: Cluster,
-        node: int | str | Sequence[int | str] | None = None,
+        node: int | Sequence[int] | None = None,
         *,
         token: str | None = None,
         tls: SSLContext | Mapping[int, SSLContext] | None = None,
@@ -72,13 +70,12 @@ class Client:
                     "name the validator that the token is for, or validator 0 would get it"
                 )
             node = 0
-        nodes = [node] if isinstance(node, int | str) else list(dict.fromkeys(node))
-        seats = [it for it in nodes if not isinstance(it, str)]
+        nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
         most_seats = max([cluster.n, *(it.n for it in cluster.former_codes)])
-        if not nodes or not all(0 <= it < most_seats for it in seats):
+        if not nodes or not all(0 <= it < most_seats for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
-        if max(seats, default=0) >= cluster.n:
-            warn(f"a charter has removed seat {max(seats)}, so others are used", stacklevel=2)
+        if max(nodes) >= cluster.n:
+            warn(f"a charter has removed seat {max(nodes)}, so others are used", stacklevel=2)
         if isinstance(signers, str):
             raise TypeError(f"signers are a list: write signers=[{signers!r}]")
         if agree is not None and (signers is None or agree < 1):
@@ -92,9 +89,8 @@ class Client:
             {
                 "cluster_file": cluster.text,
                 "addresses": cluster.addresses,
-                "home": str(nodes[0]),
-                "spares": [*map(str, nodes[1:])],
-                "trusts_one_port": isinstance(tls, SSLContext) and trusts_one_port(tls),
+                "home": nodes[0],
+                "spares": nodes[1:],
                 "mirror": mirror,
                 "signers": None if signers is None else [*map(str, signers)],
                 "agree": agree,

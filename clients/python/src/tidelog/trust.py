@@ -45,9 +45,3 @@ def refuse_ports_that_can_pose(tls: SSLContext) -> None:
             "`tls` trusts a port's certificate among others, and that may name another validator's "
             f"host; {REMEDY}"
         )
-
-
-def trusts_one_port(tls: SSLContext) -> bool:
-    """Whether nobody but the holder of one port's certificate can finish a handshake."""
-    counts = tls.cert_store_stats()
-    return tls.verify_mode != CERT_NONE and (counts["x509"], counts["x509_ca"]) == (1, 0)

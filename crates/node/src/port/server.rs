@@ -19,8 +19,8 @@ use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
 use super::{events, grpc, http};
 use crate::reading::Reader;
-use axum::extract::{Request, State};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::extract::State;
+use axum::middleware::map_response_with_state;
 use axum::response::Response;
 use ed25519_dalek::SigningKey;
 use parking_lot::RwLock;
@@ -29,8 +29,8 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tidelog_api::{EPOCH_HEADER, HOLDER_HEADER, holder};
-use tidelog_core::{Batch, Digest, Epoch, Keychain, Slot, ValidatorId};
+use tidelog_api::EPOCH_HEADER;
+use tidelog_core::{Batch, Digest, Epoch, Keychain, Slot};
 use tidelog_daemon::DiskWatch;
 use tidelog_listener::Listener;
 use tidelog_protocol::{Event, Input};
@@ -97,7 +97,7 @@ impl Port {
         let routes = http::routes(shared.clone()).merge(grpc::routes(&shared, &mut tasks));
         let routes = routes
             .fallback(http::no_such_route)
-            .layer(from_fn_with_state(shared.clone(), name_epoch));
+            .layer(map_response_with_state(shared.clone(), name_epoch));
         tasks.spawn(async move { match listener.serve(routes).await {} });
         Ok(Self { shared, access, address, _tasks: tasks })
     }
@@ -239,18 +239,9 @@ fn on_each_epoch(
     });
 }
 
-/// Strangers are told too, since a client must know who holds a seat before it shows its token to anybody.
-async fn name_epoch(State(shared): State<Arc<Shared>>, request: Request, next: Next) -> Response {
-    let seat = request.headers().get(HOLDER_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-    let mut response = next.run(request).await;
+async fn name_epoch(State(shared): State<Arc<Shared>>, mut response: Response) -> Response {
     if let Ok(services) = shared.services() {
         response.headers_mut().insert(EPOCH_HEADER, services.epochs.number().into());
-        if let Some(seat) = seat.map(ValidatorId)
-            && services.epochs.require_member().is_ok()
-            && let Ok(holder) = holder(&services.epochs.newest().charter, seat).try_into()
-        {
-            response.headers_mut().insert(HOLDER_HEADER, holder);
-        }
     }
     response
 }

@@ -6,4 +6,3 @@ mod lagging;
 mod named_nodes;
 mod retired_keys;
 mod slow_reads;
-mod tokens;
