@@ -7,7 +7,7 @@ In an independent test of time, all clocks were 5 minutes late, and stepped by 3
 [The fix for a clock that keeps stepping](bug-a-stepping-late-clock-stopped-saving.md) counted steps until there had been none for 10 minutes, also those that were believed. After three, entries no longer waited for a doubt.
 
 ## Fix
-The count belongs to one doubt, and ends with it. A step of under a minute neither counts nor begins that doubt anew. When the doubt ends, the validator believes the lower of the two settings, and doubts the rest as a new step.
+Only leaps that the clock [does not keep to](bug-flapping-clock-paused-saving.md) count. A step of under a minute does not begin a doubt anew. When the doubt ends, the validator believes the lower of the two settings, and doubts the rest as a new step.
 The count may now reach eight, since [the wait has a bound of its own](whom-entries-wait-for.md).
 
 Counting every step that interrupts a doubt would not have done. Small steps every few seconds would still lift the wait, and would keep a corrected clock from ever being believed.

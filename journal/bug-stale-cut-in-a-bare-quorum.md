@@ -10,7 +10,7 @@ That validator proposes entries without the ticks, and cannot change its proposa
 Once a validator holds the ticks that it waits for, it counts the proposer of a stale fresh cut as finished (A5). If the coin picks that one, the view changes, and the next proposals have the ticks.
 
 Safety never depended on when the coin is known. With f stale cuts, f + 1 proposers still have commit certificates first. A dictated cut never counts as stale, or no view with a lock could decide.
-The shorter patience for ticks that have their certificates is gone, since it served only this case. A proposal from before a stall no longer costs 10 s.
+A proposal from before a stall no longer costs 10 s.
 
 | other options | why not |
 | --- | --- |
@@ -20,7 +20,7 @@ The shorter patience for ticks that have their certificates is gone, since it se
 The simulator checks every coin share against A5. It now also counts fresh cuts, but only in a log with time, and after a block whose minute is over.
 
 ## What is left
-Validators of 0.3.0 release their shares only on q commit certificates or f + 1 shares. So a bare quorum with at most f upgraded validators must still vote for the stale cuts, or halt. It does so after 70 s.
+Validators of 0.3.0 release their shares only on q commit certificates or f + 1 shares. So a bare quorum with at most f upgraded validators must still vote for the stale cuts, or halt. It does so [after 10 s](bug-lone-waiter-held-up-a-view.md).
 
 ## Tests
 `a_late_clock_in_a_bare_quorum_backdates_no_entry` and `a_proposal_from_before_a_stall_costs_an_asynchronous_view_no_wait`, in the simulator.

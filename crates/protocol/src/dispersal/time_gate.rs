@@ -4,7 +4,7 @@
 //! behind its clock, a validator proposes and votes for entries only in a cut that has the ticks to make up for that.
 //! Empty batches pass, so ticks, barriers, recoveries and handovers need not wait.
 
-use tidelog_core::{BlockNumber, Header, Tip};
+use tidelog_core::{BlockNumber, Clocks, Header, Minute, Tip};
 
 use super::lanes::Lanes;
 use crate::env::{AwaitedTime, Env};
@@ -24,8 +24,13 @@ impl Lanes {
 
     /// Whether the claimed tips would bring the minute that entries wait for.
     fn has_awaited_ticks(&self, env: &Env) -> bool {
+        env.awaited.as_ref().is_some_and(|it| self.claimed_time(env, &it.clocks) >= Some(it.minute))
+    }
+
+    /// The time that the claimed tips would bring, after a block with these `clocks`.
+    pub fn claimed_time(&self, env: &Env, clocks: &Clocks) -> Option<Minute> {
         let headers = self.claimed().filter_map(|tip| self.unordered(*tip)).flatten();
-        env.awaited.as_ref().is_some_and(|it| brings(env, it, &Vec::from_iter(headers)))
+        clocks.after(&Vec::from_iter(headers), env.thresholds.n).median()
     }
 
     /// Whether entries wait for the time, and a fresh cut in `instance` could bring it.

@@ -162,7 +162,9 @@ impl Orderer {
         let head = self.ledger.head();
         let awaited =
             |minute| AwaitedTime { minute, head: head.block.number, clocks: head.clocks.clone() };
-        self.cx.env.awaited = self.policy.ticker.look(&mut self.cx.env, head).map(awaited);
+        let ticks_bring = |env: &_| self.lanes.claimed_time(env, &head.clocks);
+        self.cx.env.awaited =
+            self.policy.ticker.look(&mut self.cx.env, head, ticks_bring).map(awaited);
     }
 
     /// Answers about clocks show that the order can move. So only a validator that can vote, also on batches, gives

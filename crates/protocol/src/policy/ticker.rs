@@ -38,7 +38,12 @@ impl Ticker {
 
     /// Holds the clock against the log's `head`, and returns the minute that the log must reach before it orders an
     /// entry, if it lacks one. All else goes by the last such look.
-    pub fn look(&mut self, env: &mut Env, head: &FullBlock) -> Option<Minute> {
+    pub fn look(
+        &mut self,
+        env: &mut Env,
+        head: &FullBlock,
+        ticks_bring: impl FnOnce(&Env) -> Option<Minute>,
+    ) -> Option<Minute> {
         let (agreed, word) = (head.block.time(), self.lag.as_ref().map(|it| it.word(env)));
         self.time = self.clock.as_mut()?.bounds(env, agreed, word.unwrap_or_default());
         let has_time = env.rules.protocol.has_time()
@@ -58,7 +63,7 @@ impl Ticker {
         }
         let needed = overdue(self.time.latest);
         let doubts = self.time.earliest < Some(needed.start());
-        lag.awaited(env, &self.silences, (agreed, needed), doubts)
+        lag.awaited(env, &self.silences, (agreed, needed), doubts, ticks_bring)
     }
 
     /// What to ask all peers now, if anything.

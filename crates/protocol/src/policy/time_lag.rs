@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidelog_core::{Minute, ValidatorId, ValidatorSet};
 
 use super::parameters::ordering::ticker::{
-    ASK_EVERY, HEARING, LONGEST_EXCUSE, LONGEST_ROUND, PATIENCE, SLOWEST_TICK, STALL,
+    ASK_EVERY, HEARING, LONGEST_EXCUSE, LONGEST_ROUND, PATIENCE, SLOWEST_CUT, SLOWEST_TICK, STALL,
 };
 use super::trusted_clock::{PeersWord, wait_at_start};
 use crate::env::Env;
@@ -35,11 +35,20 @@ pub(super) struct TimeLag {
     round_began: Duration,
     /// The length of the rounds that have ended since the last look.
     uncounted: Duration,
-    /// How long entries have waited for the doubt of this validator's own clock, and for all else.
-    excused: Duration,
-    waited: Duration,
-    is_awaited: bool,
+    /// What entries wait for, and how long they have for each reason.
+    reason: Option<Reason>,
+    waited: [Duration; 3],
     has_warned: bool,
+}
+
+/// Each has a patience of its own, so a validator that has despaired of the ticks waits again when they come.
+#[derive(Clone, Copy)]
+enum Reason {
+    /// This validator's own.
+    Doubt,
+    Ticks,
+    /// The ticks have come, and a cut with them is yet to be decided.
+    Cut,
 }
 
 impl TimeLag {
@@ -49,7 +58,7 @@ impl TimeLag {
 
     pub fn ask_about(&mut self, env: &Env, minute: Minute) {
         // Those who end a stall may have other clocks.
-        if !self.is_awaited && env.now >= self.round_began + STALL {
+        if self.reason.is_none() && env.now >= self.round_began + STALL {
             *self = Self::new(env);
         }
         let before = std::mem::replace(&mut self.asked, minute);
@@ -73,13 +82,10 @@ impl TimeLag {
         silences: &Silences,
         (agreed, needed): (Option<Minute>, Minute),
         doubt: bool,
+        ticks_bring: impl FnOnce(&Env) -> Option<Minute>,
     ) -> Option<Minute> {
         let rounds = std::mem::take(&mut self.uncounted);
-        match self.is_awaited {
-            true if doubt && self.excused < LONGEST_EXCUSE => self.excused += rounds,
-            true => self.waited += rounds,
-            false => {}
-        }
+        self.reason.inspect(|it| self.waited[*it as usize] += rounds);
         // The longer the log has stood still, the farther apart the validators may come back.
         let lag = agreed.map(|it| previous(needed).start().saturating_sub(it.start()));
         let longest_silence = PATIENCE + wait_at_start(lag.unwrap_or_default());
@@ -93,10 +99,16 @@ impl TimeLag {
         // A tick may be behind a large batch on a thin link.
         let patience = PATIENCE + agreed.map_or(Duration::ZERO, |_| SLOWEST_TICK);
         let is_lacking = |minute: &Minute| agreed.unwrap_or_default() < *minute;
-        let awaited = reached_by(env.thresholds.n / 2, hopes)
-            .filter(|it| is_lacking(it) && self.waited <= patience);
-        self.is_awaited = awaited.is_some();
-        if !self.is_awaited
+        let hoped = reached_by(env.thresholds.n / 2, hopes).filter(is_lacking);
+        let within =
+            |reason: Reason, limit| (self.waited[reason as usize] < limit).then_some(reason);
+        self.reason = hoped.and_then(|_| match ticks_bring(env) >= hoped {
+            true => within(Reason::Cut, SLOWEST_CUT),
+            false => within(Reason::Doubt, LONGEST_EXCUSE)
+                .filter(|_| doubt)
+                .or(within(Reason::Ticks, patience)),
+        });
+        if self.reason.is_none()
             && is_lacking(&needed)
             && self.heard_for > longest_silence
             && !std::mem::replace(&mut self.has_warned, true)
@@ -106,7 +118,7 @@ impl TimeLag {
                  check the clocks of all validators"
             );
         }
-        awaited
+        self.reason.and(hoped)
     }
 
     /// What to ask all peers now, if anything.

@@ -9,7 +9,8 @@ use std::time::Duration;
 use tidelog_core::Minute;
 
 use super::parameters::ordering::ticker::{
-    LEAP_PER_WAIT, LONGEST_WAIT_AT_START, MOST_LEAPS, SETTLING, SMALLEST_STEP, WAIT_AFTER_STEP,
+    LEAP_PER_WAIT, LONGEST_LAG, LONGEST_WAIT_AT_START, MOST_LEAPS, SETTLING, SMALLEST_STEP,
+    WAIT_AFTER_STEP,
 };
 use crate::clock::ClockReading;
 use crate::env::Env;
@@ -21,6 +22,9 @@ pub(super) struct TrustedClock {
     /// The [`ClockReading::boot`] that was last believed.
     believed_boot: Option<Duration>,
     doubt: Option<Doubt>,
+    /// How many leaps the clock has lately not kept to, and when it left the last.
+    false_leaps: u32,
+    left_at: Duration,
 }
 
 /// A setting of the clock that is not yet believed. The clock keeps to it while it stays within a minute.
@@ -28,8 +32,6 @@ pub(super) struct TrustedClock {
 struct Doubt {
     boot: Duration,
     since: Duration,
-    /// How many others the clock has left since it was last believed.
-    leaps: u32,
 }
 
 /// The Unix time, as far as it is known. The two differ while a leap may as well be true as false.
@@ -53,8 +55,17 @@ pub(super) struct PeersWord {
 
 impl TrustedClock {
     pub fn new(env: &Env, reading: ClockReading) -> Self {
-        let doubt = Some(Doubt { boot: reading.boot, since: env.now, leaps: 0 });
-        Self { reading, read_at: env.now, first_read_at: env.now, believed_boot: None, doubt }
+        let doubt = Some(Doubt { boot: reading.boot, since: env.now });
+        let [read_at, first_read_at, left_at] = [env.now; 3];
+        Self {
+            reading,
+            read_at,
+            first_read_at,
+            believed_boot: None,
+            doubt,
+            false_leaps: 0,
+            left_at,
+        }
     }
 
     pub fn on_reading(&mut self, env: &Env, reading: ClockReading) {
@@ -64,11 +75,18 @@ impl TrustedClock {
 
     fn update_doubt(&mut self, env: &Env) {
         let boot = self.reading.boot;
-        if self.believed_boot.is_some_and(|it| it.abs_diff(boot) < SMALLEST_STEP) {
-            (self.believed_boot, self.doubt) = (Some(boot), None);
+        let left = if self.believed_boot.is_some_and(|it| it.abs_diff(boot) < SMALLEST_STEP) {
+            self.believed_boot = Some(boot);
+            self.doubt.take()
         } else if self.doubt.is_none_or(|it| it.boot.abs_diff(boot) >= Minute::LENGTH) {
-            let leaps = self.doubt.map_or(0, |it| it.leaps.saturating_add(1));
-            self.doubt = Some(Doubt { boot, since: env.now, leaps });
+            self.doubt.replace(Doubt { boot, since: env.now })
+        } else {
+            return;
+        };
+        if left.is_some_and(|it| it.boot.abs_diff(boot) > LONGEST_LAG) {
+            (self.false_leaps, self.left_at) = (self.false_leaps.saturating_add(1), env.now);
+        } else if env.now >= self.left_at + Minute::LENGTH {
+            self.false_leaps = 0;
         }
     }
 
@@ -99,7 +117,7 @@ impl TrustedClock {
             if !env.reached(doubt.since + wait) {
                 let earliest = counted.map(|it| it.min(shown));
                 let latest = counted.max(Some(shown));
-                let latest = if doubt.leaps > MOST_LEAPS { earliest } else { latest };
+                let latest = if self.false_leaps > MOST_LEAPS { earliest } else { latest };
                 return Bounds { earliest, latest, is_lasting: wait > LONGEST_WAIT_AT_START };
             }
             // What the clock has gained meanwhile is a step of its own.

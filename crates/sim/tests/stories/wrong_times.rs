@@ -449,3 +449,65 @@ fn full_chunk_stores_use_up_no_patience() {
         assert!(time >= Some(sent), "{time:?} for {sent}");
     }
 }
+
+/// The quorum needs a clock that is right for 12 s and 5 minutes late for 2 s, again and again.
+fn with_a_flapping_clock() -> Cluster {
+    let mut cluster = started_late(&[2], 300, MINUTE);
+    cluster.kill(3).run_for(7 * MINUTE);
+    for _ in 0..10 {
+        cluster.step_clock(2, 0).run_for(12 * SECOND).step_clock(2, -300).run_for(2 * SECOND);
+    }
+    cluster
+}
+
+#[test]
+fn a_clock_that_keeps_leaping_to_and_fro_stops_pausing_entries() {
+    let mut cluster = with_a_flapping_clock();
+    let request = cluster.step_clock(2, 0).submit_any(0, 100);
+    assert!(cluster.run_for(2 * SECOND).is_saved(request));
+    cluster.step_clock(2, -300).run_for(2 * MINUTE);
+    assert_no_backdating(cluster.step_clock(2, 0), 20);
+}
+
+#[test]
+fn voters_that_have_used_up_their_patience_wait_again_when_the_ticks_come() {
+    for seed in 0..8 {
+        let mut cluster = founding(4, seed);
+        cluster.run_until_on_time().kill(2).kill(3).skip_time(24 * 60 * MINUTE);
+        let (sent, request) = (cluster.true_time(), cluster.start(2).submit_any(0, 100));
+        cluster.run_for(36 * SECOND).restart(2).run_for(45 * SECOND);
+        assert!(cluster.is_saved(request), "seed {seed}");
+        assert!(time_when_saved(&mut cluster, request) >= Some(sent), "seed {seed}");
+    }
+}
+
+#[test]
+fn founders_that_start_late_and_apart_give_the_first_entry_a_time() {
+    for seed in 0..8 {
+        let mut cluster = founding(4, seed);
+        (0..4).fold(&mut cluster, Cluster::kill).skip_time(10 * MINUTE).start(0).start(1);
+        let request = cluster.run_for(16 * SECOND).start(2).run_for(SECOND).submit_any(0, 100);
+        assert!(time_when_saved(&mut cluster, request).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_clock_that_has_just_leapt_to_and_fro_backdates_no_entry_once_it_stays_right() {
+    let mut cluster = with_a_flapping_clock();
+    let (sent, request) = (cluster.true_time(), cluster.step_clock(2, 0).submit_any(0, 100));
+    let time = time_when_saved(&mut cluster, request);
+    assert!(time >= Some(sent), "known issue: its last leap looks like the others");
+}
+
+#[test]
+fn a_voter_that_alone_waits_for_the_time_holds_up_an_asynchronous_view_only_briefly() {
+    let mut shape = Shape::of(4);
+    (shape.rules.protocol, shape.rules.leader_views) = (Protocol::TIMED, 0);
+    let mut cluster = Cluster::of(shape);
+    cluster.run_until_on_time().kill(3).hold(|it| it.from.0 == 2 && is_offer(it));
+    // All have used up their patience, and the restart renews that of one.
+    let request = cluster.run_for(3 * MINUTE).restart(2).run_for(SECOND).submit_any(0, 100);
+    cluster.run_for(SECOND).release().run_for(25 * SECOND);
+    assert!(cluster.is_saved(request));
+}

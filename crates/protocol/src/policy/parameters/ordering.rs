@@ -89,6 +89,8 @@ pub mod ticker {
     pub const SLOWEST_TICK: Duration = ms(60_000);
     /// So much of a validator's doubts of its own clock does not count against that.
     pub const LONGEST_EXCUSE: Duration = ms(80_000);
+    /// Once the ticks have come, entries wait this long for a cut with them.
+    pub const SLOWEST_CUT: Duration = ms(15_000);
     /// If no peer has seconded a step after so long, entries do not wait for a doubt that takes minutes.
     pub const HEARING: Duration = ms(3000);
     /// One round of a quorum's answers counts for no more of that than this.
@@ -106,7 +108,7 @@ pub mod ticker {
     pub const LONGEST_WAIT_AT_START: Duration = ms(40_000);
     /// That bound also holds for a step this soon after a start, which is most likely the clock being set right.
     pub const SETTLING: Duration = ms(600_000);
-    /// No entry waits for the doubt of a clock that has leapt on more often than this without being believed.
+    /// No entry waits for the doubt of a clock that has failed to keep to more leaps than this in a row.
     pub const MOST_LEAPS: u32 = 8;
 }
 
