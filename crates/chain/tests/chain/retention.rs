@@ -279,6 +279,21 @@ fn a_lone_writer_of_the_last_release_speaks_for_its_keys_only_once_it_has_forgot
 }
 
 #[test]
+fn a_writer_of_the_last_release_that_gets_more_hours_states_them_and_loses_no_key() {
+    for key in [0, 1] {
+        let mut world = paid_by_the_last_release();
+        let mut writer = world.start(hours(0, 72));
+        writer.config = hours(key, 100);
+        writer.upgrade_as_writer(world.now, &world.log);
+        assert_knows_k(&mut world, &mut writer);
+        world.pay(&mut writer, "upgraded");
+        let mut empty = world.start(config(key));
+        assert!(empty.payer.keep() >= Duration::from_hours(100));
+        assert_knows_k(&mut world, &mut empty);
+    }
+}
+
+#[test]
 fn a_standby_states_its_longer_retention_once_the_writer_is_upgraded() {
     let mut world = paid_by_the_last_release();
     let (mut standby, mut writer) = (world.start(hours(0, 72)), world.start(config(0)));

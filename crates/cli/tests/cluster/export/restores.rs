@@ -27,11 +27,13 @@ fn an_exporter_waits_for_its_tables_while_a_dump_is_restored() {
     };
     until_logged("have gone");
     postgres.query(
-        "CREATE TABLE tidelog (LIKE dump.tidelog INCLUDING ALL);
+        "CREATE TABLE tidelog (LIKE dump.tidelog);
          CREATE TABLE tidelog_position (LIKE dump.tidelog_position INCLUDING ALL)",
     );
     until_logged("must have exactly one row");
     postgres.query("INSERT INTO tidelog_position SELECT * FROM dump.tidelog_position");
+    until("it misses the key", || exporter.logged().contains("lacks constraint tidelog_pkey"));
+    postgres.query("ALTER TABLE tidelog ADD PRIMARY KEY (slot, index)");
     exporter.until_beyond(&postgres, "tidelog", unbooked);
     assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM tidelog"), "unbooked");
 }

@@ -3,9 +3,7 @@
 use std::fs;
 use std::net::TcpStream;
 
-use crate::gateway::harness::{
-    PAYER, copy_folder, insist, logged, send, start, start_in, start_with,
-};
+use crate::gateway::harness::{PAYER, copy_folder, logged, send, start, start_in, start_with};
 use crate::harness::{Cluster, TIMEOUT, until};
 
 fn begin_anew(cluster: &mut Cluster) {
@@ -68,6 +66,13 @@ async fn a_gateway_that_only_reads_follows_no_fork_and_closes_its_port() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_reads_on_at_its_only_mirror_after_that_has_dropped_the_last_slot_read() {
+    // A single try can get through by luck.
+    for _ in 0..6 {
+        read_on_at_a_mirror_that_starts_late().await;
+    }
+}
+
+async fn read_on_at_a_mirror_that_starts_late() {
     let mut cluster = Cluster::mirrored(1);
     let (_gateway, app) = start_with(&cluster, 0, &["--via", "4"]);
     cluster.submit(0, "early");
@@ -80,8 +85,8 @@ async fn a_gateway_reads_on_at_its_only_mirror_after_that_has_dropped_the_last_s
     cluster.until_ready(4);
     cluster.ok(&["read", "--node", "4", "--current", "--from", from]);
 
-    let read = app.get(&format!("/v1/log?from={from}&unsigned=true&current=true"));
-    let (status, page) = insist(read).await;
-    assert!(status == 200 && page["entries"].as_array().unwrap().len() == 1, "{page}");
-    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    let (status, _) = send(app.get(&format!("/v1/log?from={from}&unsigned=true"))).await;
+    let (_, why) = send(app.get("/readyz")).await;
+    assert!(status == 200 || why.to_string().contains("restart the gateway"), "{why}");
+    assert_eq!(status, 200, "it cannot rule out a fork");
 }
