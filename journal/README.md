@@ -447,6 +447,10 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [An exact witness](an-exact-witness.md)
 - [How far back a gateway's history reaches](how-far-back-a-history-reaches.md)
 - [Each key of a list knows its predecessors](predecessors-in-lists.md)
+- [Only invited peers may send answers](invitations.md)
+- [Tests for six known issues of speed](tests-of-the-slow-cases.md)
+- [What no rule about clocks can do](what-no-clock-rule-can-do.md)
+- [Whom entries wait for](whom-entries-wait-for.md)
 - [What the fixes of 0.3.0 cost](what-the-fixes-of-0.3.0-cost.md)
 - [A first witness](a-first-witness.md)
 - [Leases on a leaver's pieces](leases-on-pieces.md)
@@ -457,23 +461,32 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 **One page for each bug**
 
 - [A flood made every validator take its uplink for thin](bug-a-flood-lowered-every-estimate.md)
+- [A validator with a full chunk store looked like any voter](bug-a-full-chunk-store-looked-like-voting.md)
 - [A hung disk used up the voters' wait for the time](bug-a-hung-disk-used-up-the-wait-for-time.md)
 - [A late mirror said "try again" for ever](bug-a-late-mirror-never-answered.md)
+- [A late put undid the note in a bucket](bug-a-late-put-undid-the-witness.md)
 - [A mirror forgot its `--from`](bug-a-mirror-forgot-its-first-slot.md)
 - [A mirror reported mended damage for ever](bug-a-mirror-reported-mended-damage.md)
 - [A payment after a stall was backdated](bug-a-payment-backdated-by-a-stall.md)
+- [A peer of 0.3.0 vouched for a first start though it had lost its journal](bug-a-peer-of-0.3.0-vouched-without-a-journal.md)
 - [A proxy's page passed for the bucket's answer](bug-a-proxys-page-passed-for-the-bucket.md)
 - [A late clock that kept stepping stopped all saving](bug-a-stepping-late-clock-stopped-saving.md)
 - [A stopped validator's false tick moved the time by a year](bug-a-stopped-validators-false-tick.md)
 - [An expelled liar's claim still counted, and new disks restored nothing](bug-an-expelled-liars-claim.md)
+- [The export wrote into a database that was half restored](bug-an-export-into-a-half-restored-database.md)
 - [Behind a proxy, a key got another key's answer](bug-answer-about-another-key.md)
+- [Any outbox may be a backup whose original has cancelled a key](bug-any-outbox-may-be-a-backup.md)
 - [Behind a stock nginx, a backlog stopped a gateway for good](bug-backlog-behind-a-proxy.md)
 - [A backup from before the first witness voted beside an empty one](bug-backup-from-before-the-first-witness.md)
 - [A backup paid a key that its original had cancelled](bug-backup-whose-original-only-cancelled.md)
+- [A bucket's error could show its credentials to every client](bug-bucket-errors-echoed-credentials.md)
 - [A payment waited out its timeout on a dead connection](bug-call-outlived-by-a-dead-connection.md)
 - [A change of `agree` stopped a payee's statements](bug-changed-agree-stopped-statements.md)
 - [A signer that a charter had added was called unknown](bug-chartered-signer-is-unknown.md)
 - [The unordered chunks of a removed seat stayed for ever](bug-chunks-of-a-removed-seat.md)
+- [A client with `--via` kept to a leaver that was switched off](bug-client-kept-to-a-leaver-that-was-off.md)
+- [A busy peer's questions about clocks got no answers](bug-clock-questions-shared-a-budget.md)
+- [The seed of a new coin stayed beside the key file](bug-coin-seeds-stayed-on-disk.md)
 - [`submit --lines --receipt` failed once a charter had set `agree`](bug-compact-receipts-after-agree.md)
 - [A contact could not be changed after the first charter](bug-contact-could-not-change.md)
 - [Copies of a large transaction crowded a thin link](bug-copies-crowd-a-thin-link.md)
@@ -492,6 +505,8 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A validator stayed halted, and uploaded one pack without end](bug-eviction-on-a-full-disk.md)
 - [Saving stayed stopped after the buckets were back](bug-eviction-stopped-after-an-outage.md)
 - [An expelled member still wrote to the log](bug-expelled-member-still-wrote.md)
+- [The export ended before a restore had brought back the key that its trigger needs](bug-export-ended-before-a-restore-brought-a-key.md)
+- [The export took a new server's tables for the old ones, and waited for a renamed trigger](bug-export-took-a-new-server-for-the-old.md)
 - [A restore under `export --follow` booked payments twice](bug-export-undoes-a-restore.md)
 - [The exporter blamed the password for a certificate](bug-exporter-blames-the-password.md)
 - [An exporter followed a fork of the log](bug-exporter-follows-a-fork.md)
@@ -502,15 +517,18 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A gateway's folder grew beyond `--disk-mb`](bug-files-beside-the-disk-limit.md)
 - [A read of a finished period ended early](bug-finished-period-ends-early.md)
 - [Flags misjudged nodes that charters had changed](bug-flags-misjudge-changed-nodes.md)
+- [A clock that leapt to and fro paused saving at every leap](bug-flapping-clock-paused-saving.md)
 - [A flood from an application's own address cuts off its new connections](bug-flood-from-an-applications-address.md)
 - [A folder that was copied over another paid twice](bug-folder-copied-over-another.md)
 - [A follower with a period misjudged errors](bug-follower-with-a-period-misjudges-errors.md)
+- [A lost journal or a rollback forgot a former witness](bug-former-witness-was-forgotten.md)
 - [A former witness that was not retired vouched for a backup](bug-former-witness-was-not-retired.md)
 - [A new cluster believed any clock at once](bug-founded-on-wrong-clocks.md)
 - [Four seeds of the simulator failed](bug-four-failing-seeds.md)
 - [`fsck` passed a validator that had lost all its chunks](bug-fsck-and-a-loss-in-the-journal.md)
 - [`fsck` failed a sound leaver, and did not read `handovers`](bug-fsck-failed-a-leaver.md)
 - [`fsck` passed damaged framing that no power cut can leave](bug-fsck-passed-damaged-framing.md)
+- [Full chunk stores used up the voters' wait for the time](bug-full-chunk-stores-used-up-the-wait-for-time.md)
 - [A full disk without a reserve stayed full after its bucket was back](bug-full-disk-without-a-reserve.md)
 - [A full page ended a stale read as if it were complete](bug-full-page-hides-a-false-end.md)
 - [A full standby never learned of a lowered retention](bug-full-standby-missed-a-lowered-retention.md)
@@ -519,6 +537,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A gateway aborted at each start after its seat was removed](bug-gateway-aborts-after-its-seat-is-removed.md)
 - [A gateway did not start after its mirror was removed](bug-gateway-refuses-a-removed-mirror.md)
 - [A gateway said nothing when the log had forked](bug-gateway-silent-on-a-fork.md)
+- [Voters that had given up did not wait for a corrected clock](bug-given-up-voters-ignored-corrected-clocks.md)
 - [A half-made store passed for one with a genesis record](bug-half-made-store.md)
 - [A gateway's handovers outgrew a gRPC answer](bug-handovers-outgrow-a-grpc-answer.md)
 - [A gateway deleted a history that it had no right to read again](bug-history-deleted-without-the-right-to-read.md)
@@ -527,17 +546,23 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [An import paid a key that had got 410](bug-import-paid-a-cancelled-key.md)
 - [The receipt of an imported key changed between answers](bug-imported-receipt-changed.md)
 - [Junk behind the index kept an idle validator restoring](bug-junk-beside-a-lost-journal.md)
+- [Keys that 0.3.0 had paid were dropped on a guess](bug-keys-of-0.3.0-had-no-stated-retention.md)
 - [The largest `--deadline` aborted the gateway](bug-largest-deadline.md)
 - [Revoking the last client opened a port, or failed](bug-last-client-revoked.md)
 - [A payer whose key had the number 65,535 could never be struck off](bug-last-key-number.md)
 - [After a mirror with the id 65,535, no node could join](bug-last-mirror-id.md)
 - [The last node id blocked all newcomers](bug-last-node-id-blocked-newcomers.md)
+- [A late correction of a clock was doubted for minutes, though peers knew better](bug-late-correction-was-doubted-for-minutes.md)
+- [A mirror that began late reported damage to its sound manifest](bug-late-mirror-reported-its-manifest.md)
 - [A leaver logged transactions twice](bug-leaver-logged-twice.md)
+- [A leaver that slept through its handover looked damaged](bug-leaver-missed-the-blocks-that-it-skipped.md)
 - [A leaver was not released once the members had new keys](bug-leaver-never-released.md)
+- [A limited read pointed past a slot that it had cut short](bug-limited-read-skipped-the-rest-of-a-slot.md)
 - [Lines that were paid in another cluster were called saved](bug-lines-paid-in-another-cluster.md)
 - [Python took a list for a topic](bug-list-taken-for-a-topic.md)
 - [A pending list vanished behind another application's conflict](bug-list-withdrawn-for-a-stranger.md)
 - [A lone gateway needed the right to read after a change of keys](bug-lone-gateway-stuck-after-new-keys.md)
+- [A voter that alone waited for the time held up a view, and in vain](bug-lone-waiter-held-up-a-view.md)
 - [Questions about keys took a gateway to gigabytes](bug-look-ups-held-whole-batches.md)
 - [Unreadable or damaged proofs revived retired keys](bug-lost-proofs-revive-retired-keys.md)
 - [Reads of slots that nobody could serve held up all other old reads](bug-lost-slots-took-all-recalls.md)
@@ -548,14 +573,20 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A mirror raised no alarm at a fork of the log](bug-mirror-follows-a-fork.md)
 - [Lying mirrors hid unsigned payments](bug-mirrors-hid-unsigned-payments.md)
 - [A mirror's token went to the firm that got a new seat](bug-mirrors-token-goes-to-a-new-seat.md)
+- [`--moved` spoiled the folder of a newcomer that had not started](bug-moved-spoiled-a-newcomers-folder.md)
 - [Near liars passed a gateway among themselves](bug-near-liars-passed-a-chain-around.md)
 - [A new witness hid an old disk](bug-new-witness-hid-an-old-disk.md)
 - [An honest newcomer was named as a proven liar](bug-newcomer-accused.md)
 - [A newcomer whose charter had lost waited for ever](bug-newcomer-never-told-of-a-rival.md)
 - [A newcomer's backup voted at once, and the log forked](bug-newcomers-backup.md)
+- [A newcomer's token went to the node that had its number before](bug-newcomers-token-went-to-the-leaver.md)
 - [A stuck gateway never paged at Prometheus's default interval](bug-no-page-at-the-default-interval.md)
 - [Python took odd statements that Rust refuses](bug-odd-statements-in-python.md)
+- [A gateway answered with the error of an abandoned download](bug-old-error-of-an-abandoned-download.md)
+- [An old folder fills up with keys that expired while it was off](bug-old-folder-fills-with-expired-keys.md)
+- [One empty or copied disk halted a founding, and nobody said which](bug-one-empty-disk-halted-a-founding.md)
 - [One payment that was too large for a proxy held up all others](bug-one-payment-held-up-all-others.md)
+- [A gateway stopped reading when its only mirror had dropped the last slot read](bug-only-mirror-dropped-the-last-slot.md)
 - [A validator took its own stalls for a thin link](bug-own-stalls-passed-for-a-thin-link.md)
 - [A gateway that was cut off said `pending` for ever](bug-pending-for-ever.md)
 - [A leaver's piece lost its mark at a restart, and was logged twice](bug-piece-lost-its-mark.md)
@@ -571,7 +602,10 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [Receipts changed after `batches/` was deleted](bug-receipt-changed-after-lost-batches.md)
 - [A paid key was never answered on a thin link](bug-receipt-never-came-on-a-thin-link.md)
 - [`verify` refused a receipt with a byte order mark](bug-receipt-with-a-byte-order-mark.md)
+- [A gateway that filled its folder again could stay starting for ever](bug-refill-never-polled-again.md)
 - [A raise after a lowering made a standby fill its folder for ever](bug-refill-that-began-anew-for-ever.md)
+- [A reload asked for a restart that then failed](bug-reload-asked-for-a-restart-that-failed.md)
+- [A reload said `applied` of changes that it ignored](bug-reload-said-applied-of-a-path-and-a-name.md)
 - [A removed mirror stayed ready](bug-removed-mirror-stayed-ready.md)
 - [A removed mirror's client kept its access](bug-removed-mirrors-client-kept-access.md)
 - [Removing a busy seat aborted every validator](bug-removing-a-busy-seat.md)
@@ -581,13 +615,20 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [Two restored disks forked the log under default settings](bug-restored-disks-fork-by-default.md)
 - [A standby guessed the retention of a writer of 0.3.0](bug-retention-of-0.3.0-was-guessed.md)
 - [`verify` passed what retired keys had forged](bug-retired-keys-forge-a-receipt.md)
+- [A retry of a read got the prefix of a request that had been cut short](bug-retry-got-an-unchecked-page.md)
 - [A retry got another position after a leaver had handed on](bug-retry-moved-by-a-piece.md)
 - [A retry with fewer topics was described wrongly](bug-retry-was-misdescribed.md)
+- [A revoked client stayed in while the key file was unreadable](bug-revoked-client-while-keys-are-unreadable.md)
+- [A rollback without a witness left a note that vouched for a backup](bug-rollback-without-a-witness.md)
+- [The manual's example of a pipeline hung](bug-rust-example-of-the-manual-hung.md)
 - [Errors quoted secrets that were given as paths or URLs](bug-secrets-in-paths-and-urls.md)
 - [`set-mirrors` locked a validator out of its cluster file](bug-set-mirrors-changed-the-owner.md)
 - [`set-mirrors` removed nobody, in silence](bug-set-mirrors-removed-nobody.md)
+- [A short stall soon after the voters had given up backdated entries](bug-short-stall-after-giving-up.md)
+- [A gateway that no node admitted called its keys pending for ever](bug-shut-out-gateway-said-pending.md)
 - [A client timed out on its rate, and was not told why (partly open)](bug-silent-waits-for-a-rate.md)
 - [The simulator distrusted a newest disk that came back after a wipe](bug-simulator-distrusted-a-newest-disk.md)
+- [A needed clock that was seconds late paused saving in each minute](bug-slightly-late-clock-paused-saving.md)
 - [A slow current read failed midway when the quorum went](bug-slow-current-read-fails-midway.md)
 - [One application's slow reads held up another's](bug-slow-readers-hold-up-others.md)
 - [A validator cut off a client that kept to its window](bug-small-frames-at-a-validator.md)
@@ -596,21 +637,28 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A spare did not cut off a key that had never paid](bug-spare-before-the-first-payment.md)
 - [A spare believed a thief who had lowered the retention](bug-spare-believed-a-thiefs-lowering.md)
 - [A spare cut the writer off, and could not pay](bug-spare-could-not-hold-the-chain.md)
+- [A spare doubted for too long, and its remedy did not always work](bug-spare-doubted-for-too-long.md)
 - [A block's stale time made a spare pay twice](bug-stale-block-time-paid-twice.md)
+- [An asynchronous view needed a stale cut](bug-stale-cut-in-a-bare-quorum.md)
 - [A standby on a thin link never got its first batch](bug-standby-never-caught-up-on-a-thin-link.md)
 - [A standby outgrew `--disk-mb`](bug-standby-outgrew-its-disk-limit.md)
 - [A standby paid a key from before the upgrade again](bug-standby-paid-an-earlier-key.md)
 - [A standby with fewer `--keep-hours` paid twice](bug-standby-with-fewer-keep-hours.md)
+- [A start on a full disk without a reserve could not move its chunks](bug-start-could-not-move-chunks.md)
 - [A true statement stopped verifying when its mirrors were replaced](bug-statement-needed-its-mirrors.md)
 - [One application's idle streams shut the others out](bug-streams-shared-by-all-applications.md)
 - [An expelled firm kept its access if it had been a payer](bug-struck-payer-kept-its-access.md)
 - [A takeover waited for ever on dead connections](bug-takeover-waited-on-dead-connections.md)
 - [Entries got past the carrier's wait for the time](bug-the-carriers-hold-had-holes.md)
+- [The operator's word for one disk vouched for another](bug-the-word-for-another-disk.md)
 - [A thief's false times made the spare pay twice](bug-thiefs-times-paid-twice.md)
+- [Thinning without a reserve gave up after one failed deletion](bug-thinning-gave-up-after-one-failure.md)
+- [The count of ready mirrors ignored membership](bug-too-few-mirrors-ignored-membership.md)
 - [An exporter of one topic could miss a fork](bug-topic-exporter-misses-a-fork.md)
 - [A read by topic at one named mirror got nothing](bug-topic-read-at-one-mirror.md)
 - [A read by topic ended in silence when too few signers kept up](bug-topic-read-ends-at-lagging-signers.md)
 - [Two holes in the account's retention](bug-two-holes-in-the-retention.md)
+- [`read` printed Unicode's line separators as they were](bug-unicode-line-separators-in-read.md)
 - [An unmounted witness was believed](bug-unmounted-witness-was-believed.md)
 - [A lost or unreadable copy of the handovers stopped the cluster](bug-unread-handovers-stopped-the-cluster.md)
 - [A read error at a handover stopped a validator for good](bug-unreadable-keys-at-a-handover.md)
@@ -622,8 +670,10 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A former standby with fewer hours paid twice after its upgrade](bug-upgraded-standby-paid-twice.md)
 - [A validator kept a fork by retired keys after it had the true handovers](bug-validator-keeps-a-fork-by-retired-keys.md)
 - [A validator said "paid" to a gateway's client](bug-validator-took-a-payment.md)
+- [`verify` trusted a mirror that a charter had removed](bug-verify-trusted-a-removed-mirror.md)
 - [Validators that could not vote were counted as voters](bug-voters-were-miscounted.md)
 - [Voting went on through an outage of the witness](bug-voting-through-a-witness-outage.md)
 - [A witness could be a link into the data folder](bug-witness-linked-into-the-data.md)
+- [A validator whose witness took no write said that it voted](bug-witness-that-took-no-write.md)
 - [The witness trailed by a second](bug-witness-trailed-by-a-second.md)
 - [Clocks that were wrong for seconds moved the log's time for a year](bug-wrong-clocks-moved-the-time-for-good.md)
