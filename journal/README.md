@@ -451,6 +451,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [Tests for six known issues of speed](tests-of-the-slow-cases.md)
 - [What no rule about clocks can do](what-no-clock-rule-can-do.md)
 - [Whom entries wait for](whom-entries-wait-for.md)
+- [The seeds with wrong clocks that still fail](failing-seeds-with-wrong-clocks.md)
 - [What the fixes of 0.3.0 cost](what-the-fixes-of-0.3.0-cost.md)
 - [A first witness](a-first-witness.md)
 - [Leases on a leaver's pieces](leases-on-pieces.md)

@@ -170,3 +170,29 @@ fn a_follower_exits_for_a_right_that_it_lacks_at_its_start() {
     until("it exits", || exporter.process.0.try_wait().unwrap().is_some());
     assert!(exporter.logged().contains("remedy: grant"), "{}", exporter.logged());
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_until_a_restore_has_refilled_the_table_that_its_trigger_updates() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    super::export(&cluster, &postgres, &[]);
+    postgres.query(
+        "CREATE TABLE wallet AS SELECT 0 AS payments;
+         CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql
+         AS 'BEGIN UPDATE wallet SET payments = payments + 1; RETURN NULL; END';
+         CREATE TRIGGER book AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()",
+    );
+    let exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it follows", || exporter.logged().contains("exporting to"));
+    postgres.query(
+        "LOCK tidelog_position; CREATE TABLE dump AS TABLE tidelog_position;
+         TRUNCATE tidelog_position, tidelog, wallet",
+    );
+    cluster.submit(0, "pay alice");
+    postgres.query("INSERT INTO tidelog_position TABLE dump");
+    until("it goes on", || postgres.query("SELECT count(*) FROM tidelog") == "1");
+    postgres.query("INSERT INTO wallet VALUES (0)");
+    assert_eq!(postgres.query("TABLE wallet"), "1", "known issue: the payment is not booked");
+}
