@@ -204,7 +204,12 @@ async fn restart_with_a_stuck_download(
     let (fails, has_failed) = (is_stuck.clone(), Once::new());
     let hooks = unless_refused(move |access, path| {
         match (std::thread::current().name(), access) {
-            (Some("keeping"), Access::Sync) if path.starts_with("log/") && fails.load(SeqCst) => {
+            // Once the download has failed, no other thread may make what it wrote durable either.
+            (thread, Access::Sync)
+                if (thread == Some("keeping") || has_failed.is_completed())
+                    && path.starts_with("log/")
+                    && fails.load(SeqCst) =>
+            {
                 has_failed.call_once(|| ());
                 return Err(io::Error::other("worn out"));
             }
