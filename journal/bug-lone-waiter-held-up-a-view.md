@@ -16,7 +16,7 @@ Holding the ticks has a patience of its own, of 15 s in each lag. So voters that
 | End the patience 10 s after a share was released in vain. | It was tried. The pause was shorter, but the entries were still backdated. |
 | Release shares early even after giving up. | Nothing would bound how long a liar can spoil views by showing its tick to one validator. |
 
-If agreement itself takes over 15 s, a stale cut can still be decided.
+If agreement itself takes over 15 s, a stale cut can still be decided. [That was mended later.](bug-slow-views-outlasted-the-wait-for-a-cut.md)
 
 ## Tests
 `a_voter_that_alone_waits_for_the_time_holds_up_an_asynchronous_view_only_briefly`, `voters_that_have_used_up_their_patience_wait_again_when_the_ticks_come` and `founders_that_start_late_and_apart_give_the_first_entry_a_time`, in the simulator.

@@ -13,7 +13,7 @@
 ## The rule
 
 A peer may yet name the minute unless it denies it, or has been silent for long. Either ends with its next word. Silence adds up over lags, and is forgotten once the peer's lane is on time.
-Only peers that claim the minute and do not tick are left to a timer. That has 70 s for each lag, and runs only while entries wait. The validator's own doubts have 80 s more, and [agreement on ticks that have come](bug-lone-waiter-held-up-a-view.md) has 15 s. So no lag holds entries for more than 165 s of a quorum's answers.
+Only peers that claim the minute and do not tick are left to a timer. That has 70 s for each lag, and runs only while entries wait. The validator's own doubts have 80 s more, and [agreement on ticks that have come](bug-lone-waiter-held-up-a-view.md) has [60 s beyond the leader views](bug-slow-views-outlasted-the-wait-for-a-cut.md). Each counts only a quorum's answers.
 
 | other options | why not |
 | --- | --- |

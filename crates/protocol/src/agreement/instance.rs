@@ -114,6 +114,10 @@ impl Instance {
         self.current.voter.has_voted()
     }
 
+    pub fn has_released_share(&self) -> bool {
+        self.current.election.share.is_some()
+    }
+
     /// A fresh cut that this validator voted for.
     pub fn cut(&self, digest: &Digest) -> Option<&Cut> {
         self.records.cut(digest)

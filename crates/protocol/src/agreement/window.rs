@@ -284,6 +284,11 @@ impl Agreement {
         self.instances.contains_key(&number)
     }
 
+    /// Whether this validator has released its coin share in the instance's current view.
+    pub fn has_released_share(&self, number: BlockNumber) -> bool {
+        self.instances.get(&number).is_some_and(Instance::has_released_share)
+    }
+
     /// Whether a later instance is decided or under way. Its block must wait for this one's.
     pub fn is_overtaken(&self, number: BlockNumber) -> bool {
         self.decided.range(number.next()..).next().is_some()

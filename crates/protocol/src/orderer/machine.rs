@@ -163,8 +163,9 @@ impl Orderer {
         let awaited =
             |minute| AwaitedTime { minute, head: head.block.number, clocks: head.clocks.clone() };
         let ticks_bring = |env: &_| self.lanes.claimed_time(env, &head.clocks);
-        self.cx.env.awaited =
-            self.policy.ticker.look(&mut self.cx.env, head, ticks_bring).map(awaited);
+        let awaits_coin = self.agreement.has_released_share(head.block.number.next());
+        let env = &mut self.cx.env;
+        env.awaited = self.policy.awaited_minute(env, head, ticks_bring, awaits_coin).map(awaited);
     }
 
     /// Answers about clocks show that the order can move. So only a validator that can vote, also on batches, gives

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{BatchId, BlockNumber, FullBlock, Header, Tip, ValidatorId, ValidatorSet, View};
+use tidelog_core::{
+    BatchId, BlockNumber, FullBlock, Header, Minute, Tip, ValidatorId, ValidatorSet, View,
+};
 
 use super::ack_schedule::AckSchedule;
 use super::batch_limit::{BatchLimit, lane_rate};
@@ -23,6 +25,7 @@ use super::parameters::ordering::link_test::LEAST_LOG_RATE;
 use super::parameters::ordering::views::VOTE_DELAY;
 use super::proof_sources::ProofSources;
 use super::ticker::Ticker;
+use super::time_lag::NextBlock;
 use super::tuning::{Tuning, duration};
 use super::turns::Turns;
 use super::unfit::{OpenView, Unfit};
@@ -327,6 +330,18 @@ impl Policy {
     pub fn vote_delay(&self) -> Duration {
         let longest = duration(self.tuning.vote_delay_ms).unwrap_or(VOTE_DELAY);
         longest.min(self.links.quorum_round_trip() / 8)
+    }
+
+    /// The minute that the log must reach before it orders an entry, if its `head` lacks one (rule X16).
+    pub fn awaited_minute(
+        &mut self,
+        env: &mut Env,
+        head: &FullBlock,
+        ticks_bring: impl FnOnce(&Env) -> Option<Minute>,
+        awaits_coin: bool,
+    ) -> Option<Minute> {
+        let leaders_time = self.view_timer.leaders_time(env, &self.links);
+        self.ticker.look(env, head, NextBlock { ticks_bring, leaders_time, awaits_coin })
     }
 
     /// Whether a view that nobody waits for may start now.

@@ -11,7 +11,7 @@ use tidelog_core::{BlockNumber, FullBlock, Minute, ValidatorId};
 use super::parameters::ordering::ticker::{
     ANSWERS_PER_S, LONGEST_LAG, SHORTEST_INTERVAL, SMALLEST_STEP, STALL, TURN,
 };
-use super::time_lag::{Silences, TimeLag};
+use super::time_lag::{NextBlock, Silences, TimeLag};
 use super::trusted_clock::{Bounds, TrustedClock};
 use crate::clock::ClockReading;
 use crate::env::Env;
@@ -38,11 +38,11 @@ impl Ticker {
 
     /// Holds the clock against the log's `head`, and returns the minute that the log must reach before it orders an
     /// entry, if it lacks one. All else goes by the last such look.
-    pub fn look(
+    pub(super) fn look(
         &mut self,
         env: &mut Env,
         head: &FullBlock,
-        ticks_bring: impl FnOnce(&Env) -> Option<Minute>,
+        next: NextBlock<impl FnOnce(&Env) -> Option<Minute>>,
     ) -> Option<Minute> {
         let (agreed, word) = (head.block.time(), self.lag.as_ref().map(|it| it.word(env)));
         self.time = self.clock.as_mut()?.bounds(env, agreed, word.unwrap_or_default());
@@ -63,7 +63,7 @@ impl Ticker {
         }
         let needed = overdue(self.time.latest);
         let doubts = self.time.earliest < Some(needed.start());
-        lag.awaited(env, &self.silences, (agreed, needed), doubts, ticks_bring)
+        lag.awaited(env, &self.silences, (agreed, needed), doubts, next)
     }
 
     /// What to ask all peers now, if anything.

@@ -11,7 +11,8 @@ use std::time::Duration;
 use tidelog_core::{Minute, ValidatorId, ValidatorSet};
 
 use super::parameters::ordering::ticker::{
-    ASK_EVERY, HEARING, LONGEST_EXCUSE, LONGEST_ROUND, PATIENCE, SLOWEST_CUT, SLOWEST_TICK, STALL,
+    ASK_EVERY, HEARING, LONGEST_EXCUSE, LONGEST_ROUND, PATIENCE, SLOWEST_COIN, SLOWEST_CUT,
+    SLOWEST_TICK, STALL,
 };
 use super::trusted_clock::{PeersWord, wait_at_start};
 use crate::env::Env;
@@ -20,6 +21,16 @@ use crate::wire::ClockClaim;
 /// For how long each peer has left the questions unanswered. It adds up over lags, or a peer that is down would cost a
 /// wait in each minute.
 pub(super) type Silences = BTreeMap<ValidatorId, Duration>;
+
+/// How far the next block has come.
+pub(super) struct NextBlock<F> {
+    /// Tells the time that a fresh cut would bring.
+    pub ticks_bring: F,
+    /// For how long after those ticks this validator may vote in leader views (rule V3).
+    pub leaders_time: Duration,
+    /// Whether it has released its coin share in the present view.
+    pub awaits_coin: bool,
+}
 
 /// One stretch for which the log lacks a minute that the clock may have reached.
 #[derive(Default)]
@@ -38,6 +49,8 @@ pub(super) struct TimeLag {
     /// What entries wait for, and how long they have for each reason.
     reason: Option<Reason>,
     waited: [Duration; 3],
+    /// For how long the present view's coin has failed to come while it held the ticks.
+    coin_awaited: Duration,
     has_warned: bool,
 }
 
@@ -82,10 +95,15 @@ impl TimeLag {
         silences: &Silences,
         (agreed, needed): (Option<Minute>, Minute),
         doubt: bool,
-        ticks_bring: impl FnOnce(&Env) -> Option<Minute>,
+        next: NextBlock<impl FnOnce(&Env) -> Option<Minute>>,
     ) -> Option<Minute> {
         let rounds = std::mem::take(&mut self.uncounted);
         self.reason.inspect(|it| self.waited[*it as usize] += rounds);
+        if !next.awaits_coin {
+            self.coin_awaited = Duration::ZERO;
+        } else if matches!(self.reason, Some(Reason::Cut)) {
+            self.coin_awaited += rounds;
+        }
         // The longer the log has stood still, the farther apart the validators may come back.
         let lag = agreed.map(|it| previous(needed).start().saturating_sub(it.start()));
         let longest_silence = PATIENCE + wait_at_start(lag.unwrap_or_default());
@@ -102,8 +120,10 @@ impl TimeLag {
         let hoped = reached_by(env.thresholds.n / 2, hopes).filter(is_lacking);
         let within =
             |reason: Reason, limit| (self.waited[reason as usize] < limit).then_some(reason);
-        self.reason = hoped.and_then(|_| match ticks_bring(env) >= hoped {
-            true => within(Reason::Cut, SLOWEST_CUT),
+        self.reason = hoped.and_then(|_| match (next.ticks_bring)(env) >= hoped {
+            // Every view ends without a stale cut, unless too few others pass over it for the coin to come.
+            true => within(Reason::Cut, next.leaders_time + SLOWEST_CUT)
+                .filter(|_| self.coin_awaited < SLOWEST_COIN),
             false => within(Reason::Doubt, LONGEST_EXCUSE)
                 .filter(|_| doubt)
                 .or(within(Reason::Ticks, patience)),

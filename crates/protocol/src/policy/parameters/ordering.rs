@@ -89,8 +89,10 @@ pub mod ticker {
     pub const SLOWEST_TICK: Duration = ms(60_000);
     /// So much of a validator's doubts of its own clock does not count against that.
     pub const LONGEST_EXCUSE: Duration = ms(80_000);
-    /// Once the ticks have come, entries wait this long for a cut with them.
-    pub const SLOWEST_CUT: Duration = ms(15_000);
+    /// Once the ticks have come, entries wait for a cut with them for as long as the leader views can last, and this much more.
+    pub const SLOWEST_CUT: Duration = ms(60_000);
+    /// A view whose coin has not come so long after the validator's share needs its vote on a stale cut.
+    pub const SLOWEST_COIN: Duration = ms(15_000);
     /// If no peer has seconded a step after so long, entries do not wait for a doubt that takes minutes.
     pub const HEARING: Duration = ms(3000);
     /// One round of a quorum's answers counts for no more of that than this.
