@@ -77,6 +77,8 @@ pub(super) struct Process {
     pub gate: Option<(Gate, Arc<MemoryDisk>)>,
     /// The steps that wait for the disk. While there are any, a sync is scheduled.
     pub unsynced: Vec<Step>,
+    /// A harmed validator's state as of its last step. The orderer may have had input since.
+    pub stepped_state: Option<VotingState>,
     pub retriever: Box<dyn Retrieving>,
     pub retriever_alarm: Alarm,
     /// The slot that readers must be given next.
@@ -188,6 +190,7 @@ impl World {
             testimony: self.hosts[host].off_disk.is_none().then(Testimony::default),
             gate: None,
             unsynced: Vec::new(),
+            stepped_state: None,
             retriever_alarm: Alarm::default(),
             next_slot,
             certified: Slot(0),

@@ -33,13 +33,14 @@ impl World {
     }
 
     pub(super) fn poll_orderer(&mut self, host: HostId) {
-        let Some(Process {
-            orderer: Some(orderer), orderer_alarm, started, unsynced, stores, ..
-        }) = &mut self.hosts[host].process
+        let Host { process: Some(process), harmed, .. } = &mut self.hosts[host] else { return };
+        let Process { orderer: Some(orderer), orderer_alarm, started, unsynced, stores, .. } =
+            process
         else {
             return;
         };
         let mut step = orderer.poll(self.now - *started);
+        process.stepped_state = harmed.then(|| orderer.summary().state);
         let alarm = orderer_alarm.set(self.now, *started + orderer.deadline());
         if stores.is_vote_only() {
             stores.note_summary(&orderer.summary());
@@ -57,9 +58,7 @@ impl World {
         if self.hosts[host].rolled_back {
             self.see_if_it_noticed(host);
         }
-        if self.hosts[host].harmed {
-            self.see_if_it_recovers(host);
-        }
+        self.see_if_it_recovers(host);
         self.post(host, epoch, at_once);
         match durable {
             Some(step) => self.release(host, step),
@@ -97,9 +96,11 @@ impl World {
     /// Once all its steps are durable, so is the knowledge that it has lost its memory.
     fn see_if_it_recovers(&mut self, host: HostId) {
         let host = &mut self.hosts[host];
-        let is_synced = host.process.as_ref().is_some_and(|process| process.unsynced.is_empty());
-        match host.summary().filter(|_| host.misbehaviour.is_none()).map(|summary| summary.state) {
-            Some(VotingState::Recovering { horizon: None }) if is_synced => {
+        let Some(process) = host.process.as_ref().filter(|_| host.misbehaviour.is_none()) else {
+            return;
+        };
+        match process.stepped_state {
+            Some(VotingState::Recovering { horizon: None }) if process.unsynced.is_empty() => {
                 host.rolled_back = false;
                 host.witness.on_recovering()
             }
@@ -125,9 +126,7 @@ impl World {
                 for step in mem::take(&mut process.unsynced) {
                     self.release(host, step);
                 }
-                if self.hosts[host].harmed {
-                    self.see_if_it_recovers(host);
-                }
+                self.see_if_it_recovers(host);
             }
             Err(Error::ChunksFull { .. }) if attempt < ATTEMPTS => {
                 self.give_turn(self.now + RETRY, host, Turn::Sync { attempt: attempt + 1 })
