@@ -32,7 +32,7 @@ use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
 use crate::state;
 use database::{Database, is_passing, state_of};
-use restores::KnownTables;
+use restores::Restored;
 use table::{Incomplete, Names, Rows, Source, Table, Written};
 use watch::{Patience, Watch};
 
@@ -94,7 +94,7 @@ async fn connect_and_export(args: Args) -> Result<()> {
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
     let options = Options { failover: access.node.is_none(), memos, proofs, ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
-    let table = Table { names: &names, source: &source, known: KnownTables::default() };
+    let table = Table { names: &names, source: &source };
     let mut export = Export {
         client: mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?,
         table,
@@ -179,8 +179,8 @@ impl Export<'_> {
     fn awaits_tables(&mut self, error: &anyhow::Error) -> bool {
         // The class of errors about missing objects and rights, also those that a trigger needs.
         let is_of_schema = state_of(error).is_some_and(|it| it.code().starts_with("42"));
-        let is_awaited =
-            self.tables != Tables::Unseen && (is_of_schema || error.is::<Incomplete>());
+        let is_awaited = error.is::<Restored>()
+            || self.tables != Tables::Unseen && (is_of_schema || error.is::<Incomplete>());
         if is_awaited {
             self.tables = Tables::Awaited;
         }

@@ -1,88 +1,115 @@
-//! Telling tables that a restore has finished from those that it is still working on.
+//! Telling tables that a restore has brought back from those that an exporter has left.
 //!
-//! A restore brings back the rows before the keys and triggers. A row that is written in between would pass by the
-//! trigger that books it. So tables that may have been replaced count only once they have all that their predecessors had.
+//! A dump is restored piece by piece, and nothing marks its end. A row that is written before then can pass by the
+//! trigger that books it, or run that trigger on tables that are still empty.
+//!
+//! So each write leaves a seal in the position's row, which names the transaction that wrote that row, its server
+//! and the table of the entries. The seal holds through crashes, failovers and copies of the server's files, which
+//! all leave a consistent database. A restore inserts the row in a transaction of its own, which breaks the seal.
+//!
+//! **Under a broken seal nothing is written until the operator says that the restore is over.** Only tables without
+//! triggers, which book nothing, go on once no restore is to be seen. No process has to remember anything.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant, SystemTime};
+use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tokio_postgres::GenericClient;
-use tokio_postgres::types::{Oid, Type};
+use tokio_postgres::types::Type;
 
-const TABLES_AND_PARTS: &str = "
-    WITH tables AS (SELECT ARRAY[$1::regclass, $2::regclass]::oid[] AS ids),
-    parts (id, name) AS (
-        SELECT oid, format('trigger %I', tgname) FROM pg_trigger, tables WHERE tgrelid = ANY(ids) AND NOT tgisinternal
-        UNION SELECT oid, format('constraint %I', conname) FROM pg_constraint, tables WHERE conrelid = ANY(ids))
-    SELECT pg_postmaster_start_time(), ids,
-        ARRAY(SELECT id FROM parts ORDER BY id, name), ARRAY(SELECT name FROM parts ORDER BY id, name)
-    FROM tables";
+use super::table::Names;
 
-/// A restore drops triggers and constraints before their tables. One that has been gone for longer was dropped on purpose.
-const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// Ends the seal of tables that had triggers, so that a dump tells whether some are still to come.
+const WITH_TRIGGERS: &str = " triggers";
+/// Whether the tables `$1` and `$2` have their primary keys, which a restore adds after all rows.
+const HAS_KEYS: &str = "(SELECT count(*) = 2 FROM pg_index
+    WHERE indrelid IN ($1::regclass, $2::regclass) AND indisprimary)";
+/// Every role sees the names of all sessions' programs.
+const PROGRAMS: &str =
+    "SELECT application_name FROM pg_stat_activity WHERE datname = current_database()";
 
-/// When the server started, and the tables' ids. Those alone can be the same on a new server.
-type Identity = (SystemTime, Vec<Oid>);
+/// The tables have been restored, and the rest of the database may not be yet.
+#[derive(Debug)]
+pub struct Restored(String);
 
-/// The tables as this process has last accepted them.
-#[derive(Default)]
-pub struct KnownTables(RefCell<Tables>);
-
-#[derive(Default)]
-struct Tables {
-    identity: Option<Identity>,
-    /// By their ids, which outlast a renaming.
-    parts: BTreeMap<Oid, Part>,
-}
-
-/// A trigger or a constraint.
-struct Part {
-    name: String,
-    gone_since: Option<Instant>,
-}
-
-impl KnownTables {
-    /// What the tables of these `names` still lack, if they may have been replaced.
-    pub async fn missing_parts(
-        &self,
-        client: &impl GenericClient,
-        names: [&str; 2],
-    ) -> Result<Vec<String>> {
-        let parameters = [(&names[0] as _, Type::TEXT), (&names[1] as _, Type::TEXT)];
-        let row = client.query_typed_one(TABLES_AND_PARTS, &parameters).await?;
-        let identity = (row.try_get(0)?, row.try_get(1)?);
-        let (ids, names): (Vec<Oid>, Vec<String>) = (row.try_get(2)?, row.try_get(3)?);
-        Ok(self.0.borrow_mut().accept(
-            identity,
-            ids.into_iter().zip(names).collect(),
-            Instant::now(),
-        ))
+impl fmt::Display for Restored {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.0)
     }
 }
 
-impl Tables {
-    /// Takes note of tables with these `parts`, or else returns what they lack.
-    fn accept(
-        &mut self,
-        identity: Identity,
-        parts: Vec<(Oid, String)>,
-        now: Instant,
-    ) -> Vec<String> {
-        if self.identity.as_ref() != Some(&identity) {
-            let mut missing = BTreeSet::from_iter(self.parts.values().map(|it| it.name.clone()));
-            missing.retain(|name| !parts.iter().any(|it| it.1 == *name));
-            if !missing.is_empty() {
-                return Vec::from_iter(missing);
-            }
-            *self = Self { identity: Some(identity), ..Self::default() };
-        }
-        self.parts.retain(|_, part| now - *part.gone_since.get_or_insert(now) < REMEMBERED_FOR);
-        self.parts
-            .extend(parts.into_iter().map(|(id, name)| (id, Part { name, gone_since: None })));
-        Vec::new()
+/// What a write must leave in the position's row.
+pub struct Seal {
+    /// What follows the id of its transaction.
+    pub suffix: String,
+    /// Whether the row has such a seal already.
+    pub is_current: bool,
+}
+
+/// Fails with [`Restored`] unless rows may be written. The caller has locked the position.
+pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
+    let Names { rows, position } = names;
+    // Foreign keys are triggers too, and a partition can have its own.
+    let select = format!(
+        "SELECT coalesce(seal, ''), xmin::text,
+             format(' %s %s', (pg_control_system()).system_identifier, $1::regclass::oid),
+             (SELECT bool_or(relhastriggers OR relhassubclass) FROM pg_class
+                 WHERE oid IN ($1::regclass, $2::regclass)),
+             {HAS_KEYS}
+         FROM {position}"
+    );
+    let row =
+        client.query_typed_one(&select, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
+    let (seal, writer, place): (&str, &str, &str) =
+        (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
+    let (has_triggers, has_keys): (bool, bool) = (row.try_get(3)?, row.try_get(4)?);
+    let suffix = format!("{place}{}", if has_triggers { WITH_TRIGGERS } else { "" });
+    if let Some(found) = suffix_if_intact(seal, writer.parse()?, place) {
+        return Ok(Seal { is_current: found == suffix, suffix });
     }
+    let doubt = if has_triggers || seal.ends_with(WITH_TRIGGERS) {
+        "its triggers may book nothing until all other tables are back"
+    } else if !has_keys {
+        "a primary key is still missing"
+    } else if is_connected(client, "pg_restore").await? {
+        "pg_restore is still connected"
+    } else if is_connected(client, "psql").await? {
+        "psql is still connected"
+    } else {
+        return Ok(Seal { suffix, is_current: false });
+    };
+    bail!(Restored(format!(
+        "the table {rows} has been restored or replaced, and {doubt}\n\
+         remedy: once the whole database is restored, run: {}",
+        operators_word(position)
+    )))
+}
+
+/// Seals tables that have never had a seal, as those of an earlier release, unless a restore is seen to be under way.
+pub async fn adopt(client: &impl GenericClient, Names { rows, position }: &Names) -> Result<()> {
+    let update = format!(
+        "{} WHERE seal IS NULL AND {HAS_KEYS} AND 'pg_restore' NOT IN ({PROGRAMS})",
+        operators_word(position)
+    );
+    client.execute_typed(&update, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
+    Ok(())
+}
+
+pub async fn is_connected(client: &impl GenericClient, program: &str) -> Result<bool> {
+    let select = format!("SELECT EXISTS ({PROGRAMS} AND application_name = $1)");
+    Ok(client.query_typed_one(&select, &[(&program, Type::TEXT)]).await?.try_get(0)?)
+}
+
+/// It leaves a seal that names only its transaction, and the next exporter completes that.
+fn operators_word(position: &str) -> String {
+    format!("UPDATE {position} SET seal = txid_current()")
+}
+
+/// What follows the transaction in `seal`, if that is the row's `writer` and the seal is of this `place`.
+fn suffix_if_intact<'a>(seal: &'a str, writer: u32, place: &str) -> Option<&'a str> {
+    let (transaction, suffix) = seal.split_at(seal.find(' ').unwrap_or(seal.len()));
+    // A row keeps only the low half of its writer's id.
+    let is_writer = transaction.parse::<u64>().ok()? as u32 == writer;
+    (is_writer && ["", place].contains(&suffix.trim_end_matches(WITH_TRIGGERS))).then_some(suffix)
 }
 
 #[cfg(test)]
@@ -90,16 +117,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_dropped_trigger_is_awaited_only_if_its_table_has_not_long_outlived_it() {
-        for (outlived_by, awaited) in [(REMEMBERED_FOR / 2, &["book"][..]), (REMEMBERED_FOR, &[])] {
-            let (mut tables, start) = (Tables::default(), Instant::now());
-            let table = |id| (SystemTime::UNIX_EPOCH, vec![id]);
-            tables.accept(table(1), vec![(2, "book".into())], start);
-            let dropped = start + 2 * REMEMBERED_FOR;
-            for now in [dropped, dropped + outlived_by] {
-                assert!(tables.accept(table(1), Vec::new(), now).is_empty());
-            }
-            assert_eq!(tables.accept(table(3), Vec::new(), dropped + 2 * REMEMBERED_FOR), awaited);
+    fn a_seal_holds_only_for_its_transaction_server_and_table() {
+        let holds = |seal| suffix_if_intact(seal, 740, " 71 16385").is_some();
+        for seal in ["740 71 16385", "740 71 16385 triggers", "4294968036 71 16385", "740"] {
+            assert!(holds(seal), "{seal}");
+        }
+        for seal in ["741 71 16385", "740 72 16385", "740 71 163850", "741", ""] {
+            assert!(!holds(seal), "{seal}");
         }
     }
 }

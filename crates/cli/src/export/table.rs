@@ -19,7 +19,7 @@ use tokio_postgres::types::{IsNull, ToSql, Type};
 use tokio_postgres::{Client, GenericClient, Transaction};
 
 use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
-use super::restores::KnownTables;
+use super::restores;
 use crate::read::printable;
 
 const SUFFIX: &str = "_position";
@@ -27,8 +27,8 @@ const SUFFIX: &str = "_position";
 const MAX_NAME_BYTES: usize = 63;
 /// The advisory lock under which tables are created: "tidelog" in ASCII.
 const CREATION_LOCK: i64 = 0x74_69_64_65_6c_6f_67;
-/// That of the tables' columns. Version 1 names none, 2 has added `payer`, 3 `time`, and 4 `landmark`.
-const VERSION: i32 = 4;
+/// That of the tables' columns. Version 1 names none, 2 has added `payer`, 3 `time`, 4 `landmark`, and 5 `seal`.
+const VERSION: i32 = 5;
 const COLUMN_NAMES: &str = "slot, index, key, topics, expiry, data, payer, time";
 const COLUMNS: [Type; 8] = [
     Type::INT8,
@@ -50,7 +50,7 @@ const PIECE_BYTES: usize = 64 << 10;
 #[derive(Clone)]
 pub struct Names {
     pub rows: String,
-    position: String,
+    pub position: String,
 }
 
 impl FromStr for Names {
@@ -111,7 +111,7 @@ struct Position {
     version: i32,
 }
 
-/// A table, a part of one or the position is missing.
+/// A table or the position is missing.
 #[derive(Debug)]
 pub struct Incomplete(String);
 
@@ -124,13 +124,12 @@ impl fmt::Display for Incomplete {
 pub struct Table<'a> {
     pub names: &'a Names,
     pub source: &'a Source,
-    pub known: KnownTables,
 }
 
 impl Table<'_> {
-    /// Creates the tables if neither exists and it `may_create` them, or migrates those of an earlier release.
+    /// Creates the tables if neither exists and this process `is_new` to them, or migrates those of an earlier release.
     /// Returns their first slot, and their position.
-    pub async fn open(&self, client: &mut Client, may_create: bool) -> Result<(Slot, Written)> {
+    pub async fn open(&self, client: &mut Client, is_new: bool) -> Result<(Slot, Written)> {
         let Names { rows, position } = self.names;
         let transaction = client.transaction().await?;
         transaction.execute("SELECT pg_advisory_xact_lock($1)", &[&CREATION_LOCK]).await?;
@@ -138,7 +137,14 @@ impl Table<'_> {
         let exist = transaction.query_one(exist, &[rows, position]).await?;
         match (exist.try_get(0)?, exist.try_get(1)?) {
             (true, true) => {}
-            (false, false) if may_create => self.create(&transaction).await?,
+            (false, false) if is_new => {
+                ensure!(
+                    !restores::is_connected(&transaction, "pg_restore").await?,
+                    "pg_restore is connected to the database, and may be about to bring {rows}\n\
+                     remedy: run this again once it has ended"
+                );
+                self.create(&transaction).await?;
+            }
             (false, false) => bail!(Incomplete(format!(
                 "the tables {rows} and {position} have gone\n\
                  remedy: restore them, or restart the exporter to export everything again"
@@ -162,10 +168,13 @@ impl Table<'_> {
                 "EXPLAIN INSERT INTO {rows} ({COLUMN_NAMES}) VALUES ({values})"
             ))
             .await?;
+        if is_new {
+            restores::adopt(client, self.names).await?;
+        }
         Ok((first, self.find_position(client).await?))
     }
 
-    /// An empty write, which changes nothing.
+    /// An empty write, which changes nothing but the seal.
     pub async fn find_position(&self, client: &mut Client) -> Result<Written> {
         self.append(client, &Rows::none(Slot(0)), || ()).await
     }
@@ -195,7 +204,9 @@ impl Table<'_> {
                 ),
                 _ => format!("UPDATE {position} SET version = {VERSION}"),
             };
-            let alter = format!("ALTER TABLE {position} ADD IF NOT EXISTS landmark text; {alter}");
+            let alter = format!(
+                "ALTER TABLE {position} ADD IF NOT EXISTS landmark text, ADD IF NOT EXISTS seal text; {alter}"
+            );
             transaction.batch_execute(&alter).await.map_err(|error| {
                 let remedy = match error.code() {
                     Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
@@ -223,7 +234,8 @@ impl Table<'_> {
                  payer text, time timestamptz, PRIMARY KEY (slot, index));
              CREATE TABLE {position} (
                  cluster text PRIMARY KEY, topic text, first_slot bigint NOT NULL, next_slot bigint NOT NULL,
-                 moved_at timestamptz NOT NULL, version integer NOT NULL DEFAULT {VERSION}, landmark text)"
+                 moved_at timestamptz NOT NULL, version integer NOT NULL DEFAULT {VERSION}, landmark text,
+                 seal text)"
         );
         transaction.batch_execute(&tables).await?;
         let first = i64::try_from(first.unwrap_or_default().0)?;
@@ -253,20 +265,26 @@ impl Table<'_> {
         };
         // The next opening migrates them.
         ensure!(version >= VERSION, Incomplete("an earlier release's tables are back".into()));
+        let seal = restores::check(&transaction, self.names).await?;
+        let suffix = (&seal.suffix as _, Type::TEXT);
+        let reseal = format!("UPDATE {} SET seal = txid_current() || $1", self.names.position);
         if !(rows.from..rows.next).contains(&next) {
+            if !seal.is_current {
+                transaction.execute_typed(&reseal, &[suffix]).await?;
+                transaction.commit().await?;
+            }
             return Ok(Written { next, landmark, rows: 0 });
         }
         transaction.batch_execute(LIFT_LIMIT).await?;
         let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
         let copied =
             if new.is_empty() { 0 } else { self.copy(&transaction, new, on_progress).await? };
-        let update = format!(
-            "UPDATE {} SET next_slot = $1, landmark = $2, moved_at = now()",
-            self.names.position
-        );
+        let update = format!("{reseal}, next_slot = $2, landmark = $3, moved_at = now()");
         let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(landmark));
         let text = landmark.as_ref().map(serde_json::to_string).transpose()?;
-        transaction.execute_typed(&update, &[(&end, Type::INT8), (&text, Type::TEXT)]).await?;
+        transaction
+            .execute_typed(&update, &[suffix, (&end, Type::INT8), (&text, Type::TEXT)])
+            .await?;
         transaction.commit().await?;
         Ok(Written { next: rows.next, landmark, rows: copied })
     }
@@ -337,15 +355,6 @@ impl Table<'_> {
             source.first.is_none_or(|it| it == first),
             "the table {rows} begins at slot {first}\n\
              remedy: leave --from out, or name another table with --table"
-        );
-        let missing = self.known.missing_parts(client, [rows, position]).await?;
-        ensure!(
-            missing.is_empty(),
-            Incomplete(format!(
-                "the table {rows} has been replaced, and still lacks {}\n\
-                 remedy: finish the restore, or restart the exporter to go on without",
-                printable(missing.join(", ").as_bytes())
-            ))
         );
         let has_version = row.columns().iter().any(|it| it.name() == "version");
         let version = if has_version { row.try_get("version")? } else { 1 };

@@ -120,6 +120,22 @@ impl Postgres {
         self.query(&format!("SELECT pg_terminate_backend(pid) {BUILDER}"));
     }
 
+    /// Dumps the database, and returns the file that [`Self::restore`] reads.
+    pub fn dump(&self) -> PathBuf {
+        self.run("pg_dump", "-Fc -f dump");
+        self.path("dump")
+    }
+
+    pub fn restore(&self, options: &str) {
+        self.run("pg_restore", &format!("{options} dump"));
+    }
+
+    fn run(&self, program: &str, args: &str) {
+        let mut command = self.program(program);
+        let output = command.args(["-d", &self.address()]).args(args.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+
     fn psql(&self, sql: &str) -> Output {
         self.session(sql).output().unwrap()
     }

@@ -1,7 +1,9 @@
 //! A database that is restored under a running exporter.
 
-use super::Exporter;
+use std::fs;
+
 use super::postgres::Postgres;
+use super::{Exporter, export, refusal};
 use crate::harness::{Cluster, until};
 
 #[test]
@@ -32,71 +34,177 @@ fn an_exporter_waits_for_its_tables_while_a_dump_is_restored() {
     );
     until_logged("must have exactly one row");
     postgres.query("INSERT INTO tidelog_position SELECT * FROM dump.tidelog_position");
-    until("it misses the key", || exporter.logged().contains("lacks constraint tidelog_pkey"));
+    until("it misses the key", || exporter.logged().contains("a primary key is still missing"));
     postgres.query("ALTER TABLE tidelog ADD PRIMARY KEY (slot, index)");
     exporter.until_beyond(&postgres, "tidelog", unbooked);
     assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM tidelog"), "unbooked");
 }
 
-const REPLACE_TABLE: &str =
-    "LOCK tidelog_position; CREATE SCHEMA dump; ALTER TABLE tidelog SET SCHEMA dump;
-    CREATE TABLE tidelog (LIKE dump.tidelog INCLUDING ALL)";
+/// What the manual tells an operator to run once a restore is over.
+const RESTORE_IS_OVER: &str = "UPDATE \"tidelog_position\" SET seal = txid_current()";
+const TRIGGER: &str =
+    "CREATE TRIGGER book AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()";
 
-/// After `restore` has left the table without its trigger, an exporter waits for one of this `name`, and for no other.
-fn assert_waits_for_trigger(name: &str, restore: impl FnOnce(&Cluster, &mut Postgres)) {
+/// A database whose trigger adds each payment to a wallet, at the rate in a materialized view.
+fn bank() -> (Cluster, Postgres) {
     let cluster = Cluster::running(4);
-    let mut postgres = Postgres::running(cluster.spare_port());
-    super::export(&cluster, &postgres, &[]);
-    let trigger = |name| {
-        format!(
-            "CREATE TRIGGER {name} AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()"
-        )
-    };
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
     postgres.query(&format!(
-        "CREATE TABLE ledger (data bytea);
+        "CREATE TABLE wallet AS SELECT 0 AS payments; CREATE MATERIALIZED VIEW rates AS SELECT 1 AS rate;
          CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql
-         AS 'BEGIN INSERT INTO ledger VALUES (NEW.data); RETURN NULL; END'; {}",
-        trigger("book")
+         AS 'BEGIN UPDATE wallet SET payments = payments + (TABLE rates); RETURN NULL; END'; {TRIGGER}"
     ));
-    let exporter = Exporter::start(&cluster, &postgres, &[]);
+    (cluster, postgres)
+}
+
+fn follower(cluster: &Cluster, postgres: &Postgres) -> Exporter {
+    let exporter = Exporter::start(cluster, postgres, &[]);
     until("it follows", || exporter.logged().contains("exporting to"));
-    restore(&cluster, &mut postgres);
+    exporter
+}
+
+fn is_exported(postgres: &Postgres) -> bool {
+    postgres.query("SELECT count(*) FROM tidelog") == "1"
+}
+
+/// Pays in the middle of a restore, which `finish` completes. The payment is booked once the operator says so.
+fn assert_booked_after(
+    finish: impl FnOnce(),
+    (cluster, postgres): (&Cluster, &Postgres),
+    mut exporter: Exporter,
+) {
     cluster.submit(0, "pay alice");
-    let is_exported = || postgres.query("SELECT count(*) FROM tidelog") == "1";
     until("it has noticed", || {
-        assert!(!is_exported(), "the row has passed by the trigger");
-        exporter.logged().contains(&format!("still lacks trigger {name}\n"))
+        exporter.assert_running();
+        assert!(!is_exported(postgres), "it has written into a half-restored database");
+        exporter.logged().contains(RESTORE_IS_OVER)
     });
-    postgres.query(&trigger(name));
-    until("it goes on", is_exported);
-    assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM ledger"), "pay alice");
+    assert!(refusal(cluster, postgres, &[]).contains(RESTORE_IS_OVER), "a new process knows too");
+    finish();
+    assert!(!is_exported(postgres));
+    postgres.query(RESTORE_IS_OVER);
+    until("it goes on", || is_exported(postgres));
+    assert_eq!(postgres.query("TABLE wallet"), "1");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_until_a_restore_has_refilled_the_table_that_its_trigger_updates() {
+    let (cluster, postgres) = bank();
+    let exporter = follower(&cluster, &postgres);
+    postgres.dump();
+    postgres.query("TRUNCATE tidelog_position, tidelog, wallet");
+    postgres.restore("--data-only -t tidelog -t tidelog_position");
+    let finish = || postgres.restore("--data-only -t wallet");
+    assert_booked_after(finish, (&cluster, &postgres), exporter);
 }
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn an_exporter_writes_no_row_before_a_restore_has_brought_back_its_triggers() {
-    assert_waits_for_trigger("book", |_, postgres| drop(postgres.query(REPLACE_TABLE)));
+    let (cluster, postgres) = bank();
+    let exporter = follower(&cluster, &postgres);
+    postgres.query(
+        "LOCK tidelog_position; CREATE SCHEMA dump; ALTER TABLE tidelog SET SCHEMA dump;
+         CREATE TABLE tidelog (LIKE dump.tidelog INCLUDING ALL)",
+    );
+    assert_booked_after(|| drop(postgres.query(TRIGGER)), (&cluster, &postgres), exporter);
 }
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn an_exporter_waits_for_its_triggers_at_a_new_server_whose_tables_have_the_same_ids() {
-    assert_waits_for_trigger("book", |_, postgres| {
-        postgres.query("DROP TRIGGER book ON tidelog");
-        postgres.kill();
-        postgres.start();
-    });
+fn an_exporter_that_starts_during_a_restore_waits_for_triggers_and_views() {
+    let (cluster, postgres) = bank();
+    postgres.dump();
+    postgres.query("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+    postgres.restore("--section=pre-data --section=data");
+    let exporter = Exporter::start(&cluster, &postgres, &[]);
+    let finish = || {
+        postgres.restore("--section=post-data");
+        assert!(refusal(&cluster, &postgres, &[]).contains(RESTORE_IS_OVER));
+    };
+    assert_booked_after(finish, (&cluster, &postgres), exporter);
 }
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn an_exporter_waits_for_a_renamed_trigger_under_its_new_name_alone() {
-    assert_waits_for_trigger("renamed", |cluster, postgres| {
-        postgres.query("ALTER TRIGGER book ON tidelog RENAME TO renamed");
-        cluster.submit(0, "before the restore");
-        until("that is booked", || postgres.query("SELECT count(*) FROM ledger") == "1");
-        postgres.query(&format!("{REPLACE_TABLE}; DELETE FROM ledger"));
+fn an_exporter_waits_for_a_view_that_a_restore_refreshes_after_the_triggers() {
+    let (cluster, postgres) = bank();
+    let exporter = follower(&cluster, &postgres);
+    postgres.query(
+        "LOCK tidelog_position; CREATE TABLE dump AS TABLE tidelog_position; TRUNCATE tidelog_position;
+         INSERT INTO tidelog_position TABLE dump; REFRESH MATERIALIZED VIEW rates WITH NO DATA",
+    );
+    let finish = || drop(postgres.query("REFRESH MATERIALIZED VIEW rates"));
+    assert_booked_after(finish, (&cluster, &postgres), exporter);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_for_its_triggers_at_a_new_server() {
+    let (cluster, old) = bank();
+    export(&cluster, &old, &[]);
+    let dump = fs::read(old.dump()).unwrap();
+    drop(old);
+    let postgres = Postgres::running(cluster.spare_port());
+    fs::write(postgres.dump(), dump).unwrap();
+    postgres.restore("--exit-on-error");
+    postgres.query("DROP TRIGGER book ON tidelog");
+    // Now only the seal tells that the table has had a trigger.
+    postgres.query("VACUUM tidelog");
+    let exporter = Exporter::start(&cluster, &postgres, &[]);
+    assert_booked_after(|| drop(postgres.query(TRIGGER)), (&cluster, &postgres), exporter);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_new_trigger_a_full_vacuum_and_a_crash_are_not_taken_for_a_restore() {
+    let (cluster, mut postgres) = bank();
+    let mut exporter = follower(&cluster, &postgres);
+    let renamed = TRIGGER.replace("TRIGGER book", "TRIGGER renamed");
+    postgres.query(&format!("DROP TRIGGER book ON tidelog; {renamed}"));
+    postgres.query("VACUUM (FULL, FREEZE) tidelog, tidelog_position");
+    postgres.kill();
+    postgres.start();
+    cluster.submit(0, "pay alice");
+    until("it goes on", || {
+        exporter.assert_running();
+        assert!(!exporter.logged().contains("replaced"), "{}", exporter.logged());
+        is_exported(&postgres)
     });
+    assert_eq!(postgres.query("TABLE wallet"), "1");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn tables_are_neither_created_nor_refilled_while_a_restore_is_connected() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let sleeper = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    let assert_refused_beside = |program: &str| {
+        let _session = postgres
+            .silent_session(&format!("SET application_name = {program}; SELECT pg_sleep(1000)"));
+        until("it is connected", || postgres.query(&format!("SELECT count(*) {sleeper}")) == "1");
+        let refused = refusal(&cluster, &postgres, &[]);
+        assert!(refused.contains(&format!("{program} is")), "{refused}");
+        postgres.query(&format!("SELECT pg_terminate_backend(pid) {sleeper}"));
+        until("it has gone", || postgres.query(&format!("SELECT count(*) {sleeper}")) == "0");
+    };
+    let until_exported = || {
+        let mut command = cluster.command(&["export", "--database", &postgres.address()]);
+        // The server ends a session a moment after its program has.
+        until("it exports", || command.output().unwrap().status.success());
+    };
+    assert_refused_beside("pg_restore");
+    until_exported();
+    postgres.dump();
+    postgres.restore("--clean");
+    cluster.submit(0, "pay alice");
+    assert_refused_beside("pg_restore");
+    assert_refused_beside("psql");
+    until_exported();
+    assert!(is_exported(&postgres));
 }
 
 #[test]
@@ -129,7 +237,7 @@ fn an_exporter_migrates_a_restored_dump_of_the_last_release() {
     let mut exporter = Exporter::start(&cluster, &postgres, &[]);
     until("it follows", || exporter.logged().contains("exporting to"));
     postgres.query(
-        "ALTER TABLE tidelog_position DROP landmark; UPDATE tidelog_position SET version = 3",
+        "ALTER TABLE tidelog_position DROP landmark, DROP seal; UPDATE tidelog_position SET version = 3",
     );
     cluster.submit(0, "pay alice");
     until("it goes on", || {
@@ -143,7 +251,7 @@ fn an_exporter_migrates_a_restored_dump_of_the_last_release() {
 fn an_exporter_waits_for_the_rights_that_a_restore_grants_last() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
-    super::export(&cluster, &postgres, &[]);
+    export(&cluster, &postgres, &[]);
     let grant = "GRANT ALL ON tidelog, tidelog_position TO robot";
     postgres.query(&format!("CREATE ROLE robot LOGIN; {grant}"));
     let mut exporter =
@@ -162,37 +270,11 @@ fn an_exporter_waits_for_the_rights_that_a_restore_grants_last() {
 fn a_follower_exits_for_a_right_that_it_lacks_at_its_start() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
-    super::export(&cluster, &postgres, &[]);
+    export(&cluster, &postgres, &[]);
     postgres.query("CREATE ROLE robot LOGIN; GRANT ALL ON tidelog_position TO robot");
     cluster.submit(0, "one");
     let mut exporter =
         Exporter::at(&cluster, &postgres.address().replace("postgres@", "robot@"), &[]);
     until("it exits", || exporter.process.0.try_wait().unwrap().is_some());
     assert!(exporter.logged().contains("remedy: grant"), "{}", exporter.logged());
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-#[ignore = "needs PostgreSQL: run checks/all"]
-fn an_exporter_waits_until_a_restore_has_refilled_the_table_that_its_trigger_updates() {
-    let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
-    super::export(&cluster, &postgres, &[]);
-    postgres.query(
-        "CREATE TABLE wallet AS SELECT 0 AS payments;
-         CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql
-         AS 'BEGIN UPDATE wallet SET payments = payments + 1; RETURN NULL; END';
-         CREATE TRIGGER book AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()",
-    );
-    let exporter = Exporter::start(&cluster, &postgres, &[]);
-    until("it follows", || exporter.logged().contains("exporting to"));
-    postgres.query(
-        "LOCK tidelog_position; CREATE TABLE dump AS TABLE tidelog_position;
-         TRUNCATE tidelog_position, tidelog, wallet",
-    );
-    cluster.submit(0, "pay alice");
-    postgres.query("INSERT INTO tidelog_position TABLE dump");
-    until("it goes on", || postgres.query("SELECT count(*) FROM tidelog") == "1");
-    postgres.query("INSERT INTO wallet VALUES (0)");
-    assert_eq!(postgres.query("TABLE wallet"), "1", "known issue: the payment is not booked");
 }
