@@ -93,4 +93,8 @@ def test_attestations_of_a_removed_mirror_need_the_present_members(created: Loca
         for trusting in created.cluster, cluster.accepting_retired_keys():
             assert verify_statement(trusting, path, signers=signers).payments == 0
     assert verify_statement(cluster, path, signers=[4, 5], agree=1).payments == 0
-    assert Client(cluster, timeout=120).verify_statement(path, signers=[5]).payments == 0
+    client = Client(cluster, timeout=120)
+    assert client.verify_statement(path, signers=[5]).payments == 0
+    with pytest.raises(RetiredKeys, match="2 signers must attest"):
+        client.verify_statement(path, signers=[4, 5])
+    assert client.verify_statement(path, signers=[4, 5], agree=1).payments == 0

@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use tidelog_client::{Entry, Error, Options, Origin, PeriodError, Right, Select, text};
 use tidelog_core::{
-    Cluster, Digest, Envelope, Hasher, Heading, Minute, StatedPayment, StatementChecker,
+    Cluster, Digest, Envelope, Hasher, Heading, Minute, Signers, StatedPayment, StatementChecker,
     StatementError, StatementLine, codec, decode_text,
 };
 use tokio::time::{Instant, sleep};
@@ -128,12 +128,7 @@ pub async fn verify(
     }
     let (epoch, cluster) = (checker.finish().map_err(unproven)?, checker.cluster());
     if let Some(doubt) = members.doubt(&checker, epoch) {
-        // The chosen signers have attested to the statement itself, so the listed ones can stand in once too few are left.
-        let is_listed = |id| cluster.charter().terms().nodes().any(|(node, _)| node.id == id);
-        let signers =
-            chosen.filter(|it| it.iter().filter(|it| is_listed(it.id)).count() >= it.agree());
-        let read =
-            read_again(members, cluster, Options { signers, ..Options::default() }, &heading);
+        let read = read_again(members, cluster, chosen, &heading);
         ensure!(
             read.await.map_err(|error| unconfirmed(name, doubt, error))? == stated,
             "the log has other payments in that period, so {name} is forged\n\
@@ -169,12 +164,16 @@ pub async fn verify(
 async fn read_again(
     members: &PresentMembers,
     cluster: &Cluster,
-    options: Options,
+    chosen: Option<Signers>,
     heading: &Heading,
 ) -> Result<Digest> {
     let (topic, since, until) =
         (Some(heading.topic.clone()), Some(heading.since), Some(heading.until));
-    let client = members.client(cluster, options).await?;
+    let mut client = members.client(cluster, Options::default()).await?;
+    if let Some(chosen) = chosen {
+        client =
+            client.confirming(&Vec::from_iter(chosen.iter().map(|it| it.id)), chosen.agree())?;
+    }
     let (mut reader, mut digest) =
         (client.entries(Select { topic, since, until, ..Select::default() }), Digest::ZERO);
     while let Some(page) = reader.next().await {

@@ -10,7 +10,7 @@ use tidelog_api::{
 };
 use tidelog_core::{
     Addresses, ApprovedCharter, Cluster, Committee, Minute, NodeId, Operator, Position, Proof,
-    Receipt, Slot, ValidatorId, Verifier,
+    Receipt, Signers, Slot, ValidatorId, Verifier,
 };
 use tokio::time::timeout;
 
@@ -285,6 +285,22 @@ impl Client {
         let options = Arc::make_mut(&mut clone.validators.options);
         (options.receipts, options.memos) = (receipts, memos);
         clone
+    }
+
+    /// A client whose reads by topic can confirm a statement for a verifier that relies on `agree` of the `chosen`
+    /// nodes, though some of those may have left. [`Signers::confirming`] says who attests then.
+    pub fn confirming(&self, chosen: &[NodeId], agree: usize) -> Result<Self, Error> {
+        let signers = Signers::confirming(&self.cluster(), chosen, agree).map_err(|_| {
+            Error::Unattested(format!(
+                "{agree} signers must attest, but fewer are left among the chosen ones and the listed mirrors; \
+                 lower `agree`, or ask for a new statement with other signers"
+            ))
+        })?;
+        let mut clone = self.clone();
+        let Validators { epochs, options, .. } = &mut clone.validators;
+        Arc::make_mut(options).signers = signers;
+        *epochs = epochs.with(options.clone());
+        Ok(clone)
     }
 
     /// A clone with connections of its own. Readers that are not polled fill their connection's

@@ -89,6 +89,24 @@ impl Epochs {
         }))
     }
 
+    /// Goes on from the same epoch by itself, with other `options`. The token stays with the node that it is for.
+    pub fn with(&self, options: Arc<Options>) -> Arc<Self> {
+        let members = self.members();
+        let members = members.next((*members.cluster).clone(), &options);
+        let (entering, fetching, searching) = Default::default();
+        Arc::new(Self {
+            members: watch::Sender::new(Arc::new(members)),
+            options,
+            later_home: self.later_home.clone(),
+            stored: self.stored,
+            durable: self.durable.clone(),
+            is_unstored: self.is_unstored.clone(),
+            entering,
+            fetching,
+            searching,
+        })
+    }
+
     pub fn members(&self) -> Arc<Members> {
         self.members.borrow().clone()
     }

@@ -152,6 +152,25 @@ impl Signers {
         Self { list, agree: agree.unwrap_or(names.len()), names }.checked()
     }
 
+    /// Who confirms a statement for a verifier that relies on `agree` of the `chosen` nodes (rule H9). If too few of those
+    /// are left in `cluster`, the listed mirrors join them, and no fewer must attest than either the verifier or the
+    /// charter asks for. It is `None` if that cluster relies on checkpoints instead.
+    pub fn confirming(
+        cluster: &Cluster,
+        chosen: &[NodeId],
+        agree: usize,
+    ) -> Result<Option<Self>, SignersError> {
+        let (charter, mirrors) = (cluster.charter(), cluster.present_mirrors());
+        let (mut list, others): (Vec<_>, Vec<_>) =
+            Self::candidates(&charter, &mirrors).partition(|it| chosen.contains(&it.id));
+        if list.len() >= agree {
+            return Self::new(list, agree).map(Some);
+        }
+        let Some(listed) = Self::listed(&mirrors) else { return Ok(None) };
+        list.extend(others.into_iter().filter(|it| listed.list.contains(it)));
+        Self::new(list, agree.max(listed.agree)).map(Some)
+    }
+
     /// The same choice among the `nodes` of one epoch. A name whose newest holder is not among them stands for its
     /// only holder there.
     pub(crate) fn among(&self, nodes: &[Attester]) -> Result<Self, SignersError> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tidelog_client::{Credentials, Options, OwnTls, ProofStore, Receipts, Select};
-use tidelog_core::{Cluster, Minute, Position, Signers, Slot, ValidatorId};
+use tidelog_core::{Cluster, Minute, NodeId, Position, Signers, Slot, ValidatorId};
 
 use crate::failure::exception;
 use crate::patience::Patience;
@@ -96,6 +96,15 @@ impl Client {
         let client = tidelog_client::Client::of(cluster, options).map_err(exception)?;
         client.keep_up();
         Ok((Self(ProcessLocal::new(Patience { client, timeout })), ports, tls_jobs))
+    }
+
+    /// A client that confirms a statement for a verifier that relies on `agree` of the `chosen` nodes.
+    fn confirming(&self, py: Python<'_>, chosen: Vec<u16>, agree: usize) -> PyResult<Self> {
+        let Patience { client, timeout } = self.0.get()?;
+        let _context = runtime(py)?.enter();
+        let client = client.confirming(&Vec::from_iter(chosen.into_iter().map(NodeId)), agree);
+        let client = client.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        Ok(Self(ProcessLocal::new(Patience { client, timeout: *timeout })))
     }
 
     fn stream(&self, py: Python<'_>, compact: bool) -> PyResult<(Intake, Results)> {

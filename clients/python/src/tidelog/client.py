@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from copy import copy
 from hashlib import sha256
 from pathlib import Path
 from ssl import SSLContext
@@ -12,7 +13,7 @@ from warnings import warn
 from .cluster import Cluster
 from .entries import Counted
 from .envelopes import MAX_TOPIC_BYTES, SignedPayment
-from .errors import Refused
+from .errors import Refused, RetiredKeys
 from .minutes import Time, in_rfc_3339, time_of
 from .native import open_client, running
 from .proofs import Entry, Saved, by_receipt, minute_of, verified
@@ -165,7 +166,8 @@ class Client:
     ) -> Statement:
         """As `tidelog.verify_statement`, but it relies on no retired key: it reads the period again.
 
-        Only its return shows that the payments are true.
+        That read rests on `agree` of the `signers` too. Once too few of them are left, the listed mirrors
+        make up the number, or else it raises `RetiredKeys`. Only its return shows that the payments are true.
         """
         self.head()
         stated, proven = sha256(), sha256()
@@ -175,8 +177,15 @@ class Client:
             on_payment(payment)
 
         cluster = self.cluster.accepting_retired_keys()
-        it = verify_statement(cluster, path, note, signers=signers, agree=agree)
-        for payment in self.entries(topic=it.topic, since=it.since, until=it.until):
+        chosen = None if signers is None else [*{*signers}]
+        it = verify_statement(cluster, path, note, signers=chosen, agree=agree)
+        reader = copy(self)
+        if chosen:
+            try:
+                reader._native = self._native.confirming(chosen, agree or len(chosen))
+            except ValueError as error:
+                raise RetiredKeys(str(error)) from None
+        for payment in reader.entries(topic=it.topic, since=it.since, until=it.until):
             proven.update(repr((payment, payment.time)).encode())
         is_true = stated.digest() == proven.digest()
         require(is_true, "the log has other payments in that period, so the statement is forged")

@@ -151,36 +151,51 @@ fn a_statement_of_retired_keys_counts_only_once_the_present_members_confirm_it()
     assert!(cluster.refusal(&verify).contains("is forged"));
 }
 
-#[test]
-fn a_removed_mirrors_attestations_count_only_once_the_present_members_confirm_them() {
-    let mut cluster = Cluster::created_with_mirrors(4, 2);
+const BOTH: &str = "--signers=mirror-4,mirror-5";
+
+/// A cluster with so many `mirrors`, and a file `statement` by [`BOTH`]. Then a charter removes mirror-5, and sets `agree` to 1.
+fn after_a_signers_removal(mirrors: usize) -> (Cluster, Clocked) {
+    let mut cluster = Cluster::created_with_mirrors(4, mirrors);
     let clocks = Clocked::start(&cluster);
-    (4..6).for_each(|node| cluster.start(node));
+    (4..4 + mirrors).for_each(|node| cluster.start(node));
     clocks.reach(&cluster, "09:00");
-    (4..6).for_each(|node| cluster.until_ready(node));
+    (4..4 + mirrors).for_each(|node| cluster.until_ready(node));
     Writer::new(&cluster, 0).extend(&[payment("one", "bob", "10")]);
     clocks.reach(&cluster, "09:01");
-    let (both, end) = ("--signers=mirror-4,mirror-5", &at("09:01"));
+    let end = &at("09:01");
     let text =
-        cluster.ok(&["statement", both, "--topic=bob", "--since=2027-01-08", "--until", end]);
+        cluster.ok(&["statement", BOTH, "--topic=bob", "--since=2027-01-08", "--until", end]);
     fs::write(cluster.path("statement"), text).unwrap();
     cluster.change_charter(&["--remove-mirror", "mirror-5", "--agree", "1"]);
     cluster.kill(5);
-    let verify = ["verify", "statement", &offline(&cluster)];
     // The founding file knows of no charter.
-    cluster.ok(&[&verify[..], &["--signers=mirror-5"]].concat());
+    cluster.ok(&["verify", "statement", &offline(&cluster), "--signers=mirror-5"]);
 
     until("the handover is known", || {
         cluster.ok(&["charter", "update", ".tidelog/cluster.toml"]) == "1\n"
             && (0..5).all(|it| cluster.status(it)["epoch"] == 1)
     });
-    for signers in ["--signers=mirror-5", "--signers=5", both] {
+    (cluster, clocks)
+}
+
+#[test]
+fn a_removed_mirrors_attestations_count_only_once_the_present_members_confirm_them() {
+    let (cluster, _clocks) = after_a_signers_removal(3);
+    let verify = ["verify", "statement", &offline(&cluster)];
+    for signers in ["--signers=mirror-5", "--signers=5", BOTH] {
         let refusal = cluster.refusal(&[&verify[..], &[signers]].concat());
         assert!(refusal.contains("rests on the signer 5"), "{refusal}");
         cluster.ok(&[&verify[..], &[signers, "--accept-retired-keys"]].concat());
         assert!(cluster.ok(&["verify", "statement", signers]).contains("has 1 payment"));
     }
-    cluster.ok(&[&verify[..], &[both, "--agree=1"]].concat());
+    cluster.ok(&[&verify[..], &[BOTH, "--agree=1"]].concat());
+}
+
+#[test]
+fn one_mirror_does_not_confirm_a_statement_for_a_verifier_that_asks_for_two() {
+    let (cluster, _clocks) = after_a_signers_removal(2);
+    let refusal = cluster.refusal(&["verify", "statement", BOTH]);
+    assert!(refusal.contains("2 signers must attest, but fewer are left"), "{refusal}");
 }
 
 #[test]
