@@ -271,6 +271,12 @@ pub fn with_remedy(error: anyhow::Error) -> anyhow::Error {
             "give the server a certificate that names this host in its subjectAltName, and is no \
              authority's; docs/export.md shows how"
         }
+        None if ["UnsupportedSignatureAlgorithm", "HandshakeFailure"]
+            .iter()
+            .any(|it| text.contains(it)) =>
+        {
+            "let the server speak TLS 1.3, with certificates of a kind that docs/export.md lists"
+        }
         None if text.contains("channel binding") => {
             "channel_binding=require needs TLS, a SCRAM password, and a server's certificate that is signed \
              with RSA or ECDSA; otherwise leave that out"

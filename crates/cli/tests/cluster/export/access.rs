@@ -146,8 +146,28 @@ fn channel_binding_works_with_either_padding_of_rsa() {
     );
 }
 
-/// Exports with `channel_binding=require` to a server whose certificate `openssl` makes with these `options`.
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn channel_binding_works_with_a_key_on_p_521() {
+    assert_bound("-newkey ec -pkeyopt ec_paramgen_curve:P-521 -sha512");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_certificate_that_is_signed_with_rsa_pss_and_the_longest_salt_is_accepted() {
+    let options = "-newkey rsa:2048 -sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:max";
+    let Err(said) = export_bound(options) else { return };
+    assert!(said.contains("certificates of a kind that"), "{said}");
+    panic!("known issue: {said}");
+}
+
 fn assert_bound(options: &str) {
+    export_bound(options).unwrap();
+}
+
+/// Exports with `channel_binding=require` to a server whose certificate `openssl` makes with these `options`.
+fn export_bound(options: &str) -> Result<(), String> {
     let cluster = Cluster::running(4);
     let certify = format!(
         "req -x509 -nodes -keyout key.pem -out ca.pem -subj /CN=localhost -addext subjectAltName=DNS:localhost \
@@ -170,6 +190,5 @@ fn assert_bound(options: &str) {
     let mut export =
         cluster.command(&["export", "--database", &address, "--database-ca", "ca.pem"]);
     let output = export.env("PGPASSWORD", "sesame").output().unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success(), "{said}");
+    output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
 }
