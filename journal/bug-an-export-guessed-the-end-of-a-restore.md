@@ -40,6 +40,7 @@ The list of remembered triggers, its timer and the server's start time are gone.
 With triggers, one statement is needed after a restore, `pg_upgrade`, a move by logical replication, or a rollback to an exporter of 0.3.0. The position has a new column, and its version is 5. A write makes as many queries as before.
 
 A new process cannot tell an empty database from a first run, nor unsealed tables with their keys from an upgrade. If `psql` is restoring those at that moment, it goes ahead. It does not wait for `psql` there, since operators have one open at most first runs.
+To close that, creating and upgrading would each need a command of their own, which would break every script for 0.3.0. `an_exporter_that_starts_while_psql_loads_a_dump_of_the_last_release_waits` is expected to fail.
 
 ## Tests
 

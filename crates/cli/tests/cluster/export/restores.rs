@@ -278,3 +278,20 @@ fn a_follower_exits_for_a_right_that_it_lacks_at_its_start() {
     until("it exits", || exporter.process.0.try_wait().unwrap().is_some());
     assert!(exporter.logged().contains("remedy: grant"), "{}", exporter.logged());
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_that_starts_while_psql_loads_a_dump_of_the_last_release_waits() {
+    let (cluster, postgres) = bank();
+    postgres.query(
+        "ALTER TABLE tidelog_position DROP landmark, DROP seal; UPDATE tidelog_position SET version = 3;
+         DROP TRIGGER book ON tidelog",
+    );
+    let _restore = postgres.silent_session("SELECT pg_sleep(1000)");
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    until("it is connected", || postgres.query(sleepers) == "1");
+    cluster.submit(0, "pay alice");
+    cluster.command(&["export", "--database", &postgres.address()]).output().unwrap();
+    assert!(!is_exported(&postgres), "known issue: the row has passed by the trigger");
+}
