@@ -26,6 +26,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either, Ready, err};
 use hyper::Request;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
+use hyper::header::{CACHE_CONTROL, HeaderValue};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::PollSemaphore;
 use tower::ServiceExt;
@@ -90,7 +91,9 @@ fn respond<R: Role>(
     request.extensions_mut().insert::<Result<Permit<R>, Denial>>(permit);
     let shared_pieces = connection.shared_pieces.clone();
     let exchange = Arc::new(Exchange { request: open, _charge: charge });
-    let respond = routes.oneshot(request).map(|Ok(response)| {
+    let respond = routes.oneshot(request).map(|Ok(mut response)| {
+        // A cache would give out "unknown key", "current" or "ready" after it has stopped being true.
+        response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
         let (rest, own_piece) = (Bytes::new(), PollSemaphore::new(Arc::new(Semaphore::new(1))));
         Ok(response.map(|body| Answer { body, rest, exchange, payer, own_piece, shared_pieces }))
     });

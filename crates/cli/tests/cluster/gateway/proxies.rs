@@ -1,4 +1,4 @@
-//! A gateway behind a proxy that limits what one connection may send.
+//! A gateway behind a proxy, which may limit what one connection sends, or keep answers.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -61,5 +61,21 @@ async fn payments_pass_one_that_is_too_large_and_that_is_paid_in_order_once_it_f
         let counted = counted(&cluster, 0).await;
         assert!(counted["large"] < counted["next"]);
         drop(gateway);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_cache_may_keep_an_answer_of_a_gateway_or_a_validator() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    app.pay("paid", "", "10").await;
+    let validator = App::at(format!("http://127.0.0.1:{}", cluster.client_port(0)));
+    let of_both = ["/v1/log?current=true", "/readyz", "/", "/nothing"];
+    let of_keys = ["/v1/transactions/paid", "/v1/transactions/unpaid"];
+    let requests = of_both.iter().chain(&of_keys).map(|path| app.get(path));
+    for request in requests.chain(of_both.iter().map(|path| validator.get(path))) {
+        let answer = request.send().await.unwrap();
+        let rules = Vec::from_iter(answer.headers().get_all("cache-control"));
+        assert_eq!(rules, ["no-store"], "{answer:?}");
     }
 }
