@@ -92,8 +92,8 @@ impl<R: Role> AccessList<R> {
     /// A new certificate that clients would reject is refused. The one in use is not, so that its
     /// expiry does not stand in the way of revoking a client.
     pub fn replace(&self, access: Access<R>) -> Result<(), Error> {
-        let in_use = self.tls().map(|old| old.certificate);
-        let new = access.tls.as_ref().filter(|new| Some(&new.certificate) != in_use.as_ref());
+        let in_use = self.tls().map(|old| old.chain);
+        let new = access.tls.as_ref().filter(|new| Some(&new.chain) != in_use.as_ref());
         match new.and_then(Tls::certificate_problem) {
             Some(problem) => Err(Error::Certificate(problem)),
             None => self.check_room_for(access.clients.len()).map(|()| self.apply(access)),

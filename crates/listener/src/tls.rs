@@ -19,6 +19,7 @@ use tokio_rustls::rustls::{
 };
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
+use x509_cert::ext::pkix::SubjectAltName;
 
 use crate::client::{Credential, Entry};
 use crate::error::UnusablePem;
@@ -27,7 +28,8 @@ use crate::error::UnusablePem;
 #[derive(Clone)]
 pub struct Tls {
     pub(crate) acceptor: TlsAcceptor,
-    pub(crate) certificate: CertificateDer<'static>,
+    /// The port's own certificate comes first.
+    pub(crate) chain: Vec<CertificateDer<'static>>,
     /// When the first certificate of the chain to expire does so, since the Unix epoch.
     pub(crate) expiry: Option<Duration>,
 }
@@ -37,9 +39,9 @@ impl Tls {
     pub fn new<R>(chain: &[u8], key: &[u8], clients: &[Entry<R>]) -> Result<Self, UnusablePem> {
         let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(chain).collect();
         let chain = chain.map_err(|error| unusable("certificate", error))?;
-        let Some(certificate) = chain.first().cloned() else {
+        if chain.is_empty() {
             return Err(unusable("certificate", "it holds no certificate"));
-        };
+        }
         let parsed = chain.iter().filter_map(|it| Certificate::from_der(it).ok());
         let expiry =
             parsed.map(|it| it.tbs_certificate.validity.not_after.to_unix_duration()).min();
@@ -54,23 +56,23 @@ impl Tls {
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .and_then(|builder| {
-                builder.with_client_cert_verifier(verifier).with_single_cert(chain, key)
+                builder.with_client_cert_verifier(verifier).with_single_cert(chain.clone(), key)
             })
             .map_err(|error| unusable("key", error))?;
         server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self { acceptor: Arc::new(server).into(), certificate, expiry })
+        Ok(Self { acceptor: Arc::new(server).into(), chain, expiry })
     }
 
     /// Why clients would reject the port's certificate now, even if they trust its issuer.
     pub(crate) fn certificate_problem(&self) -> Option<&'static str> {
         // The library checks all else before it looks for an issuer, of which it is given none.
         let (issuers, now) = (RootCertStore::empty(), UnixTime::now());
-        let verdict = ParsedCertificate::try_from(&self.certificate).and_then(|certificate| {
+        let verdict = ParsedCertificate::try_from(&self.chain[0]).and_then(|certificate| {
             verify_server_cert_signed_by_trust_anchor(&certificate, &issuers, &[], now, &[])
         });
         use CertificateError::*;
         match verdict.err()? {
-            Error::InvalidCertificate(UnknownIssuer) => None,
+            Error::InvalidCertificate(UnknownIssuer) => self.problem_of_names_or_issuer(now),
             Error::InvalidCertificate(Expired | ExpiredContext { .. }) => {
                 Some("has expired; renew it")
             }
@@ -82,6 +84,19 @@ impl Tls {
             }
             _ => Some("is an authority's, or malformed; make one with `basicConstraints=CA:FALSE`"),
         }
+    }
+
+    /// Certificates beyond the issuer's are not judged, since clients may have a path around them.
+    fn problem_of_names_or_issuer(&self, now: UnixTime) -> Option<&'static str> {
+        let parse = |it: &CertificateDer| Some(Certificate::from_der(it).ok()?.tbs_certificate);
+        let own = parse(&self.chain[0])?;
+        if matches!(own.get::<SubjectAltName>(), Ok(None)) {
+            return Some("names no host; make one with a `subjectAltName`");
+        }
+        let others = self.chain[1..].iter().filter_map(parse);
+        let expiries = others.filter(|it| it.subject == own.issuer).map(|it| it.validity.not_after);
+        let latest = expiries.map(|it| it.to_unix_duration().as_secs()).max()?;
+        (latest < now.as_secs()).then_some("comes with its issuer's expired one; replace that")
     }
 }
 

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use rcgen::{
-    BasicConstraints, CertificateParams, ExtendedKeyUsagePurpose, IsCa, KeyPair, date_time_ymd,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    date_time_ymd,
 };
 use tempfile::TempDir;
 use tidelog_core::Digest;
@@ -127,7 +128,8 @@ async fn a_new_certificate_that_clients_would_reject_is_refused() {
     let (config, trusts_old) = certify(folder.path());
     let port = small_port(&config).await.unwrap();
     type Flaw = fn(&mut CertificateParams);
-    let flaws: [(Flaw, &str); 4] = [
+    let flaws: [(Flaw, &str); 5] = [
+        (|it| it.subject_alt_names.clear(), "subjectAltName"),
         (|it| it.not_after = date_time_ymd(2020, 1, 1), "has expired"),
         (|it| it.not_before = date_time_ymd(3000, 1, 1), "not valid yet"),
         (|it| it.is_ca = IsCa::Ca(BasicConstraints::Unconstrained), "CA:FALSE"),
@@ -139,6 +141,41 @@ async fn a_new_certificate_that_clients_would_reject_is_refused() {
         assert!(refusal.contains(named), "{refusal}");
         assert!(serves(&port, &trusts_old).await);
     }
+}
+
+#[tokio::test]
+async fn a_chain_is_refused_if_all_that_it_has_of_the_issuer_has_expired() {
+    let folder = TempDir::new().unwrap();
+    let (config, trusts_old) = certify(folder.path());
+    let port = small_port(&config).await.unwrap();
+    let authority = |name: &str, until| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.not_after = date_time_ymd(until, 1, 1);
+        params
+    };
+    let [root_key, middle_key, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
+    let old_root = authority("root", 2020).self_signed(&root_key).unwrap().pem();
+    let root = Issuer::new(authority("root", 3000), &root_key);
+    let [expired, renewed] =
+        [2020, 3000].map(|it| authority("middle", it).signed_by(&middle_key, &root).unwrap().pem());
+    let middle = Issuer::new(authority("middle", 3000), &middle_key);
+    let leaf = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap().signed_by(&key, &middle);
+    let leaf = leaf.unwrap().pem();
+    std::fs::write(config.key.as_ref().unwrap(), key.serialize_pem()).unwrap();
+    let reload = |chain: &[&str]| {
+        std::fs::write(config.certificate.as_ref().unwrap(), chain.concat()).unwrap();
+        port.reload(&config).map_err(|it| it.to_string())
+    };
+
+    assert!(reload(&[&leaf, &expired]).unwrap_err().contains("issuer's"));
+    assert!(serves(&port, &trusts_old).await);
+    reload(&[&leaf, &expired, &renewed, &old_root]).unwrap();
+    assert!(
+        reload(&[&leaf, &expired]).is_err(),
+        "the leaf is the one in use, but the chain is not"
+    );
 }
 
 #[tokio::test]
