@@ -2,12 +2,14 @@
 //!
 //! Nobody enrols: the charter lists the members, and shares are encrypted to their signing keys.
 
+use std::io;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Charter, Digest, FileError, SecretKeys};
 use tidelog_node::config::{KeyFile, coin_seed_file, read_secret, write_secret};
-use tidelog_node::found::{NODE_FILE, replace_file};
+use tidelog_node::found::{NODE_FILE, cannot_write, replace_file};
 
 use crate::charter::{NodeFiles, Proposal};
 use crate::encryption::DecryptionKey;
@@ -57,6 +59,7 @@ impl NewCoin {
         if !seed_file.exists() {
             write_secret(&seed_file, &Seed { dealing: Digest(rand::random()) })?;
         }
+        share_owner(&folder, &node.key_file).map_err(|error| cannot_write(&folder, error))?;
         let Seed { dealing: Digest(dealing) } = read_secret(&seed_file)?;
         let encryption = DecryptionKey::OfSigner(signing);
         let founder =
@@ -87,5 +90,13 @@ impl NewCoin {
         KeyFile::add_coin_share(&self.key_file, share)?;
         replace_file(&self.charter_file, proposal.text())?;
         Ok(proposal.next.hash())
+    }
+}
+
+/// The validator deletes the seed, and so its user must own the `folder` that root has made.
+fn share_owner(folder: &Path, key_file: &Path) -> io::Result<()> {
+    match (folder.metadata()?.uid(), key_file.metadata()?.uid()) {
+        (0, user @ 1..) => lchown(folder, Some(user), None),
+        _ => Ok(()),
     }
 }

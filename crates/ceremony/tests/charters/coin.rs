@@ -1,6 +1,7 @@
 //! The coin across a change of members (rule H8).
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 
 use tidelog_ceremony::NewCoin;
 use tidelog_ceremony::charter::inherit;
@@ -69,4 +70,15 @@ fn a_repeated_ceremony_gives_the_next_members_a_new_coin_without_the_leaver() {
     assert!(members.windows(3).all(|quorum| can_toss(&firms, &proposal.next, quorum)));
     assert!(can_toss(&firms, &proposal.present, &["node-0", "node-1", "node-3"]));
     assert_eq!(KeyFile::read(&firms.path("node-0/node.key")).unwrap().all().count(), 2);
+}
+
+#[test]
+#[ignore = "needs root, to give a file to another user"]
+fn the_validator_s_user_can_delete_a_secret_that_root_has_dealt() {
+    let firms = Consortium::new();
+    firms.draft(&firms.newcomer(2, "bank")).unwrap();
+    chown(firms.path("node-0/node.key"), Some(7400), None).unwrap();
+    let (exchange, charter) = (firms.path("exchange"), firms.path("next.charter"));
+    let coin = NewCoin::open(&firms.path("node-0"), &exchange, Vec::new(), &charter).unwrap();
+    assert_eq!(coin.folder.metadata().unwrap().uid(), 7400);
 }
