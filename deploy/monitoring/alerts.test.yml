@@ -143,6 +143,20 @@ tests:
               summary: "bad is still starting"
               description: "It needs answers from a quorum of its peers before it may vote again."
 
+  - name: a newcomer whose epoch does not come, but not one that gets its seat
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_membership{membership="newcomer",instance="bad"}', values: 1x40 }
+      - { series: 'tidelog_membership{membership="newcomer",instance="good"}', values: 1x20 0x20 }
+    alert_rule_test:
+      - alertname: TidelogNewcomerWaits
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page, membership: newcomer }
+            exp_annotations:
+              summary: "bad still waits for its charter"
+              description: If that has passed, this node is cut off from the members' peer ports, and its seat has no vote. If not, submit it or stop the node.
+
   - name: a lag that grows, but not one that shrinks
     interval: 1m
     input_series:

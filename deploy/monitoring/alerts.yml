@@ -74,6 +74,15 @@ groups:
           summary: "{{ $labels.instance }} is still {{ $labels.state }}"
           description: It needs answers from a quorum of its peers before it may vote again.
 
+      - alert: TidelogNewcomerWaits
+        # A newcomer cannot tell a charter that has yet to pass from one whose news does not reach it.
+        expr: tidelog_membership{membership="newcomer"} == 1
+        for: 30m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} still waits for its charter"
+          description: If that has passed, this node is cut off from the members' peer ports, and its seat has no vote. If not, submit it or stop the node.
+
       - alert: TidelogFallingBehind
         expr: tidelog_lag_seconds > 300 and deriv(tidelog_lag_seconds[15m]) > 0 unless tidelog_mirror == 1
         for: 15m
