@@ -22,6 +22,7 @@ mod statement;
 mod status;
 mod strict_json;
 mod submit;
+mod token;
 mod verify;
 
 use std::io::{self, Write};
@@ -69,6 +70,8 @@ enum Command {
     /// Change the members, keys, payers, mirrors or protocol of a running cluster
     #[command(subcommand)]
     Charter(charter::Command),
+    /// Print a new token for the client port of one validator or mirror
+    Token(token::Args),
     /// Verify a stopped validator's or mirror's data and archive
     Fsck(fsck::Args),
     /// Print the completion script for a shell
@@ -120,6 +123,7 @@ fn run(command: Command) -> Result<()> {
         Command::Export(args) => block_on(export::run(args)),
         Command::Found(args) => found::run(args),
         Command::Charter(command) => unless_output_closed(block_on(charter::run(command))),
+        Command::Token(args) => token::run(args),
         Command::Fsck(args) => fsck::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();

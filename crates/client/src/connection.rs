@@ -38,6 +38,7 @@ const WINDOW_BYTES: u32 = 4 << 20;
 pub struct Credentials {
     /// The token for the home validator, sent only over TLS or loopback. No other validator is shown it,
     /// since whoever has seen a token can use it. To fail over to locked ports, a client needs `identity`.
+    /// One from [`new_token`](crate::new_token) goes only to the node that it was made for, or to a URL in `via`.
     pub token: Option<String>,
     /// A client certificate with its key.
     pub identity: Option<Identity>,

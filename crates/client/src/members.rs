@@ -6,7 +6,7 @@
 //!
 //! A choice of one node ends when that node leaves: the client then asks all others, as if it had made none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidelog_core::{
@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use crate::connection::{Connection, hosts};
 use crate::findings::SharedFindings;
 use crate::options::Via;
-use crate::{Error, LOST_PROOF_ADVICE, Options, Traffic};
+use crate::{Error, LOST_PROOF_ADVICE, Options, Traffic, token};
 
 /// All that changes with the epoch.
 pub(crate) struct Members {
@@ -38,7 +38,7 @@ pub(crate) struct Members {
     pub has_one_port: bool,
     /// The name of the node that the client was to keep to, if that has left.
     pub leaver: Option<String>,
-    /// The node that was home when the client was made. Only that is shown the token.
+    /// The node that was home when the client was made. No other is shown the token.
     first_home: Node,
 }
 
@@ -50,6 +50,7 @@ impl Members {
         let Some(home) = home.or_else(|| last_holder(&cluster, options.home)) else {
             return Err(no_validator(options.home, cluster.thresholds().n));
         };
+        check_token(&cluster, options, &home)?;
         let (members, faults) = Self::new(cluster, options, home, None);
         // Each firm chooses its own address and certificate, so a fault there only makes its node unreachable.
         // But the client's own settings must fit the founders, and its home.
@@ -144,7 +145,10 @@ impl Members {
             ways.insert(*source, way);
         }
         let mut connections = before.map(|it| it.connections.clone()).unwrap_or_default();
-        let faults = connect(&mut connections, &ways, options, Some(first_home.id));
+        let is_named =
+            |id: &NodeId| named_by_token(&cluster, options).is_none_or(|it| it.contains(id));
+        let shown_token = Some(first_home.id).filter(is_named);
+        let faults = connect(&mut connections, &ways, options, shown_token);
 
         let name = |source: &NodeId| (*source, nodes[source].0.operator.name.clone());
         let mirrors = BTreeMap::from_iter(ways.keys().filter(|it| is_mirror(it)).map(name));
@@ -297,6 +301,34 @@ fn mirrors_ever(cluster: &Cluster) -> Vec<Node> {
     let charters = cluster.charters();
     let chartered = charters.iter().flat_map(|it| it.terms().mirrors.iter());
     cluster.mirrors.iter().chain(chartered).map(|it| it.node.clone()).collect()
+}
+
+/// The nodes that the token may go to, if it limits them. A URL is the user's own word on where it goes.
+fn named_by_token(cluster: &Cluster, options: &Options) -> Option<BTreeSet<NodeId>> {
+    let is_url = matches!(options.via, Some(Via::Url(_)));
+    token::nodes_of(options.credentials.token.as_ref().filter(|_| !is_url)?, cluster)
+}
+
+/// Refuses a token that is for another node than `home`. That of a node which has left counts as not given.
+fn check_token(cluster: &Cluster, options: &Options, home: &Node) -> Result<(), Error> {
+    let Some(named) = named_by_token(cluster, options).filter(|it| !it.contains(&home.id)) else {
+        return Ok(());
+    };
+    let home = &home.operator.name;
+    match nodes(cluster).into_values().find(|(node, _)| named.contains(&node.id)) {
+        Some((node, _)) => Err(Error::Setup(format!(
+            "the token is for {}, and {home} could misuse it; name the node that it is for",
+            node.operator.name
+        ))),
+        None if named.is_empty() => Err(Error::Setup(format!(
+            "the token is for a node that the cluster file lacks, and the {home} in that file could misuse it; \
+             run `tidelog charter update` on the file, with that node's URL in --via"
+        ))),
+        None => {
+            tracing::warn!("the token is for a node that has left, so {home} is not shown it");
+            Ok(())
+        }
+    }
 }
 
 /// Gives each source a connection to the node and the address that `ways` has for it.

@@ -6,6 +6,7 @@ use std::net::TcpStream;
 
 use rustix::process::Signal;
 use tidelog_core::Digest;
+use tidelog_node::config::KeyFile;
 
 use crate::harness::{Cluster, until};
 
@@ -195,6 +196,46 @@ fn a_client_with_the_name_of_a_mirror_is_out_once_set_mirrors_removes_that() {
     cluster.start(0);
     until("it listens", || cluster.get(0, "/livez").0 == 200);
     assert_eq!(ask(cluster.client_port(0), "token", "GET /v1/status"), 401);
+}
+
+#[test]
+fn a_new_token_opens_its_own_node_and_is_refused_for_any_other() {
+    let mut cluster = Cluster::mirrored(1);
+    let make = |cluster: &Cluster, config: &str| {
+        let made = cluster.run(&["token", "--config", config], b"");
+        fs::write(cluster.path("token"), made.stdout).unwrap();
+        String::from_utf8(made.stderr).unwrap().split_once(" with ").unwrap().1.to_owned()
+    };
+    let status = |via| ["status", "--via", via, "--token-file", "token"];
+    let forget_handovers = |cluster: &Cluster| drop(fs::remove_dir_all(cluster.path("state")));
+
+    cluster.replace(3);
+    make(&cluster, "new-3/node.toml");
+    forget_handovers(&cluster);
+    for via in ["3", "node-3"] {
+        assert!(cluster.refusal(&status(via)).contains("a node that the cluster file lacks"));
+    }
+    until("it answers", || cluster.run(&status("new-3"), b"").status.success());
+
+    for data in ["new-3/data".into(), cluster.data(0), cluster.data(1), cluster.data(2)] {
+        until("the proofs are stored", || cluster.path("").join(&data).join("handovers").exists());
+    }
+    let present_key =
+        || KeyFile::read(&cluster.path(".tidelog/node-2/node.key")).unwrap().present().signing;
+    let first_key = present_key();
+    cluster.ok(&["charter", "rotate", "--config", &cluster.config(2), "--out", "."]);
+    cluster.change_charter(&["--seat=2=node-2.member"]);
+    until("the first key is gone", || present_key() != first_key);
+    for (node, name) in [(2, "node-2"), (4, "mirror-4")] {
+        let hash = make(&cluster, &cluster.config(node));
+        let entry = format!("[[port.clients]]\nname = 'ops'\nrights = ['read']\n{hash}[listen]");
+        cluster.edit(&cluster.config(node), "[listen]", &entry);
+        cluster.signal(node, Signal::HUP);
+        until("it is locked", || cluster.get(node, "/v1/status").0 == 401);
+        forget_handovers(&cluster);
+        until("it answers", || cluster.run(&status(name), b"").status.success());
+        assert!(cluster.refusal(&status("1")).contains(&format!("the token is for {name}")));
+    }
 }
 
 #[test]

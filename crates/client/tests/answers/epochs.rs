@@ -314,9 +314,41 @@ async fn a_client_whose_only_node_is_down_asks_the_others_for_nothing_but_proofs
     }
 }
 
+/// Options with a token for the node with this `id`, which is made without its charter.
+fn with_token_for(cluster: &ChangingCluster, id: usize) -> Options {
+    let nodes = cluster.files[4].charters();
+    let mut nodes = nodes.iter().flat_map(|it| it.terms().nodes());
+    let (_, key) = nodes.find(|(node, _)| usize::from(node.id.0) == id).unwrap();
+    let token = Some(tidelog_client::new_token(&cluster.files[0], *key));
+    Options { credentials: Credentials { token, ..Credentials::default() }, ..Options::default() }
+}
+
+#[tokio::test]
+async fn a_seats_former_holder_is_not_shown_a_newcomers_token() {
+    let cluster = ChangingCluster::start(1);
+    let options = || with_token_for(&cluster, NEWCOMERS[0]);
+    for via in [None, Some(Via::Home)] {
+        let refusal = Client::of(cluster.files[0].clone(), Options { via, ..options() }).err();
+        assert!(refusal.unwrap().to_string().contains("charter update"));
+    }
+    let elsewhere = Options { home: ValidatorId(1), ..options() };
+    assert!(Client::of(cluster.files[1].clone(), elsewhere).is_err());
+    cluster.client(1, options()).receipt(NOTE).await.unwrap();
+    for (id, node) in cluster.nodes.iter().enumerate() {
+        assert_eq!(node.lock().has_seen_token, id == NEWCOMERS[0], "node {id}");
+    }
+}
+
+#[tokio::test]
+async fn a_newcomer_is_not_shown_its_leavers_token() {
+    let cluster = ChangingCluster::start(1);
+    cluster.client(1, with_token_for(&cluster, 0)).receipt(NOTE).await.unwrap();
+    assert!(cluster.nodes.iter().all(|node| !node.lock().has_seen_token));
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn a_seats_former_holder_is_not_shown_a_newcomers_token() {
+async fn a_seats_former_holder_is_not_shown_a_token_that_names_no_node() {
     let cluster = ChangingCluster::start(1);
     let credentials = Credentials { token: Some("newcomer".into()), ..Credentials::default() };
     cluster.client(0, Options { credentials, ..Options::default() }).receipt(NOTE).await.unwrap();
