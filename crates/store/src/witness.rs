@@ -40,6 +40,8 @@ pub struct Witness {
     /// It names the cluster and the validator, so that any number of witnesses can share a place.
     name: String,
     key: ArchiveKey,
+    /// Its list of former witnesses, as that was last read or written.
+    list: Option<Bytes>,
 }
 
 /// Each has the notes that were last read or written there.
@@ -75,7 +77,7 @@ impl Witness {
     }
 
     fn new(place: Place, Owner { cluster, node }: Owner, key: ArchiveKey) -> Self {
-        Self { place, name: format!("witness-{node}.{cluster}"), key }
+        Self { place, name: format!("witness-{node}.{cluster}"), key, list: None }
     }
 
     /// Where it is.
@@ -133,26 +135,45 @@ impl Witness {
     }
 
     /// The former witnesses that are listed here, for a validator that loses its disk.
-    pub fn former(&self) -> io::Result<BTreeSet<Site>> {
-        let list = match &self.place {
+    pub fn former(&mut self) -> io::Result<BTreeSet<Site>> {
+        self.list = match &self.place {
             Place::Archive(archive, _) => archive.get(&self.list_name())?,
             Place::Folder(folder, _) => if_present(fs::read(folder.join(self.list_name())))
                 .map_err(|cause| naming(folder, cause))?
                 .map(Bytes::from),
         };
-        let list = list.and_then(|it| self.decode::<(String, _)>(&it));
-        Ok(list.filter(|(tag, _)| tag == LIST_TAG).unwrap_or_default().1)
+        Ok(self.listed().1)
     }
 
-    /// Makes `sites` that list, durably.
-    pub fn list_former(&self, sites: &BTreeSet<Site>) -> io::Result<()> {
-        let (name, list) = (self.list_name(), self.encode(&(LIST_TAG, sites)));
+    /// Makes `sites` that list, durably, once it has been [read](Self::former). After an error, read it again.
+    ///
+    /// An earlier put may still be on its way. So this writes even sites that are listed already, and each write has
+    /// a new number, since a bucket's tag may depend on the content alone.
+    pub fn list_former(&mut self, sites: &BTreeSet<Site>) -> io::Result<()> {
+        let (writes, listed) = self.listed();
+        if sites.is_empty() && listed.is_empty() {
+            return Ok(());
+        }
+        let (name, list) =
+            (self.list_name(), Bytes::from(self.encode(&(LIST_TAG, writes + 1, sites))));
         match &self.place {
-            Place::Archive(archive, _) => archive.put(&name, list.into()),
+            Place::Archive(archive, _) => archive
+                .replace(&name, self.list.as_ref(), list.clone())?
+                .then_some(())
+                .ok_or_else(changed)?,
             Place::Folder(folder, seen) => (seen.as_ref().ok_or_else(changed)?.check(folder))
                 .and_then(|()| durable::write_file(&folder.join(name), &list, 0o666))
-                .map_err(|cause| naming(folder, cause)),
+                .map_err(|cause| naming(folder, cause))?,
         }
+        self.list = Some(list);
+        Ok(())
+    }
+
+    /// How often the list has been written, and what it has.
+    fn listed(&self) -> (u64, BTreeSet<Site>) {
+        let list = self.list.as_ref().and_then(|it| self.decode::<(String, _, _)>(it));
+        let (_, writes, sites) = list.filter(|it| it.0 == LIST_TAG).unwrap_or_default();
+        (writes, sites)
     }
 
     fn list_name(&self) -> String {

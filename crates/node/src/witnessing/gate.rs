@@ -18,14 +18,14 @@ pub struct Gate {
     witness: Witness,
     /// The counter of the last stamp that was written since the witness was read.
     covered: Option<u64>,
-    /// The former witnesses that the witness lists, and whether the disk is known to list the same.
-    listed: (BTreeSet<Site>, bool),
+    /// The former witnesses that were written to the disk and the witness since their lists were read.
+    listed: Option<BTreeSet<Site>>,
 }
 
 impl Gate {
     /// It must be [consulted](Self::consult) before it covers anything, and again after any error.
     pub fn new(witness: Witness) -> Self {
-        Self { witness, covered: None, listed: Default::default() }
+        Self { witness, covered: None, listed: None }
     }
 
     /// Reads the witness, and holds it against what the journal of `store` knows of it.
@@ -51,22 +51,19 @@ impl Gate {
 
     /// The other witnesses that may not be retired. Both `store` and this witness list them, since either may be lost.
     pub(super) fn former(&mut self, store: &Store) -> Result<BTreeSet<Site>, Error> {
-        self.listed = (self.witness.former().map_err(Error::Witness)?, false);
-        let mut sites = &store.witnesses()? | &self.listed.0;
+        self.listed = None;
+        let mut sites = &self.witness.former().map_err(Error::Witness)? | &store.witnesses()?;
         sites.remove(&self.site());
         Ok(sites)
     }
 
     /// Has both list just these, once [their lists](Self::former) have been read. The disk also lists this witness.
     pub(super) fn list(&mut self, store: &Store, former: BTreeSet<Site>) -> Result<(), Error> {
-        let is_new = self.listed.0 != former;
-        if is_new || !self.listed.1 {
+        if self.listed.as_ref() != Some(&former) {
             store.list_witnesses(&(&former | &[self.site()].into()))?;
-        }
-        if is_new {
             self.witness.list_former(&former).map_err(Error::Witness)?;
+            self.listed = Some(former);
         }
-        self.listed = (former, true);
         Ok(())
     }
 

@@ -10,8 +10,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidelog_core::{NodeId, ValidatorId};
-use tidelog_store::{Archive, BucketArchive, MemoryDisk, Settings, Store};
+use tidelog_core::{Digest, NodeId, ValidatorId};
+use tidelog_store::{
+    Archive, ArchiveKey, BucketArchive, MemoryDisk, Owner, Settings, Site, Store, Witness,
+};
 
 use crate::{
     history::settings,
@@ -144,6 +146,37 @@ fn a_replacement_that_lands_late_undoes_no_later_one() {
         iter::once(held.recv().unwrap()).chain(held.try_iter()).for_each(|it| objects.serve(it));
         old = Some(new);
         assert_eq!(bucket.get("note").unwrap(), old);
+    }
+}
+
+#[test]
+fn a_list_of_former_witnesses_that_lands_late_undoes_no_later_one() {
+    let (objects, (hold, held)) = (Arc::new(Objects::default()), mpsc::channel());
+    let server = objects.clone();
+    let endpoint = serve(move |mut request| {
+        // A proxy gives up on each put of an empty list, which the server still has.
+        if request.line().0 == "put" && !String::from_utf8_lossy(&request.body).contains("/mnt") {
+            request.begin_answer(504, "server: proxy", 0);
+            return hold.send(request).unwrap();
+        }
+        server.serve(request);
+    });
+    let start = || {
+        let (owner, key) = (
+            Owner { cluster: Digest::ZERO, node: NodeId(0) },
+            ArchiveKey::derive(&[1; 32], Digest::ZERO),
+        );
+        let mut witness = Witness::in_archive(Arc::new(bucket_at(&endpoint)), owner, key);
+        (witness.former().unwrap(), witness)
+    };
+    let list = |folder: &str| [Site::Folder(folder.into())].into();
+    start().1.list_former(&list("/mnt/a")).unwrap();
+    // The same folder may have been its witness again meanwhile.
+    for folder in ["/mnt/b", "/mnt/b"] {
+        start().1.list_former(&[].into()).unwrap_err();
+        start().1.list_former(&list(folder)).unwrap();
+        iter::once(held.recv().unwrap()).chain(held.try_iter()).for_each(|it| objects.serve(it));
+        assert_eq!(start().0, list(folder));
     }
 }
 
