@@ -472,3 +472,15 @@ fn a_fault_of_the_witness_in_use_holds_up_no_reload() {
     until("it has reloaded", || has("refused") || has("applied"));
     assert!(has("applied"));
 }
+
+#[test]
+fn a_pending_change_beside_a_lost_mount_holds_up_no_revocation() {
+    let cluster = running(true);
+    fs::rename(cluster.path("witnesses"), cluster.path("away")).unwrap();
+    std::os::unix::fs::symlink(cluster.data(3), cluster.path("witnesses")).unwrap();
+    cluster.edit(&config(3), "[witness]", "[port]\nclients = []\n[witness]\nwait = false");
+    cluster.signal(3, Signal::HUP);
+    let has_said = |text| cluster.logged(3).contains(text);
+    until("it has reloaded", || has_said("refused to reload") || has_said("a start would refuse"));
+    assert_eq!(cluster.get(3, "/v1/status").0, 401);
+}
