@@ -3,7 +3,7 @@
 //! A peer keeps its links, with their connections and budgets, for as long as all but its address and limits stays
 //! the same. Otherwise they are retired, and it gets new ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
@@ -44,6 +44,8 @@ pub struct Roster {
     pub seats: Vec<Peer>,
     /// The nodes without a seat. Nothing that they send reaches ordering.
     pub seatless: Vec<Peer>,
+    /// Those of them that keep their places, but are neither dialed nor admitted.
+    pub shut_out: BTreeSet<NodeId>,
 }
 
 /// A peer, named by its id or by the seat that it holds now.
@@ -94,6 +96,7 @@ struct Terms {
     own_key: VerifyingKey,
     key: VerifyingKey,
     both_have_seats: bool,
+    is_admitted: bool,
 }
 
 /// One peer's links, and the tasks that connect them.
@@ -146,6 +149,7 @@ impl Members {
             own_key: roster.key.verifying_key(),
             key: peer.key,
             both_have_seats: has_seat && seats.contains_key(&peer.id),
+            is_admitted: !roster.shut_out.contains(&peer.id),
         };
 
         let peers = roster.seats.iter().chain(&roster.seatless);
@@ -214,13 +218,14 @@ impl Members {
     ) -> Member {
         let _on_its_runtime = self.runtime.enter();
         let (address, mut tasks) = (watch::Sender::new(peer.address.clone()), JoinSet::new());
-        if peer.id > self.me {
+        if terms.is_admitted && peer.id > self.me {
             let dialer = Dialer { identity: identity.clone(), links: links.clone() };
             tasks.spawn(Arc::new(dialer).run(address.subscribe()));
         }
         let reserve =
             |channel| Reservation::new(links[channel].clone(), &self.listener, &mut tasks);
-        let reservations = (peer.id < self.me).then(|| Arc::new(PerChannel::from_fn(reserve)));
+        let reservations = (terms.is_admitted && peer.id < self.me)
+            .then(|| Arc::new(PerChannel::from_fn(reserve)));
         Member { terms, links, address, reservations, _tasks: tasks }
     }
 }

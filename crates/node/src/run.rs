@@ -189,6 +189,7 @@ async fn serve(
     let (mesh, committee) = (epochs.mesh.clone(), &config.cluster.committee);
     let board = Arc::new(StatusBoard::new(config, epochs.clone()));
     let disk = board.disk.wrap(disk);
+    tokio::spawn(epochs.clone().shut_out_retired_keys());
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().watch_room());
     tokio::spawn(board.clone().publish());

@@ -49,6 +49,7 @@ pub fn config(me: NodeId, address: SocketAddr, limits: Limits) -> MeshConfig {
             key: key(me.0 as u8),
             seats: (0..3).map(peer).collect(),
             seatless: Vec::new(),
+            shut_out: [].into(),
         },
         queued_bytes: usize::MAX,
     }

@@ -42,6 +42,11 @@ impl HeldKeys {
     }
 
     /// The newest charter that any part of the node has the proof of, also while that waits for the file.
+    pub fn proven(&self) -> Arc<Charter> {
+        self.proven.borrow().clone()
+    }
+
+    /// The same, as it changes.
     pub fn watch_proven(&self) -> watch::Receiver<Arc<Charter>> {
         self.proven.subscribe()
     }

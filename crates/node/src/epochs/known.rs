@@ -1,5 +1,6 @@
 //! The newest epoch that a node has the proof of, and what that makes of the node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
@@ -145,8 +146,17 @@ impl Known {
         self.listings.iter().find(|it| it.key.as_bytes() == key)
     }
 
+    /// The present nodes whose keys the `proven` charter has retired, if that is of a later epoch.
+    pub(super) fn retired_by(&self, proven: &Charter) -> BTreeSet<NodeId> {
+        let terms = proven.terms();
+        let is_retired = |it: &&Listing| {
+            terms.epoch > self.epoch() && terms.nodes().all(|(_, key)| key != it.key.as_bytes())
+        };
+        self.present().filter(is_retired).map(|it| it.node.id).collect()
+    }
+
     /// Whom the mesh connects the node `me` to. That is nobody unless the others would take its key.
-    pub(super) fn roster(&self, config: &Config) -> Roster {
+    pub(super) fn roster(&self, config: &Config, proven: &Charter) -> Roster {
         let (committee, me) = (&config.cluster.committee, &config.me);
         let peer = |id, key, address: &str, seat| {
             let limits = peers::limits_of(self.cluster.thresholds(), committee.rules(), me, seat);
@@ -162,12 +172,17 @@ impl Known {
         let with_seat = |has_seat: bool| {
             nodes.iter().filter(|it| it.0.is_some() == has_seat).map(|it| it.1.clone()).collect()
         };
-        Roster { key: self.own_key.clone(), seats: with_seat(true), seatless: with_seat(false) }
+        Roster {
+            key: self.own_key.clone(),
+            seats: with_seat(true),
+            seatless: with_seat(false),
+            shut_out: &self.retired_by(proven) - &[me.node].into(),
+        }
     }
 }
 
 fn listings(cluster: &Cluster, charters: &[Arc<Charter>]) -> Vec<Listing> {
-    let (mut listings, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
+    let (mut listings, mut seen) = (Vec::new(), BTreeSet::new());
     for (epoch, terms) in charters.iter().map(|it| it.terms()).enumerate().rev() {
         let mirrors = if epoch == 0 { &cluster.mirrors } else { &terms.mirrors };
         let seats = (0..).map(ValidatorId).zip(&terms.seats);

@@ -17,6 +17,7 @@ use tidelog_net::{Inboxes, Mesh, UnusableKey};
 use tidelog_protocol::Summary;
 use tidelog_store::durable;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
 use super::keys::HeldKeys;
 use super::known::{Known, Role};
@@ -48,7 +49,8 @@ impl Epochs {
     ) -> Result<(Arc<Self>, Inboxes), Error> {
         let keys = Arc::new(HeldKeys::new(config));
         let known = Arc::new(Known::new(config.cluster.clone(), config.me.node, &keys));
-        let (mesh, inboxes) = peers::start(config, known.roster(config), wire_versions)?;
+        let (mesh, inboxes) =
+            peers::start(config, known.roster(config, &keys.proven()), wire_versions)?;
         let epochs = Self {
             config: config.clone(),
             mesh,
@@ -194,6 +196,26 @@ impl Epochs {
         }
     }
 
+    /// Shuts each key out of the mesh once it is proven to be retired, since its epoch's end may wait for the key file.
+    pub async fn shut_out_retired_keys(self: Arc<Self>) {
+        let mut proofs = self.keys.watch_proven();
+        proofs.mark_changed();
+        while proofs.changed().await.is_ok() {
+            let epochs = self.clone();
+            let shut_out = move || {
+                let _in_turn = epochs.changing.lock();
+                let (known, proven) = (epochs.known(), epochs.keys.proven());
+                if !known.retired_by(&proven).is_empty()
+                    && let Err(error) =
+                        epochs.mesh.set_roster(&known.roster(&epochs.config, &proven))
+                {
+                    tracing::error!("{error}");
+                }
+            };
+            _ = spawn_blocking(shut_out).await;
+        }
+    }
+
     fn tell_mesh(&self, known: &Known, applicants: &[Applicant]) -> Result<(), UnusableKey> {
         if known.epoch() > 0 {
             self.mesh.stop_comparing_payers();
@@ -204,7 +226,7 @@ impl Epochs {
         let callers =
             Vec::from_iter(unlisted.chain(known.listings.iter().map(|it| (it.node.id, it.key))));
         let (former, present) = callers.split_at(callers.len() - known.present().count());
-        self.mesh.set_roster(&known.roster(&self.config))?;
+        self.mesh.set_roster(&known.roster(&self.config, &self.keys.proven()))?;
         self.mesh.calls().set_keys(&known.own_key, former, present)
     }
 

@@ -137,6 +137,7 @@ async fn lonely_mesh(committee: &Committee) -> (Mesh, Inbox) {
             key: key(ME.index()),
             seats: (0..N).map(peer).collect(),
             seatless: Vec::new(),
+            shut_out: [].into(),
         },
         queued_bytes: 64 << 20,
     };

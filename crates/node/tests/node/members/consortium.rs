@@ -7,9 +7,11 @@ use tidelog_api::{Membership, State, Status, StatusRequest};
 use tidelog_client::{Client, Read};
 use tidelog_core::{
     Ack, ApprovedCharter, Charter, Digest, Member, Node, NodeId, Operator, Position, Seat, Signer,
-    Statement, Terms,
+    Statement, Terms, Verifier,
 };
-use tidelog_net::{Hello, Mesh, MeshConfig, Pin, Roster, WIRE_VERSIONS};
+use tidelog_net::{
+    Hello, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel, Pin, Roster, WIRE_VERSIONS,
+};
 use tidelog_node::config::{KeyFile, NodeFile};
 use tidelog_node::found::create_newcomer;
 use tidelog_node::{Config, Hooks};
@@ -55,12 +57,44 @@ impl Consortium {
         let (zero, pin, key) = (Digest::ZERO, Pin::InForce, self.newest_key(node));
         let hello =
             Hello { versions: WIRE_VERSIONS, cluster: zero, quotas: zero, payers: zero, pin };
-        let roster = Roster { key: key.clone(), seats: Vec::new(), seatless: Vec::new() };
+        let roster = Roster {
+            key: key.clone(),
+            seats: Vec::new(),
+            seatless: Vec::new(),
+            shut_out: [].into(),
+        };
         let config = MeshConfig { me: NodeId(node as u16), hello, roster, queued_bytes: 0 };
         let (mesh, _inboxes) = Mesh::start(config, listener).unwrap();
         let caller = (NodeId(caller as u16), self.newest_key(caller).verifying_key());
         mesh.calls().set_keys(&key, &[], &[caller]).unwrap();
         mesh
+    }
+
+    /// Takes the place of the founder `node`, which has stopped, as a peer of `other` that hears of no charter.
+    pub async fn stubborn_peer(&self, node: usize, other: usize) -> (Mesh, Inboxes) {
+        let listener = TcpListener::bind(self.peer_address(node)).await.unwrap();
+        let payers = self.file.committee.rules().payers.fingerprint();
+        let (zero, pin, cluster) = (Digest::ZERO, Pin::InForce, self.file.committee.id());
+        let hello = Hello { versions: WIRE_VERSIONS, cluster, quotas: zero, payers, pin };
+        let limits = Limits {
+            message_bytes: 1 << 26,
+            queued_bytes: 1 << 26,
+            unprocessed_bytes: 1 << 26,
+            bytes_per_second: 1 << 30,
+            invited_bytes_per_second: 0,
+            burst_bytes: 0,
+            messages_per_second: 1 << 20,
+        };
+        let peer = |id: usize| Peer {
+            id: NodeId(id as u16),
+            key: self.newest_key(id).verifying_key(),
+            address: if id == other { self.peer_address(id) } else { String::new() },
+            limits: PerChannel::from_fn(|_| limits),
+        };
+        let (key, seats) = (self.newest_key(node), (0..4).map(peer).collect());
+        let roster = Roster { key, seats, seatless: Vec::new(), shut_out: [].into() };
+        let config = MeshConfig { me: NodeId(node as u16), hello, roster, queued_bytes: 1 << 26 };
+        Mesh::start(config, listener).unwrap()
     }
 
     pub fn peer_address(&self, node: usize) -> String {
@@ -103,16 +137,23 @@ impl Consortium {
             self.nodes.set_vote_only(node.id.0.into(), true);
             terms.seats.push(Seat { node, keys, coin_share: seat as u16 });
         }
-        let holders = Vec::from_iter(terms.seats.iter().map(|it| usize::from(it.node.id.0)));
-        let shares;
-        (terms.coin_key, shares) = tidelog_core::deal_coin(n, &mut rand::rng()).unwrap();
-        for (node, share) in holders.iter().zip(shares) {
-            self.add_coin_share(*node, share);
-        }
+        let holders = self.deal_coin(&mut terms);
         let added = Vec::from_iter(holders.into_iter().skip(before));
         added.iter().for_each(|node| self.run_newcomer(*node, &terms));
         self.pass(terms).await;
         added
+    }
+
+    /// Gives `terms` a new coin, and each holder of a seat its share. Returns those holders.
+    pub fn deal_coin(&self, terms: &mut Terms) -> Vec<usize> {
+        let holders = Vec::from_iter(terms.seats.iter().map(|it| usize::from(it.node.id.0)));
+        let shares;
+        (terms.coin_key, shares) =
+            tidelog_core::deal_coin(holders.len(), &mut rand::rng()).unwrap();
+        for (node, share) in holders.iter().zip(shares) {
+            self.add_coin_share(*node, share);
+        }
+        holders
     }
 
     fn make_newcomer(&mut self, terms: &mut Terms) -> (Node, Member) {

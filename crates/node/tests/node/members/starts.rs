@@ -5,6 +5,8 @@ use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidelog_api::State;
+use tidelog_core::NodeId;
+use tidelog_net::Channel;
 
 use super::consortium::Consortium;
 use crate::cluster::eventually;
@@ -41,6 +43,38 @@ async fn a_handover_to_new_keys_waits_until_the_key_file_can_be_read() {
     cluster.wait_for(2, |it| it.detail.contains("until it can read its key file")).await;
     fs::rename(key.with_extension("away"), &key).unwrap();
     cluster.save_without(2, 3).await;
+}
+
+#[tokio::test]
+async fn an_expelled_member_is_no_peer_while_the_handover_waits_for_the_key_file() {
+    // The first dials validator 2, and the second is dialed by it.
+    for expelled in [0, 3] {
+        let mut cluster = Consortium::start().await;
+        cluster.nodes.stop(expelled);
+        let (mesh, _inboxes) = cluster.stubborn_peer(expelled, 2).await;
+        let connections = || Channel::ALL.map(|channel| mesh.is_connected(NodeId(2), channel));
+        eventually(async || (connections() == [true; 3]).then_some(())).await;
+
+        let (_, mut terms) = cluster.enrol(expelled);
+        terms.expel(&[NodeId(expelled as u16)].into());
+        cluster.deal_coin(&mut terms);
+        let approved = cluster.approve(tidelog_core::codec::encode(&terms));
+        let key = cluster.config(2).key_path().to_owned();
+        fs::rename(&key, key.with_extension("away")).unwrap();
+        // Without its last ack the others may have no proof yet.
+        let proposal = tidelog_api::ApprovedCharter::from(&approved);
+        eventually(async || {
+            _ = cluster.port(1).await?.propose_charter(proposal.clone()).await;
+            let status = cluster.wait_for(2, |_| true).await;
+            status.detail.contains("until it can read its key file").then_some(())
+        })
+        .await;
+        eventually(async || (connections() == [false; 3]).then_some(())).await;
+
+        fs::rename(key.with_extension("away"), &key).unwrap();
+        cluster.submit(approved).await;
+        cluster.save_at(2).await;
+    }
 }
 
 #[tokio::test]
