@@ -45,3 +45,7 @@ All four then confirmed the false end, and a second new disk that only votes dow
 
 **Untried.** A validator that has heard n − k + 1 ends knows that no release goes beyond their highest. It could name that bound as a fourth number, and a new disk could believe f + 1 such bounds.
 The argument above does not rule this out, since it assumes today's messages. It changes the wire, and 0.3.0 would name no such bound.
+
+**Keeping that bound to oneself does not help.** We worked through a validator that confirms nothing beyond the lowest bound that it has seen. That is safe, since it is as if some claims had not arrived, and it changes no message.
+The old disks then keep the true end. But the new disk has confirmed the false one, by its own word and the liar's, and names it for good. The next new disk hears one peer name it, which is all that the first had heard, and downloads as far.
+So only the first new disk can stop this, and it needs the fourth number. That must also be durable, or a restart beside the new disk forgets it. We wrote no code for either: a mistake in these bounds loses data, and the bug costs a download.

@@ -2,13 +2,13 @@
 
 ## How it showed
 
-It is a known issue. After seat 3 had changed hands, `read --via 3 --token-file` with the founding file showed the newcomer's token to the leaver, whose firm could then use it. `--node` and both libraries did the same.
+An independent test of the clients found it. After seat 3 had changed hands, `read --via 3 --token-file` with the founding file showed the newcomer's token to the leaver, whose firm could then use it. `--node` and both libraries did the same.
 
 ## Cause
 
 A number names a seat, and the client looked it up in its own file. Its first request carried the token, so it could hear of the handover only afterwards.
 
-## The attempt
+## The first attempt
 
 A token whose node is named by a number is held back until a quorum of the validators has confirmed the holder. They are asked without the token. One confirms if it knows no later epoch, or names the same holder in the new header `tidelog-holder`.
 Locked ports send both headers with their refusal. If the number turns out to have passed on, nobody gets the token, since it may be the leaver's.
@@ -23,7 +23,7 @@ A name, a URL, or trust in only one port's certificate already singles out a nod
 | Ask f + 1, or go ahead if nobody answers. | A lying leaver and one validator that has missed the handover would be enough. |
 | Have the port prove that it knows the token's hash. | That is a cryptographic protocol of our own, and a leaver could claim to run 0.3.0. |
 
-## Cost
+## Its cost
 
 Such a client contacts each validator once at its start, also with `--via`, and cannot start unless it reaches a quorum. Locked ports of 0.3.0 confirm nothing to a file that lacks a charter. In both cases the error says to give the name.
 
@@ -36,8 +36,33 @@ A gateway of 0.3.0 with `--via 0` and a token stopped paying at its upgrade, and
 Nor was the leak closed: a newcomer may have its leaver's name, and a name skipped the check.
 
 The leak needs a file from before the newcomer's own charter, which that firm's operator has no reason to use. So we judged the hangs to be worse, and took the attempt out.
-What is left to try is a token that names its node's key, so that a client can check the holder without asking anybody.
 
-## Test
+## The fix
 
-`a_seats_former_holder_is_not_shown_a_newcomers_token` in `client/tests/answers/epochs.rs` is expected to fail.
+The product issued no tokens: the manual said to run `openssl rand`. Now `tidelog token --config node.toml` makes one that begins with the node's first signing key, and the manual names only that.
+A client looks the key up in the charters that it has verified, and asks nobody. It shows the token only to that node, at the address and under the certificate that it has for that node's id.
+
+| the key is | the client |
+| --- | --- |
+| home's, in any epoch | shows the token. |
+| another present node's, or unknown | refuses to start, and says why. |
+| a leaver's | warns, and goes on without the token, so that a gateway still starts after its home has left. |
+
+A port hashes the whole text, so nodes and clients of 0.3.0 take such a token as any other. It costs no request.
+
+| option | why not |
+| --- | --- |
+| Name the node's id. | Two rival drafts give one id to different firms, and a newcomer locks its port before its charter is passed. |
+| Name the present key. | A founder's token would be refused with the founding file after each rotation. |
+| Take the key from the cluster file, by name. | That is the stale lookup again, so the command reads the key file. |
+| Check a URL in `--via` too. | A newcomer may have its leaver's address, and `charter update` could then reach no locked port. A URL is not looked up in the file. |
+| Have a newcomer's port refuse other tokens, which would make a leaked one worthless. | Clients of newcomers under 0.3.0 would be locked out at the upgrade. |
+
+## What is left
+
+A token that was made in another way names no node, and behaves as before. So does every token in a client of 0.3.0.
+
+## Tests
+
+`a_seats_former_holder_is_not_shown_a_newcomers_token`, `a_newcomer_is_not_shown_its_leavers_token` and `a_new_token_opens_its_own_node_and_is_refused_for_any_other`.
+`a_seats_former_holder_is_not_shown_a_token_that_names_no_node` is expected to fail.
