@@ -15,6 +15,8 @@ use crate::step::{Testimony, VotingState, Write};
 use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp, WitnessStamp};
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
+/// These take nearly 4 s.
+const ASKS_FOR_A_WORD: usize = 4;
 /// A `WantNewest` whose nonce has these bits asks for a stamp from a peer that trusts its own disk (rule X18).
 /// It is no `WantStamp`, which 0.3.0 answers even on an empty disk. That release answers this only while it votes.
 const ONLY_IF_SURE: u64 = u64::MAX << 32;
@@ -305,10 +307,13 @@ impl Recovery {
         self.counter.incarnation() | ONLY_IF_SURE
     }
 
-    /// The answers end the wait, so the question is put only once the witness has been heard.
+    /// The answers end the wait, so the question is put only once the witness has been heard, and the peers whose
+    /// word would spare it the recovery have had time for that.
     fn ask_for_newest(&self, cx: &mut Context, whom: &ValidatorSet) {
         if let Phase::Asking(Inquiry { nonce, answered, .. }) = &self.phase
             && !self.awaits_witness()
+            && (self.ask_again.attempts >= ASKS_FOR_A_WORD
+                || self.awaited_peers(&cx.env).is_empty())
         {
             let silent = whom.iter().filter(|peer| !answered.contains(*peer));
             cx.send_now(silent, RecoveryMessage::WantNewest(*nonce));

@@ -349,3 +349,38 @@ fn a_peer_of_0_3_0_that_has_lost_its_journal_does_not_vouch_for_a_first_start() 
 fn peers_of_0_3_0_that_all_vote_spare_a_first_start_its_recovery() {
     assert_eq!(upgraded_among_0_3_0(&OTHERS).summary().state, VotingState::Voting);
 }
+
+/// Validator 0 at its first start with a witness. For so `long`, validator 3 withholds its word on the disk, and
+/// all else is answered. Then that word comes too.
+fn first_start_beside_a_word_that_takes(long: Duration) -> VotingState {
+    let (mut solo, incarnation) = checking();
+    let no_block = || Newest { decision: None, header: None, stamp: None };
+    solo.input(Input::Witness(Testimony { needs_all_peers: true, ..Testimony::default() }));
+    let mut asked = solo.wait(SECOND);
+    let word = find!(asked.recovery(), RecoveryMessage::WantNewest(it) => *it).unwrap();
+    OTHERS.into_iter().for_each(|id| solo.send(id, RecoveryMessage::YourStamp(incarnation, None)));
+    for _ in 0..long.as_millis() / 250 {
+        for question in asked.recovery() {
+            let RecoveryMessage::WantNewest(nonce) = *question else { continue };
+            for id in OTHERS.into_iter().filter(|id| (*id, nonce) != (3, word)) {
+                solo.send(id, RecoveryMessage::Newest(nonce, Box::new(no_block())));
+            }
+        }
+        asked = solo.wait(Duration::from_millis(250));
+    }
+    answer(&mut solo, 3, word, no_block());
+    solo.summary().state
+}
+
+#[test]
+fn a_first_start_gives_its_slowest_peer_time_before_it_recovers() {
+    assert_eq!(first_start_beside_a_word_that_takes(2 * SECOND), VotingState::Voting);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_first_start_that_has_begun_to_abstain_votes_once_it_is_vouched_for() {
+    let state = first_start_beside_a_word_that_takes(10 * SECOND);
+    assert_ne!(state, ASKING);
+    assert_eq!(state, VotingState::Voting, "known issue: nothing ends a recorded recovery");
+}
