@@ -18,6 +18,8 @@ const IGNORE_FOR: Duration = Duration::from_secs(20);
 /// The minute that the log must reach before it orders another entry (rule X16).
 pub(crate) struct AwaitedTime {
     pub minute: Minute,
+    /// Whether more than half of the clocks are known to have reached it.
+    pub is_supported: bool,
     /// The newest block, and the lanes' minutes after it.
     pub head: BlockNumber,
     pub clocks: Clocks,

@@ -377,7 +377,7 @@ impl Instance {
         None
     }
 
-    /// Whose cuts lack the ticks that entries wait for, although those have come. A proposer cannot change its cut, so
+    /// Whose cuts lack the ticks that entries wait for, although a fresh cut could help. A proposer cannot change its cut, so
     /// an asynchronous view must be able to end without theirs (rules A5 and X16).
     fn stale_proposers(&self, cx: &Context, lanes: &Lanes) -> ValidatorSet {
         if self.leader().is_some() || !lanes.can_bring_time(&cx.env, self.number) {

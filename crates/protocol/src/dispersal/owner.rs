@@ -301,11 +301,7 @@ impl Owner {
                 sealed.passed.get_or_insert(head.block.number);
             }
         }
-        let blocks_the_lane = |it: &Header| {
-            self.tip.is_some_and(|tip| tip.generation == it.generation)
-                && cx.is_expiring(&it.nonce, head.block.number)
-        };
-        if self.live().any(|it| blocks_the_lane(&it.signed.header)) {
+        if self.chain().any(|it| cx.is_expiring(&it.nonce, head.block.number)) {
             self.leave_generation(cx, self.generation);
         }
     }
@@ -560,15 +556,24 @@ impl Owner {
         self.live().map(|it| &it.signed.header)
     }
 
-    /// Seals a tick that names `minute` (rule X16). A full lane may be waiting for it, so it can take the one batch
-    /// that voters allow beyond the allowance.
+    /// Those of them that are not of a generation that it has left.
+    pub fn chain(&self) -> impl Iterator<Item = &Header> {
+        self.headers().filter(|it| self.tip.is_some_and(|tip| tip.generation == it.generation))
+    }
+
+    /// A full lane may be waiting for its tick, so that can take the one batch that voters allow beyond the allowance.
+    pub fn has_room_for_tick(&self, cx: &Context) -> bool {
+        self.live().count() <= cx.env.own_quota().unordered_batches()
+    }
+
+    /// Seals a tick that names `minute` (rule X16).
     pub fn seal_tick(
         &mut self,
         cx: &mut Context,
         head: &FullBlock,
         minute: Minute,
     ) -> Option<Header> {
-        let has_room = self.live().count() <= cx.env.own_quota().unordered_batches();
+        let has_room = self.has_room_for_tick(cx);
         let header = Header::tick(&self.tip.filter(|_| has_room)?, minute, cx.env.rng.random());
         self.seal_empty(cx, head, header);
         Some(header)

@@ -33,10 +33,12 @@ impl Lanes {
         clocks.after(&Vec::from_iter(headers), env.thresholds.n).median()
     }
 
-    /// Whether entries wait for the time, and a fresh cut in `instance` could bring it.
+    /// Whether entries wait for the time, and a fresh cut in `instance` could bring it, or the opening that makes room for a tick.
     pub fn can_bring_time(&self, env: &Env, instance: BlockNumber) -> bool {
-        env.awaited.as_ref().is_some_and(|it| instance == it.head.next())
-            && self.has_awaited_ticks(env)
+        env.awaited.as_ref().filter(|it| instance == it.head.next()).is_some_and(|it| {
+            self.has_awaited_ticks(env)
+                || (it.is_supported && self.claimed().any(|tip| tip.height.0 == 1))
+        })
     }
 
     /// Whether the log's time allows a vote for a cut with these `tips`.

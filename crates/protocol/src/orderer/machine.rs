@@ -18,7 +18,6 @@ use crate::backoff::Backoff;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
 use crate::context::Context;
 use crate::dispersal::{Lanes, Owner};
-use crate::env::AwaitedTime;
 use crate::handover::{Ending, Epochs};
 use crate::ledger::Ledger;
 use crate::policy::{Policy, Tuning};
@@ -160,12 +159,10 @@ impl Orderer {
     /// Decides whether entries wait for the log's time. No vote may go by an earlier look or head (rule X16).
     fn look_at_clock(&mut self) {
         let head = self.ledger.head();
-        let awaited =
-            |minute| AwaitedTime { minute, head: head.block.number, clocks: head.clocks.clone() };
         let ticks_bring = |env: &_| self.lanes.claimed_time(env, &head.clocks);
         let awaits_coin = self.agreement.has_released_share(head.block.number.next());
         let env = &mut self.cx.env;
-        env.awaited = self.policy.awaited_minute(env, head, ticks_bring, awaits_coin).map(awaited);
+        env.awaited = self.policy.awaited_time(env, head, ticks_bring, awaits_coin);
     }
 
     /// Answers about clocks show that the order can move. So only a validator that can vote, also on batches, gives

@@ -32,9 +32,9 @@ impl Votes for Disperser {
     }
 }
 
-/// The ticks that are on their way, lowest first.
+/// The ticks that are on their way, lowest first. One of a generation that the lane has left is dispersed no more.
 fn ticks(owner: &Owner) -> impl Iterator<Item = (BatchId, Minute)> {
-    owner.headers().filter_map(|it| Some((it.id(), it.minute()?)))
+    owner.chain().filter_map(|it| Some((it.id(), it.minute()?)))
 }
 
 pub(super) struct OwnLane<'a> {
@@ -96,7 +96,17 @@ impl OwnLane<'_> {
         let named = ticks(owner).last().map_or(head.clocks.of(cx.me()), |(_, minute)| minute);
         let Some(minute) = policy.ticker.due(&mut cx.env, head.block.time(), named) else { return };
         // One tick without a certificate is enough, however long a stall lasts.
-        while ticks(owner).last().is_none_or(|(id, _)| owner.disperser.is_certified(id))
+        let may_tick =
+            |it: &Owner| ticks(it).last().is_none_or(|(id, _)| it.disperser.is_certified(id));
+        // The batches of a full lane would wait for the tick, and the tick for their room. An opening needs none.
+        if cx.env.awaited.as_ref().is_some_and(|it| named < minute.min(it.minute))
+            && may_tick(owner)
+            && !owner.has_room_for_tick(cx)
+            && owner.chain().any(|it| it.height.0 > 1)
+        {
+            owner.leave_generation(cx, owner.generation());
+        }
+        while may_tick(owner)
             && policy.has_room(&owner.disperser)
             && let Some(header) = owner.resume(cx, head, true).or_else(|| {
                 owner.seal_tick(cx, head, minute).inspect(|_| policy.ticker.on_sealed(&cx.env))

@@ -32,7 +32,7 @@ use super::unfit::{OpenView, Unfit};
 use super::unordered::Unordered;
 use super::view_timer::ViewTimer;
 use crate::carry::StreamId;
-use crate::env::Env;
+use crate::env::{AwaitedTime, Env};
 use crate::wire::{
     AgreementMessage, Complaint, ComplaintReport, Decision, RoundTrips, ViewMessage,
 };
@@ -333,13 +333,13 @@ impl Policy {
     }
 
     /// The minute that the log must reach before it orders an entry, if its `head` lacks one (rule X16).
-    pub fn awaited_minute(
+    pub fn awaited_time(
         &mut self,
         env: &mut Env,
         head: &FullBlock,
         ticks_bring: impl FnOnce(&Env) -> Option<Minute>,
         awaits_coin: bool,
-    ) -> Option<Minute> {
+    ) -> Option<AwaitedTime> {
         let leaders_time = self.view_timer.leaders_time(env, &self.links);
         self.ticker.look(env, head, NextBlock { ticks_bring, leaders_time, awaits_coin })
     }

@@ -14,7 +14,7 @@ use super::parameters::ordering::ticker::{
 use super::time_lag::{NextBlock, Silences, TimeLag};
 use super::trusted_clock::{Bounds, TrustedClock};
 use crate::clock::ClockReading;
-use crate::env::Env;
+use crate::env::{AwaitedTime, Env};
 use crate::rate_limiter::RateLimiter;
 use crate::wire::ClockClaim;
 
@@ -43,7 +43,7 @@ impl Ticker {
         env: &mut Env,
         head: &FullBlock,
         next: NextBlock<impl FnOnce(&Env) -> Option<Minute>>,
-    ) -> Option<Minute> {
+    ) -> Option<AwaitedTime> {
         let (agreed, word) = (head.block.time(), self.lag.as_ref().map(|it| it.word(env)));
         self.time = self.clock.as_mut()?.bounds(env, agreed, word.unwrap_or_default());
         let has_time = env.rules.protocol.has_time()
@@ -63,7 +63,14 @@ impl Ticker {
         }
         let needed = overdue(self.time.latest);
         let doubts = self.time.earliest < Some(needed.start());
-        lag.awaited(env, &self.silences, (agreed, needed), doubts, next)
+        let minute = lag.awaited(env, &self.silences, (agreed, needed), doubts, next)?;
+        let is_supported = lag.supported(env) >= Some(minute);
+        Some(AwaitedTime {
+            minute,
+            is_supported,
+            head: head.block.number,
+            clocks: head.clocks.clone(),
+        })
     }
 
     /// What to ask all peers now, if anything.

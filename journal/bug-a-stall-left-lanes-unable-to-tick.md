@@ -1,0 +1,31 @@
+# A stall left lanes unable to tick
+
+## How it showed
+We traced [the simulator's pauses after wrong clocks](failing-seeds-with-wrong-clocks.md). In most of them the voters waited their whole 70 s for the ticks of honest lanes.
+Short stories then showed the same with right clocks and no liar: saving resumed 82 s after a stall, and the first entries had a time that was minutes old.
+
+## Cause
+A lane could not tick until its batches were ordered, and those waited for the tick. That came about in two ways.
+
+- **A tick of an abandoned generation.** A lane seals no tick while its newest lacks a certificate. That included the ticks of a generation that it had left, which never get one.
+  A restart in a stall is enough for that if the lane carries a signed batch. The opening would have voided them, but it cannot be ordered by itself once an entry follows it.
+- **A full lane.** A tick may take one batch beyond the allowance. If the stall outlasts that tick's minute, there is no room for another.
+
+## Fix
+Only the ticks of the present generation count.
+
+A lane that has no room for the awaited tick leaves its generation. The opening needs no allowance, and nothing can follow it until it is ordered. That voids the backlog, and the tick is sealed before the backlog is sealed again.
+An asynchronous view may still have stale cuts from before the stall, so a voter that holds such an opening passes over them, as it does when it holds the ticks (A5).
+It does so only once more than half of the clocks have reached the minute. Without that, the simulator saw a validator with a fast clock release its share while the log was on time.
+
+| other options | why not |
+| --- | --- |
+| Keep more of the allowance for ticks. | While only the order stands still, each minute takes another batch, so no reserve is enough. |
+| Vote for entries that the voter has known since before the minute. | A restart forgets that, and a new disk never knew it. |
+| Pass over stale cuts whenever any empty batch waits. | A single tick would end views that are about to get the others. |
+
+## What it costs
+After such a stall a full lane disperses its backlog again, and its gateways resend their batches.
+
+## Tests
+`a_carrier_that_is_restarted_in_a_stall_ticks_again` and `a_lane_that_was_full_when_a_stall_began_ticks_again`, in the simulator. The second also fails without the change to A5.
