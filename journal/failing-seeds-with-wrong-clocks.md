@@ -16,4 +16,4 @@ So [the new wait for the time](whom-entries-wait-for.md) may have made pauses li
 `a_bare_quorum_saves_within_three_minutes_of_wrong_clocks` plays the first two, and is expected to fail.
 
 With `--mirrors`, seed 902100285 fails because a gateway backs off for 141 s, as rule X8 allows in so slow a log. Given longer, it pays its keys.
-`a_gateway_does_not_leave_a_slow_chain_to_an_idle_copy_for_minutes` is its expected failure.
+That [has been mended](bug-gateway-yielded-to-an-idle-copy.md).

@@ -436,6 +436,10 @@ impl Payer {
                 let (save, random) = (self.carriers.usual_save(), self.network.random(self.now));
                 self.yields_until = self.now + self.back_off.on_lost(save, random);
             }
+            if !link.keys.is_empty() {
+                let latest = self.now + self.back_off.after_others_payment();
+                self.yields_until = self.yields_until.min(latest);
+            }
             self.to_store.push_back(Output::Link(Box::new(link)));
         }
         match self.reader.newest().copied() {

@@ -3,6 +3,7 @@
 //! A takeover kills the writer's unanswered batches. So where a save takes longer than the wait, copies with
 //! pending keys would take turns for ever and pay nothing. Each further term without a payment doubles it,
 //! and at once to the time of two saves, since several copies would need minutes to get there one step at a time.
+//! Once another copy has paid, the long wait has served its purpose, and at most the usual one is left.
 
 use std::time::Duration;
 
@@ -16,11 +17,18 @@ pub struct BackOff {
     losses: u32,
     /// Whether one has counted since it last lost the chain.
     has_paid: bool,
+    /// Its last wait, before any doubling.
+    usual: Duration,
 }
 
 impl BackOff {
     pub fn on_paid(&mut self) {
-        *self = Self { losses: 0, has_paid: true };
+        (self.losses, self.has_paid) = (0, true);
+    }
+
+    /// How much longer to wait at most, now that another copy has paid.
+    pub fn after_others_payment(&self) -> Duration {
+        self.usual
     }
 
     /// How long to wait, now that it has lost the chain. A `save` has lately taken at least so long.
@@ -28,7 +36,7 @@ impl BackOff {
         let usual = BACK_OFF + BACK_OFF_SPREAD.mul_f64(f64::from(random.0[0]) / 256.0);
         let is_enough = |doublings: &u32| self.has_paid || BACK_OFF * (1 << doublings) / 2 >= save;
         let doublings = (self.losses..MOST_DOUBLINGS).find(is_enough).unwrap_or(MOST_DOUBLINGS);
-        *self = Self { losses: doublings + 1, has_paid: false };
+        *self = Self { losses: doublings + 1, has_paid: false, usual };
         usual * (1 << doublings)
     }
 }

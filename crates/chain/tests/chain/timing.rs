@@ -59,6 +59,25 @@ fn a_standby_pays_in_two_saves_and_the_old_writer_yields_for_some_seconds() {
 }
 
 #[test]
+fn a_copy_yields_for_long_only_until_the_other_has_paid() {
+    let mut world = World::new();
+    let (mut first, mut second) = (world.start(config(0)), world.start(config(0)));
+    // With each term in which it pays nothing, its wait doubles.
+    for _ in 0..5 {
+        for copy in [&mut first, &mut second] {
+            world.run_for(copy, seconds(1));
+            copy.payer.handle_claim(world.now);
+            world.run_until(copy, |it| it.payer.role() == Role::Writer);
+        }
+    }
+    world.run_for(&mut first, seconds(60));
+    assert_eq!(first.payer.role(), Role::Yielding);
+    world.pay(&mut second, "k");
+    let wait = world.run_until(&mut first, |it| it.payer.role() == Role::Standby);
+    assert!((seconds(5)..seconds(11)).contains(&wait), "{wait:?}");
+}
+
+#[test]
 fn payments_are_saved_however_long_a_save_takes() {
     let mut world = World::new();
     let mut copy = writer(&mut world, config(0));

@@ -213,10 +213,8 @@ fn histories_in_which_leases_end_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_gateway_does_not_leave_a_slow_chain_to_an_idle_copy_for_minutes() {
-    let outcome = std::panic::catch_unwind(|| tidelog_sim::play_mirrors(902_100_285));
-    assert!(outcome.is_ok(), "known issue: it backs off for up to 160 s");
+    tidelog_sim::play_mirrors(902_100_285);
 }
 
 #[test]
