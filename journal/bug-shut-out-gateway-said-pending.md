@@ -16,7 +16,7 @@ While its home denies it the right to submit and no other node grants that, a ga
 To let a former client fetch the proof instead would not have helped a gateway that was merely taken off the lists.
 
 An independent test of the fix then stopped the home, which lifted the denial. Now only a node that admits the gateway does that.
-If the home is down from the start, keys are still taken, since the others' denials are just what a gateway sees that is listed only at its home.
+A home that is down first [took another fix](bug-struck-gateway-whose-home-was-down.md).
 
 It tries its right every 10 s, so it can take keys for that long. `cut_off` still needs proof, and the alert is `GatewayCannotPay`.
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 use rustix::process::Signal;
 use tidelog_core::Digest;
 
-use crate::gateway::harness::{App, insist, send, start};
+use crate::gateway::harness::{App, insist, logged, send, start};
 use crate::harness::{Cluster, Process, TIMEOUT, until};
 
 const CLUSTER_FILE: &str = ".tidelog/cluster.toml";
@@ -107,6 +107,34 @@ async fn so_it_does_though_another_has_given_it_one_of_its_two_rights() {
     let (_gateway, app) = start(&cluster, &IDENTITY);
     cluster.start(2);
     pays_and_reads(&app).await;
+}
+
+/// A denial by nodes that have never admitted it says nothing about its home.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_whose_home_is_down_takes_no_key_once_the_others_have_shut_it_out() {
+    let mut cluster = locked([Some(BOTH), Some("'read'"), Some("'read'"), Some("'read'")]);
+    (0..4).for_each(|node| cluster.start(node));
+    let (_gateway, app) = start(&cluster, &[&["--node", "0"][..], &IDENTITY].concat());
+    assert_eq!(insist(app.post("at home", "", "10")).await.0, 200);
+    cluster.kill(0);
+    app.until_metric("can_pay", 0).await;
+    let _waiting = tokio::spawn(send(app.post("pending", "", "10")));
+    app.until_metric("pending", 1).await;
+
+    let mut change_at_others = |from: &str, to: &str| {
+        for node in 1..4 {
+            cluster.kill(node);
+            cluster.edit(&cluster.config(node), &format!("[{from}]"), &format!("[{to}]"));
+            cluster.start(node);
+        }
+    };
+    change_at_others("'read'", BOTH);
+    app.until_metric("pending", 0).await;
+    app.until_metric("can_pay", 1).await;
+    change_at_others(BOTH, "'read'");
+    until("it knows", || logged(&cluster).contains("no other node admits"));
+    let (status, problem) = send(app.post("new", "", "10")).await;
+    assert!(status == 503 && problem.to_string().contains("denies access"), "{problem}");
 }
 
 #[test]

@@ -1,12 +1,15 @@
 //! What all requests use.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::StreamExt;
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidelog_client::{Client, Error, Right};
-use tidelog_core::Digest;
+use tidelog_core::{Digest, ValidatorId};
 use tokio::time::{sleep, timeout};
 
 use crate::Refusal;
@@ -19,6 +22,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often it tries the right that it needs most, and how often while that fails.
 const TRY_RIGHT_EVERY: Duration = Duration::from_secs(10);
 const TRY_AGAIN_EVERY: Duration = Duration::from_secs(1);
+/// How many validators beside its home it asks at once, until one has admitted it.
+const SAMPLED: usize = 3;
 
 pub struct Shared {
     payments: Option<Payments>,
@@ -28,6 +33,8 @@ pub struct Shared {
     client: Client,
     /// Why no node let it submit at its last try, or read if it only reads.
     trouble: Mutex<Option<Error>>,
+    /// The validators that have let it submit since its start.
+    admitted_by: Mutex<BTreeSet<ValidatorId>>,
 }
 
 impl Shared {
@@ -39,6 +46,7 @@ impl Shared {
             metrics,
             client,
             trouble: Mutex::default(),
+            admitted_by: Mutex::default(),
         }
     }
 
@@ -57,6 +65,20 @@ impl Shared {
 
     /// Lets an idle gateway notice that it has lost its right, or its way to the nodes. This adds nothing to the log.
     pub async fn watch_rights(&self) -> Infallible {
+        join(self.keep_trying_right(), self.learn_who_admits()).await.0
+    }
+
+    /// Finds out whether it is listed beyond its home, while that can still be seen.
+    async fn learn_who_admits(&self) {
+        let is_known = || self.admitted_by.lock().iter().any(|it| *it != self.client.home());
+        while self.payments.is_some() && !is_known() {
+            let others = self.client.chains().candidates().into_iter().skip(1).take(SAMPLED);
+            join_all(others.map(|it| self.try_to_submit(it))).await;
+            sleep(TRY_RIGHT_EVERY).await;
+        }
+    }
+
+    async fn keep_trying_right(&self) -> Infallible {
         let mut pause = TRY_RIGHT_EVERY;
         loop {
             sleep(pause).await;
@@ -78,10 +100,26 @@ impl Shared {
         if self.payments.is_none() {
             return self.reads.prefix().await.map(drop);
         }
-        let ask = |validator| Box::pin(self.client.try_right(validator, Right::Submit));
-        let Err(at_home) = ask(self.client.home()).await else { return Ok(()) };
-        let anywhere = select_ok(self.client.chains().candidates().into_iter().map(ask));
-        anywhere.await.map(drop).map_err(|_| at_home)
+        let Err(mut trouble) = self.try_to_submit(self.client.home()).await else { return Ok(()) };
+        let candidates = self.client.chains().candidates().into_iter();
+        let mut tries: FuturesUnordered<_> = candidates.map(|it| self.try_to_submit(it)).collect();
+        while let Some(tried) = tries.next().await {
+            let Err(error) = tried else { return Ok(()) };
+            // Others also deny a gateway that is listed only at its home, so that counts only if it is a change.
+            if let Error::Denied { validator, .. } = &error
+                && self.admitted_by.lock().contains(validator)
+                && !matches!(trouble, Error::Denied { .. })
+            {
+                trouble = error;
+            }
+        }
+        Err(trouble)
+    }
+
+    async fn try_to_submit(&self, validator: ValidatorId) -> Result<(), Error> {
+        self.client.try_right(validator, Right::Submit).await?;
+        self.admitted_by.lock().insert(validator);
+        Ok(())
     }
 
     fn denial(&self) -> Option<Refusal> {
