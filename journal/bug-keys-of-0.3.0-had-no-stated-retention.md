@@ -43,7 +43,9 @@ Outside that exception, every account that has paid under 0.3.0 needs `--lower-k
 That includes a lone gateway that has once taken over from itself, as for a deadline.
 No rule can spare it that, since the folder and the log of a pair with equal hours are the same as those of the first case above.
 
-## What it does not cover
+## What it did not cover
+
+We have since [dropped the exception](bug-lone-folder-went-by-its-own-hours.md), [mended the last point](bug-spare-believed-a-thiefs-word.md), and [narrowed the one before it](bug-counter-of-0.3.0-carries-into-a-statement.md).
 
 - A folder that falls under the exception may be a copy that is given fewer hours than its original. Nothing tells it from the original with unchanged hours.
 - A gateway of 0.3.0 that only answers retries leaves no trace of its hours. A key is kept for those of the gateway that signed it.

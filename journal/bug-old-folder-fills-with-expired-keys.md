@@ -1,6 +1,6 @@
-# An old folder fills up with keys that expired while it was off
+# An old folder filled up with keys that had expired while it was off
 
-**Found by** an independent test of the gateway. It is open, and 0.3.0 dates keys in the same way.
+**Found by** an independent test of the gateway. 0.3.0 dates keys in the same way.
 
 ## How it showed
 
@@ -8,18 +8,31 @@ A standby with 1 hour and 8 MB was off for 15 hours. It then read about one fold
 
 ## The cause
 
-A folder's clock stands still while it is off, and no batch is dated earlier than the one before it. So all that it has missed is as young as its own last batch.
+A folder's clock stands still while it is off, and no batch is dated earlier than the one before it. So all that it had missed was as young as its own last batch.
 
-## The options
+## The fix
 
-| option | verdict |
+A batch's signed age holds for all keys before it too. The label now keeps, for each segment, the earliest date that any later batch shows. **A folder goes by those dates only once it is full and has no batch left to drop,** which is where it used to stop.
+It still reads every batch that it has missed, so its pending keys get their true outcomes. The script that found the bug now gets its new key paid.
+
+| other options | why not |
 | --- | --- |
-| Let a batch's signed age date all earlier segments too. | That should end the stall. But a thief's times could then make a running gateway forget keys that it has dated by its own clock, and pay them twice. |
-| Begin again as an empty folder once it is full and behind. | A thief can bring that about too, and pending keys forbid it. |
-| Do either only for what was missed before this start. | This is the one to try. We had no time left to test a change to the ageing of keys. |
+| Always go by those dates. | A busy folder is always nearly full. 33 batches with a thief's times would make it drop young keys in place of batches. |
+| Go by them only until the folder has first caught up. | One validator that is behind would end that phase too soon, and a resumed virtual machine has no such phase. |
+| Begin again as an empty folder once it is stuck. | It answers no key meanwhile, and with pending keys it would download all that it has again. A spare would need the whole chain. |
+| Put the clock forward by the first missed batch's age. | That is not safe. The folder may have read its last batch long after that was answered, and the delay would count twice. |
 
-The error of a full folder now names the remedy.
+## What it costs
 
-## The test
+A thief who signs false times and also fills the disk can now make a gateway with the stolen key forget keys, where it used to say 429. An empty folder with that key believes such times too, and the thief can repeat keys without either.
+A spare takes those dates back, and reads the forgotten keys again.
 
-`a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once` is expected to fail.
+A folder that was off for less than the retention gains little, since the missed batches show no more than their own age. If its disk cannot hold the keys of both the retention and that time, it waits for up to as long as it was off.
+One that had no room left when it stopped reads no batch, and waits for its own oldest keys to age. The error names an empty folder as the remedy for both.
+
+The label has one more date for each segment. Labels of 0.3.0 have no dates, and open as before.
+
+## The tests
+
+`a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once` hangs without the fix. `false_times_cost_a_folder_none_of_its_earlier_keys_while_it_has_batches_to_drop` and
+`a_spare_reads_again_what_a_thiefs_times_have_made_its_full_folder_forget` hold its limits.

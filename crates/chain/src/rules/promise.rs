@@ -32,9 +32,19 @@ pub struct Promise {
     pub(crate) expired_by: Option<KeyNumber>,
     /// The first slot in which a copy may have signed keys without stating their retention, as 0.3.0 does.
     pub(crate) unstated_from: Option<Slot>,
-    /// If this copy [was alone](Self::alone_before), the slot after the last such key that it has signed. Otherwise 0.
-    pub(crate) own_unstated_until: Slot,
+    /// The last batch's term, if it is one of 0.3.0.
+    unstated_term: Option<Term>,
+    pub(crate) covered: Option<Covered>,
     pub(crate) lowered: Option<Lowering>,
+}
+
+/// Keys of 0.3.0 that this copy has read, and the word that has ended their keeping. It may have been a thief's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Covered {
+    /// The first slot that may have such keys.
+    pub from: Slot,
+    /// The signing key and the slot of the batch that has stated a retention for them, if one has.
+    pub by: Option<(KeyNumber, Slot)>,
 }
 
 /// What other copies have done to the retention with one signing key. They may have been a thief's.
@@ -55,10 +65,10 @@ impl Promise {
         Self { unstated_from: (first_slot > Slot(0)).then_some(Slot(0)), ..Self::default() }
     }
 
-    /// The same for a folder that under 0.3.0 has signed all earlier batches, and forgotten them for lack of room. It
-    /// could not go on if it kept its keys of that time, so its own retention holds for those.
-    pub fn alone_before(first_slot: Slot) -> Self {
-        Self { own_unstated_until: first_slot, ..Self::default() }
+    /// What is left of it for a history that begins anew at `first_slot`, and so meets the keys of 0.3.0 again.
+    pub(crate) fn read_again_from(self, first_slot: Slot) -> Self {
+        let Self { keep, expired_by, lowered, .. } = self;
+        Self { keep, expired_by, lowered, ..Self::before(first_slot) }
     }
 
     /// What a chain has promised once it has `term`. That grows, unless the term says otherwise.
@@ -69,8 +79,8 @@ impl Promise {
         Self { keep, expired_by: self.expired_by.max(said.expired_by), ..self }
     }
 
-    /// What it has promised after the batch that has `proof`, and is read `now`. A lowering is remembered until
-    /// it has run out, or a later signing key has decided on it.
+    /// What it has promised after the batch that has `proof`, and is read `now`. Another copy's word is
+    /// remembered until a later signing key has decided on it, and a lowering only until it has run out.
     pub fn after(self, now: Duration, proof: &OrderProof, is_own: bool) -> Self {
         let Some(header) = proof.header.payer() else { return self };
         let (term, slot, shown) = (header.part.term, proof.slot, Statement::shown_by(&header));
@@ -81,13 +91,19 @@ impl Promise {
             let until = now.saturating_add(from);
             after.lowered = (!is_own).then_some(Lowering { key: term.key, slot, from, until });
         }
-        if states_all(&header) {
-            (after.unstated_from, after.own_unstated_until) = Default::default();
-        } else if header.length > 0 && !states_retention(term) {
-            match is_own && self.own_unstated_until > Slot(0) {
-                true => after.own_unstated_until = slot.next(),
-                false => after.unstated_from = self.unstated_from.or(Some(slot)),
+        // After 1,024 takeovers, a counter of 0.3.0 has the form of a statement.
+        let goes_on = |last: Term| last.key == term.key && last.counter.abs_diff(term.counter) <= 1;
+        let is_unstated = !states_retention(term) || self.unstated_term.is_some_and(goes_on);
+        after.unstated_term = is_unstated.then_some(term);
+        if is_unstated && header.length > 0 {
+            let from = *after.unstated_from.get_or_insert(slot);
+            after.covered.get_or_insert(Covered { from, by: None });
+        } else if !is_unstated && states_all(&header) {
+            if after.unstated_from.take().is_some() {
+                after.covered = self.covered.map(|it| Covered { by: Some((term.key, slot)), ..it });
             }
+            let is_own_word = is_own && term.counter & REPLACES != 0;
+            after.covered.take_if(|it| is_own_word || it.by.is_some_and(|(key, _)| key < term.key));
         }
         after
     }

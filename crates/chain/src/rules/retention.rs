@@ -108,8 +108,10 @@ impl Horizon {
 
     /// Whether an empty folder may begin at the batch `counted`. A takeover may not say all that was promised.
     pub(super) fn may_begin_at(&self, counted: &CountedBatch, age: &Age) -> bool {
-        let is_stated = age.is_stated || states_all(&counted.header) || self.lowers();
-        is_stated && counted.header.length > 0 && self.allows(counted.slot, age.get())
+        let CountedBatch { header, slot, .. } = counted;
+        let states = states_all(header) && !self.doubts(header.part.term.key, *slot);
+        let is_stated = age.is_stated || states || self.lowers();
+        is_stated && header.length > 0 && self.allows(*slot, age.get())
     }
 
     /// Whether the stated retention lets a history begin at `slot`, if all keys before that were answered `age` ago.
@@ -126,8 +128,14 @@ impl Horizon {
 
     /// The slot from which no key may be forgotten at any age, since some have a retention that nobody has stated.
     pub fn unstated_from(&self) -> Option<Slot> {
-        let from = self.reach.promised.unstated_from.filter(|_| !self.lowers());
-        from.map(|it| it.max(self.stated_until))
+        self.first_unstated().filter(|_| !self.lowers()).map(|it| it.max(self.stated_until))
+    }
+
+    /// The first slot that may have keys for which no retention is stated, or only one that may be a thief's.
+    fn first_unstated(&self) -> Option<Slot> {
+        let Promise { unstated_from, covered, .. } = self.reach.promised;
+        let doubted = covered.filter(|it| it.by.is_some_and(|(key, slot)| self.doubts(key, slot)));
+        doubted.map(|it| it.from).or(unstated_from)
     }
 
     /// Whether the history may lack such keys.
@@ -167,14 +175,8 @@ impl Horizon {
 
     /// Whether the operator's word to lower would change what the chain has promised.
     fn must_lower(&self) -> bool {
-        self.lowers() && (self.has_unstated() || self.promised_keep() > sayable(self.keep()))
-    }
-
-    /// Whether other copies must allow for keys with a longer retention than the chain states. A copy's own such
-    /// keys count for as long as it has them, since it may have been given fewer hours at its upgrade.
-    fn has_unstated(&self) -> bool {
-        let Reach { first_slot, promised, .. } = self.reach;
-        promised.unstated_from.is_some() || first_slot < promised.own_unstated_until
+        self.lowers()
+            && (self.first_unstated().is_some() || self.promised_keep() > sayable(self.keep()))
     }
 
     /// Notes that it has read to the end of the chain.
@@ -211,7 +213,7 @@ impl Horizon {
         Statement {
             keep: sayable(self.keep()),
             expired_by: has_expired.then_some(self.key),
-            has_unstated: self.has_unstated() && !lowers,
+            has_unstated: self.first_unstated().is_some() && !lowers,
         }
     }
 
@@ -255,7 +257,7 @@ impl Horizon {
     pub fn refill(&mut self, now: Duration, first_slot: Slot) {
         self.begin(now, first_slot, None);
         self.keep_ahead = Some(self.promised_keep());
-        self.reach.promised.unstated_from = Promise::before(first_slot).unstated_from;
+        self.reach.promised = self.reach.promised.read_again_from(first_slot);
     }
 
     /// Notes what the folder has left of the history.
@@ -297,7 +299,7 @@ impl Horizon {
 pub(super) struct Age {
     counted: Duration,
     uncounted: VecDeque<Duration>,
-    /// Whether a later batch states a retention for all keys before it.
+    /// Whether a later batch that is believed states a retention for all keys before it.
     is_stated: bool,
 }
 
@@ -313,7 +315,7 @@ impl Age {
 
     /// Turns the age of the batch with `header` into that of the batch before it.
     pub fn step_back(&mut self, header: &PayerHeader, is_doubted: bool) {
-        self.is_stated |= states_all(header);
+        self.is_stated |= states_all(header) && !is_doubted;
         let elapsed = if is_doubted { 0 } else { header.part.elapsed };
         self.uncounted.push_back(Duration::from_millis(elapsed));
         if self.uncounted.len() > WINDOW {

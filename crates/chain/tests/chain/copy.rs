@@ -84,9 +84,8 @@ impl Copy {
     /// Starts it again as if it had signed all of `log` itself, under 0.3.0.
     pub fn upgrade_as_writer(&mut self, now: Duration, log: &Log) {
         self.tip.as_mut().unwrap().is_own = true;
-        let promised = log
-            .chain()
-            .fold(Promise::alone_before(Slot(1)), |it, next| it.after(now, &next.proof, true));
+        let promised =
+            log.chain().fold(Promise::default(), |it, next| it.after(now, &next.proof, true));
         self.restart_with(now, Reach { promised, ..self.payer.reach() });
     }
 
@@ -95,6 +94,16 @@ impl Copy {
         self.index.retain(|_, (position, _)| position.slot >= first_slot);
         let (age, promised) = (Some(self.config.retention.keep), Promise::before(first_slot));
         self.restart_with(now, Reach { first_slot, age, promised, is_cramped });
+    }
+
+    /// Drops the keys before `first_slot`, as a full folder does once they are old enough.
+    pub fn forget_before(&mut self, now: Duration, first_slot: Slot) {
+        self.index.retain(|_, (position, _)| position.slot >= first_slot);
+        self.payer.handle_folder(
+            now,
+            Reach { first_slot, age: Some(KEEP), ..self.payer.reach() },
+            u64::MAX,
+        );
     }
 
     /// Starts it again with only the pending keys left of its folder.

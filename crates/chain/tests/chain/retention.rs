@@ -260,21 +260,15 @@ fn hours_that_were_raised_during_a_rollback_are_kept_by_every_copy() {
 }
 
 #[test]
-fn a_lone_writer_of_the_last_release_speaks_for_its_keys_only_once_it_has_forgotten_them() {
+fn a_lone_writer_of_the_last_release_does_not_speak_for_its_keys() {
     for key in [0, 1] {
         let mut world = paid_by_the_last_release();
         let mut writer = world.start(config(0));
         writer.config = config(key);
         writer.upgrade_as_writer(world.now, &world.log);
         world.pay(&mut writer, "upgraded");
-        assert_eq!(writer.payer.unstated_from(), None);
+        assert_eq!(writer.payer.unstated_from(), Some(Slot(1)));
         assert_eq!(world.start(config(key)).payer.unstated_from(), Some(Slot(1)));
-
-        let first_slot = writer.outcome("upgraded").unwrap().0.slot;
-        let reach = Reach { first_slot, age: Some(KEEP), ..writer.payer.reach() };
-        writer.payer.handle_folder(world.now, reach, u64::MAX);
-        world.pay(&mut writer, "later");
-        assert_eq!(world.start(config(key)).payer.unstated_from(), None);
     }
 }
 
@@ -469,28 +463,86 @@ fn a_standby_keeps_an_old_lowering_when_it_gets_a_spare() {
     }
 }
 
+/// A folder that has read keys of 0.3.0 and then another's word that they may be forgotten, and that other folder.
+fn after_a_word(world: &mut World) -> (Copy, Copy) {
+    let (mut usual, mut speaker) = (world.start(config(0)), world.start(lowering(0)));
+    world.pay(&mut speaker, "stated");
+    grow(world, &mut speaker, 4 * WINDOW);
+    world.run_for(&mut usual, seconds(20));
+    assert_eq!(usual.payer.unstated_from(), None);
+    (usual, speaker)
+}
+
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_spare_takes_back_a_thiefs_word_about_keys_of_the_last_release() {
+    for has_forgotten in [false, true] {
+        let mut world = paid_by_the_last_release();
+        let theft = Slot(world.log.slots.len() as u64);
+        let (mut usual, _) = after_a_word(&mut world);
+        if has_forgotten {
+            usual.forget_before(world.now, theft);
+        }
+        usual.config = with(1, |it| (it.keep, it.stolen_since) = (BRIEFLY, theft));
+        usual.restart(world.now);
+        assert_knows_k(&mut world, &mut usual);
+        grow(&mut world, &mut usual, 4 * WINDOW);
+        let mut empty = world.start(usual.config.clone());
+        assert_knows_k(&mut world, &mut empty);
+        assert_eq!([usual, empty].map(|it| it.payer.unstated_from()), [Some(Slot(1)); 2]);
+    }
+}
+
+#[test]
+fn a_spare_keeps_a_word_that_was_its_folders_own_came_before_the_theft_or_is_repeated() {
     let mut world = paid_by_the_last_release();
-    let (mut usual, mut thief) = (world.start(config(0)), world.start(lowering(0)));
-    world.pay(&mut thief, "stolen");
-    world.run_until(&mut usual, |it| it.is_saved("stolen"));
-    usual.config.signer = signer(1);
-    usual.restart(world.now);
-    assert!(usual.payer.unstated_from().is_some(), "known issue: it goes by its own hours");
+    let (mut vouched, mut own) = after_a_word(&mut world);
+    let theft = Slot(world.log.slots.len() as u64);
+    vouched.forget_before(world.now, vouched.outcome("stated").unwrap().0.slot);
+    let [mut repeated, mut waiting] = [vouched.clone(), vouched.clone()];
+    own.config = config(1);
+    vouched.config = with(1, |it| it.stolen_since = theft);
+    for copy in [&mut own, &mut vouched] {
+        copy.restart(world.now);
+        assert_eq!(copy.payer.unstated_from(), None);
+    }
+
+    repeated.config = with(1, |it| it.lowers = true);
+    repeated.restart(world.now);
+    world.pay(&mut repeated, "by the spare");
+    repeated.config = config(1);
+    waiting.config = config(1);
+    for copy in [&mut repeated, &mut waiting] {
+        copy.restart(world.now);
+        world.run_until(copy, |it| it.payer.role() != Role::Starting);
+        assert!(copy.payer.unstated_from().is_none() && !copy.is_saved("k"));
+    }
+}
+
+/// A rollback in which 0.3.0 pays "k" in its 1,024th term. Returns a folder from before that.
+fn roll_back_for_long(world: &mut World) -> Copy {
+    let mut writer = world.start(config(0));
+    world.pay(&mut writer, "before the rollback");
+    let counter = world.log.row().unwrap().term.counter + 1023;
+    let takeover = signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default());
+    world.log.order(world.now, &takeover);
+    pay_as_last_release(world);
+    writer
+}
+
+#[test]
+fn a_folder_that_has_read_the_takeovers_of_the_last_release_takes_none_for_a_statement() {
+    let mut world = World::new();
+    let mut usual = roll_back_for_long(&mut world);
+    world.run_until(&mut usual, |it| it.is_saved("199"));
+    world.pay(&mut usual, "upgraded again");
+    assert_eq!(usual.payer.unstated_from(), usual.outcome("0").map(|it| it.0.slot));
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn no_number_of_takeovers_by_the_last_release_states_a_retention() {
     let mut world = World::new();
-    let mut writer = world.start(config(0));
-    world.pay(&mut writer, "before the rollback");
-    let counter = world.log.row().unwrap().term.counter + 1023;
-    let takeover = signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default());
-    world.log.order(world.now, &takeover);
-    pay_as_last_release(&mut world);
+    roll_back_for_long(&mut world);
     assert!(world.start(config(0)).is_saved("k"), "known issue: k is new to it");
 }
 

@@ -30,6 +30,8 @@ struct Date {
     signed: Time,
     /// By this folder's clock alone.
     seen: Time,
+    /// By the signed ages of all later batches too, which show for how long the folder was off.
+    earliest: Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,7 +73,7 @@ impl Ages {
         let has_grown = trust.key == self.trust.key && trust.stolen_since > self.trust.stolen_since;
         if !trust.covers(std::mem::replace(&mut self.trust, trust)) {
             self.doubted_until = self.clock;
-            self.segments.iter_mut().flat_map(|(_, date)| date).for_each(|it| it.signed = it.seen);
+            self.dates().for_each(|it| (it.signed, it.earliest) = (it.seen, it.seen));
         }
         has_grown
     }
@@ -87,9 +89,29 @@ impl Ages {
 
     /// Notes that all keys before the newest segment were `answered_by` then. False if it has a date already.
     pub fn date(&mut self, answered_by: Time) -> bool {
-        let date = Date { signed: answered_by.max(self.doubted_until), seen: self.clock };
+        let signed = answered_by.max(self.doubted_until);
+        let date = Date { signed, seen: self.clock, earliest: signed };
         let undated = self.segments.back_mut().filter(|(_, date)| date.is_none());
         undated.map(|it| it.1 = Some(date)).is_some()
+    }
+
+    /// Notes that the next batch has this signed `age`, and returns by when it was answered.
+    pub fn note_age(&mut self, age: Duration) -> Time {
+        let answered_by = self.clock.saturating_sub(millis(age));
+        self.dates().for_each(|it| it.earliest = it.earliest.min(answered_by));
+        answered_by
+    }
+
+    /// Goes by the earliest dates, and says whether any differs. A thief's times may then age keys that the folder had
+    /// before the theft, so this is only for one that could not go on otherwise.
+    pub fn backdate(&mut self) -> bool {
+        let differs = self.dates().any(|it| it.earliest < it.signed);
+        self.dates().for_each(|it| it.signed = it.earliest);
+        differs
+    }
+
+    fn dates(&mut self) -> impl Iterator<Item = &mut Date> {
+        self.segments.iter_mut().flat_map(|(_, date)| date)
     }
 
     pub fn pop_oldest(&mut self) {

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{KeyRecord, Link, Promise, Reach, Tip, Trust, states_retention};
-use tidelog_core::{Ack, KeyNumber, OrderProof, Position, Slot, Term};
+use tidelog_chain::{KeyRecord, Link, Reach, Tip, Trust, states_retention};
+use tidelog_core::{Ack, KeyNumber, OrderProof, Position, Slot};
 
 use super::ages::{Ages, Time, duration, millis};
 use super::former_acks::{Acks, FormerAcks};
@@ -272,7 +272,7 @@ impl History {
         let before = (self.ages.promised, writer(self.ages.tip));
         self.ages.extend(&proof, tip);
         let is_news = before != (self.ages.promised, writer(tip));
-        let answered_by = self.ages.clock.saturating_sub(millis(age)).max(self.end.answered_by);
+        let answered_by = self.ages.note_age(age).max(self.end.answered_by);
         self.end = End { tip, answered_by };
         if is_news | self.ages.date(answered_by) | !self.is_labelled {
             self.write_label();
@@ -323,6 +323,11 @@ impl History {
     /// How long ago the keys of the oldest closed segment had all been answered.
     pub fn oldest_age(&self, now: Duration) -> Option<Duration> {
         self.age_before(1, now)
+    }
+
+    /// Lets its keys be as old as later batches show. False if that makes none older.
+    pub fn backdate(&mut self) -> bool {
+        self.ages.backdate()
     }
 
     /// Whether the oldest closed segment has no key from `slot` on.
@@ -470,10 +475,6 @@ fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<A
     let (trust, beginning) = (Trust { key, stolen_since: Slot(0) }, bounds[0].tip);
     let now = end.answered_by.max(0);
     let mut ages = Ages::new(now, trust, beginning);
-    // While the account's very first term lasts, no other gateway has signed anything.
-    if beginning.is_own && beginning.term == Some(Term { key: KeyNumber(0), counter: 0 }) {
-        ages.promised = Promise::alone_before(beginning.next_slot);
-    }
     let writer = |at: usize| bounds.get(at).map(|it| (it.tip.term, it.tip.is_own));
     for (at, segment) in segments.iter().enumerate() {
         // The middle of one writer's term says nothing that its ends do not.

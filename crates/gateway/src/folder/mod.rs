@@ -342,6 +342,8 @@ impl Folder {
             } else if !history.drop_batches(now, Duration::ZERO)?
                 // The open segment may date from a larger budget.
                 && !history.close_if_full(now, oversized)?
+                // Its clock stood still while it was off, so all that it has missed seems young.
+                && !history.backdate()
             {
                 break;
             }

@@ -26,12 +26,13 @@ const KEYS: [PayerKey; 2] = [PayerKey { secret: [1; 32] }, PayerKey { secret: [2
 pub const TRUST: Trust = Trust { key: KeyNumber(0), stolen_since: Slot(0) };
 pub const HOUR: Duration = Duration::from_hours(1);
 /// Its segments have the least size there is.
-pub const SMALL: Limits = Limits { disk_bytes: 4_000_000, keep: HOUR };
+pub const SMALL: Limits = Limits { disk_bytes: 4_000_000, keep: HOUR, lowers: false };
 
 #[derive(Clone, Copy)]
 pub struct Limits {
     pub disk_bytes: u64,
     pub keep: Duration,
+    pub lowers: bool,
 }
 
 static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
@@ -173,6 +174,7 @@ impl Gateway {
             validators: vec![ValidatorId(0)],
             retention: Retention {
                 keep: limits.keep,
+                lowers: limits.lowers,
                 stolen_since: trust.stolen_since,
                 ..Retention::default()
             },

@@ -43,24 +43,32 @@ fn pay_for_hours(gateway: &mut Gateway, log: &mut Log) {
     }
 }
 
+/// Starts a gateway with the operator's word that it has the highest hours that any gateway of 0.3.0 has had.
+fn with_the_operators_word(disk: &Arc<MemoryDisk>) -> Gateway {
+    Gateway::open_with(disk, Limits { lowers: true, ..SMALL }, TRUST).unwrap()
+}
+
 #[test]
-fn a_lone_writer_whose_folder_was_full_goes_on_for_good() {
+fn a_lone_writer_whose_folder_was_full_goes_on_for_good_on_the_operators_word() {
     let (disk, mut log) = folder_of_the_last_release(60, true);
-    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    let mut gateway = with_the_operators_word(&disk);
     assert_eq!(gateway.position(0).unwrap(), None);
+    gateway.pay(&mut log, 99_000..99_001, 1).unwrap();
+    drop(gateway);
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
     pay_for_hours(&mut gateway, &mut log);
     assert!(!gateway.folder.usage().is_full && log.downloads == 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_copy_of_a_lone_writers_full_folder_keeps_its_keys_for_the_originals_hours() {
     let (disk, mut log) = folder_of_the_last_release(60, true);
-    let mut copy = Gateway::open(&disk, Limits { keep: Duration::ZERO, ..SMALL }).unwrap();
-    for first in (100_000..160_000).step_by(1000) {
-        copy.pay(&mut log, first..first + 1000, 1).unwrap();
-    }
-    assert!(copy.position(59_999).unwrap().is_some(), "known issue: it goes by its own");
+    let fewer = Limits { keep: Duration::ZERO, disk_bytes: SMALL.disk_bytes / 2, ..SMALL };
+    let mut copy = Gateway::open(&disk, fewer).unwrap();
+    let until = copy.now + HOUR / 100;
+    copy.run_until(&mut log, |it| it.now >= until).unwrap();
+    assert_eq!(copy.payer.role(), Role::Starting);
+    assert!((50_000..60_000).all(|key| copy.position(key).unwrap().is_some()));
 }
 
 /// Even a folder that has signed them may be a copy, with fewer hours than its original.

@@ -29,7 +29,7 @@ fn fill(gateway: &mut Gateway, disk: &Arc<MemoryDisk>, log: &mut Log, most_bytes
 #[test]
 fn a_full_folder_has_every_key_in_135_bytes() {
     let (disk, mut log) = (memory(0), Log::new());
-    let limits = Limits { disk_bytes: 20_000_000, keep: HOUR };
+    let limits = Limits { disk_bytes: 20_000_000, ..SMALL };
     let mut gateway = Gateway::open(&disk, limits).unwrap();
     let keys = fill(&mut gateway, &disk, &mut log, limits.disk_bytes);
     println!("{} bytes a key", limits.disk_bytes / u64::from(keys));
@@ -76,7 +76,7 @@ fn old_keys_are_forgotten_only_for_room_and_young_ones_never() {
 
 #[test]
 fn an_empty_folder_counts_the_age_that_keys_had_when_it_read_them() {
-    let (mut log, roomy) = (Log::new(), Limits { disk_bytes: 1 << 30, keep: HOUR });
+    let (mut log, roomy) = (Log::new(), Limits { disk_bytes: 1 << 30, ..SMALL });
     let mut first = Gateway::open(&memory(0), roomy).unwrap();
     for round in 0..200 {
         first.now += Duration::from_secs(15);
