@@ -3,6 +3,7 @@
 ## How it showed
 We traced [the simulator's pauses after wrong clocks](failing-seeds-with-wrong-clocks.md). In most of them the voters waited their whole 70 s for the ticks of honest lanes.
 Short stories then showed the same with right clocks and no liar: saving resumed 82 s after a stall, and the first entries had a time that was minutes old.
+On real processes, two restarts in a stall of 30 s paused saving for 71 s more, and backdated 287 entries. With the fix it resumed in 4 s, and none was backdated.
 
 ## Cause
 A lane could not tick until its batches were ordered, and those waited for the tick. That came about in two ways.

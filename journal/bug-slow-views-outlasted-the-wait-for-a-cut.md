@@ -22,6 +22,7 @@ By rule V3 the voter has stopped voting in leader views before the first part is
 
 ## What it costs
 A leader with a stale cut now costs what a slow leader does, which is one and a half timeouts. The longest wait in a lag grows from 165 s to 210 s and five timeouts.
+On real processes with a timeout of 30 s, saving resumed 80 s after a start that followed a day off. Half of that is the clock's doubt.
 If asynchronous views elect nothing but stale cuts for 60 s, one can still be decided.
 
 ## Tests
