@@ -493,6 +493,19 @@ fn a_spare_takes_back_a_thiefs_word_about_keys_of_the_last_release() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_spare_takes_back_a_thiefs_word_from_before_its_folder_began() {
+    let mut world = paid_by_the_last_release();
+    after_a_word(&mut world);
+    let mut late = world.start(forgetful());
+    world.run_for(&mut late, 2 * BRIEFLY);
+    late.config.signer = signer(1);
+    late.restart(world.now);
+    world.run_until(&mut late, |it| it.payer.role() == Role::Writer);
+    assert!(late.is_saved("k"), "known issue: k is new to it");
+}
+
+#[test]
 fn a_spare_keeps_a_word_that_was_its_folders_own_came_before_the_theft_or_is_repeated() {
     let mut world = paid_by_the_last_release();
     let (mut vouched, mut own) = after_a_word(&mut world);
