@@ -51,7 +51,7 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
     // Foreign keys are triggers too, and a partition can have its own.
     let select = format!(
         "SELECT coalesce(seal, ''), xmin::text,
-             format(' %s %s', (pg_control_system()).system_identifier, $1::regclass::oid),
+             (pg_control_system()).system_identifier::text, $1::regclass::oid::text,
              (SELECT bool_or(relhastriggers OR relhassubclass) FROM pg_class
                  WHERE oid IN ($1::regclass, $2::regclass)),
              {HAS_KEYS}
@@ -59,12 +59,18 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
     );
     let row =
         client.query_typed_one(&select, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
-    let (seal, writer, place): (&str, &str, &str) =
-        (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
-    let (has_triggers, has_keys): (bool, bool) = (row.try_get(3)?, row.try_get(4)?);
-    let suffix = format!("{place}{}", if has_triggers { WITH_TRIGGERS } else { "" });
-    if let Some(found) = suffix_if_intact(seal, writer.parse()?, place) {
-        return Ok(Seal { is_current: found == suffix, suffix });
+    let (seal, writer, server, table): (&str, &str, &str, &str) =
+        (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?, row.try_get(3)?);
+    let (has_triggers, has_keys): (bool, bool) = (row.try_get(4)?, row.try_get(5)?);
+    let suffix = format!(" {server} {table}{}", if has_triggers { WITH_TRIGGERS } else { "" });
+    match judge(seal, writer.parse()?, server, table) {
+        Verdict::Intact => return Ok(Seal { is_current: seal.ends_with(&suffix), suffix }),
+        Verdict::OtherTable => bail!(Restored(format!(
+            "the table {rows} has been replaced without {position}, so it may lack rows that count as exported\n\
+             remedy: restore both from the same backup; only if you know that no row is missing, run: {}",
+            operators_word(position)
+        ))),
+        Verdict::Broken => {}
     }
     let doubt = if has_triggers || seal.ends_with(WITH_TRIGGERS) {
         "its triggers may book nothing until all other tables are back"
@@ -104,12 +110,26 @@ fn operators_word(position: &str) -> String {
     format!("UPDATE {position} SET seal = txid_current()")
 }
 
-/// What follows the transaction in `seal`, if that is the row's `writer` and the seal is of this `place`.
-fn suffix_if_intact<'a>(seal: &'a str, writer: u32, place: &str) -> Option<&'a str> {
-    let (transaction, suffix) = seal.split_at(seal.find(' ').unwrap_or(seal.len()));
+/// What a seal says of the row that it is in.
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Intact,
+    /// The row is untouched, but is about another table of entries.
+    OtherTable,
+    Broken,
+}
+
+fn judge(seal: &str, writer: u32, server: &str, table: &str) -> Verdict {
+    let mut words = seal.split(' ');
     // A row keeps only the low half of its writer's id.
-    let is_writer = transaction.parse::<u64>().ok()? as u32 == writer;
-    (is_writer && ["", place].contains(&suffix.trim_end_matches(WITH_TRIGGERS))).then_some(suffix)
+    let transaction = words.next().and_then(|it| it.parse::<u64>().ok()).map(|it| it as u32);
+    if transaction != Some(writer) || words.next().is_some_and(|it| it != server) {
+        Verdict::Broken
+    } else if words.next().is_some_and(|it| it != table) {
+        Verdict::OtherTable
+    } else {
+        Verdict::Intact
+    }
 }
 
 #[cfg(test)]
@@ -118,12 +138,13 @@ mod tests {
 
     #[test]
     fn a_seal_holds_only_for_its_transaction_server_and_table() {
-        let holds = |seal| suffix_if_intact(seal, 740, " 71 16385").is_some();
+        let verdict = |seal| judge(seal, 740, "71", "16385");
         for seal in ["740 71 16385", "740 71 16385 triggers", "4294968036 71 16385", "740"] {
-            assert!(holds(seal), "{seal}");
+            assert_eq!(verdict(seal), Verdict::Intact, "{seal}");
         }
-        for seal in ["741 71 16385", "740 72 16385", "740 71 163850", "741", ""] {
-            assert!(!holds(seal), "{seal}");
+        for seal in ["741 71 16385", "740 72 16385", "741", ""] {
+            assert_eq!(verdict(seal), Verdict::Broken, "{seal}");
         }
+        assert_eq!(verdict("740 71 163850"), Verdict::OtherTable);
     }
 }

@@ -155,7 +155,7 @@ impl Table<'_> {
             ))),
             (false, true) => bail!(Incomplete(format!(
                 "the table {rows} is gone, but {position} is still there\n\
-                 remedy: restore it, or drop that too to export everything again"
+                 remedy: restore both from the same backup, or drop that too to export everything again"
             ))),
         }
         // Waiting for another exporter's write must not hold up those of other tables.
@@ -331,7 +331,7 @@ impl Table<'_> {
         let select = format!("SELECT * FROM {position} {lock}");
         let [row] = &client.query_typed(&select, &[]).await?[..] else {
             bail!(Incomplete(format!(
-                "{position} must have exactly one row\nremedy: restore it, or drop it and {rows}"
+                "{position} must have exactly one row\nremedy: restore it and {rows} from the same backup, or drop both"
             )));
         };
         let slot = |column: &str| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));

@@ -295,3 +295,27 @@ fn an_exporter_that_starts_while_psql_loads_a_dump_of_the_last_release_waits() {
     cluster.command(&["export", "--database", &postgres.address()]).output().unwrap();
     assert!(!is_exported(&postgres), "known issue: the row has passed by the trigger");
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn old_rows_under_a_newer_position_are_refused_until_that_is_restored_too() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    postgres.query("DROP TABLE tidelog");
+    postgres.restore("-t tidelog");
+    postgres.query("ALTER TABLE tidelog ADD PRIMARY KEY (slot, index)");
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it has noticed", || {
+        assert!(!exporter.logged().contains("exporting to"), "it goes on behind a gap");
+        exporter.logged().contains("from the same backup")
+    });
+    postgres.restore("--clean --single-transaction");
+    until("the gap is filled", || {
+        exporter.assert_running();
+        is_exported(&postgres)
+    });
+}
