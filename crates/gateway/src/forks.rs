@@ -18,12 +18,16 @@ use crate::{Error, Refusal};
 /// The file that marks such a folder.
 const MARK: &str = "forked";
 const CHECK_EVERY: Duration = Duration::from_secs(10);
+/// How long a read that needs no checkpoint waits for one.
+const ROOT_WAIT: Duration = Duration::from_secs(2);
 
 /// Watches the furthest slot that any read has proven. Clones share it.
 #[derive(Clone)]
 pub struct ReadWatch {
     client: Client,
     furthest: Arc<Mutex<Option<Landmark>>>,
+    /// One that reads have passed before its root was proven again, which takes f + 1 validators that download.
+    passed: Arc<Mutex<Option<Landmark>>>,
     contradicted: Arc<SetOnce<Slot>>,
     /// Why a read could not go beyond it, until it is proven again.
     doubt: Arc<Mutex<Option<Refusal>>>,
@@ -34,6 +38,7 @@ impl ReadWatch {
         Self {
             client,
             furthest: Arc::default(),
+            passed: Arc::default(),
             contradicted: Arc::default(),
             doubt: Arc::default(),
         }
@@ -75,7 +80,7 @@ impl ReadWatch {
         loop {
             match tokio::time::timeout(CHECK_EVERY, self.contradicted.wait()).await {
                 Ok(slot) => return *slot,
-                Err(_) => drop(self.check(false).await),
+                Err(_) => drop(tokio::join!(self.check(false), self.check_passed())),
             }
         }
     }
@@ -85,8 +90,12 @@ impl ReadWatch {
     async fn check_for(&self, page: &Entries, follows: bool) -> Result<(), tidelog_client::Error> {
         use tidelog_client::Error::{Denied, Forked, Unserved};
         loop {
-            let Some(Landmark { slot, .. }) = *self.furthest.lock() else { return Ok(()) };
-            let Err(error) = self.check(false).await else { return Ok(()) };
+            let Some(last @ Landmark { slot, .. }) = *self.furthest.lock() else { return Ok(()) };
+            let check = async |follows| match page.landmark.and_then(|it| it.root) {
+                Some(_) => self.check(follows).await,
+                None => self.check_order(last, follows).await,
+            };
+            let Err(error) = check(false).await else { return Ok(()) };
             if matches!(error, Unserved(_) | Denied { .. })
                 && self.client.chains().begins_after(page.validator, slot).await
             {
@@ -98,15 +107,47 @@ impl ReadWatch {
                 return Err(error);
             }
             // The mirror may come back without that slot while a follower waits.
-            if let Ok(checked) = tokio::time::timeout(CHECK_EVERY, self.check(true)).await {
+            if let Ok(checked) = tokio::time::timeout(CHECK_EVERY, check(true)).await {
                 return checked;
             }
         }
     }
 
     async fn check(&self, follows: bool) -> Result<(), tidelog_client::Error> {
-        let watch = self.client.fork_watch(*self.furthest.lock(), follows);
-        watch.check().await.inspect(|()| *self.doubt.lock() = None).inspect_err(|error| {
+        let furthest = *self.furthest.lock();
+        self.prove(furthest, follows).await.inspect(|()| *self.doubt.lock() = None)
+    }
+
+    /// As [`Self::check`], but if no checkpoint soon proves the root of `last`, that is left for later.
+    async fn check_order(
+        &self,
+        last: Landmark,
+        follows: bool,
+    ) -> Result<(), tidelog_client::Error> {
+        self.prove(Some(Landmark { root: None, ..last }), follows).await?;
+        if last.root.is_some() {
+            match tokio::time::timeout(ROOT_WAIT, self.prove(Some(last), false)).await {
+                Ok(told @ (Ok(()) | Err(tidelog_client::Error::Forked(_)))) => told?,
+                _ => _ = self.passed.lock().get_or_insert(last),
+            }
+        }
+        *self.doubt.lock() = None;
+        Ok(())
+    }
+
+    async fn check_passed(&self) {
+        let passed = *self.passed.lock();
+        if passed.is_some() && self.prove(passed, false).await.is_ok() {
+            *self.passed.lock() = None;
+        }
+    }
+
+    async fn prove(
+        &self,
+        landmark: Option<Landmark>,
+        follows: bool,
+    ) -> Result<(), tidelog_client::Error> {
+        self.client.fork_watch(landmark, follows).check().await.inspect_err(|error| {
             if let tidelog_client::Error::Forked(slot) = error {
                 _ = self.contradicted.set(*slot);
             }

@@ -90,3 +90,24 @@ async fn read_on_at_a_mirror_that_starts_late() {
     assert!(status == 200 || why.to_string().contains("restart the gateway"), "{why}");
     assert_eq!(status, 200, "it cannot rule out a fork");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_by_topic_does_not_make_reads_of_the_whole_log_wait_for_checkpoints() {
+    let mut cluster = Cluster::created(4);
+    for config in [2, 3].map(|node| cluster.config(node)) {
+        cluster.edit(&config, "\ndata = ", "\nvote_only = true\ndata = ");
+        cluster.edit(&config, "[limits]", "[limits]\nwhole_log_mb = 1024");
+    }
+    cluster.start_all();
+    let (_gateway, app) = start(&cluster, &[]);
+    app.pay("first", "", "10").await;
+    app.log(0, "&topic=bob").await;
+    // Only one validator downloads now, and it has forgotten the other's acks.
+    [0, 1].into_iter().for_each(|node| cluster.kill(node));
+    cluster.start(0);
+    let slot = app.pay("second", "", "10").await["slot"].clone();
+
+    let read = format!("/v1/log?from={slot}");
+    let served = async { while send(app.get(&read)).await.1["entries"][0]["slot"] != slot {} };
+    tokio::time::timeout(TIMEOUT, served).await.expect("it waits for a checkpoint");
+}
