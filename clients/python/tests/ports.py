@@ -57,8 +57,8 @@ def hung_port(reached: threading.Event | None = None):
     return tcp_port(handle)
 
 
-def thin_link(address: str, bytes_per_second: int):
-    """It leads to `address`, whose answers come no faster than that."""
+def thin_link(address: str, bytes_per_second: float, upward: float = 1e9):
+    """It leads to `address`, whose answers come no faster than that. `upward` limits the requests."""
 
     def copy(source, sink, rate):
         with suppress(OSError):
@@ -69,7 +69,7 @@ def thin_link(address: str, bytes_per_second: int):
 
     def handle(near):
         with socket.create_connection(("127.0.0.1", urlsplit(address).port)) as far:
-            threading.Thread(target=copy, args=[near, far, 1e9], daemon=True).start()
+            threading.Thread(target=copy, args=[near, far, upward], daemon=True).start()
             copy(far, near, bytes_per_second)
 
     return tcp_port(handle)

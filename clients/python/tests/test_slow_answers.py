@@ -51,6 +51,13 @@ def test_an_answer_that_takes_many_timeouts_arrives_beside_a_spare_that_hangs_or
         assert [it.result() == saved.entry for it in calls] == [True] * 3
 
 
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="known issue")
+def test_an_upload_that_is_still_moving_outlasts_the_timeout(cluster):
+    # It takes 25 s or more.
+    with thin_link(cluster.addresses[0], 1e9, upward=20_000) as thin:
+        client_of(thin, cluster=cluster, timeout=3).submit(bytes(range(250)) * 2000)
+
+
 @pytest.mark.parametrize("count", [1, 4])
 def test_a_call_ends_if_all_hang(count):
     with hung_port() as hung:

@@ -61,7 +61,7 @@ fn timeout(what: String, trouble: Option<Error>) -> PyErr {
         (Some(status), Some(error)) => format!("the refusal {status} {error}"),
         (None, Some(error @ Error::Unavailable { .. })) => format!("{error}; {STALE_FILE_ADVICE}"),
         (None, Some(error)) => error.to_string(),
-        (_, None) => "none: it is just slow".into(),
+        (_, None) => "none: it is just slow, and a thin link may need a longer `timeout`".into(),
     };
     PyTimeoutError::new_err(format!("{what}; the last trouble was {trouble}"))
 }

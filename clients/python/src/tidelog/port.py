@@ -124,8 +124,9 @@ class Port:
                 if (asked := answer.headers.get("Retry-After", "")).isdecimal():
                     pause = float(asked)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
+        advice = " (a thin link may need a longer `timeout`)" if body else ""
         raise TimeoutError(
-            f"no answer in {self._timeout} s; the last trouble was {self._address}: {trouble}"
+            f"no answer in {self._timeout} s{advice}; the last trouble was {self._address}: {trouble}"
         )
 
     def _exchange(

@@ -136,6 +136,9 @@ impl Gateway {
             Ok(answer) => {
                 answer.map_err(|it| anyhow!("the gateway at {url} refuses: {}", reason(it)))
             }
+            Err(_) if trouble.is_empty() => bail!(
+                "no answer from the gateway at {url} after {after:?} (a thin link may need a longer --timeout)"
+            ),
             Err(_) => bail!("no answer from the gateway at {url} after {after:?}{trouble}"),
         }
     }
