@@ -22,7 +22,7 @@ Each write stores its transaction's id in the position's row, as the `seal`. Pos
 A restore inserts the row in its own transaction, so they differ. The seal also names the server, since all new servers count transactions from the same number, and the table of the entries, which can be replaced alone.
 `UPDATE tidelog_position SET seal = txid_current()` mends it.
 
-Tables that have no triggers, and whose seal says that they had none, book nothing. They go on unaided once their keys are back and neither `pg_restore` nor `psql` is connected.
+Tables that have no triggers, and had none, book nothing. They go on unaided once their keys are back and neither `pg_restore` nor `psql` is connected.
 Those signs also cover a trigger that was created just before the dump, while no exporter ran. A new process creates no tables while `pg_restore` is connected.
 
 The list of remembered triggers, its timer and the server's start time are gone.
@@ -35,9 +35,18 @@ The list of remembered triggers, its timer and the server's start time are gone.
 | Wait for the operator after every restore. | It stops those who have no trigger, and have relied on 0.3.0's manual, for no gain. |
 | A flag for the operator's word. | It would stay in a service's unit, and answer for every later restore. |
 
+## What a test of this fix found
+
+The first version kept only whether there had been triggers, and the operator's word erased that. `pg_restore -t` ends without an error and without triggers, so after the word 20 of 30 rows passed unbooked, where the former rule had waited.
+The row now lists the triggers in a column that the word leaves alone. Going on without one takes another statement. A list is stale only if a trigger was dropped while no exporter ran, and then only after a restore.
+The test is `the_operators_word_lets_no_row_pass_by_a_trigger_that_the_restore_has_left_out`.
+
+A role that may not read `pg_stat_activity` could not start at all. It now creates and upgrades tables as 0.3.0 did, and needs the word after every restore
+(`a_role_that_may_see_no_sessions_exports_and_waits_for_the_operator_after_a_restore`). A unique index now passes for a key. The word has no effect in a savepoint, so the remedy says to run it outside a transaction.
+
 ## Costs and limits
 
-With triggers, one statement is needed after a restore, `pg_upgrade`, a move by logical replication, or a rollback to an exporter of 0.3.0. The position has a new column, and its version is 5. A write makes as many queries as before.
+With triggers, one statement is needed after a restore, `pg_upgrade`, a move by logical replication, or a rollback to an exporter of 0.3.0. The position has two new columns, and its version is 5. A write makes as many queries as before.
 
 A new process cannot tell an empty database from a first run, nor unsealed tables with their keys from an upgrade. If `psql` is restoring those at that moment, it goes ahead. It does not wait for `psql` there, since operators have one open at most first runs.
 To close that, creating and upgrading would each need a command of their own, which would break every script for 0.3.0. `an_exporter_that_starts_while_psql_loads_a_dump_of_the_last_release_waits` is expected to fail.

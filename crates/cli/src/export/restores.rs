@@ -8,24 +8,23 @@
 //! all leave a consistent database. A restore inserts the row in a transaction of its own, which breaks the seal.
 //!
 //! **Under a broken seal nothing is written until the operator says that the restore is over.** Only tables without
-//! triggers, which book nothing, go on once no restore is to be seen. No process has to remember anything.
+//! triggers, which book nothing, go on once no restore is to be seen. The row also lists the triggers that the tables
+//! had, since a restore can end without them. So no process has to remember anything.
 
 use std::fmt;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tokio_postgres::GenericClient;
 use tokio_postgres::types::Type;
 
 use super::table::Names;
+use crate::read::printable;
 
-/// Ends the seal of tables that had triggers, so that a dump tells whether some are still to come.
-const WITH_TRIGGERS: &str = " triggers";
-/// Whether the tables `$1` and `$2` have their primary keys, which a restore adds after all rows.
-const HAS_KEYS: &str = "(SELECT count(*) = 2 FROM pg_index
-    WHERE indrelid IN ($1::regclass, $2::regclass) AND indisprimary)";
-/// Every role sees the names of all sessions' programs.
-const PROGRAMS: &str =
-    "SELECT application_name FROM pg_stat_activity WHERE datname = current_database()";
+/// Whether the tables `$1` and `$2` have their keys, which a restore adds after all rows.
+const HAS_KEYS: &str = "(SELECT count(DISTINCT indrelid) = 2 FROM pg_index
+    WHERE indrelid IN ($1::regclass, $2::regclass) AND indisunique)";
+/// The operator's word. It leaves a seal that names only its transaction, and the next exporter completes that.
+const WORD: &str = "seal = txid_current()";
 
 /// The tables have been restored, and the rest of the database may not be yet.
 #[derive(Debug)]
@@ -41,17 +40,21 @@ impl fmt::Display for Restored {
 pub struct Seal {
     /// What follows the id of its transaction.
     pub suffix: String,
-    /// Whether the row has such a seal already.
+    pub triggers: Vec<String>,
+    /// Whether the row has both already.
     pub is_current: bool,
 }
 
 /// Fails with [`Restored`] unless rows may be written. The caller has locked the position.
 pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
     let Names { rows, position } = names;
-    // Foreign keys are triggers too, and a partition can have its own.
+    // Foreign keys are hidden triggers, and a partition can have its own.
     let select = format!(
         "SELECT coalesce(seal, ''), xmin::text,
              (pg_control_system()).system_identifier::text, $1::regclass::oid::text,
+             coalesce(triggers, '{{}}'),
+             ARRAY(SELECT tgname::text FROM pg_trigger WHERE tgrelid IN ($1::regclass, $2::regclass)
+                 AND NOT tgisinternal AND tgenabled <> 'D' ORDER BY 1),
              (SELECT bool_or(relhastriggers OR relhassubclass) FROM pg_class
                  WHERE oid IN ($1::regclass, $2::regclass)),
              {HAS_KEYS}
@@ -61,53 +64,71 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
         client.query_typed_one(&select, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
     let (seal, writer, server, table): (&str, &str, &str, &str) =
         (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?, row.try_get(3)?);
-    let (has_triggers, has_keys): (bool, bool) = (row.try_get(4)?, row.try_get(5)?);
-    let suffix = format!(" {server} {table}{}", if has_triggers { WITH_TRIGGERS } else { "" });
-    match judge(seal, writer.parse()?, server, table) {
-        Verdict::Intact => return Ok(Seal { is_current: seal.ends_with(&suffix), suffix }),
-        Verdict::OtherTable => bail!(Restored(format!(
-            "the table {rows} has been replaced without {position}, so it may lack rows that count as exported\n\
-             remedy: restore both from the same backup; only if you know that no row is missing, run: {}",
-            operators_word(position)
-        ))),
-        Verdict::Broken => {}
+    let (listed, triggers): (Vec<String>, Vec<String>) = (row.try_get(4)?, row.try_get(5)?);
+    let (may_book, has_keys): (bool, bool) = (row.try_get(6)?, row.try_get(7)?);
+    let (verdict, suffix) =
+        (judge(seal, writer.parse()?, server, table), format!(" {server} {table}"));
+    if verdict == Verdict::Intact && seal.ends_with(&suffix) {
+        return Ok(Seal { suffix, is_current: listed == triggers, triggers });
     }
-    let doubt = if has_triggers || seal.ends_with(WITH_TRIGGERS) {
-        "its triggers may book nothing until all other tables are back"
-    } else if !has_keys {
-        "a primary key is still missing"
-    } else if is_connected(client, "pg_restore").await? {
-        "pg_restore is still connected"
-    } else if is_connected(client, "psql").await? {
-        "psql is still connected"
-    } else {
-        return Ok(Seal { suffix, is_current: false });
+    let run = format!("run outside a transaction: UPDATE {position} SET {WORD}");
+    ensure!(
+        verdict != Verdict::OtherTable,
+        Restored(format!(
+            "the table {rows} has been replaced without {position}, so it may lack rows that count as exported\n\
+             remedy: restore both from the same backup; only if you know that no row is missing, {run}"
+        ))
+    );
+    let missing = Vec::from_iter(listed.iter().filter(|it| !triggers.contains(it)).cloned());
+    ensure!(
+        missing.is_empty(),
+        Restored(format!(
+            "the table {rows} has been restored or replaced, and still lacks the trigger {}\n\
+             remedy: finish the restore, and note that `pg_restore -t` brings back no trigger; \
+             only to go on without, {run}, triggers = NULL",
+            printable(missing.join(", ").as_bytes())
+        ))
+    );
+    let doubt = match verdict {
+        Verdict::Intact => None,
+        _ if may_book => {
+            Some("its triggers may book nothing until all other tables are back".into())
+        }
+        _ if !has_keys => Some("a primary key is still missing".into()),
+        _ => match connected(client, &["pg_restore", "psql"]).await? {
+            Some(found) => found.first().map(|program| format!("{program} is still connected")),
+            None => Some("this role may not see whether the restore is still connected".into()),
+        },
     };
+    let Some(doubt) = doubt else { return Ok(Seal { suffix, triggers, is_current: false }) };
     bail!(Restored(format!(
         "the table {rows} has been restored or replaced, and {doubt}\n\
-         remedy: once the whole database is restored, run: {}",
-        operators_word(position)
+         remedy: once the whole database is restored, {run}"
     )))
 }
 
 /// Seals tables that have never had a seal, as those of an earlier release, unless a restore is seen to be under way.
 pub async fn adopt(client: &impl GenericClient, Names { rows, position }: &Names) -> Result<()> {
-    let update = format!(
-        "{} WHERE seal IS NULL AND {HAS_KEYS} AND 'pg_restore' NOT IN ({PROGRAMS})",
-        operators_word(position)
-    );
-    client.execute_typed(&update, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
+    if !is_pg_restore_seen(client).await? {
+        let update = format!("UPDATE {position} SET {WORD} WHERE seal IS NULL AND {HAS_KEYS}");
+        client.execute_typed(&update, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
+    }
     Ok(())
 }
 
-pub async fn is_connected(client: &impl GenericClient, program: &str) -> Result<bool> {
-    let select = format!("SELECT EXISTS ({PROGRAMS} AND application_name = $1)");
-    Ok(client.query_typed_one(&select, &[(&program, Type::TEXT)]).await?.try_get(0)?)
+pub async fn is_pg_restore_seen(client: &impl GenericClient) -> Result<bool> {
+    Ok(connected(client, &["pg_restore"]).await?.is_some_and(|it| !it.is_empty()))
 }
 
-/// It leaves a seal that names only its transaction, and the next exporter completes that.
-fn operators_word(position: &str) -> String {
-    format!("UPDATE {position} SET seal = txid_current()")
+/// Those of `programs` that are connected to the database, or `None` if this role may not see that.
+async fn connected(client: &impl GenericClient, programs: &[&str]) -> Result<Option<Vec<String>>> {
+    let may_see = "SELECT has_table_privilege('pg_stat_activity', 'SELECT')";
+    if !client.query_one(may_see, &[]).await?.try_get::<_, bool>(0)? {
+        return Ok(None);
+    }
+    let select = "SELECT ARRAY(SELECT application_name FROM pg_stat_activity
+        WHERE datname = current_database() AND application_name = ANY($1) ORDER BY 1)";
+    Ok(Some(client.query_one(select, &[&programs]).await?.try_get(0)?))
 }
 
 /// What a seal says of the row that it is in.
@@ -139,7 +160,7 @@ mod tests {
     #[test]
     fn a_seal_holds_only_for_its_transaction_server_and_table() {
         let verdict = |seal| judge(seal, 740, "71", "16385");
-        for seal in ["740 71 16385", "740 71 16385 triggers", "4294968036 71 16385", "740"] {
+        for seal in ["740 71 16385", "4294968036 71 16385", "740"] {
             assert_eq!(verdict(seal), Verdict::Intact, "{seal}");
         }
         for seal in ["741 71 16385", "740 72 16385", "741", ""] {

@@ -27,7 +27,7 @@ const SUFFIX: &str = "_position";
 const MAX_NAME_BYTES: usize = 63;
 /// The advisory lock under which tables are created: "tidelog" in ASCII.
 const CREATION_LOCK: i64 = 0x74_69_64_65_6c_6f_67;
-/// That of the tables' columns. Version 1 names none, 2 has added `payer`, 3 `time`, 4 `landmark`, and 5 `seal`.
+/// That of the tables' columns. Version 1 names none, 2 has added `payer`, 3 `time`, 4 `landmark`, and 5 `seal` and `triggers`.
 const VERSION: i32 = 5;
 const COLUMN_NAMES: &str = "slot, index, key, topics, expiry, data, payer, time";
 const COLUMNS: [Type; 8] = [
@@ -139,7 +139,7 @@ impl Table<'_> {
             (true, true) => {}
             (false, false) if is_new => {
                 ensure!(
-                    !restores::is_connected(&transaction, "pg_restore").await?,
+                    !restores::is_pg_restore_seen(&transaction).await?,
                     "pg_restore is connected to the database, and may be about to bring {rows}\n\
                      remedy: run this again once it has ended"
                 );
@@ -205,7 +205,8 @@ impl Table<'_> {
                 _ => format!("UPDATE {position} SET version = {VERSION}"),
             };
             let alter = format!(
-                "ALTER TABLE {position} ADD IF NOT EXISTS landmark text, ADD IF NOT EXISTS seal text; {alter}"
+                "ALTER TABLE {position} ADD IF NOT EXISTS landmark text, ADD IF NOT EXISTS seal text, \
+                 ADD IF NOT EXISTS triggers text[]; {alter}"
             );
             transaction.batch_execute(&alter).await.map_err(|error| {
                 let remedy = match error.code() {
@@ -235,7 +236,7 @@ impl Table<'_> {
              CREATE TABLE {position} (
                  cluster text PRIMARY KEY, topic text, first_slot bigint NOT NULL, next_slot bigint NOT NULL,
                  moved_at timestamptz NOT NULL, version integer NOT NULL DEFAULT {VERSION}, landmark text,
-                 seal text)"
+                 seal text, triggers text[])"
         );
         transaction.batch_execute(&tables).await?;
         let first = i64::try_from(first.unwrap_or_default().0)?;
@@ -266,11 +267,15 @@ impl Table<'_> {
         // The next opening migrates them.
         ensure!(version >= VERSION, Incomplete("an earlier release's tables are back".into()));
         let seal = restores::check(&transaction, self.names).await?;
-        let suffix = (&seal.suffix as _, Type::TEXT);
-        let reseal = format!("UPDATE {} SET seal = txid_current() || $1", self.names.position);
+        let (suffix, triggers) =
+            ((&seal.suffix as _, Type::TEXT), (&seal.triggers as _, Type::TEXT_ARRAY));
+        let reseal = format!(
+            "UPDATE {} SET seal = txid_current() || $1, triggers = $2",
+            self.names.position
+        );
         if !(rows.from..rows.next).contains(&next) {
             if !seal.is_current {
-                transaction.execute_typed(&reseal, &[suffix]).await?;
+                transaction.execute_typed(&reseal, &[suffix, triggers]).await?;
                 transaction.commit().await?;
             }
             return Ok(Written { next, landmark, rows: 0 });
@@ -279,11 +284,11 @@ impl Table<'_> {
         let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
         let copied =
             if new.is_empty() { 0 } else { self.copy(&transaction, new, on_progress).await? };
-        let update = format!("{reseal}, next_slot = $2, landmark = $3, moved_at = now()");
+        let update = format!("{reseal}, next_slot = $3, landmark = $4, moved_at = now()");
         let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(landmark));
         let text = landmark.as_ref().map(serde_json::to_string).transpose()?;
         transaction
-            .execute_typed(&update, &[suffix, (&end, Type::INT8), (&text, Type::TEXT)])
+            .execute_typed(&update, &[suffix, triggers, (&end, Type::INT8), (&text, Type::TEXT)])
             .await?;
         transaction.commit().await?;
         Ok(Written { next: rows.next, landmark, rows: copied })

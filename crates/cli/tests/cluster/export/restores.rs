@@ -151,7 +151,7 @@ fn an_exporter_waits_for_its_triggers_at_a_new_server() {
     fs::write(postgres.dump(), dump).unwrap();
     postgres.restore("--exit-on-error");
     postgres.query("DROP TRIGGER book ON tidelog");
-    // Now only the seal tells that the table has had a trigger.
+    // Now only the position's row tells that the table has had a trigger.
     postgres.query("VACUUM tidelog");
     let exporter = Exporter::start(&cluster, &postgres, &[]);
     assert_booked_after(|| drop(postgres.query(TRIGGER)), (&cluster, &postgres), exporter);
@@ -237,7 +237,7 @@ fn an_exporter_migrates_a_restored_dump_of_the_last_release() {
     let mut exporter = Exporter::start(&cluster, &postgres, &[]);
     until("it follows", || exporter.logged().contains("exporting to"));
     postgres.query(
-        "ALTER TABLE tidelog_position DROP landmark, DROP seal; UPDATE tidelog_position SET version = 3",
+        "ALTER TABLE tidelog_position DROP landmark, DROP seal, DROP triggers; UPDATE tidelog_position SET version = 3",
     );
     cluster.submit(0, "pay alice");
     until("it goes on", || {
@@ -285,7 +285,7 @@ fn a_follower_exits_for_a_right_that_it_lacks_at_its_start() {
 fn an_exporter_that_starts_while_psql_loads_a_dump_of_the_last_release_waits() {
     let (cluster, postgres) = bank();
     postgres.query(
-        "ALTER TABLE tidelog_position DROP landmark, DROP seal; UPDATE tidelog_position SET version = 3;
+        "ALTER TABLE tidelog_position DROP landmark, DROP seal, DROP triggers; UPDATE tidelog_position SET version = 3;
          DROP TRIGGER book ON tidelog",
     );
     let _restore = postgres.silent_session("SELECT pg_sleep(1000)");
@@ -318,4 +318,40 @@ fn old_rows_under_a_newer_position_are_refused_until_that_is_restored_too() {
         exporter.assert_running();
         is_exported(&postgres)
     });
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn the_operators_word_lets_no_row_pass_by_a_trigger_that_the_restore_has_left_out() {
+    let (cluster, postgres) = bank();
+    export(&cluster, &postgres, &[]);
+    postgres.dump();
+    postgres.restore("--clean -t tidelog -t tidelog_position -t wallet");
+    cluster.submit(0, "pay alice");
+    postgres.query(RESTORE_IS_OVER);
+    let refused = refusal(&cluster, &postgres, &[]);
+    assert!(refused.contains("still lacks the trigger book"), "{refused}");
+
+    postgres.query(&TRIGGER.replace("TRIGGER book", "TRIGGER renamed"));
+    postgres.query(refused.split_once("transaction: ").unwrap().1);
+    export(&cluster, &postgres, &[]);
+    assert_eq!(postgres.query("TABLE wallet"), "1");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_role_that_may_see_no_sessions_exports_and_waits_for_the_operator_after_a_restore() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    postgres.query(
+        "CREATE ROLE robot LOGIN; GRANT CREATE ON SCHEMA public TO robot;
+         REVOKE SELECT ON pg_stat_activity FROM PUBLIC",
+    );
+    let as_robot = ["export", "--database", &postgres.address().replace("postgres@", "robot@")];
+    cluster.ok(&as_robot);
+    postgres.dump();
+    postgres.restore("--clean");
+    assert!(cluster.refusal(&as_robot).contains(RESTORE_IS_OVER));
+    postgres.query(RESTORE_IS_OVER);
+    cluster.ok(&as_robot);
 }
