@@ -65,7 +65,7 @@ fn the_survivors_of_more_than_f_lost_disks_export_the_log() {
     assert!(ending.contains(COMPLETE), "{ending}");
     assert_eq!(export.lines().count(), PAYMENTS.len());
 
-    // 4. Hold that against the clients' receipts.
+    // 5. Hold that against the clients' receipts.
     for (nth, line) in export.lines().enumerate() {
         let file = format!("{nth}.json");
         cluster.ok(&["verify", &file]);
@@ -161,4 +161,34 @@ async fn and_all_after_the_slots_that_it_has_thinned() {
     leave_one(&mut cluster);
     let slot = saved[0].split_once('.').unwrap().0.parse().unwrap();
     assert_eq!(on_its_own_word(&cluster, slot).await, PAYMENTS);
+}
+
+#[test]
+fn survivors_that_only_vote_give_what_lies_behind_a_slot_that_they_cannot_rebuild() {
+    let mut cluster = cramped();
+    (0..4).for_each(|node| cluster.edit(&config(node), "\ndata = ", "\nvote_only = true\ndata = "));
+    cluster.start_all();
+    // Of the survivors 0 and 3, only one has a chunk of the first payment, and both have one of the second.
+    cluster.kill(3);
+    cluster.submit(1, PAYMENTS[0]);
+    cluster.start(3);
+    cluster.until_voting(3);
+    cluster.kill(2);
+    let saved = cluster.submit(3, PAYMENTS[1]);
+    [0, 1, 3].into_iter().for_each(|node| cluster.kill(node));
+
+    says(OPERATIONS, "start the survivors again with `vote_only = true`");
+    [0, 3].into_iter().for_each(|node| cluster.start(node));
+    let slot = saved.split_once('.').unwrap().0;
+    let ask = |index| cluster.get(3, &format!("/v1/receipts/{slot}/{index}"));
+    let mut answer = Default::default();
+    until("it has rebuilt the batch", || {
+        answer = ask(0);
+        answer.0 == 200
+    });
+    let receipt: Value = serde_json::from_str(&answer.1).unwrap();
+    assert_eq!(receipt["transaction"], STANDARD.encode(PAYMENTS[1]));
+    fs::write(cluster.path("receipt.json"), answer.1).unwrap();
+    cluster.ok(&["verify", "receipt.json"]);
+    until("it says where the batch ends", || ask(1).1.contains("holds 1 transactions"));
 }
