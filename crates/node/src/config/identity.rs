@@ -80,7 +80,8 @@ impl Identity {
                     .find(|it| it.signing_key == secret.public());
                 let listed = listed.ok_or_else(|| {
                     let remedy = format!(
-                        "list it with `tidelog found set-mirrors --add`, or {remedy}; {if_new}"
+                        "if a charter has added it, run `tidelog charter update` on the cluster file; {if_new}; before \
+                         the first charter, list it with `tidelog found set-mirrors --add`; otherwise {remedy}"
                     );
                     FileError::new(key, "the cluster file lists no mirror with this key", remedy)
                 })?;

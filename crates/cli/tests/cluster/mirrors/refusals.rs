@@ -63,7 +63,7 @@ fn the_key_or_folder_of_another_node_is_refused_and_left_whole() {
             MIRROR,
             "node.key",
             "../../other/mirror-4/node.key",
-            "lists no mirror with this key",
+            "no mirror with this key\nremedy: if a charter has added it, run `tidelog charter update`",
         ),
         ("mirror", MIRROR, "\"data\"", "\"../node-0/data\"", "node 0 of cluster"),
         ("mirror", MIRROR, "\"data\"", "\"../mirror-5/data\"", "node 5 of cluster"),
