@@ -6,7 +6,7 @@
 
 **Cause.** The check gave rustls only the port's own certificate, and no name. A reload also skipped it if only the rest of the chain had changed.
 
-**Fix.** The check wants a `subjectAltName`, and one unexpired certificate of the issuer if the chain has any. The whole chain decides whether a certificate is new.
+**Fix.** The check wants a `subjectAltName`, and one valid certificate of the issuer if the chain has any. A second test found that it must also have the signing key, and have begun. The whole chain decides whether a certificate is new.
 Giving rustls the whole chain would have been less code. But without the clients' roots it calls a chain expired for a spare cross-certificate that clients never use.
 
-**Tests.** `a_chain_is_refused_if_all_that_it_has_of_the_issuer_has_expired` and `a_new_certificate_that_clients_would_reject_is_refused`.
+**Tests.** `a_chain_is_refused_if_it_has_only_unusable_certificates_of_the_issuer` and `a_new_certificate_that_clients_would_reject_is_refused`.

@@ -17,9 +17,9 @@ use tokio_rustls::rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, ServerConfig,
     SignatureScheme,
 };
-use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::{Certificate, TbsCertificate};
 
 use crate::client::{Credential, Entry};
 use crate::error::UnusablePem;
@@ -66,12 +66,9 @@ impl Tls {
     /// Why clients would reject the port's certificate now, even if they trust its issuer.
     pub(crate) fn certificate_problem(&self) -> Option<&'static str> {
         // The library checks all else before it looks for an issuer, of which it is given none.
-        let (issuers, now) = (RootCertStore::empty(), UnixTime::now());
-        let verdict = ParsedCertificate::try_from(&self.chain[0]).and_then(|certificate| {
-            verify_server_cert_signed_by_trust_anchor(&certificate, &issuers, &[], now, &[])
-        });
+        let now = UnixTime::now();
         use CertificateError::*;
-        match verdict.err()? {
+        match self.verify(&RootCertStore::empty(), now).err()? {
             Error::InvalidCertificate(UnknownIssuer) => self.problem_of_names_or_issuer(now),
             Error::InvalidCertificate(Expired | ExpiredContext { .. }) => {
                 Some("has expired; renew it")
@@ -93,10 +90,26 @@ impl Tls {
         if matches!(own.get::<SubjectAltName>(), Ok(None)) {
             return Some("names no host; make one with a `subjectAltName`");
         }
-        let others = self.chain[1..].iter().filter_map(parse);
-        let expiries = others.filter(|it| it.subject == own.issuer).map(|it| it.validity.not_after);
-        let latest = expiries.map(|it| it.to_unix_duration().as_secs()).max()?;
-        (latest < now.as_secs()).then_some("comes with its issuer's expired one; replace that")
+        let issuers = self.chain[1..].iter().filter_map(|it| Some((it, parse(it)?)));
+        let mut issuers = issuers.filter(|(_, it)| it.subject == own.issuer).peekable();
+        issuers.peek()?;
+        let is_usable = issuers.any(|(issuer, TbsCertificate { validity, .. })| {
+            let [from, until] =
+                [validity.not_before, validity.not_after].map(|it| it.to_unix_duration().as_secs());
+            let mut trusted = RootCertStore::empty();
+            _ = trusted.add(issuer.clone());
+            (from..=until).contains(&now.as_secs())
+                && self.verify(&trusted, now) != Err(CertificateError::BadSignature.into())
+        });
+        (!is_usable).then_some(
+            "comes with an issuer's certificate that is not valid now, or has another key; replace that",
+        )
+    }
+
+    fn verify(&self, trusted: &RootCertStore, now: UnixTime) -> Result<(), Error> {
+        let own = ParsedCertificate::try_from(&self.chain[0])?;
+        let algorithms = crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+        verify_server_cert_signed_by_trust_anchor(&own, trusted, &[], now, algorithms.all)
     }
 }
 

@@ -144,7 +144,7 @@ async fn a_new_certificate_that_clients_would_reject_is_refused() {
 }
 
 #[tokio::test]
-async fn a_chain_is_refused_if_all_that_it_has_of_the_issuer_has_expired() {
+async fn a_chain_is_refused_if_it_has_only_unusable_certificates_of_the_issuer() {
     let folder = TempDir::new().unwrap();
     let (config, trusts_old) = certify(folder.path());
     let port = small_port(&config).await.unwrap();
@@ -169,7 +169,13 @@ async fn a_chain_is_refused_if_all_that_it_has_of_the_issuer_has_expired() {
         port.reload(&config).map_err(|it| it.to_string())
     };
 
-    assert!(reload(&[&leaf, &expired]).unwrap_err().contains("issuer's"));
+    let namesake = authority("middle", 3000).signed_by(&root_key, &root).unwrap().pem();
+    let mut early = authority("middle", 3000);
+    early.not_before = date_time_ymd(2999, 1, 1);
+    let early = early.signed_by(&middle_key, &root).unwrap().pem();
+    for issuer in [&expired, &namesake, &early] {
+        assert!(reload(&[&leaf, issuer]).unwrap_err().contains("issuer's"));
+    }
     assert!(serves(&port, &trusts_old).await);
     reload(&[&leaf, &expired, &renewed, &old_root]).unwrap();
     assert!(
