@@ -75,6 +75,9 @@ pub(crate) struct Lost {
     /// The blocks show that no slot from this one on is a legacy slot, whatever the bounds above say.
     #[serde(deserialize_with = "default_if_absent")]
     pub legacy_limit: Option<Slot>,
+    /// No loss: the edition of the [catalogue](crate::archive::spills) that lists all shares that were taken off this list.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub edition: u64,
 }
 
 pub(crate) struct Losses {

@@ -136,7 +136,11 @@ impl Store {
                 bytes += chunk_size(self.sizes().at(slot), header.length) as u64;
             }
             if has_share {
-                self.losses.strike(|lost| lost.shares.remove(slot.0..slot.next().0));
+                let edition = self.packs.spills.edition();
+                self.losses.strike(|lost| {
+                    lost.shares.remove(slot.0..slot.next().0);
+                    lost.edition = lost.edition.max(edition);
+                });
                 self.restoring.0.lock().wanted.remove(&slot);
                 struck_any = true;
             }

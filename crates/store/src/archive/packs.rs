@@ -10,6 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     num::NonZeroUsize,
+    ops::Range,
     sync::Arc,
 };
 
@@ -333,18 +334,23 @@ impl Packs {
     }
 
     /// The slots at which a pack of this name still holds a value that `fits`. They are none if it is gone.
+    /// Values outside `doubted` are taken to fit, which saves decoding them.
     pub fn slots_in<T: DeserializeOwned>(
         &self,
         section: Section,
         name: PackName,
+        doubted: &Range<u64>,
         fits: impl Fn(Slot, &T) -> bool,
     ) -> Result<Contents> {
         // Readers go by the listing, so a pack that only the cache still has is gone.
         let (listing, mut held) = (self.listing(section.folder(name.first))?, Contents::default());
         for (_, path) in listing.iter().filter(|(listed, _)| *listed == name) {
             let pack = self.pack(path)?;
-            let values = pack.frames.values().filter_map(Frame::value::<(Slot, T)>);
-            held.slots.extend(values.filter(|(slot, value)| fits(*slot, value)).map(|it| it.0));
+            let is_held = |(slot, frame): &(&Slot, &Frame)| {
+                !doubted.contains(&slot.0)
+                    || frame.value::<(Slot, T)>().is_some_and(|(slot, value)| fits(slot, &value))
+            };
+            held.slots.extend(pack.frames.iter().filter(is_held).map(|it| *it.0));
             held.bytes += pack.memory;
             held.is_partly_unread |= pack.is_passed_over;
         }

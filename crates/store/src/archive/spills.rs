@@ -5,8 +5,8 @@
 //! here with the names of its packs, and an index says which notes must exist.
 //!
 //! An old copy of any of these files would be flawless by itself. So each addition makes a new
-//! **edition**. The index knows the edition of each note, and the chunk store's manifest knows that of
-//! the index as of the last eviction.
+//! **edition**. The index knows the edition of each note. The chunk store's manifest knows that of the index as of the
+//! last eviction, and the list of losses as of the last restored share.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,6 +27,8 @@ use crate::{
 };
 
 pub(crate) const INDEX: &str = "spilled/index";
+/// A restoration raises the edition to this multiple of its block, and so above all editions of an earlier disk.
+const EDITIONS_PER_BLOCK: u64 = 1 << 24;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Index {
@@ -85,7 +87,12 @@ impl Spills {
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
         note::write(files, INDEX, &index)?;
         let last_folder = index.last_folder().into();
-        Ok(Self { files: files.clone(), losses, last_folder, index: index.into() })
+        let spills = Self { files: files.clone(), losses, last_folder, index: index.into() };
+        spills.compare_edition(spills.losses.look(|lost| lost.edition))?;
+        // An earlier release has restored shares without noting the edition.
+        let edition = spills.edition();
+        spills.losses.strike(|lost| lost.edition = edition);
+        spills.losses.save().map(|()| spills)
     }
 
     /// Lists packs, once they are in the archive.
@@ -100,7 +107,9 @@ impl Spills {
                 continue;
             }
             names.extend(group);
-            let edition = index.edition.saturating_add(1);
+            let restoration = self.losses.look(|lost| lost.restoration.0);
+            let least = restoration.0.saturating_mul(EDITIONS_PER_BLOCK);
+            let edition = index.edition.max(least).saturating_add(1);
             note::write(&self.files, &path(folder), &(edition, &names))?;
             self.change(&mut index, |index| {
                 index.edition = edition;

@@ -60,9 +60,9 @@ impl Chunks {
     }
 
     /// Lists what a pack has lost, and says how large it is. Its name tells whether it has lost any
-    /// slots, but not which, so each that it lacks between the first and the last counts. If only a
-    /// forger can have taken any, it looks no further than `doubted`, which keeps a read cheap.
-    fn check_pack(&self, name: PackName, mut doubted: Range<u64>, store: &Store) -> Result<u64> {
+    /// slots, but not which, so each that it lacks between the first and the last counts. While the
+    /// name shows no damage, it looks no further than `doubted`, which keeps a read cheap.
+    fn check_pack(&self, name: PackName, doubted: Range<u64>, store: &Store) -> Result<u64> {
         // An earlier program may have deleted a pack of released chunks.
         let released = store.excused_below();
         if name.last < released {
@@ -70,15 +70,17 @@ impl Chunks {
         }
         let fits = |slot, it: &Stored| !is_of_another_log(store.blocks(), slot, &it.header);
         let Contents { slots: held, bytes, is_partly_unread } =
-            store.packs.slots_in(Section::Spilled, name, fits)?;
+            store.packs.slots_in(Section::Spilled, name, &doubted, fits)?;
         if name.names(&held) {
             return Ok(bytes);
         }
         if !name.may_name(&held) {
+            if doubted != name.slots() {
+                return self.check_pack(name, name.slots(), store);
+            }
             if !is_partly_unread {
                 self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
             }
-            doubted = name.slots();
         }
         for slot in doubted.map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
             // Whatever takes a slot off the list must also keep it off, or the search would never end.

@@ -4,6 +4,7 @@ use tidelog_core::{BlockNumber, Digest, Hasher, Slot};
 use tidelog_store::{Disk, Maintenance, Result, Settings, Store};
 
 use crate::{
+    cue::put_back,
     forged_sums::{crc, slot_of},
     forgery::forge_pack,
     history::{History, ME, decide, settings, thresholds, vote},
@@ -86,6 +87,49 @@ fn an_unclean_chunk_that_outlived_the_disk_in_the_archive_is_missed_when_that_lo
     (0..7).for_each(|_| restore(&store, &history));
     assert!(is_restored(&store) && store.chunk(header, slot).unwrap().is_none());
     assert!(!store.full_share(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
+}
+
+/// An empty disk of a validator that only votes, with a backup from before it has restored the shares of `history`.
+fn restored(history: &History) -> (Machine, Machine) {
+    let machine = Machine::new(settings());
+    let (store, backup) = (machine.open(), machine.snapshot());
+    store.set_vote_only(true);
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    owe_shares(&store, Slot(history.slots.len() as u64));
+    while !is_restored(&store) {
+        Maintenance::ALL.into_iter().for_each(|kind| _ = store.maintain(kind).unwrap());
+        give_shares(&store, history);
+    }
+    (machine, backup)
+}
+
+#[test]
+fn an_old_catalogue_does_not_hide_the_loss_of_restored_shares() {
+    let (earlier_disk, _, history) = spilled(None);
+    let (machine, backup) = restored(&history);
+    machine.disk.power_cut();
+    assert!(!machine.fsck().has_losses());
+    for (old, whose) in [(backup, "its own"), (earlier_disk, "an earlier disk's")] {
+        let machine = machine.snapshot();
+        put_back(&machine, &old, &["spilled/", "archive/"]);
+        assert!(machine.fsck().has_losses(), "{whose}");
+        assert_eq!(machine.open().chunk_losses(), 1, "{whose}");
+    }
+}
+
+#[test]
+fn a_request_for_a_gap_in_a_pack_reads_no_block_of_its_other_slots() {
+    let long_packs = Settings { chunk_budget: 1_600_000, segment_bytes: 200_000, ..settings() };
+    let (machine, store, history) = spilled_with(long_packs, 30 * BLOCKS, Some(1));
+    let mut late = history.slots[1].header;
+    // The chunk store has that chunk by now, and is passed by only for another header.
+    late.length += 1;
+    assert!(store.chunk(&late, Slot(1)).unwrap().is_none());
+    assert_eq!(store.archive_place(Slot(1)).unwrap().packs.len(), 1);
+    let reads = machine.disk.reads();
+    assert!(store.chunk(&late, Slot(1)).unwrap().is_none());
+    let reads = machine.disk.reads() - reads;
+    assert!(reads < 5 && store.health().lost_shares == 0, "{reads} reads");
 }
 
 /// The disk is lost, and the forger renames a pack by `sum` of its slots but [`INVALID`]. It takes that chunk
