@@ -220,6 +220,6 @@ fn a_gateway_does_not_leave_a_slow_chain_to_an_idle_copy_for_minutes() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_bare_quorum_saves_within_three_minutes_of_wrong_clocks() {
-    let ends = |seed: u64| std::panic::catch_unwind(move || tidelog_sim::play_time(seed)).is_ok();
-    assert!([902_101_665, 902_100_924].into_iter().all(ends), "known issue: saving pauses");
+    let outcome = std::panic::catch_unwind(|| tidelog_sim::play_time(902_100_924));
+    assert!(outcome.is_ok(), "known issue: the wait for a tick comes on top of a stall");
 }
