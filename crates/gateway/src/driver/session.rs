@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tidelog_chain::{
     Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Trust,
@@ -85,7 +85,9 @@ impl Session {
         let owner = Owner { cluster: config.cluster.cluster(), account: config.signer.account() };
         let trust =
             Trust { key: config.signer.number(), stolen_since: config.retention.stolen_since };
-        let (folder, mut backlog) = Folder::open(disk.clone(), owner, setup.disk_bytes, trust)?;
+        let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let (folder, mut backlog) =
+            Folder::open(disk.clone(), owner, setup.disk_bytes, trust, date)?;
         let (first_at, instant) = before.map_or((Duration::ZERO, Instant::now()), |it| it.opened);
         let running = instant.elapsed();
         let (now, validators) = (folder.clock().max(first_at + running), chains.candidates());

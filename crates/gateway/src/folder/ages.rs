@@ -30,8 +30,10 @@ struct Date {
     signed: Time,
     /// By this folder's clock alone.
     seen: Time,
-    /// By the signed ages of all later batches too, which show for how long the folder was off.
+    /// By the signed ages of all later batches too.
     earliest: Time,
+    /// By the calendar too, which shows for how long the folder has been off.
+    with_time_off: Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,14 +48,27 @@ pub struct Ages {
     trust: Trust,
     /// Links that were stored before this time may rest on other times than those.
     doubted_until: Time,
+    /// The calendar's time less the clock's, at the last opening. It grows while the folder is off.
+    calendar: Time,
+    /// For how long the folder has been off since the time with which it has dated its last batch.
+    time_off: Time,
     /// Oldest first. A segment's name is the time in its opening. The first has no date until it has a batch.
     segments: VecDeque<(Time, Option<Date>)>,
 }
 
 impl Ages {
-    pub fn new(clock: Time, trust: Trust, tip: Tip) -> Self {
+    pub fn new(clock: Time, date: Duration, trust: Trust, tip: Tip) -> Self {
         let (promised, segments) = (Promise::before(tip.next_slot), VecDeque::new());
-        Self { clock, promised, tip, trust, doubted_until: Time::MIN, segments }
+        let (calendar, doubted_until) = (millis(date).saturating_sub(clock), Time::MIN);
+        Self { clock, promised, tip, trust, doubted_until, calendar, time_off: 0, segments }
+    }
+
+    /// Notes that the folder is opened at this `date`.
+    pub fn wake(&mut self, date: Duration) {
+        let calendar = millis(date).saturating_sub(self.clock);
+        let off = calendar.saturating_sub(self.calendar).max(0);
+        (self.calendar, self.time_off) = (calendar, self.time_off.saturating_add(off));
+        self.dates().for_each(|it| it.with_time_off = it.with_time_off.saturating_sub(off));
     }
 
     /// Notes the next batch, which leads to `tip`.
@@ -90,24 +105,32 @@ impl Ages {
     /// Notes that all keys before the newest segment were `answered_by` then. False if it has a date already.
     pub fn date(&mut self, answered_by: Time) -> bool {
         let signed = answered_by.max(self.doubted_until);
-        let date = Date { signed, seen: self.clock, earliest: signed };
+        let with_time_off = signed.saturating_sub(self.time_off);
+        let date = Date { signed, seen: self.clock, earliest: signed, with_time_off };
         let undated = self.segments.back_mut().filter(|(_, date)| date.is_none());
         undated.map(|it| it.1 = Some(date)).is_some()
     }
 
-    /// Notes that the next batch has this signed `age`, and returns by when it was answered.
-    pub fn note_age(&mut self, age: Duration) -> Time {
+    /// Notes the next batch's signed `age`, and returns by when it was answered. That is not before the `last` one.
+    pub fn note_age(&mut self, age: Duration, last: Time) -> Time {
         let answered_by = self.clock.saturating_sub(millis(age));
         self.dates().for_each(|it| it.earliest = it.earliest.min(answered_by));
-        answered_by
+        if answered_by >= last {
+            self.time_off = 0;
+        }
+        answered_by.max(last)
     }
 
-    /// Goes by the earliest dates, and says whether any differs. A thief's times may then age keys that the folder had
-    /// before the theft, so this is only for one that could not go on otherwise.
+    /// Makes keys as old as later batches and the calendar both show, since either alone can be wrong. False if
+    /// that makes none older.
     pub fn backdate(&mut self) -> bool {
-        let differs = self.dates().any(|it| it.earliest < it.signed);
-        self.dates().for_each(|it| it.signed = it.earliest);
-        differs
+        let mut has_changed = false;
+        for it in self.dates() {
+            let agreed = it.earliest.max(it.with_time_off);
+            has_changed |= agreed < it.signed;
+            it.signed = it.signed.min(agreed);
+        }
+        has_changed
     }
 
     fn dates(&mut self) -> impl Iterator<Item = &mut Date> {

@@ -94,6 +94,8 @@ pub struct Folder {
     owner: Owner,
     disk_bytes: u64,
     trust: Trust,
+    /// The date, less its clock.
+    calendar: Duration,
     journal: Journal,
     history: Option<History>,
     former_acks: FormerAcks,
@@ -160,16 +162,18 @@ fn receipt_path(position: Position) -> String {
 
 impl Folder {
     /// Opens the folder on `disk`, which may be empty, and returns it with what is left to do. All its files
-    /// together keep to `disk_bytes`, or to less if the disk has less room.
+    /// together keep to `disk_bytes`, or to less if the disk has less room. The `date` shows for how long it was off,
+    /// and by itself ages no key.
     pub fn open(
         disk: Arc<dyn Disk>,
         owner: Owner,
         disk_bytes: u64,
         trust: Trust,
+        date: Duration,
     ) -> Result<(Self, Backlog), Error> {
         let files = Files::new(disk);
         loop {
-            match Self::try_open(&files, owner, disk_bytes, trust) {
+            match Self::try_open(&files, owner, disk_bytes, trust, date) {
                 // The run has been deleted, and is made again.
                 Err(damage @ Error::DamagedIndex(_)) => tracing::warn!("{damage}"),
                 opened => return opened,
@@ -182,11 +186,12 @@ impl Folder {
         owner: Owner,
         disk_bytes: u64,
         trust: Trust,
+        date: Duration,
     ) -> Result<(Self, Backlog), Error> {
         label::read(files, owner)?;
         let (journal, mut backlog) = Journal::open(files, owner)?;
         let run_bytes = disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
-        let history = History::open(files, owner, trust, journal.clock(), run_bytes)?;
+        let history = History::open(files, owner, trust, journal.clock(), date, run_bytes)?;
         let (former_acks, files) = (FormerAcks::open(files)?, files.clone());
         let (ack_bytes, usage, taken_writes) = Default::default();
         let mut folder = Self {
@@ -194,6 +199,7 @@ impl Folder {
             owner,
             disk_bytes,
             trust,
+            calendar: date,
             journal,
             history,
             former_acks,
@@ -201,6 +207,7 @@ impl Folder {
             usage,
             taken_writes,
         };
+        folder.calendar = date.saturating_sub(folder.clock());
         // The history can be ahead of the journal, which then lacks the withdrawals too.
         let mut conflicts = BTreeSet::new();
         for (number, request) in std::mem::take(&mut backlog.requests) {
@@ -269,7 +276,14 @@ impl Folder {
 
     /// Begins the history of an empty folder.
     pub fn begin(&mut self, now: Duration, tip: Tip) -> Result<(), Error> {
-        self.history = Some(History::begin(&self.files, self.owner, self.trust, now, tip)?);
+        self.history = Some(History::begin(
+            &self.files,
+            self.owner,
+            self.trust,
+            now,
+            self.calendar + now,
+            tip,
+        )?);
         Ok(())
     }
 

@@ -169,11 +169,12 @@ fn a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once() {
             writer.now += HOUR / 10;
             writer.pay(&mut log, round * 1000..(round + 1) * 1000, 1).unwrap();
         }
-        let (mut standby, downloads) = (Gateway::open(&disk, SMALL).unwrap(), log.downloads);
+        let later = Limits { date: writer.now, ..SMALL };
+        let (mut standby, downloads) = (Gateway::open(&disk, later).unwrap(), log.downloads);
         if restarts {
             standby.run_until(&mut log, |it| it.position(60_000).unwrap().is_some()).unwrap();
             drop(standby);
-            standby = Gateway::open(&disk, SMALL).unwrap();
+            standby = Gateway::open(&disk, later).unwrap();
         }
         standby.pay(&mut log, 90_000..100_001, 1).unwrap();
         assert!(standby.now < HOUR / 10 && !standby.folder.usage().is_full);
@@ -186,21 +187,36 @@ fn false_times_cost_a_folder_none_of_its_earlier_keys_while_it_has_batches_to_dr
     let (disk, mut log) = (memory(0), Log::new());
     Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 0..1000, 100).unwrap();
     pay_with_clock(&mut log, 48 * HOUR);
-    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    let mut gateway = Gateway::open(&disk, Limits { date: 48 * HOUR, ..SMALL }).unwrap();
     fill_with_batches(&mut gateway, &mut log);
     gateway.check(&log).unwrap();
 }
 
-#[test]
-fn a_spare_reads_again_what_a_thiefs_times_have_made_its_full_folder_forget() {
+/// Pays key 100,000, and misses 43 batches whose times leap by `signed`. It then starts at `date`, and fills up.
+fn filled_after(signed: Duration, date: Duration) -> (Arc<MemoryDisk>, Log, Gateway) {
     let (disk, mut log) = (memory(0), Log::new());
     Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 100_000..101_000, 1).unwrap();
-    pay_with_clock(&mut log, 48 * HOUR);
-    let (mut gateway, mut first) = (Gateway::open(&disk, SMALL).unwrap(), 200_000);
+    pay_with_clock(&mut log, signed);
+    let (mut gateway, mut first) =
+        (Gateway::open(&disk, Limits { date, ..SMALL }).unwrap(), 200_000);
     while !gateway.folder.usage().is_full {
         gateway.pay(&mut log, first..first + 1000, 1).unwrap();
         first += 1000;
     }
+    (disk, log, gateway)
+}
+
+#[test]
+fn neither_false_times_nor_a_wrong_date_make_a_full_folder_forget_a_young_key() {
+    for (signed, date) in [(48 * HOUR, HOUR / 2), (HOUR / 2, 48 * HOUR)] {
+        let (_, log, gateway) = filled_after(signed, date);
+        gateway.check(&log).unwrap();
+    }
+}
+
+#[test]
+fn a_spare_reads_again_what_a_thiefs_times_have_made_its_full_folder_forget() {
+    let (disk, mut log, gateway) = filled_after(48 * HOUR, 48 * HOUR);
     assert_eq!(gateway.position(100_000).unwrap(), None);
     drop(gateway);
     let roomy = Limits { disk_bytes: 40_000_000, ..SMALL };
