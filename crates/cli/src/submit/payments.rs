@@ -127,11 +127,20 @@ impl Payer {
         };
         self.drain(&mut run, output).await?;
         ending?;
+        if output.progress.cancelled == 0 {
+            return Ok(());
+        }
+        // A cancelled key fits any line. One that was paid at another place shows as a conflict there, unless that
+        // place is beyond the end.
+        let beyond = format!("{}/{}", self.key, output.progress.sent);
         ensure!(
-            output.progress.cancelled == 0,
-            "those that are cancelled will never count\nremedy: send them under a new --key; --json names them"
+            self.gateway.look_up(&beyond).await.map_err(|it| self.in_doubt(it))?.is_none(),
+            "an earlier run had more lines, so one whose key is cancelled may have been paid under another\n\
+             remedy: run it with the lines of earlier runs as they were"
         );
-        Ok(())
+        bail!(
+            "those that are cancelled will never count\nremedy: send them under a new --key; --json names them"
+        )
     }
 
     fn send(&self, run: &mut Run, group: Vec<Envelope>, output: &mut Output) {

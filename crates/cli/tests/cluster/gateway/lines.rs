@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use super::harness::*;
 use crate::harness::{Cluster, Process, until};
+use crate::signing::{Writer, cancellation, payment};
 
 const FEED: [&str; 6] = ["submit", "--lines", "-", "--key", "feed", "--json"];
 
@@ -50,6 +51,20 @@ fn a_retry_with_fewer_topics_describes_the_payment_that_counts() {
             Vec::from_iter(lines.map(|it| [it["id"].clone(), it["topics"].clone()]))
         };
         assert_eq!(run(&["--topic=bob", "--topic=audit"]), run(&["--topic=bob"]));
+    }
+}
+
+#[test]
+fn a_paid_line_that_has_moved_to_a_cancelled_key_is_not_to_be_sent_again() {
+    let cluster = Cluster::running(4);
+    Writer::new(&cluster, 0).extend(&[cancellation("day/0"), payment("day/1", "t", "pay bob 20")]);
+    let _gateway = start(&cluster, &[]);
+    for (lines, advice) in
+        [("pay alice 10\npay bob 20\n", "under a new --key"), ("pay bob 20\n", "had more lines")]
+    {
+        fs::write(cluster.path("day"), lines).unwrap();
+        let refusal = cluster.refusal(&["submit", "--lines=day", "--key=day", "--timeout=120"]);
+        assert!(refusal.contains(advice), "{refusal}");
     }
 }
 
