@@ -26,7 +26,7 @@ We had earlier turned this down, as it would stop a standby at every change of k
 To doubt the word only for keys that the folder still has would have cost less, and left the hole open at every full folder.
 
 A folder that began empty behind the word, and has since run for the retention with the stolen key, has never met those keys. It knows of no word to take back, as it knows of no lowering from before its beginning.
-That stays open. Its folder is the same as that of any standby that was added to an honest account, so each of those would have to read the whole chain at a change of key, or refuse.
+An independent test has shown that on real processes, and it stays open. Its folder is the same as that of any standby that was added to an honest account, so each of those would have to read the whole chain at a change of key, or refuse.
 A spare on an empty folder does so already. `a_spare_takes_back_a_thiefs_word_from_before_its_folder_began` is expected to fail.
 
 ## The tests
