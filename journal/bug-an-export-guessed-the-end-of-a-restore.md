@@ -41,14 +41,14 @@ The first version kept only whether there had been triggers, and the operator's 
 The row now lists the triggers in a column that the word leaves alone. Going on without one takes another statement. A list is stale only if a trigger was dropped while no exporter ran, and then only after a restore.
 The test is `the_operators_word_lets_no_row_pass_by_a_trigger_that_the_restore_has_left_out`.
 
-A role that may not read `pg_stat_activity` could not start at all. It now creates and upgrades tables as 0.3.0 did, and needs the word after every restore
-(`a_role_that_may_see_no_sessions_exports_and_waits_for_the_operator_after_a_restore`). A unique index now passes for a key. The word has no effect in a savepoint, so the remedy says to run it outside a transaction.
+A role that may not read `pg_stat_activity` could not start at all. Letting it create tables blindly lost bookings in a second test, during `pg_restore --clean`. It now exports, creates nothing, and needs the word after every restore
+(`a_role_that_may_see_no_sessions_exports_but_takes_no_restore_for_finished`). A unique index now passes for a key. The word has no effect in a savepoint, so the remedy says to run it outside a transaction.
 
 ## Costs and limits
 
 With triggers, one statement is needed after a restore, `pg_upgrade`, a move by logical replication, or a rollback to an exporter of 0.3.0. The position has two new columns, and its version is 5. A write makes as many queries as before.
 
-A new process cannot tell an empty database from a first run, nor unsealed tables with their keys from an upgrade. If `psql` is restoring those at that moment, it goes ahead. It does not wait for `psql` there, since operators have one open at most first runs.
+A new process cannot tell an empty database from a first run, nor unsealed tables with their keys from an upgrade. If `psql`, or `pg_restore` under another `PGAPPNAME`, is restoring those at that moment, it goes ahead. It does not wait for `psql` there, since operators have one open at most first runs.
 To close that, creating and upgrading would each need a command of their own, which would break every script for 0.3.0. `an_exporter_that_starts_while_psql_loads_a_dump_of_the_last_release_waits` is expected to fail.
 
 ## Tests

@@ -95,10 +95,7 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
             Some("its triggers may book nothing until all other tables are back".into())
         }
         _ if !has_keys => Some("a primary key is still missing".into()),
-        _ => match connected(client, &["pg_restore", "psql"]).await? {
-            Some(found) => found.first().map(|program| format!("{program} is still connected")),
-            None => Some("this role may not see whether the restore is still connected".into()),
-        },
+        _ => connected(client, &["pg_restore", "psql"]).await?,
     };
     let Some(doubt) = doubt else { return Ok(Seal { suffix, triggers, is_current: false }) };
     bail!(Restored(format!(
@@ -107,28 +104,26 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
     )))
 }
 
-/// Seals tables that have never had a seal, as those of an earlier release, unless a restore is seen to be under way.
+/// Seals tables that have never had a seal, as those of an earlier release, unless a restore may be under way.
 pub async fn adopt(client: &impl GenericClient, Names { rows, position }: &Names) -> Result<()> {
-    if !is_pg_restore_seen(client).await? {
+    if connected(client, &["pg_restore"]).await?.is_none() {
         let update = format!("UPDATE {position} SET {WORD} WHERE seal IS NULL AND {HAS_KEYS}");
         client.execute_typed(&update, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
     }
     Ok(())
 }
 
-pub async fn is_pg_restore_seen(client: &impl GenericClient) -> Result<bool> {
-    Ok(connected(client, &["pg_restore"]).await?.is_some_and(|it| !it.is_empty()))
-}
-
-/// Those of `programs` that are connected to the database, or `None` if this role may not see that.
-async fn connected(client: &impl GenericClient, programs: &[&str]) -> Result<Option<Vec<String>>> {
+/// Why one of `programs` may be connected to the database, unless none is.
+pub async fn connected(client: &impl GenericClient, programs: &[&str]) -> Result<Option<String>> {
     let may_see = "SELECT has_table_privilege('pg_stat_activity', 'SELECT')";
     if !client.query_one(may_see, &[]).await?.try_get::<_, bool>(0)? {
-        return Ok(None);
+        return Ok(Some(
+            "this role may not read pg_stat_activity, to see whether a restore runs".into(),
+        ));
     }
-    let select = "SELECT ARRAY(SELECT application_name FROM pg_stat_activity
-        WHERE datname = current_database() AND application_name = ANY($1) ORDER BY 1)";
-    Ok(Some(client.query_one(select, &[&programs]).await?.try_get(0)?))
+    let select = "SELECT min(application_name) || ' is still connected' FROM pg_stat_activity
+        WHERE datname = current_database() AND application_name = ANY($1)";
+    Ok(client.query_one(select, &[&programs]).await?.try_get(0)?)
 }
 
 /// What a seal says of the row that it is in.

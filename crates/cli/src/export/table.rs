@@ -138,11 +138,12 @@ impl Table<'_> {
         match (exist.try_get(0)?, exist.try_get(1)?) {
             (true, true) => {}
             (false, false) if is_new => {
-                ensure!(
-                    !restores::is_pg_restore_seen(&transaction).await?,
-                    "pg_restore is connected to the database, and may be about to bring {rows}\n\
-                     remedy: run this again once it has ended"
-                );
+                if let Some(doubt) = restores::connected(&transaction, &["pg_restore"]).await? {
+                    bail!(
+                        "a restore may be about to bring {rows}, so it is not created: {doubt}\n\
+                         remedy: run this again once no restore runs, with a role that may read pg_stat_activity"
+                    );
+                }
                 self.create(&transaction).await?;
             }
             (false, false) => bail!(Incomplete(format!(

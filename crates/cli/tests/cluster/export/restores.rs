@@ -340,7 +340,7 @@ fn the_operators_word_lets_no_row_pass_by_a_trigger_that_the_restore_has_left_ou
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn a_role_that_may_see_no_sessions_exports_and_waits_for_the_operator_after_a_restore() {
+fn a_role_that_may_see_no_sessions_exports_but_takes_no_restore_for_finished() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
     postgres.query(
@@ -348,6 +348,9 @@ fn a_role_that_may_see_no_sessions_exports_and_waits_for_the_operator_after_a_re
          REVOKE SELECT ON pg_stat_activity FROM PUBLIC",
     );
     let as_robot = ["export", "--database", &postgres.address().replace("postgres@", "robot@")];
+    assert!(cluster.refusal(&as_robot).contains("may not read pg_stat_activity"));
+    export(&cluster, &postgres, &[]);
+    postgres.query("GRANT ALL ON tidelog, tidelog_position TO robot");
     cluster.ok(&as_robot);
     postgres.dump();
     postgres.restore("--clean");
