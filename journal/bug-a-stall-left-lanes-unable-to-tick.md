@@ -28,5 +28,16 @@ It does so only once more than half of the clocks have reached the minute. Witho
 ## What it costs
 After such a stall a full lane disperses its backlog again, and its gateways resend their batches.
 
+## What is left
+A lane of 0.3.0 seals no tick while any of its ticks is unordered. An independent test of a rolling upgrade found that one such lane in a bare quorum still pauses saving for 70 s, and entries are then backdated.
+A restart with a signed batch does it. So does a stall over two minutes' ends with any entry in that lane, which backdated 291 entries. The simulator cannot run 0.3.0, so there is no test.
+
+We had no time to try either of these.
+
+| option | doubt |
+| --- | --- |
+| Let a cut end at an opening below the claimed tip. | It mends only the restart. Proposals would have to carry the opening's certificate, or [views stand still](voters-keep-the-time.md). |
+| Order the entries that are below such a lane's old tick first, and keep the others waiting. | Done at once, it lets a lying carrier backdate payments. Done when the patience ends, it keeps the pause, and needs another timer and another case in A5. |
+
 ## Tests
 `a_carrier_that_is_restarted_in_a_stall_ticks_again` and `a_lane_that_was_full_when_a_stall_began_ticks_again`, in the simulator. The second also fails without the change to A5.
