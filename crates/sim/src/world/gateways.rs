@@ -52,7 +52,9 @@ pub(crate) struct Gateway {
 impl Gateway {
     fn has_old_link(&self, now: Duration) -> bool {
         let oldest = self.links.front().zip(self.machine.least_age());
-        oldest.is_some_and(|((_, at, age), least)| *age + (now - *at) >= least)
+        oldest.is_some_and(|((end, at, age), least)| {
+            *age + (now - *at) >= least && self.machine.unstated_from().is_none_or(|it| *end <= it)
+        })
     }
 
     /// Forgets its oldest link, and returns how many keys that had.
