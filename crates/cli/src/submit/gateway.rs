@@ -24,11 +24,12 @@ const SILENCE: Duration = Duration::from_secs(5);
 const PROBES: u32 = 3;
 /// A receipt holds its transaction and the pages around it, in base64.
 const MOST_ANSWER_BYTES: usize = 64 << 20;
+const VARIABLE: &str = "TIDELOG_GATEWAY";
 
 #[derive(clap::Args)]
 pub(super) struct Address {
     /// The gateway through which to pay [default: the one that `tidelog dev` starts]
-    #[arg(long, env = "TIDELOG_GATEWAY", value_name = "URL")]
+    #[arg(long, env = VARIABLE, value_name = "URL")]
     gateway: Option<String>,
     /// A file that holds the token which that gateway asks for
     #[arg(long, env = "TIDELOG_GATEWAY_TOKEN_FILE", value_name = "FILE")]
@@ -36,6 +37,13 @@ pub(super) struct Address {
     /// The PEM certificates by which an https gateway is trusted [default: the system's]
     #[arg(long, env = "TIDELOG_GATEWAY_CA", value_name = "FILE")]
     gateway_ca: Option<PathBuf>,
+}
+
+impl Address {
+    /// Whether this command names a gateway, beyond what the shell names for all commands.
+    pub fn is_named(&self) -> bool {
+        self.gateway != std::env::var(VARIABLE).ok()
+    }
 }
 
 pub(super) struct Gateway {

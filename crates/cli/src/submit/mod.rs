@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
     let is_bulky = matches!(input, Input::Lines(_)) && args.receipt.is_some();
     let compact = args.compact || (is_bulky && cluster.present_mirrors().agree().is_none());
     let output = Output::new(&cluster, args.receipt, args.access.json)?;
-    if args.terms.are_given() {
+    if args.terms.are_given()? {
         return Payer::new(args.terms, cluster, timeout)?.pay(input, output).await;
     }
     let options = Options {

@@ -46,8 +46,14 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub(super) fn are_given(&self) -> bool {
-        self.key.is_some() || !self.topics.is_empty()
+    pub(super) fn are_given(&self) -> Result<bool> {
+        let are_given = self.key.is_some() || !self.topics.is_empty();
+        ensure!(
+            are_given || !self.address.is_named(),
+            "without --key or --topic this is no payment, and would not go through the gateway\n\
+             remedy: add --key, or leave out --gateway to send plain bytes to a validator"
+        );
+        Ok(are_given)
     }
 }
 

@@ -134,3 +134,15 @@ fn lines_that_come_faster_than_a_round_trip_are_reported() {
         fs::read_to_string(cluster.path("said")).unwrap().contains("slot")
     });
 }
+
+#[test]
+fn a_gateway_that_is_named_for_plain_bytes_is_not_passed_over_in_silence() {
+    let (cluster, url) = (Cluster::running(4), "http://127.0.0.1:1");
+    let refusal = cluster.refusal(&["submit", "pay bob 10", "--gateway", url]);
+    assert!(refusal.contains("add --key"), "{refusal}");
+
+    // The variable also stands in the shells of those who send plain bytes.
+    let mut plain = cluster.command(&["submit", "note", "--timeout", "120"]);
+    assert!(plain.env("TIDELOG_GATEWAY", url).output().unwrap().status.success());
+    assert_eq!(cluster.log(0).len(), 1);
+}
