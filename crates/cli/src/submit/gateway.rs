@@ -42,7 +42,7 @@ pub(super) struct Address {
 impl Address {
     /// Whether this command names a gateway, beyond what the shell names for all commands.
     pub fn is_named(&self) -> bool {
-        self.gateway != std::env::var(VARIABLE).ok()
+        self.gateway.is_some() && self.gateway != std::env::var(VARIABLE).ok()
     }
 }
 
