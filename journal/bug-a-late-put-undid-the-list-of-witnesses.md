@@ -13,6 +13,8 @@
 
 A late put can still fill a list that was found empty. That only has a retired witness retired again.
 
-**Cost.** One more write at a start, while a former witness is not retired. The list has a new format, which no release had.
+**Cost.** One more write at a start, while a former witness is not retired.
 
-**Test.** `a_list_of_former_witnesses_that_lands_late_undoes_no_later_one`.
+**A wrong first version** put the number before the sites, since no release had that list. An independent test found that a list of the build before was then read as empty. The number now comes last, and may be absent.
+
+**Tests.** `a_list_of_former_witnesses_that_lands_late_undoes_no_later_one` and `a_list_without_a_count_of_its_writes_is_read`.

@@ -20,13 +20,14 @@ use std::{
 
 use bytes::Bytes;
 use hmac::Mac as _;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidelog_core::{Digest, codec};
 
 use crate::{
     Archive, ArchiveKey, Owner, Store,
     disk::if_present,
     durable,
+    format::default_if_absent,
     safety::journal::{Site, Witnessed},
 };
 
@@ -42,6 +43,15 @@ pub struct Witness {
     key: ArchiveKey,
     /// Its list of former witnesses, as that was last read or written.
     list: Option<Bytes>,
+}
+
+/// The former witnesses, as the present one lists them.
+#[derive(Default, Serialize, Deserialize)]
+struct List {
+    tag: String,
+    sites: BTreeSet<Site>,
+    #[serde(deserialize_with = "default_if_absent")]
+    writes: u64,
 }
 
 /// Each has the notes that were last read or written there.
@@ -142,7 +152,7 @@ impl Witness {
                 .map_err(|cause| naming(folder, cause))?
                 .map(Bytes::from),
         };
-        Ok(self.listed().1)
+        Ok(self.listed().sites)
     }
 
     /// Makes `sites` that list, durably, once it has been [read](Self::former). After an error, read it again.
@@ -150,12 +160,12 @@ impl Witness {
     /// An earlier put may still be on its way. So this writes even sites that are listed already, and each write has
     /// a new number, since a bucket's tag may depend on the content alone.
     pub fn list_former(&mut self, sites: &BTreeSet<Site>) -> io::Result<()> {
-        let (writes, listed) = self.listed();
-        if sites.is_empty() && listed.is_empty() {
+        let listed = self.listed();
+        if sites.is_empty() && listed.sites.is_empty() {
             return Ok(());
         }
-        let (name, list) =
-            (self.list_name(), Bytes::from(self.encode(&(LIST_TAG, writes + 1, sites))));
+        let list = List { tag: LIST_TAG.into(), sites: sites.clone(), writes: listed.writes + 1 };
+        let (name, list) = (self.list_name(), Bytes::from(self.encode(&list)));
         match &self.place {
             Place::Archive(archive, _) => archive
                 .replace(&name, self.list.as_ref(), list.clone())?
@@ -169,11 +179,9 @@ impl Witness {
         Ok(())
     }
 
-    /// How often the list has been written, and what it has.
-    fn listed(&self) -> (u64, BTreeSet<Site>) {
-        let list = self.list.as_ref().and_then(|it| self.decode::<(String, _, _)>(it));
-        let (_, writes, sites) = list.filter(|it| it.0 == LIST_TAG).unwrap_or_default();
-        (writes, sites)
+    fn listed(&self) -> List {
+        let list = self.list.as_ref().and_then(|it| self.decode::<List>(it));
+        list.filter(|it| it.tag == LIST_TAG).unwrap_or_default()
     }
 
     fn list_name(&self) -> String {
@@ -274,5 +282,17 @@ mod tests {
         witness.write(&8_u64).and_then(|()| witness.write(&9_u64)).unwrap();
         assert_eq!(witness.decode(&fs::read(note).unwrap()), Some(8_u64));
         assert_eq!(witness.read::<u64>().unwrap().into_iter().max(), Some(9));
+    }
+
+    #[test]
+    fn a_list_without_a_count_of_its_writes_is_read() {
+        let (folder, cluster) = (tempfile::tempdir().unwrap(), Digest::ZERO);
+        let owner = Owner { cluster, node: NodeId(0) };
+        let mut witness =
+            Witness::in_folder(folder.path().into(), owner, ArchiveKey::derive(&[1; 32], cluster));
+        let sites = BTreeSet::from([Site::Folder("/mnt/former".into())]);
+        fs::write(folder.path().join(witness.list_name()), witness.encode(&(LIST_TAG, &sites)))
+            .unwrap();
+        assert_eq!(witness.former().unwrap(), sites);
     }
 }
