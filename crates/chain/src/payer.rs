@@ -434,11 +434,10 @@ impl Payer {
                 }
             } else if had_written {
                 let (save, random) = (self.carriers.usual_save(), self.network.random(self.now));
-                self.yields_until = self.now + self.back_off.on_lost(save, random);
+                self.yields_until = self.back_off.on_lost(self.now, save, random);
             }
-            if !link.keys.is_empty() {
-                let latest = self.now + self.back_off.after_others_payment();
-                self.yields_until = self.yields_until.min(latest);
+            if !link.keys.is_empty() && self.now < self.yields_until {
+                self.yields_until = self.back_off.after_others_payment(self.now);
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
         }

@@ -3,7 +3,7 @@
 //! A takeover kills the writer's unanswered batches. So where a save takes longer than the wait, copies with
 //! pending keys would take turns for ever and pay nothing. Each further term without a payment doubles it,
 //! and at once to the time of two saves, since several copies would need minutes to get there one step at a time.
-//! Once another copy has paid, the long wait has served its purpose, and at most the usual one is left.
+//! Once another copy has paid and then rests for the usual wait, the long one has served its purpose.
 
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ pub struct BackOff {
     has_paid: bool,
     /// Its last wait, before any doubling.
     usual: Duration,
+    /// When that wait ends at the latest.
+    until: Duration,
 }
 
 impl BackOff {
@@ -26,18 +28,19 @@ impl BackOff {
         (self.losses, self.has_paid) = (0, true);
     }
 
-    /// How much longer to wait at most, now that another copy has paid.
-    pub fn after_others_payment(&self) -> Duration {
-        self.usual
+    /// Until when to wait, if another copy has paid `now`.
+    pub fn after_others_payment(&self, now: Duration) -> Duration {
+        self.until.min(now + self.usual)
     }
 
-    /// How long to wait, now that it has lost the chain. A `save` has lately taken at least so long.
-    pub fn on_lost(&mut self, save: Duration, random: Digest) -> Duration {
+    /// Until when to wait, `now` that it has lost the chain. A `save` has lately taken at least so long.
+    pub fn on_lost(&mut self, now: Duration, save: Duration, random: Digest) -> Duration {
         let usual = BACK_OFF + BACK_OFF_SPREAD.mul_f64(f64::from(random.0[0]) / 256.0);
         let is_enough = |doublings: &u32| self.has_paid || BACK_OFF * (1 << doublings) / 2 >= save;
         let doublings = (self.losses..MOST_DOUBLINGS).find(is_enough).unwrap_or(MOST_DOUBLINGS);
-        *self = Self { losses: doublings + 1, has_paid: false, usual };
-        usual * (1 << doublings)
+        let until = now + usual * (1 << doublings);
+        *self = Self { losses: doublings + 1, has_paid: false, usual, until };
+        until
     }
 }
 
@@ -46,7 +49,7 @@ mod tests {
     use super::*;
 
     fn wait(back_off: &mut BackOff, save_s: u64) -> u64 {
-        back_off.on_lost(Duration::from_secs(save_s), Digest::ZERO).as_secs()
+        back_off.on_lost(Duration::ZERO, Duration::from_secs(save_s), Digest::ZERO).as_secs()
     }
 
     #[test]
