@@ -406,6 +406,7 @@ impl Session {
     }
 
     fn make_room(&mut self, now: Duration) -> Result<(), Error> {
+        self.payer.age_of_unread().inspect(|age| self.folder.note_unread(now, *age));
         self.folder.make_room(now, self.payer.least_age(), self.payer.unstated_from())?;
         if let Some(reach) = self.folder.reach(now) {
             self.payer.handle_folder(now, reach, self.folder.usage().room());

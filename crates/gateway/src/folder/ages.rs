@@ -111,10 +111,16 @@ impl Ages {
         undated.map(|it| it.1 = Some(date)).is_some()
     }
 
-    /// Notes the next batch's signed `age`, and returns by when it was answered. That is not before the `last` one.
-    pub fn note_age(&mut self, age: Duration, last: Time) -> Time {
+    /// Notes the signed `age` of a batch behind all keys so far, and returns by when it was answered.
+    pub fn note_later_age(&mut self, age: Duration) -> Time {
         let answered_by = self.clock.saturating_sub(millis(age));
         self.dates().for_each(|it| it.earliest = it.earliest.min(answered_by));
+        answered_by
+    }
+
+    /// Notes the next batch's signed `age`, and returns by when it was answered. That is not before the `last` one.
+    pub fn note_age(&mut self, age: Duration, last: Time) -> Time {
+        let answered_by = self.note_later_age(age);
         if answered_by >= last {
             self.time_off = 0;
         }

@@ -328,6 +328,12 @@ impl History {
         self.age_before(1, now)
     }
 
+    /// Notes the `age` that a batch behind its tip has `now`.
+    pub fn note_unread(&mut self, now: Duration, age: Duration) {
+        self.ages.clock = self.time(now);
+        self.ages.note_later_age(age);
+    }
+
     /// Lets its keys be as old as later batches and the calendar show. False if that makes none older.
     pub fn backdate(&mut self) -> bool {
         self.ages.backdate()

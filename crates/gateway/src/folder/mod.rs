@@ -299,6 +299,11 @@ impl Folder {
         )
     }
 
+    /// Notes the `age` of the next batch, for which it has no room.
+    pub fn note_unread(&mut self, now: Duration, age: Duration) {
+        self.history.iter_mut().for_each(|it| it.note_unread(now, age));
+    }
+
     /// Queues the writes that make the new links and signed batches durable. New keys then outlast the process, and a
     /// power cut once they are [synced](Self::sync_pending) or signed.
     pub fn commit(&mut self, now: Duration, pending: &Pending) -> Result<(), Error> {

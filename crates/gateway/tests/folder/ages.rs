@@ -183,6 +183,24 @@ fn a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once() {
 }
 
 #[test]
+fn a_folder_that_had_no_room_left_when_it_stopped_catches_up_too() {
+    let (disk, mut log) = (memory(1), Log::new());
+    let mut standby = Gateway::open(&disk, SMALL).unwrap();
+    standby.finish(&mut log).unwrap();
+    let mut writer = Gateway::open(&memory(0), Limits { disk_bytes: 1 << 30, ..SMALL }).unwrap();
+    writer.pay(&mut log, 100_000..160_000, 1).unwrap();
+    standby.run_until(&mut log, |it| it.folder.usage().room() == 0).unwrap();
+    drop(standby);
+    for round in 0..60 {
+        writer.now += HOUR / 10;
+        writer.pay(&mut log, round * 250..(round + 1) * 250, 1).unwrap();
+    }
+    let mut standby = Gateway::open(&disk, Limits { date: writer.now, ..SMALL }).unwrap();
+    standby.pay(&mut log, 14_000..15_001, 1).unwrap();
+    assert!(standby.now < HOUR / 10);
+}
+
+#[test]
 fn false_times_cost_a_folder_none_of_its_earlier_keys_while_it_has_batches_to_drop() {
     let (disk, mut log) = (memory(0), Log::new());
     Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 0..1000, 100).unwrap();

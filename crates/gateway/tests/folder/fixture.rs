@@ -300,6 +300,7 @@ impl Gateway {
             }
         }
         self.folder.commit(self.now, self.payer.pending())?;
+        self.payer.age_of_unread().inspect(|age| self.folder.note_unread(self.now, *age));
         self.folder.make_room(self.now, self.payer.least_age(), self.payer.unstated_from())?;
         if let Some(reach) = self.folder.reach(self.now) {
             self.payer.handle_folder(self.now, reach, self.folder.usage().room());
