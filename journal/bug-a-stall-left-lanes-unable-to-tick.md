@@ -19,6 +19,9 @@ A lane that has no room for the awaited tick leaves its generation. The opening 
 An asynchronous view may still have stale cuts from before the stall, so a voter that holds such an opening passes over them, as it does when it holds the ticks (A5).
 It does so only once more than half of the clocks have reached the minute. Without that, the simulator saw a validator with a fast clock release its share while the log was on time.
 
+An independent test of this fix then had a late leader and a view timeout of 60 s. The opening waited 90 s for a view change, which used up the 70 s for the ticks, and entries were backdated.
+So the time in which a lane ends with an opening has a patience of its own, as long as the leader views can last. Adding it to the 70 s would not do, since the sum would shrink just when the tick is sealed.
+
 | other options | why not |
 | --- | --- |
 | Keep more of the allowance for ticks. | While only the order stands still, each minute takes another batch, so no reserve is enough. |
@@ -26,7 +29,8 @@ It does so only once more than half of the clocks have reached the minute. Witho
 | Pass over stale cuts whenever any empty batch waits. | A single tick would end views that are about to get the others. |
 
 ## What it costs
-After such a stall a full lane disperses its backlog again, and its gateways resend their batches.
+After such a stall a full lane disperses its backlog again, and its gateways resend their batches. A liar can draw out a lag by five view timeouts with an opening.
+With a timeout of 60 s and a late leader, the simulator took 330 s to order the opening and then the tick.
 
 ## What is left
 A lane of 0.3.0 seals no tick while any of its ticks is unordered. An independent test of a rolling upgrade found that one such lane in a bare quorum still pauses saving for 70 s, and entries are then backdated.
@@ -41,3 +45,4 @@ We had no time to try either of these.
 
 ## Tests
 `a_carrier_that_is_restarted_in_a_stall_ticks_again` and `a_lane_that_was_full_when_a_stall_began_ticks_again`, in the simulator. The second also fails without the change to A5.
+`a_full_lane_ticks_in_time_however_long_the_view_timeout_is` has the late leader.

@@ -36,9 +36,13 @@ impl Lanes {
     /// Whether entries wait for the time, and a fresh cut in `instance` could bring it, or the opening that makes room for a tick.
     pub fn can_bring_time(&self, env: &Env, instance: BlockNumber) -> bool {
         env.awaited.as_ref().filter(|it| instance == it.head.next()).is_some_and(|it| {
-            self.has_awaited_ticks(env)
-                || (it.is_supported && self.claimed().any(|tip| tip.height.0 == 1))
+            self.has_awaited_ticks(env) || (it.is_supported && self.has_opening())
         })
+    }
+
+    /// Whether any claimed tip is an opening.
+    pub fn has_opening(&self) -> bool {
+        self.claimed().any(|it| it.height.0 == 1)
     }
 
     /// Whether the log's time allows a vote for a cut with these `tips`.

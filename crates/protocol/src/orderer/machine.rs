@@ -162,7 +162,8 @@ impl Orderer {
         let ticks_bring = |env: &_| self.lanes.claimed_time(env, &head.clocks);
         let awaits_coin = self.agreement.has_released_share(head.block.number.next());
         let env = &mut self.cx.env;
-        env.awaited = self.policy.awaited_time(env, head, ticks_bring, awaits_coin);
+        let has_opening = env.awaited.is_some() && self.lanes.has_opening();
+        env.awaited = self.policy.awaited_time(env, head, ticks_bring, awaits_coin, has_opening);
     }
 
     /// Answers about clocks show that the order can move. So only a validator that can vote, also on batches, gives

@@ -339,9 +339,14 @@ impl Policy {
         head: &FullBlock,
         ticks_bring: impl FnOnce(&Env) -> Option<Minute>,
         awaits_coin: bool,
+        has_opening: bool,
     ) -> Option<AwaitedTime> {
         let leaders_time = self.view_timer.leaders_time(env, &self.links);
-        self.ticker.look(env, head, NextBlock { ticks_bring, leaders_time, awaits_coin })
+        self.ticker.look(
+            env,
+            head,
+            NextBlock { ticks_bring, leaders_time, awaits_coin, has_opening },
+        )
     }
 
     /// Whether a view that nobody waits for may start now.

@@ -26,10 +26,12 @@ pub(super) type Silences = BTreeMap<ValidatorId, Duration>;
 pub(super) struct NextBlock<F> {
     /// Tells the time that a fresh cut would bring.
     pub ticks_bring: F,
-    /// For how long after those ticks this validator may vote in leader views (rule V3).
+    /// For how long after a certificate this validator may vote in leader views (rule V3).
     pub leaders_time: Duration,
     /// Whether it has released its coin share in the present view.
     pub awaits_coin: bool,
+    /// Whether a lane ends with an opening, and so may have no room for its tick until that is ordered.
+    pub has_opening: bool,
 }
 
 /// One stretch for which the log lacks a minute that the clock may have reached.
@@ -48,7 +50,7 @@ pub(super) struct TimeLag {
     uncounted: Duration,
     /// What entries wait for, and how long they have for each reason.
     reason: Option<Reason>,
-    waited: [Duration; 3],
+    waited: [Duration; 4],
     /// For how long the present view's coin has failed to come while it held the ticks.
     coin_awaited: Duration,
     has_warned: bool,
@@ -59,6 +61,8 @@ pub(super) struct TimeLag {
 enum Reason {
     /// This validator's own.
     Doubt,
+    /// An opening waits for the leader views.
+    Opening,
     Ticks,
     /// The ticks have come, and a cut with them is yet to be decided.
     Cut,
@@ -126,6 +130,8 @@ impl TimeLag {
                 .filter(|_| self.coin_awaited < SLOWEST_COIN),
             false => within(Reason::Doubt, LONGEST_EXCUSE)
                 .filter(|_| doubt)
+                .or(within(Reason::Opening, next.leaders_time)
+                    .filter(|_| next.has_opening && agreed.is_some()))
                 .or(within(Reason::Ticks, patience)),
         });
         if self.reason.is_none()

@@ -5,7 +5,7 @@ use tidelog_sim::{Cluster, Shape};
 
 use crate::SECOND;
 use crate::listening::Listen;
-use crate::time::{MINUTE, time_when_saved};
+use crate::time::{MINUTE, YEAR, time_when_saved};
 
 /// Validator 3 is down, so the time needs the tick of each of the others.
 fn bare_quorum(mut shape: Shape) -> Cluster {
@@ -52,5 +52,23 @@ fn a_lane_that_was_full_when_a_stall_began_ticks_again() {
         earlier.retain(|it| cluster.outcome(*it).refused.is_none());
         cluster.run_until_quiet();
         assert!(earlier.iter().all(|it| cluster.positions_of(*it).len() == 1), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_full_lane_ticks_in_time_however_long_the_view_timeout_is() {
+    for late in [0, 2, 3] {
+        let mut shape = Shape::of(4);
+        (shape.rules.protocol, shape.rules.default_quota.batches_per_s) = (Protocol::TIMED, 8);
+        shape.tuning.view_timeout_ms = Some(60_000);
+        let mut cluster = Cluster::of(shape);
+        cluster.run_until_on_time().run_for(31 * SECOND).break_on(|it| it.agreement().is_some());
+        (0..248).for_each(|_| _ = cluster.run_for(SECOND / 4).submit_any(1, 100));
+        (0..4).fold(&mut cluster, Cluster::kill).release().skip_time(3 * MINUTE);
+        (0..4).fold(cluster.set_clock(late, -YEAR), Cluster::start);
+        let (sent, request) = (cluster.true_time(), cluster.submit_any(2, 100));
+        // The opening and the tick may each wait for the leader views.
+        let time = time_when_saved(cluster.run_for(5 * MINUTE), request);
+        assert!(time >= Some(sent), "clock {late}: {time:?} for {sent}");
     }
 }
