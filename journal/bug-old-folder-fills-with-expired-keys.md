@@ -35,6 +35,7 @@ A spare takes those dates back, and reads the forgotten keys again.
 A folder that was off for less than the retention gains little, since the missed batches show no more than their own age. If its disk cannot hold the keys of both the retention and that time, it waits for up to as long as it was off. The error names an empty folder as the remedy.
 
 The label has two more dates for each segment. Labels of 0.3.0 have none, so the time for which such a folder was off before its upgrade does not count.
+`time_for_which_a_folder_was_off_before_its_upgrade_counts_too` is expected to fail.
 
 ## The tests
 

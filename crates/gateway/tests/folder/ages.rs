@@ -201,6 +201,22 @@ fn a_folder_that_had_no_room_left_when_it_stopped_catches_up_too() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn time_for_which_a_folder_was_off_before_its_upgrade_counts_too() {
+    let (disk, mut log) = (memory(1), Log::new());
+    Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 900_000..900_001, 1).unwrap();
+    strip_label(&disk);
+    let mut writer = Gateway::open(&memory(0), SMALL).unwrap();
+    for round in 0..60 {
+        writer.now += HOUR / 10;
+        writer.pay(&mut log, round * 1000..(round + 1) * 1000, 1).unwrap();
+    }
+    let mut standby = Gateway::open(&disk, Limits { date: writer.now, ..SMALL }).unwrap();
+    standby.run_until(&mut log, |it| it.now >= HOUR / 10).unwrap();
+    assert!(standby.position(59_999).unwrap().is_some(), "known issue: it waits for keys to age");
+}
+
+#[test]
 fn false_times_cost_a_folder_none_of_its_earlier_keys_while_it_has_batches_to_drop() {
     let (disk, mut log) = (memory(0), Log::new());
     Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 0..1000, 100).unwrap();

@@ -62,13 +62,21 @@ fn a_lone_writer_whose_folder_was_full_goes_on_for_good_on_the_operators_word() 
 
 #[test]
 fn a_copy_of_a_lone_writers_full_folder_keeps_its_keys_for_the_originals_hours() {
-    let (disk, mut log) = folder_of_the_last_release(60, true);
-    let fewer = Limits { keep: Duration::ZERO, disk_bytes: SMALL.disk_bytes / 2, ..SMALL };
-    let mut copy = Gateway::open(&disk, fewer).unwrap();
-    let until = copy.now + HOUR / 100;
-    copy.run_until(&mut log, |it| it.now >= until).unwrap();
-    assert_eq!(copy.payer.role(), Role::Starting);
-    assert!((50_000..60_000).all(|key| copy.position(key).unwrap().is_some()));
+    for disk_bytes in [SMALL.disk_bytes, SMALL.disk_bytes / 2] {
+        let (disk, mut log) = folder_of_the_last_release(60, true);
+        let fewer = Limits { keep: Duration::ZERO, disk_bytes, ..SMALL };
+        let mut copy = Gateway::open(&disk, fewer).unwrap();
+        // As its port does, it is given keys unless it is starting or full.
+        for first in (100_000..160_000).step_by(1000) {
+            let until = copy.now + Duration::from_secs(1);
+            copy.run_until(&mut log, |it| it.now >= until).unwrap();
+            if copy.payer.role() != Role::Starting && !copy.folder.usage().is_full {
+                copy.pay(&mut log, first..first + 1000, 1).unwrap();
+            }
+        }
+        assert!((50_000..60_000).all(|key| copy.position(key).unwrap().is_some()));
+        assert_eq!(copy.payer.role(), Role::Starting);
+    }
 }
 
 /// Even a folder that has signed them may be a copy, with fewer hours than its original.
