@@ -9,6 +9,7 @@ One more disk was replaced by the runbook, and 40 saved transactions were gone.
 
 **Fix.** The list of losses takes the edition in the same write that strikes a share, and a start compares the two. It also takes it at each start, which covers what an earlier release has restored.
 After a restoration, editions go on from 2²⁴ times its block. That block is later than any of an earlier disk (K6), and so are its editions.
+At first only an addition raised the edition, and a second test found that a disk which 0.3.0 had restored kept its low one. A start now raises it too, but only after both comparisons, or that would hide an old catalogue.
 
 | option | why not |
 | --- | --- |
@@ -18,4 +19,4 @@ After a restoration, editions go on from 2²⁴ times its block. That block is l
 
 **Cost.** The list ends with one more number, which earlier releases overlook and drop. A start may write it once more.
 
-**Test.** `an_old_catalogue_does_not_hide_the_loss_of_restored_shares`.
+**Tests.** `an_old_catalogue_does_not_hide_the_loss_of_restored_shares` and `a_start_raises_a_catalogue_whose_edition_is_from_before_its_restoration`.

@@ -170,6 +170,7 @@ impl Store {
         let found = store.reopen()?;
         store.log.settle_end(|| store.ordered_end())?;
         store.packs.spills.compare_edition(store.chunks.needed_edition())?;
+        store.packs.spills.note_edition()?;
         store.first_length = store.log.len().max(store.losses.look(|lost| lost.log_end));
         store.keep_first_slot()?;
         store.take_over_release();

@@ -89,10 +89,22 @@ impl Spills {
         let last_folder = index.last_folder().into();
         let spills = Self { files: files.clone(), losses, last_folder, index: index.into() };
         spills.compare_edition(spills.losses.look(|lost| lost.edition))?;
-        // An earlier release has restored shares without noting the edition.
-        let edition = spills.edition();
-        spills.losses.strike(|lost| lost.edition = edition);
-        spills.losses.save().map(|()| spills)
+        Ok(spills)
+    }
+
+    /// Has the list of losses insist on the present catalogue, since an earlier release restored shares without doing so.
+    /// This may raise the edition, so [compare](Self::compare_edition) that first.
+    pub fn note_edition(&self) -> Result<()> {
+        let (mut index, least) = (self.index.lock(), self.least_edition());
+        if index.edition < least && !index.folders.is_empty() {
+            self.change(&mut index, |index| index.edition = least)?;
+        }
+        self.losses.strike(|lost| lost.edition = index.edition);
+        self.losses.save()
+    }
+
+    fn least_edition(&self) -> u64 {
+        self.losses.look(|lost| lost.restoration.0).0.saturating_mul(EDITIONS_PER_BLOCK)
     }
 
     /// Lists packs, once they are in the archive.
@@ -107,9 +119,7 @@ impl Spills {
                 continue;
             }
             names.extend(group);
-            let restoration = self.losses.look(|lost| lost.restoration.0);
-            let least = restoration.0.saturating_mul(EDITIONS_PER_BLOCK);
-            let edition = index.edition.max(least).saturating_add(1);
+            let edition = index.edition.max(self.least_edition()).saturating_add(1);
             note::write(&self.files, &path(folder), &(edition, &names))?;
             self.change(&mut index, |index| {
                 index.edition = edition;

@@ -90,12 +90,12 @@ fn an_unclean_chunk_that_outlived_the_disk_in_the_archive_is_missed_when_that_lo
 }
 
 /// An empty disk of a validator that only votes, with a backup from before it has restored the shares of `history`.
-fn restored(history: &History) -> (Machine, Machine) {
+fn restored(history: &History, owe: impl Fn(&Store, Slot)) -> (Machine, Machine) {
     let machine = Machine::new(settings());
     let (store, backup) = (machine.open(), machine.snapshot());
     store.set_vote_only(true);
     store.blocks().backfill(&history.blocks[1..]).unwrap();
-    owe_shares(&store, Slot(history.slots.len() as u64));
+    owe(&store, Slot(history.slots.len() as u64));
     while !is_restored(&store) {
         Maintenance::ALL.into_iter().for_each(|kind| _ = store.maintain(kind).unwrap());
         give_shares(&store, history);
@@ -106,7 +106,7 @@ fn restored(history: &History) -> (Machine, Machine) {
 #[test]
 fn an_old_catalogue_does_not_hide_the_loss_of_restored_shares() {
     let (earlier_disk, _, history) = spilled(None);
-    let (machine, backup) = restored(&history);
+    let (machine, backup) = restored(&history, owe_shares);
     machine.disk.power_cut();
     assert!(!machine.fsck().has_losses());
     for (old, whose) in [(backup, "its own"), (earlier_disk, "an earlier disk's")] {
@@ -115,6 +115,21 @@ fn an_old_catalogue_does_not_hide_the_loss_of_restored_shares() {
         assert!(machine.fsck().has_losses(), "{whose}");
         assert_eq!(machine.open().chunk_losses(), 1, "{whose}");
     }
+}
+
+/// That is how 0.3.0 leaves a disk that it has restored.
+#[test]
+fn a_start_raises_a_catalogue_whose_edition_is_from_before_its_restoration() {
+    let history = History::partly_unclean(BLOCKS, 300);
+    let (machine, _) = restored(&history, owe_shares);
+    let (earlier_disk, _) = restored(&history, |it, end| (0..2).for_each(|_| owe_shares(it, end)));
+    let store = machine.open();
+    store.owe_shares_up_to(BlockNumber(3), Slot(0));
+    store.maintain(Maintenance::Shares).unwrap();
+    drop(store);
+    assert_eq!(machine.open().chunk_losses(), 0);
+    put_back(&machine, &earlier_disk, &["spilled/", "archive/"]);
+    assert_eq!(machine.open().chunk_losses(), 1);
 }
 
 #[test]
