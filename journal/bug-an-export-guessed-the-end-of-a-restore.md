@@ -44,6 +44,9 @@ The test is `the_operators_word_lets_no_row_pass_by_a_trigger_that_the_restore_h
 A role that may not read `pg_stat_activity` could not start at all. Letting it create tables blindly lost bookings in a second test, during `pg_restore --clean`. It now exports, creates nothing, and needs the word after every restore
 (`a_role_that_may_see_no_sessions_exports_but_takes_no_restore_for_finished`). A unique index now passes for a key. The word has no effect in a savepoint, so the remedy says to run it outside a transaction.
 
+The upgrade overwrote an owner's own column `seal`. It now refuses, as for `payer` (`a_table_that_cannot_be_migrated_is_left_alone_and_the_remedy_works`).
+A review found that a restore could add a trigger and end between the look at the tables and that at the sessions, so the tables are looked at again. No test reaches that moment.
+
 ## Costs and limits
 
 With triggers, one statement is needed after a restore, `pg_upgrade`, a move by logical replication, or a rollback to an exporter of 0.3.0. The position has two new columns, and its version is 5. A write makes as many queries as before.

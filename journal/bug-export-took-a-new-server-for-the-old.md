@@ -12,5 +12,5 @@ Triggers and constraints are kept by their ids, so a new name replaces the old. 
 
 The price is that a restart of the server, within 10 minutes after a trigger was dropped on purpose, makes the exporter wait until it is restarted. It says so.
 
-**Tests.** `an_exporter_waits_for_its_triggers_at_a_new_server_whose_tables_have_the_same_ids`, `an_exporter_waits_for_a_renamed_trigger_under_its_new_name_alone`
-and `a_dropped_trigger_is_awaited_only_if_its_table_has_not_long_outlived_it`.
+**Tests.** [The seal](bug-an-export-guessed-the-end-of-a-restore.md) has since replaced this rule and its tests. `an_exporter_waits_for_its_triggers_at_a_new_server` and
+`a_new_trigger_a_full_vacuum_and_a_crash_are_not_taken_for_a_restore` now cover both cases.

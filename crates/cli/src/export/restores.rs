@@ -23,6 +23,9 @@ use crate::read::printable;
 /// Whether the tables `$1` and `$2` have their keys, which a restore adds after all rows.
 const HAS_KEYS: &str = "(SELECT count(DISTINCT indrelid) = 2 FROM pg_index
     WHERE indrelid IN ($1::regclass, $2::regclass) AND indisunique)";
+/// Whether a row that is written to them can set anything off. Foreign keys are hidden triggers, and a partition can have its own.
+const MAY_BOOK: &str = "(SELECT bool_or(relhastriggers OR relhassubclass) FROM pg_class
+    WHERE oid IN ($1::regclass, $2::regclass))";
 /// The operator's word. It leaves a seal that names only its transaction, and the next exporter completes that.
 const WORD: &str = "seal = txid_current()";
 
@@ -48,20 +51,18 @@ pub struct Seal {
 /// Fails with [`Restored`] unless rows may be written. The caller has locked the position.
 pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
     let Names { rows, position } = names;
-    // Foreign keys are hidden triggers, and a partition can have its own.
     let select = format!(
         "SELECT coalesce(seal, ''), xmin::text,
              (pg_control_system()).system_identifier::text, $1::regclass::oid::text,
              coalesce(triggers, '{{}}'),
              ARRAY(SELECT tgname::text FROM pg_trigger WHERE tgrelid IN ($1::regclass, $2::regclass)
                  AND NOT tgisinternal AND tgenabled <> 'D' ORDER BY 1),
-             (SELECT bool_or(relhastriggers OR relhassubclass) FROM pg_class
-                 WHERE oid IN ($1::regclass, $2::regclass)),
+             {MAY_BOOK},
              {HAS_KEYS}
          FROM {position}"
     );
-    let row =
-        client.query_typed_one(&select, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
+    let tables = [(rows as _, Type::TEXT), (position as _, Type::TEXT)];
+    let row = client.query_typed_one(&select, &tables).await?;
     let (seal, writer, server, table): (&str, &str, &str, &str) =
         (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?, row.try_get(3)?);
     let (listed, triggers): (Vec<String>, Vec<String>) = (row.try_get(4)?, row.try_get(5)?);
@@ -89,13 +90,19 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
             printable(missing.join(", ").as_bytes())
         ))
     );
+    let books = || "its triggers may book nothing until all other tables are back".to_owned();
     let doubt = match verdict {
         Verdict::Intact => None,
-        _ if may_book => {
-            Some("its triggers may book nothing until all other tables are back".into())
-        }
+        _ if may_book => Some(books()),
         _ if !has_keys => Some("a primary key is still missing".into()),
-        _ => connected(client, &["pg_restore", "psql"]).await?,
+        _ => match connected(client, &["pg_restore", "psql"]).await? {
+            // The restore may have added a trigger and ended since the first look.
+            None => {
+                let select = format!("SELECT {MAY_BOOK}");
+                client.query_typed_one(&select, &tables).await?.try_get::<_, bool>(0)?.then(books)
+            }
+            found => found,
+        },
     };
     let Some(doubt) = doubt else { return Ok(Seal { suffix, triggers, is_current: false }) };
     bail!(Restored(format!(

@@ -205,17 +205,25 @@ impl Table<'_> {
                 ),
                 _ => format!("UPDATE {position} SET version = {VERSION}"),
             };
-            let alter = format!(
-                "ALTER TABLE {position} ADD IF NOT EXISTS landmark text, ADD IF NOT EXISTS seal text, \
-                 ADD IF NOT EXISTS triggers text[]; {alter}"
-            );
+            // This release's tables have them all, even if an earlier one's rows were restored into them.
+            let has_all = "SELECT count(*) = 3 FROM pg_attribute
+                WHERE attrelid = $1::regclass AND attname IN ('landmark', 'seal', 'triggers')";
+            let has_all = transaction.query_typed_one(has_all, &[(position, Type::TEXT)]).await?;
+            let alter = if has_all.try_get(0)? {
+                alter
+            } else {
+                let landmark = if version < 4 { "ADD landmark text, " } else { "" };
+                format!(
+                    "ALTER TABLE {position} {landmark}ADD seal text, ADD triggers text[]; {alter}"
+                )
+            };
             transaction.batch_execute(&alter).await.map_err(|error| {
                 let remedy = match error.code() {
                     Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
                         format!("have its owner run: {alter}")
                     }
                     Some(&SqlState::DUPLICATE_COLUMN) => {
-                        "rename your own column `payer`, `time` or `version`, and run this again"
+                        "rename your own column `payer`, `time`, `version`, `landmark`, `seal` or `triggers`, and run this again"
                             .into()
                     }
                     _ => return error.into(),

@@ -107,6 +107,9 @@ fn a_table_that_cannot_be_migrated_is_left_alone_and_the_remedy_works() {
     assert_eq!(contents(), before);
 
     postgres.query("ALTER TABLE tidelog RENAME payer TO guess");
+    postgres.query("ALTER TABLE tidelog_position ADD seal text DEFAULT 'audited'");
+    assert!(refusal(&cluster, &postgres, &["--topic", "bravo"]).contains("rename your own column"));
+    postgres.query("ALTER TABLE tidelog_position RENAME seal TO audit");
     postgres.query(refused.split_once("have its owner run: ").expect(&refused).1);
     cluster.ok(&as_exporter);
     assert_eq!(rows(&postgres, "tidelog"), ["|old|999|1", "payer-0|new||2"]);

@@ -82,6 +82,7 @@ fn assert_booked_after(
     });
     assert!(refusal(cluster, postgres, &[]).contains(RESTORE_IS_OVER), "a new process knows too");
     finish();
+    assert!(refusal(cluster, postgres, &[]).contains(RESTORE_IS_OVER));
     assert!(!is_exported(postgres));
     postgres.query(RESTORE_IS_OVER);
     until("it goes on", || is_exported(postgres));
@@ -120,10 +121,7 @@ fn an_exporter_that_starts_during_a_restore_waits_for_triggers_and_views() {
     postgres.query("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
     postgres.restore("--section=pre-data --section=data");
     let exporter = Exporter::start(&cluster, &postgres, &[]);
-    let finish = || {
-        postgres.restore("--section=post-data");
-        assert!(refusal(&cluster, &postgres, &[]).contains(RESTORE_IS_OVER));
-    };
+    let finish = || postgres.restore("--section=post-data");
     assert_booked_after(finish, (&cluster, &postgres), exporter);
 }
 
@@ -174,6 +172,7 @@ fn a_new_trigger_a_full_vacuum_and_a_crash_are_not_taken_for_a_restore() {
         is_exported(&postgres)
     });
     assert_eq!(postgres.query("TABLE wallet"), "1");
+    assert_eq!(postgres.query("SELECT triggers FROM tidelog_position"), "{renamed}");
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use std::fs;
 use std::net::TcpStream;
 
-use crate::gateway::harness::{PAYER, copy_folder, logged, send, start, start_in, start_with};
+use crate::gateway::harness::{
+    PAYER, copy_folder, insist, logged, send, start, start_in, start_with,
+};
 use crate::harness::{Cluster, TIMEOUT, until};
 
 fn begin_anew(cluster: &mut Cluster) {
@@ -85,10 +87,10 @@ async fn read_on_at_a_mirror_that_starts_late() {
     cluster.until_ready(4);
     cluster.ok(&["read", "--node", "4", "--current", "--from", from]);
 
-    let (status, _) = send(app.get(&format!("/v1/log?from={from}&unsigned=true"))).await;
-    let (_, why) = send(app.get("/readyz")).await;
-    assert!(status == 200 || why.to_string().contains("restart the gateway"), "{why}");
-    assert_eq!(status, 200, "it cannot rule out a fork");
+    let (status, page) = send(app.get(&format!("/v1/log?from={from}&unsigned=true"))).await;
+    assert_eq!(status, 200, "{page}");
+    assert_eq!(page["entries"].as_array().unwrap().len(), 1);
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
 }
 
 #[tokio::test(flavor = "multi_thread")]
