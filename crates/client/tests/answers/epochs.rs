@@ -271,6 +271,18 @@ async fn the_next_holder_of_the_home_seat_is_not_shown_the_token() {
 }
 
 #[tokio::test]
+async fn a_running_client_does_not_show_its_token_to_the_next_holder_of_the_home_seat() {
+    let cluster = ChangingCluster::start(0);
+    let credentials = Credentials { token: Some("secret".into()), ..Credentials::default() };
+    let client = cluster.client(0, Options { credentials, ..pinned(0) });
+    client.receipt(NOTE).await.unwrap();
+    cluster.enter(1);
+    assert_eq!(client.receipt(NOTE).await.unwrap().epoch(), 1);
+    let shown = (0..9).filter(|node| cluster.nodes[*node].lock().has_seen_token);
+    assert_eq!(Vec::from_iter(shown), [0]);
+}
+
+#[tokio::test]
 async fn a_client_that_may_contact_only_one_node_keeps_to_it_after_it_has_left() {
     let cluster = ChangingCluster::start(1);
     let client =
