@@ -8,11 +8,12 @@ Runs of `tidelog-sim run --time` on new seeds found these. None shows a fork or 
 | 902101665 | Nothing is ordered for 230 s. | A quorum answers some validators only about 110 s after the faults. Three clocks are late, so they then wait for the silent liars. It has another history now, and passes. |
 | 902101319, 902101965 | Accepted batches are unordered 180 s after the faults. | [Lanes could not tick](bug-a-stall-left-lanes-unable-to-tick.md), and the voters waited for them in vain. Both pass now. |
 | 902102208 | A gateway's keys are pending. | The log keeps its time, but each block takes about 10 s. It has another history now, and passes. |
-| 902101210 | A validator speaks in an instance that it has forgotten. | The history has no witnesses, and two of that validator's roll-backs in a row went unnoticed. It sends a `NewView` just after it has begun to recover. Whether the checker or rule K4 is at fault is open, and comes first. |
+| 902101210 | A validator speaks in an instance that it has forgotten. | The history has no witnesses, and two of that validator's roll-backs in a row went unnoticed. It sends a `NewView` just after it has begun to recover. [The checker was at fault.](bug-simulator-blamed-a-message-from-before-a-recovery.md) |
 
 Any change of timing gives a seed another history. At ca31c0c2, one of about 690 histories failed for such a reason, and at d3a253a0 five of about 870.
 Of the 2,000 seeds from 903000000 on, seven failed at caeb130e, and three at e459af59, whose lanes can tick. The counts are too small to prove a gain.
-In those three, 903000466, 903001384 and 903001386, a gateway does not finish within 180 s on slow links. In the first two the log moves, and gateways are still starting. In the first they read their chain again and again, for a reason that we did not find.
+In those three, 903000466, 903001384 and 903001386, a gateway did not finish within 180 s. The first was [a fault of the simulator](bug-simulator-forgot-keys-that-a-folder-keeps.md), and we did not trace the others.
+All 2,000 pass at b6300ec3.
 
 The simulator allows 180 s from the end of the faults, of which [a queue may take 120 s](bug-simulator-s-endless-queue.md). Rule X16 allows a longer wait than the rest.
 We left that limit alone, since no longer one would be as strict. `a_bare_quorum_saves_within_three_minutes_of_wrong_clocks` plays the first seed, and is expected to fail.

@@ -220,6 +220,14 @@ fn a_gateway_does_not_leave_a_slow_chain_to_an_idle_copy_for_minutes() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_bare_quorum_saves_within_three_minutes_of_wrong_clocks() {
-    let outcome = std::panic::catch_unwind(|| tidelog_sim::play_time(902_100_924));
-    assert!(outcome.is_ok(), "known issue: the wait for a tick comes on top of a stall");
+    if let Err(panic) = std::panic::catch_unwind(|| tidelog_sim::play_time(902_100_924)) {
+        let why = panic.downcast_ref::<String>().map_or("", String::as_str);
+        assert!(why.starts_with("waited in vain for a last handover"), "another failure");
+        panic!("known issue: the wait for a tick comes on top of a stall");
+    }
+}
+
+#[test]
+fn a_bare_quorum_with_three_late_clocks_saves_again() {
+    tidelog_sim::play_time(902_101_665);
 }
