@@ -60,3 +60,6 @@ In `cli/tests/cluster/export/restores.rs`: `an_exporter_waits_until_a_restore_ha
 `an_exporter_waits_for_a_view_that_a_restore_refreshes_after_the_triggers`, `an_exporter_waits_for_its_triggers_at_a_new_server`, `a_new_trigger_a_full_vacuum_and_a_crash_are_not_taken_for_a_restore`
 and `tables_are_neither_created_nor_refilled_while_a_restore_is_connected`.
 Two tests of the former rule are gone. One took a dropped trigger and a restart for a new server, which is the third symptom above, and the other was about the names of awaited triggers.
+
+A later independent test found that a dump from before the upgrade lists no triggers, so `pg_restore -t` of it left 20 of 30 payments unbooked under a running exporter. The rule that this one replaced had caught that.
+A process now falls back on the triggers that it has last seen, if the row has no list. `a_follower_misses_its_trigger_after_a_restore_from_before_its_upgrade` shows it. A new process still cannot know.

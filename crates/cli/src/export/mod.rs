@@ -94,7 +94,7 @@ async fn connect_and_export(args: Args) -> Result<()> {
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
     let options = Options { failover: access.node.is_none(), memos, proofs, ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
-    let table = Table { names: &names, source: &source };
+    let table = Table { names: &names, source: &source, triggers: Default::default() };
     let mut export = Export {
         client: mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?,
         table,

@@ -9,8 +9,9 @@
 //!
 //! **Under a broken seal nothing is written until the operator says that the restore is over.** Only tables without
 //! triggers, which book nothing, go on once no restore is to be seen. The row also lists the triggers that the tables
-//! had, since a restore can end without them. So no process has to remember anything.
+//! had, since a restore can end without them. A process remembers them only for a dump that has no such list.
 
+use std::cell::RefCell;
 use std::fmt;
 
 use anyhow::{Result, bail, ensure};
@@ -49,12 +50,18 @@ pub struct Seal {
 }
 
 /// Fails with [`Restored`] unless rows may be written. The caller has locked the position.
-pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
+///
+/// `seen` has the triggers with which this process has last been let through.
+pub async fn check(
+    client: &impl GenericClient,
+    names: &Names,
+    seen: &RefCell<Vec<String>>,
+) -> Result<Seal> {
     let Names { rows, position } = names;
     let select = format!(
         "SELECT coalesce(seal, ''), xmin::text,
              (pg_control_system()).system_identifier::text, $1::regclass::oid::text,
-             coalesce(triggers, '{{}}'),
+             triggers,
              ARRAY(SELECT tgname::text FROM pg_trigger WHERE tgrelid IN ($1::regclass, $2::regclass)
                  AND NOT tgisinternal AND tgenabled <> 'D' ORDER BY 1),
              {MAY_BOOK},
@@ -65,13 +72,15 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
     let row = client.query_typed_one(&select, &tables).await?;
     let (seal, writer, server, table): (&str, &str, &str, &str) =
         (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?, row.try_get(3)?);
-    let (listed, triggers): (Vec<String>, Vec<String>) = (row.try_get(4)?, row.try_get(5)?);
+    let (listed, triggers): (Option<Vec<String>>, Vec<String>) = (row.try_get(4)?, row.try_get(5)?);
     let (may_book, has_keys): (bool, bool) = (row.try_get(6)?, row.try_get(7)?);
     let (verdict, suffix) =
         (judge(seal, writer.parse()?, server, table), format!(" {server} {table}"));
     if verdict == Verdict::Intact && seal.ends_with(&suffix) {
-        return Ok(Seal { suffix, is_current: listed == triggers, triggers });
+        seen.replace(triggers.clone());
+        return Ok(Seal { suffix, is_current: listed.as_ref() == Some(&triggers), triggers });
     }
+    let listed = listed.unwrap_or_else(|| seen.borrow().clone());
     let run = format!("run outside a transaction: UPDATE {position} SET {WORD}");
     ensure!(
         verdict != Verdict::OtherTable,
@@ -86,7 +95,7 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
         Restored(format!(
             "the table {rows} has been restored or replaced, and still lacks the trigger {}\n\
              remedy: finish the restore, and note that `pg_restore -t` brings back no trigger; \
-             only to go on without, {run}, triggers = NULL",
+             only to go on without, {run}, triggers = '{{}}'",
             printable(missing.join(", ").as_bytes())
         ))
     );
@@ -104,7 +113,10 @@ pub async fn check(client: &impl GenericClient, names: &Names) -> Result<Seal> {
             found => found,
         },
     };
-    let Some(doubt) = doubt else { return Ok(Seal { suffix, triggers, is_current: false }) };
+    let Some(doubt) = doubt else {
+        seen.replace(triggers.clone());
+        return Ok(Seal { suffix, triggers, is_current: false });
+    };
     bail!(Restored(format!(
         "the table {rows} has been restored or replaced, and {doubt}\n\
          remedy: once the whole database is restored, {run}"

@@ -4,6 +4,7 @@
 //! its owner has deleted. Every write keeps this true by itself: in one transaction it locks the position, copies
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
+use std::cell::RefCell;
 use std::fmt;
 use std::pin::pin;
 use std::str::FromStr;
@@ -124,6 +125,8 @@ impl fmt::Display for Incomplete {
 pub struct Table<'a> {
     pub names: &'a Names,
     pub source: &'a Source,
+    /// See [`restores::check`].
+    pub triggers: RefCell<Vec<String>>,
 }
 
 impl Table<'_> {
@@ -275,7 +278,7 @@ impl Table<'_> {
         };
         // The next opening migrates them.
         ensure!(version >= VERSION, Incomplete("an earlier release's tables are back".into()));
-        let seal = restores::check(&transaction, self.names).await?;
+        let seal = restores::check(&transaction, self.names, &self.triggers).await?;
         let (suffix, triggers) =
             ((&seal.suffix as _, Type::TEXT), (&seal.triggers as _, Type::TEXT_ARRAY));
         let reseal = format!(

@@ -357,3 +357,27 @@ fn a_role_that_may_see_no_sessions_exports_but_takes_no_restore_for_finished() {
     postgres.query(RESTORE_IS_OVER);
     cluster.ok(&as_robot);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_follower_misses_its_trigger_after_a_restore_from_before_its_upgrade() {
+    let (cluster, postgres) = bank();
+    postgres.query(
+        "ALTER TABLE tidelog_position DROP landmark, DROP seal, DROP triggers;
+         UPDATE tidelog_position SET version = 3",
+    );
+    postgres.dump();
+    let mut exporter = follower(&cluster, &postgres);
+    postgres.restore("--clean -t tidelog -t tidelog_position -t wallet");
+    until("it has migrated them again", || {
+        exporter.assert_running();
+        exporter.logged().contains(RESTORE_IS_OVER)
+    });
+    assert!(exporter.logged().contains("still lacks the trigger book"), "{}", exporter.logged());
+
+    cluster.submit(0, "pay alice");
+    postgres.query(TRIGGER);
+    postgres.query(RESTORE_IS_OVER);
+    until("it goes on", || is_exported(&postgres));
+    assert_eq!(postgres.query("TABLE wallet"), "1");
+}
