@@ -461,20 +461,32 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 
 **One page for each bug**
 
+- [A cache kept answers, and gave them out as current](bug-a-cache-kept-answers.md)
+- [A chartered mirror that had lost its disk was given the wrong remedy](bug-a-chartered-mirror-was-given-the-wrong-remedy.md)
+- [A coin's seed stayed on disk if root had dealt it](bug-a-coin-seed-that-root-dealt.md)
+- [A newcomer that was cut off paged nobody](bug-a-cut-off-newcomer-paged-nobody.md)
 - [A flood made every validator take its uplink for thin](bug-a-flood-lowered-every-estimate.md)
 - [A validator with a full chunk store looked like any voter](bug-a-full-chunk-store-looked-like-voting.md)
+- [A gap in a pack slowed restoring](bug-a-gap-in-a-pack-slowed-restoring.md)
 - [A hung disk used up the voters' wait for the time](bug-a-hung-disk-used-up-the-wait-for-time.md)
 - [A late mirror said "try again" for ever](bug-a-late-mirror-never-answered.md)
+- [A late put undid the list of former witnesses](bug-a-late-put-undid-the-list-of-witnesses.md)
 - [A late put undid the note in a bucket](bug-a-late-put-undid-the-witness.md)
 - [A mirror forgot its `--from`](bug-a-mirror-forgot-its-first-slot.md)
 - [A mirror reported mended damage for ever](bug-a-mirror-reported-mended-damage.md)
+- [A newcomer recovered though all its peers were up, and liars then stalled the log](bug-a-newcomer-recovered-needlessly.md)
 - [A payment after a stall was backdated](bug-a-payment-backdated-by-a-stall.md)
 - [A peer of 0.3.0 vouched for a first start though it had lost its journal](bug-a-peer-of-0.3.0-vouched-without-a-journal.md)
+- [A pending change beside a lost mount held up a revocation](bug-a-pending-change-held-up-a-revocation.md)
 - [A proxy's page passed for the bucket's answer](bug-a-proxys-page-passed-for-the-bucket.md)
+- [A reload took a chain that every client rejects](bug-a-reload-took-a-chain-that-clients-reject.md)
+- [A stall left lanes unable to tick](bug-a-stall-left-lanes-unable-to-tick.md)
 - [A late clock that kept stepping stopped all saving](bug-a-stepping-late-clock-stopped-saving.md)
 - [A stopped validator's false tick moved the time by a year](bug-a-stopped-validators-false-tick.md)
 - [An expelled liar's claim still counted, and new disks restored nothing](bug-an-expelled-liars-claim.md)
+- [The export guessed when a restore was over](bug-an-export-guessed-the-end-of-a-restore.md)
 - [The export wrote into a database that was half restored](bug-an-export-into-a-half-restored-database.md)
+- [An old catalogue hid the loss of restored shares](bug-an-old-catalogue-hid-restored-shares.md)
 - [Behind a proxy, a key got another key's answer](bug-answer-about-another-key.md)
 - [Any outbox may be a backup whose original has cancelled a key](bug-any-outbox-may-be-a-backup.md)
 - [Behind a stock nginx, a backlog stopped a gateway for good](bug-backlog-behind-a-proxy.md)
@@ -486,12 +498,14 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A signer that a charter had added was called unknown](bug-chartered-signer-is-unknown.md)
 - [The unordered chunks of a removed seat stayed for ever](bug-chunks-of-a-removed-seat.md)
 - [A client with `--via` kept to a leaver that was switched off](bug-client-kept-to-a-leaver-that-was-off.md)
+- [Clients give up an upload that is still moving (open)](bug-clients-give-up-thin-uploads.md)
 - [A busy peer's questions about clocks got no answers](bug-clock-questions-shared-a-budget.md)
 - [The seed of a new coin stayed beside the key file](bug-coin-seeds-stayed-on-disk.md)
 - [`submit --lines --receipt` failed once a charter had set `agree`](bug-compact-receipts-after-agree.md)
 - [A contact could not be changed after the first charter](bug-contact-could-not-change.md)
 - [Copies of a large transaction crowded a thin link](bug-copies-crowd-a-thin-link.md)
 - [Clocks that were set right backdated payments](bug-corrected-clocks-backdated-payments.md)
+- [After 1,024 takeovers, a counter of 0.3.0 looks like a statement](bug-counter-of-0.3.0-carries-into-a-statement.md)
 - [A full list of clients kept a leaver's client in](bug-crowded-list-kept-a-leaver.md)
 - [The test of a cut-off home failed with ticks](bug-cut-off-test-failed-with-ticks.md)
 - [One flipped bit kept an upgraded gateway from starting](bug-damaged-outbox-stopped-the-start.md)
@@ -506,11 +520,14 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A validator stayed halted, and uploaded one pack without end](bug-eviction-on-a-full-disk.md)
 - [Saving stayed stopped after the buckets were back](bug-eviction-stopped-after-an-outage.md)
 - [An expelled member still wrote to the log](bug-expelled-member-still-wrote.md)
+- [An expelled member stayed a peer while the key file was unreadable](bug-expelled-peer-while-keys-are-unreadable.md)
 - [The export ended before a restore had brought back the key that its trigger needs](bug-export-ended-before-a-restore-brought-a-key.md)
 - [The export took a new server's tables for the old ones, and waited for a renamed trigger](bug-export-took-a-new-server-for-the-old.md)
 - [A restore under `export --follow` booked payments twice](bug-export-undoes-a-restore.md)
+- [The export went on after its rows alone were restored](bug-export-went-on-behind-old-rows.md)
 - [The exporter blamed the password for a certificate](bug-exporter-blames-the-password.md)
 - [An exporter followed a fork of the log](bug-exporter-follows-a-fork.md)
+- [The exporter refuses three rare kinds of certificate (partly open)](bug-exporter-refuses-rare-certificates.md)
 - [An exporter waited for a right that it never had](bug-exporter-waits-for-a-right-it-never-had.md)
 - [A download that filled the disk kept the log from being thinned](bug-failed-append-stopped-thinning.md)
 - [One failed read locked an open port until the next restart](bug-failed-read-locked-the-port.md)
@@ -538,6 +555,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A gateway aborted at each start after its seat was removed](bug-gateway-aborts-after-its-seat-is-removed.md)
 - [A gateway did not start after its mirror was removed](bug-gateway-refuses-a-removed-mirror.md)
 - [A gateway said nothing when the log had forked](bug-gateway-silent-on-a-fork.md)
+- [A gateway left its chain to an idle copy for minutes](bug-gateway-yielded-to-an-idle-copy.md)
 - [Voters that had given up did not wait for a corrected clock](bug-given-up-voters-ignored-corrected-clocks.md)
 - [A half-made store passed for one with a genesis record](bug-half-made-store.md)
 - [A gateway's handovers outgrew a gRPC answer](bug-handovers-outgrow-a-grpc-answer.md)
@@ -562,6 +580,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [Lines that were paid in another cluster were called saved](bug-lines-paid-in-another-cluster.md)
 - [Python took a list for a topic](bug-list-taken-for-a-topic.md)
 - [A pending list vanished behind another application's conflict](bug-list-withdrawn-for-a-stranger.md)
+- [A full folder of a lone gateway of 0.3.0 went by whatever hours it was given](bug-lone-folder-went-by-its-own-hours.md)
 - [A lone gateway needed the right to read after a change of keys](bug-lone-gateway-stuck-after-new-keys.md)
 - [A voter that alone waited for the time held up a view, and in vain](bug-lone-waiter-held-up-a-view.md)
 - [Questions about keys took a gateway to gigabytes](bug-look-ups-held-whole-batches.md)
@@ -626,17 +645,22 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [`set-mirrors` locked a validator out of its cluster file](bug-set-mirrors-changed-the-owner.md)
 - [`set-mirrors` removed nobody, in silence](bug-set-mirrors-removed-nobody.md)
 - [A short stall soon after the voters had given up backdated entries](bug-short-stall-after-giving-up.md)
+- [A shortened list advised to pay a line again](bug-shortened-list-called-a-paid-line-cancelled.md)
 - [A gateway that no node admitted called its keys pending for ever](bug-shut-out-gateway-said-pending.md)
 - [A client timed out on its rate, and was not told why (partly open)](bug-silent-waits-for-a-rate.md)
+- [The simulator blamed a validator for a message from before its recovery](bug-simulator-blamed-a-message-from-before-a-recovery.md)
 - [The simulator distrusted a newest disk that came back after a wipe](bug-simulator-distrusted-a-newest-disk.md)
+- [The simulator's gateways forgot keys that a real folder keeps](bug-simulator-forgot-keys-that-a-folder-keeps.md)
 - [A needed clock that was seconds late paused saving in each minute](bug-slightly-late-clock-paused-saving.md)
 - [A slow current read failed midway when the quorum went](bug-slow-current-read-fails-midway.md)
 - [One application's slow reads held up another's](bug-slow-readers-hold-up-others.md)
+- [Slow views outlasted the wait for a cut with the ticks](bug-slow-views-outlasted-the-wait-for-a-cut.md)
 - [A validator cut off a client that kept to its window](bug-small-frames-at-a-validator.md)
 - [A small page kept the log that it had passed in memory](bug-small-page-holds-the-log.md)
 - [Small steps of the clocks lift the wait for the time](bug-small-steps-lift-the-wait-for-time.md)
 - [A spare did not cut off a key that had never paid](bug-spare-before-the-first-payment.md)
 - [A spare believed a thief who had lowered the retention](bug-spare-believed-a-thiefs-lowering.md)
+- [A spare believed a thief's word about keys of 0.3.0](bug-spare-believed-a-thiefs-word.md)
 - [A spare cut the writer off, and could not pay](bug-spare-could-not-hold-the-chain.md)
 - [A spare doubted for too long, and its remedy did not always work](bug-spare-doubted-for-too-long.md)
 - [A block's stale time made a spare pay twice](bug-stale-block-time-paid-twice.md)
@@ -648,9 +672,12 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A start on a full disk without a reserve could not move its chunks](bug-start-could-not-move-chunks.md)
 - [A true statement stopped verifying when its mirrors were replaced](bug-statement-needed-its-mirrors.md)
 - [One application's idle streams shut the others out](bug-streams-shared-by-all-applications.md)
+- [A struck-off gateway said pending if its home had gone down first](bug-struck-gateway-whose-home-was-down.md)
 - [An expelled firm kept its access if it had been a payer](bug-struck-payer-kept-its-access.md)
+- [`submit` passed over the gateway that it was given](bug-submit-passed-over-a-named-gateway.md)
 - [A takeover waited for ever on dead connections](bug-takeover-waited-on-dead-connections.md)
 - [Entries got past the carrier's wait for the time](bug-the-carriers-hold-had-holes.md)
+- [The runbook for more than f lost disks stopped at the first gap](bug-the-disaster-runbook-stopped-at-a-gap.md)
 - [The operator's word for one disk vouched for another](bug-the-word-for-another-disk.md)
 - [A thief's false times made the spare pay twice](bug-thiefs-times-paid-twice.md)
 - [Thinning without a reserve gave up after one failed deletion](bug-thinning-gave-up-after-one-failure.md)
@@ -671,9 +698,11 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A former standby with fewer hours paid twice after its upgrade](bug-upgraded-standby-paid-twice.md)
 - [A validator kept a fork by retired keys after it had the true handovers](bug-validator-keeps-a-fork-by-retired-keys.md)
 - [A validator said "paid" to a gateway's client](bug-validator-took-a-payment.md)
+- [`verify` confirmed a statement with fewer signers than its user had asked for](bug-verify-dropped-the-chosen-agree.md)
 - [`verify` trusted a mirror that a charter had removed](bug-verify-trusted-a-removed-mirror.md)
 - [Validators that could not vote were counted as voters](bug-voters-were-miscounted.md)
 - [Voting went on through an outage of the witness](bug-voting-through-a-witness-outage.md)
+- [One read by topic made a gateway's reads of the whole log wait for checkpoints](bug-whole-reads-waited-for-checkpoints.md)
 - [A witness could be a link into the data folder](bug-witness-linked-into-the-data.md)
 - [A validator whose witness took no write said that it voted](bug-witness-that-took-no-write.md)
 - [The witness trailed by a second](bug-witness-trailed-by-a-second.md)
