@@ -140,7 +140,8 @@ impl Payer {
         // place is beyond the end.
         let beyond = format!("{}/{}", self.key, output.progress.sent);
         ensure!(
-            self.gateway.look_up(&beyond).await.map_err(|it| self.in_doubt(it))?.is_none(),
+            check_key(&beyond).is_err()
+                || self.gateway.look_up(&beyond).await.map_err(|it| self.in_doubt(it))?.is_none(),
             "an earlier run had more lines, so one whose key is cancelled may have been paid under another\n\
              remedy: run it with the lines of earlier runs as they were"
         );
