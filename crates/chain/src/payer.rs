@@ -323,11 +323,6 @@ impl Payer {
         self.reader.horizon.least_age()
     }
 
-    /// The age of the next batch, if its folder has no room for that. No key of the folder is younger.
-    pub fn age_of_unread(&self) -> Option<Duration> {
-        self.reader.age_after(self.tip()?).filter(|_| self.room == 0)
-    }
-
     /// For how much longer it can call no key new or unknown, since it lacks keys from before the chain.
     pub fn lacks_earlier_for(&self) -> Option<Duration> {
         self.reader.horizon.lacks_earlier_for(self.now)

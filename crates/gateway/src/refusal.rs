@@ -61,7 +61,7 @@ pub enum Refusal {
     #[error(
         "the folder is full of keys that are too young to forget; try again later, or restart the \
          gateway with a higher --disk-mb, with fewer --keep-hours and --lower-keep-hours, or with \
-         --stolen-since after a change of --payer-key. One that was off for hours can start on an empty folder"
+         --stolen-since after a change of --payer-key. One that was off for long can start on an empty folder"
     )]
     Full,
     #[error("this gateway only reads; start it with --payer-key, or pay through another")]

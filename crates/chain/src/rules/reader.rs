@@ -74,11 +74,6 @@ impl Reader {
         self.proven.values().next_back().map(|it| &it.counted)
     }
 
-    /// The age of the batch after `tip`, once a list has shown that.
-    pub fn age_after(&self, tip: &Tip) -> Option<Duration> {
-        self.listed.front().filter(|it| it.counted.before == tip.hash).map(|it| it.age.get())
-    }
-
     /// Whether the batch that has this chain hash before it is proven, and waits for an earlier one.
     pub fn has_successor_of(&self, hash: &Digest) -> bool {
         self.proven.values().any(|it| it.counted.before == *hash)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use tidelog_chain::{
     Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Trust,
@@ -85,9 +85,7 @@ impl Session {
         let owner = Owner { cluster: config.cluster.cluster(), account: config.signer.account() };
         let trust =
             Trust { key: config.signer.number(), stolen_since: config.retention.stolen_since };
-        let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let (folder, mut backlog) =
-            Folder::open(disk.clone(), owner, setup.disk_bytes, trust, date)?;
+        let (folder, mut backlog) = Folder::open(disk.clone(), owner, setup.disk_bytes, trust)?;
         let (first_at, instant) = before.map_or((Duration::ZERO, Instant::now()), |it| it.opened);
         let running = instant.elapsed();
         let (now, validators) = (folder.clock().max(first_at + running), chains.candidates());
@@ -406,7 +404,6 @@ impl Session {
     }
 
     fn make_room(&mut self, now: Duration) -> Result<(), Error> {
-        self.payer.age_of_unread().inspect(|age| self.folder.note_unread(now, *age));
         self.folder.make_room(now, self.payer.least_age(), self.payer.unstated_from())?;
         if let Some(reach) = self.folder.reach(now) {
             self.payer.handle_folder(now, reach, self.folder.usage().room());

@@ -85,7 +85,6 @@ impl History {
         owner: Owner,
         trust: Trust,
         now: Duration,
-        date: Duration,
         run_bytes: u64,
     ) -> Result<Option<Self>, Error> {
         // A segment is begun only once the one before it is synced.
@@ -108,7 +107,7 @@ impl History {
         }
         let (index, mut end) = fill_index(files, &mut segments, run_bytes)?;
         remove_others(files, &segments)?;
-        let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end, date), Ok)?;
+        let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
         ages.truncate(segments.len());
         ages.clock = ages.clock.max(end.answered_by);
         let open = segments.back().expect("it is not empty");
@@ -118,7 +117,6 @@ impl History {
         open.hear(files, &mut ages)?;
         ages.tip = end.tip;
         let has_outdated_doubts = ages.set_trust(trust);
-        ages.wake(date);
         let links = Appender::open(files, numbered(LINKS, open.number), open.link_bytes)?;
         let batches = Appender::open(files, numbered(BATCHES, open.number), open.batch_bytes)?;
         let (files, labelled_at, lag) =
@@ -178,14 +176,13 @@ impl History {
         owner: Owner,
         trust: Trust,
         now: Duration,
-        date: Duration,
         tip: Tip,
     ) -> Result<Self, Error> {
         // This time names the first segment, so it differs from that of every other history.
         let end = End { tip, answered_by: Time::MIN + Time::from(rand::random::<u32>()) };
         let (segment, links, batches) = Segment::create(files, 0, end)?;
         let (segments, index) = ([segment].into(), Index::new(files, 0));
-        let mut ages = Ages::new(millis(now), date, trust, tip);
+        let mut ages = Ages::new(millis(now), trust, tip);
         ages.push(end.answered_by);
         let (files, labelled_at, lag) = (files.clone(), ages.clock, Duration::ZERO);
         let mut history = Self {
@@ -275,7 +272,7 @@ impl History {
         let before = (self.ages.promised, writer(self.ages.tip));
         self.ages.extend(&proof, tip);
         let is_news = before != (self.ages.promised, writer(tip));
-        let answered_by = self.ages.note_age(age, self.end.answered_by);
+        let answered_by = self.ages.clock.saturating_sub(millis(age)).max(self.end.answered_by);
         self.end = End { tip, answered_by };
         if is_news | self.ages.date(answered_by) | !self.is_labelled {
             self.write_label();
@@ -326,17 +323,6 @@ impl History {
     /// How long ago the keys of the oldest closed segment had all been answered.
     pub fn oldest_age(&self, now: Duration) -> Option<Duration> {
         self.age_before(1, now)
-    }
-
-    /// Notes the `age` that a batch behind its tip has `now`.
-    pub fn note_unread(&mut self, now: Duration, age: Duration) {
-        self.ages.clock = self.time(now);
-        self.ages.note_later_age(age);
-    }
-
-    /// Lets its keys be as old as later batches and the calendar show. False if that makes none older.
-    pub fn backdate(&mut self) -> bool {
-        self.ages.backdate()
     }
 
     /// Whether the oldest closed segment has no key from `slot` on.
@@ -474,12 +460,7 @@ fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Erro
 }
 
 /// The ages of a history whose label has none. Its gateway believed every time that is signed in it.
-fn infer_ages(
-    files: &Files,
-    segments: &VecDeque<Segment>,
-    end: End,
-    date: Duration,
-) -> Result<Ages, Error> {
+fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<Ages, Error> {
     let bounds = Vec::from_iter(segments.iter().map(|it| it.opening).chain([end]));
     let first = match segments[0].number {
         0 => segments[0].links(files)?.first().map(|it| it.end),
@@ -488,7 +469,7 @@ fn infer_ages(
     let key = first.and_then(|it| it.tip.term).map_or(KeyNumber(0), |it| it.key);
     let (trust, beginning) = (Trust { key, stolen_since: Slot(0) }, bounds[0].tip);
     let now = end.answered_by.max(0);
-    let mut ages = Ages::new(now, date, trust, beginning);
+    let mut ages = Ages::new(now, trust, beginning);
     let writer = |at: usize| bounds.get(at).map(|it| (it.tip.term, it.tip.is_own));
     for (at, segment) in segments.iter().enumerate() {
         // The middle of one writer's term says nothing that its ends do not.

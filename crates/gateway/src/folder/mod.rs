@@ -94,8 +94,6 @@ pub struct Folder {
     owner: Owner,
     disk_bytes: u64,
     trust: Trust,
-    /// The date, less its clock.
-    calendar: Duration,
     journal: Journal,
     history: Option<History>,
     former_acks: FormerAcks,
@@ -162,18 +160,16 @@ fn receipt_path(position: Position) -> String {
 
 impl Folder {
     /// Opens the folder on `disk`, which may be empty, and returns it with what is left to do. All its files
-    /// together keep to `disk_bytes`, or to less if the disk has less room. The `date` shows for how long it was off,
-    /// and by itself ages no key.
+    /// together keep to `disk_bytes`, or to less if the disk has less room.
     pub fn open(
         disk: Arc<dyn Disk>,
         owner: Owner,
         disk_bytes: u64,
         trust: Trust,
-        date: Duration,
     ) -> Result<(Self, Backlog), Error> {
         let files = Files::new(disk);
         loop {
-            match Self::try_open(&files, owner, disk_bytes, trust, date) {
+            match Self::try_open(&files, owner, disk_bytes, trust) {
                 // The run has been deleted, and is made again.
                 Err(damage @ Error::DamagedIndex(_)) => tracing::warn!("{damage}"),
                 opened => return opened,
@@ -186,12 +182,11 @@ impl Folder {
         owner: Owner,
         disk_bytes: u64,
         trust: Trust,
-        date: Duration,
     ) -> Result<(Self, Backlog), Error> {
         label::read(files, owner)?;
         let (journal, mut backlog) = Journal::open(files, owner)?;
         let run_bytes = disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
-        let history = History::open(files, owner, trust, journal.clock(), date, run_bytes)?;
+        let history = History::open(files, owner, trust, journal.clock(), run_bytes)?;
         let (former_acks, files) = (FormerAcks::open(files)?, files.clone());
         let (ack_bytes, usage, taken_writes) = Default::default();
         let mut folder = Self {
@@ -199,7 +194,6 @@ impl Folder {
             owner,
             disk_bytes,
             trust,
-            calendar: date,
             journal,
             history,
             former_acks,
@@ -207,7 +201,6 @@ impl Folder {
             usage,
             taken_writes,
         };
-        folder.calendar = date.saturating_sub(folder.clock());
         // The history can be ahead of the journal, which then lacks the withdrawals too.
         let mut conflicts = BTreeSet::new();
         for (number, request) in std::mem::take(&mut backlog.requests) {
@@ -276,14 +269,7 @@ impl Folder {
 
     /// Begins the history of an empty folder.
     pub fn begin(&mut self, now: Duration, tip: Tip) -> Result<(), Error> {
-        self.history = Some(History::begin(
-            &self.files,
-            self.owner,
-            self.trust,
-            now,
-            self.calendar + now,
-            tip,
-        )?);
+        self.history = Some(History::begin(&self.files, self.owner, self.trust, now, tip)?);
         Ok(())
     }
 
@@ -297,11 +283,6 @@ impl Folder {
             link,
             segment_bytes,
         )
-    }
-
-    /// Notes the `age` of the next batch, for which it has no room.
-    pub fn note_unread(&mut self, now: Duration, age: Duration) {
-        self.history.iter_mut().for_each(|it| it.note_unread(now, age));
     }
 
     /// Queues the writes that make the new links and signed batches durable. New keys then outlast the process, and a
@@ -361,8 +342,6 @@ impl Folder {
             } else if !history.drop_batches(now, Duration::ZERO)?
                 // The open segment may date from a larger budget.
                 && !history.close_if_full(now, oversized)?
-                // Its clock stood still while it was off, so all that it has missed seems young.
-                && !history.backdate()
             {
                 break;
             }

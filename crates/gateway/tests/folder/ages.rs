@@ -156,105 +156,40 @@ fn a_spare_that_cannot_hold_the_whole_chain_refuses_until_it_is_told_when_the_th
 }
 
 #[test]
-fn a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once() {
-    for restarts in [false, true] {
-        let (disk, mut log) = (memory(1), Log::new());
-        let mut standby = Gateway::open(&disk, SMALL).unwrap();
-        standby.pay(&mut log, 900_000..900_001, 1).unwrap();
-        // The writer pays the first of these keys, too long ago to be remembered.
-        standby.take([0, 900_001], 1).unwrap();
-        drop(standby);
-        let mut writer = Gateway::open(&memory(0), SMALL).unwrap();
-        for round in 0..100 {
-            writer.now += HOUR / 10;
-            writer.pay(&mut log, round * 1000..(round + 1) * 1000, 1).unwrap();
-        }
-        let later = Limits { date: writer.now, ..SMALL };
-        let (mut standby, downloads) = (Gateway::open(&disk, later).unwrap(), log.downloads);
-        if restarts {
-            standby.run_until(&mut log, |it| it.position(60_000).unwrap().is_some()).unwrap();
-            drop(standby);
-            standby = Gateway::open(&disk, later).unwrap();
-        }
-        standby.pay(&mut log, 90_000..100_001, 1).unwrap();
-        assert!(standby.now < HOUR / 10 && !standby.folder.usage().is_full);
-        assert!(log.positions.contains_key(&900_001) && log.downloads < downloads + 450);
-    }
-}
-
-#[test]
-fn a_folder_that_had_no_room_left_when_it_stopped_catches_up_too() {
-    let (disk, mut log) = (memory(1), Log::new());
-    let mut standby = Gateway::open(&disk, SMALL).unwrap();
-    standby.finish(&mut log).unwrap();
-    let mut writer = Gateway::open(&memory(0), Limits { disk_bytes: 1 << 30, ..SMALL }).unwrap();
-    writer.pay(&mut log, 100_000..160_000, 1).unwrap();
-    standby.run_until(&mut log, |it| it.folder.usage().room() == 0).unwrap();
-    drop(standby);
-    for round in 0..60 {
-        writer.now += HOUR / 10;
-        writer.pay(&mut log, round * 250..(round + 1) * 250, 1).unwrap();
-    }
-    let mut standby = Gateway::open(&disk, Limits { date: writer.now, ..SMALL }).unwrap();
-    standby.pay(&mut log, 14_000..15_001, 1).unwrap();
-    assert!(standby.now < HOUR / 10);
-}
-
-#[test]
 #[should_panic(expected = "known issue")]
-fn time_for_which_a_folder_was_off_before_its_upgrade_counts_too() {
+fn a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once() {
     let (disk, mut log) = (memory(1), Log::new());
     Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 900_000..900_001, 1).unwrap();
-    strip_label(&disk);
     let mut writer = Gateway::open(&memory(0), SMALL).unwrap();
     for round in 0..60 {
         writer.now += HOUR / 10;
         writer.pay(&mut log, round * 1000..(round + 1) * 1000, 1).unwrap();
     }
-    let mut standby = Gateway::open(&disk, Limits { date: writer.now, ..SMALL }).unwrap();
+    let mut standby = Gateway::open(&disk, SMALL).unwrap();
     standby.run_until(&mut log, |it| it.now >= HOUR / 10).unwrap();
     assert!(standby.position(59_999).unwrap().is_some(), "known issue: it waits for keys to age");
 }
 
 #[test]
-fn false_times_cost_a_folder_none_of_its_earlier_keys_while_it_has_batches_to_drop() {
-    let (disk, mut log) = (memory(0), Log::new());
-    Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 0..1000, 100).unwrap();
-    pay_with_clock(&mut log, 48 * HOUR);
-    let mut gateway = Gateway::open(&disk, Limits { date: 48 * HOUR, ..SMALL }).unwrap();
-    fill_with_batches(&mut gateway, &mut log);
-    gateway.check(&log).unwrap();
-}
-
-/// Pays key 100,000, and misses 43 batches whose times leap by `signed`. It then starts at `date`, and fills up.
-fn filled_after(signed: Duration, date: Duration) -> (Arc<MemoryDisk>, Log, Gateway) {
+fn false_times_make_a_full_folder_forget_none_of_its_young_keys() {
     let (disk, mut log) = (memory(0), Log::new());
     Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 100_000..101_000, 1).unwrap();
-    pay_with_clock(&mut log, signed);
-    let (mut gateway, mut first) =
-        (Gateway::open(&disk, Limits { date, ..SMALL }).unwrap(), 200_000);
+    pay_with_clock(&mut log, 48 * HOUR);
+    let (mut gateway, mut first) = (Gateway::open(&disk, SMALL).unwrap(), 200_000);
     while !gateway.folder.usage().is_full {
         gateway.pay(&mut log, first..first + 1000, 1).unwrap();
         first += 1000;
     }
-    (disk, log, gateway)
+    gateway.check(&log).unwrap();
 }
 
 #[test]
-fn neither_false_times_nor_a_wrong_date_make_a_full_folder_forget_a_young_key() {
-    for (signed, date) in [(48 * HOUR, HOUR / 2), (HOUR / 2, 48 * HOUR)] {
-        let (_, log, gateway) = filled_after(signed, date);
-        gateway.check(&log).unwrap();
-    }
-}
-
-#[test]
-fn a_spare_reads_again_what_a_thiefs_times_have_made_its_full_folder_forget() {
-    let (disk, mut log, gateway) = filled_after(48 * HOUR, 48 * HOUR);
-    assert_eq!(gateway.position(100_000).unwrap(), None);
-    drop(gateway);
-    let roomy = Limits { disk_bytes: 40_000_000, ..SMALL };
-    let mut spare = Gateway::open_with_key(&disk, roomy, 1).unwrap();
-    spare.finish(&mut log).unwrap();
-    spare.check(&log).unwrap();
+#[should_panic(expected = "known issue")]
+fn an_empty_folder_knows_the_young_keys_from_before_a_leap_of_the_writers_clock() {
+    let mut log = Log::new();
+    Gateway::open(&memory(0), SMALL).unwrap().pay(&mut log, 100_000..101_000, 1).unwrap();
+    pay_with_clock(&mut log, 48 * HOUR);
+    let mut gateway = Gateway::open(&memory(0), SMALL).unwrap();
+    gateway.finish(&mut log).unwrap();
+    assert!(gateway.position(100_000).unwrap().is_some(), "known issue: it takes them for old");
 }

@@ -26,16 +26,13 @@ const KEYS: [PayerKey; 2] = [PayerKey { secret: [1; 32] }, PayerKey { secret: [2
 pub const TRUST: Trust = Trust { key: KeyNumber(0), stolen_since: Slot(0) };
 pub const HOUR: Duration = Duration::from_hours(1);
 /// Its segments have the least size there is.
-pub const SMALL: Limits =
-    Limits { disk_bytes: 4_000_000, keep: HOUR, lowers: false, date: Duration::ZERO };
+pub const SMALL: Limits = Limits { disk_bytes: 4_000_000, keep: HOUR, lowers: false };
 
 #[derive(Clone, Copy)]
 pub struct Limits {
     pub disk_bytes: u64,
     pub keep: Duration,
     pub lowers: bool,
-    /// What the calendar shows at the start.
-    pub date: Duration,
 }
 
 static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
@@ -168,8 +165,7 @@ impl Gateway {
     }
 
     pub fn open_with(disk: &Arc<MemoryDisk>, limits: Limits, trust: Trust) -> Result<Self, Error> {
-        let (folder, backlog) =
-            Folder::open(disk.clone(), owner(), limits.disk_bytes, trust, limits.date)?;
+        let (folder, backlog) = Folder::open(disk.clone(), owner(), limits.disk_bytes, trust)?;
         let now = folder.clock();
         let config = Config {
             cluster: CLUSTER.clone(),
@@ -300,7 +296,6 @@ impl Gateway {
             }
         }
         self.folder.commit(self.now, self.payer.pending())?;
-        self.payer.age_of_unread().inspect(|age| self.folder.note_unread(self.now, *age));
         self.folder.make_room(self.now, self.payer.least_age(), self.payer.unstated_from())?;
         if let Some(reach) = self.folder.reach(self.now) {
             self.payer.handle_folder(self.now, reach, self.folder.usage().room());
