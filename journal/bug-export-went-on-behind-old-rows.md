@@ -11,3 +11,6 @@ It waits until both are restored, or until the operator says that no row is miss
 Emptying the same table and loading old rows into it is not seen, since its owner may delete rows.
 
 **Test.** `old_rows_under_a_newer_position_are_refused_until_that_is_restored_too`.
+
+A later independent test showed two cases that are left. Old rows in a truncated table cannot be told from rows that their owner has deleted, which the manual allows, so no fix is possible. `old_rows_in_a_truncated_table_leave_no_silent_gap` is expected to fail.
+A position that is restored alone gets the usual request for the operator's word, and deleted rows are then booked again. The seal could tell that case, and name it. We have not tried that.

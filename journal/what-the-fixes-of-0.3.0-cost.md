@@ -1,6 +1,6 @@
 # What the fixes of 0.3.0 cost
 
-**With a witness in a folder, a payment on loopback waits about 3 to 5 ms longer. With only a bucket of 50 ms, it waits fifteen times as long.** We keep both, since [the alternative forks the log](an-exact-witness.md).
+**With a witness in a folder, a payment on loopback waits about 3 ms longer, and 3 to 11 ms beside 63 others. With only a bucket of 50 ms, it waits fifteen times as long.** We keep both, since [the alternative forks the log](an-exact-witness.md).
 
 `scenarios/costs/pay.py` ran on release builds of ec3b636a and 306da148, in turn, three times each, on an otherwise idle machine with 32 cores of an AMD EPYC. Each run lasts 8 s for each row, and each application waits for
 its payment before it sends the next. The table has the median and the range of the three runs' median waits, in ms.
@@ -44,3 +44,18 @@ The allowance for a process's own stalls came later.
 | five liars flood three of 16 validators, at 200 transactions a second, the p99 | 799 (739 to 803) | 739 (727 to 843) |
 
 All runs kept every bound. On a saturated machine, invitations had seemed to raise that last p99 in three pairs of three. On the idle one they do not, so they stay. They have not run on more than 16 real validators.
+
+17bbf8ae has all the fixes. Its runs lasted 4 s too, and the host took processor time from three of the six.
+
+| | ec3b636a | 17bbf8ae |
+| --- | --- | --- |
+| a folder, 1 application | 18.6 (17.9 to 21.4) | 22.1 (20.8 to 23.4) |
+| a folder, 64 | 41.0 (40.9 to 46.7) | 51.6 (46.5 to 54.8) |
+| a bucket, 1 | 19.3 (18.5 to 19.7) | 382 (332 to 409) |
+| a bucket, 64 | 45.6 (40.5 to 48.8) | 603 (575 to 627) |
+| `membership/hand-over-16`, the median | 449 (447 to 449) | 453 (451 to 457) |
+| the same, the longest stall | 910 (850 to 940) | 860 (830 to 900) |
+
+All runs kept every bound. With 64 applications and a folder, the gap is 11 ms where it had been 3 to 5. The slowest run was an undisturbed one, so we cannot put that down to noise, and we have not traced it.
+
+The waits for the time cost availability too. With a view timeout of a minute, full lanes and one late clock, one run resumed 122 s after an outage. Before the last of those fixes it took 22 s, and backdated 51 entries.

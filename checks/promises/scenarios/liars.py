@@ -290,12 +290,16 @@ def unclean(world):
     world.make_liar(LIAR)
     if not world.calm:
         world.note("miscoding")
+    # A restart resets these counts, so they are also read before each round of kills.
+    invalid = []
     for lie in "Miscode", "BadEncoding":
         world.tell_lies(LIAR, {lie: {"batches_per_s": 500, "batch_bytes": 16_000}})
         time.sleep(5)
+        invalid += [world.status(it).get("invalid_batches") for it in HONEST]
         if not world.calm:
             world.go(faults.bystanders, LIAR).join()
-    assert world.calm or any(world.status(it).get("invalid_batches") for it in HONEST)
+    invalid += [world.status(it).get("invalid_batches") for it in HONEST]
+    assert world.calm or any(invalid)
     world.kill(LIAR)
     end = max(world.status(it).get("ordered", 0) for it in HONEST)
     clients.pour(world, 1, "new", 30)

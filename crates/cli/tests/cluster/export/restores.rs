@@ -381,3 +381,19 @@ fn a_follower_misses_its_trigger_after_a_restore_from_before_its_upgrade() {
     until("it goes on", || is_exported(&postgres));
     assert_eq!(postgres.query("TABLE wallet"), "1");
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+#[should_panic(expected = "known issue")]
+fn old_rows_in_a_truncated_table_leave_no_silent_gap() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    postgres.query("TRUNCATE tidelog");
+    postgres.restore("--data-only -t tidelog");
+    let run = cluster.run(&["export", "--database", &postgres.address()], b"");
+    assert!(!run.status.success() || is_exported(&postgres), "known issue: it exits with 0");
+}

@@ -155,3 +155,13 @@ fn a_flag_that_repeats_the_variable_names_a_gateway_too() {
     let said = submit.env("TIDELOG_GATEWAY", url).output().unwrap().stderr;
     assert!(String::from_utf8(said).unwrap().contains("add --key"), "known issue: it sends them");
 }
+
+#[test]
+fn a_cancelled_line_gets_its_remedy_though_the_next_key_would_be_too_long() {
+    let (cluster, key) = (Cluster::running(4), "k".repeat(253));
+    Writer::new(&cluster, 0).extend(&[cancellation(&format!("{key}/0"))]);
+    let _gateway = start(&cluster, &[]);
+    fs::write(cluster.path("day"), "pay bob 1\n".repeat(10)).unwrap();
+    let refusal = cluster.refusal(&["submit", "--lines=day", "--key", &key, "--timeout=120"]);
+    assert!(refusal.contains("under a new --key"), "{refusal}");
+}
