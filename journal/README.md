@@ -474,6 +474,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A late put undid the note in a bucket](bug-a-late-put-undid-the-witness.md)
 - [A mirror forgot its `--from`](bug-a-mirror-forgot-its-first-slot.md)
 - [A mirror reported mended damage for ever](bug-a-mirror-reported-mended-damage.md)
+- [A mirror's barrier did not pass for three minutes](bug-a-mirrors-barrier-did-not-pass.md)
 - [A newcomer recovered though all its peers were up, and liars then stalled the log](bug-a-newcomer-recovered-needlessly.md)
 - [A payment after a stall was backdated](bug-a-payment-backdated-by-a-stall.md)
 - [A peer of 0.3.0 vouched for a first start though it had lost its journal](bug-a-peer-of-0.3.0-vouched-without-a-journal.md)

@@ -32,3 +32,6 @@ A spare on an empty folder does so already. `a_spare_takes_back_a_thiefs_word_fr
 ## The tests
 
 `a_spare_takes_back_a_thiefs_word_about_keys_of_the_last_release` pays twice without the fix. `a_spare_keeps_a_word_that_was_its_folders_own_came_before_the_theft_or_is_repeated` holds the ways out.
+
+This fix changed the label's layout. Folders of 0.3.0 and before open whole. But an independent test showed that a folder of an unreleased build, such as caeb130e, loses its history and reads the chain again, like an empty one.
+After a leap of the writer's clock it then paid young keys twice, as [an empty folder does](bug-old-folder-fills-with-expired-keys.md). We added no reader for a layout that was never released.

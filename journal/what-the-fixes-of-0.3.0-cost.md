@@ -59,3 +59,5 @@ All runs kept every bound. On a saturated machine, invitations had seemed to rai
 All runs kept every bound. With 64 applications and a folder, the gap is 11 ms where it had been 3 to 5. The slowest run was an undisturbed one, so we cannot put that down to noise, and we have not traced it.
 
 The waits for the time cost availability too. With a view timeout of a minute, full lanes and one late clock, one run resumed 122 s after an outage. Before the last of those fixes it took 22 s, and backdated 51 entries.
+
+Five more runs each of caeb130e and 17bbf8ae gave 51.1 (43.3 to 51.5) and 48.2 (42.6 to 48.5) ms for 64 applications with a folder. So the fixes between those two have not widened the gap, and runs of one build differ by up to 8 ms.
