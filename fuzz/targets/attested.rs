@@ -15,7 +15,7 @@ use prost::Message;
 use report::{Report, attest, attester};
 use signed_log::SignedLog;
 use tidelog_api as api;
-use tidelog_core::{AttestedStream, Payee, Ruling, Signers, Slot, TopicIndex};
+use tidelog_core::{SlotTime, AttestedStream, Payee, Ruling, Signers, Slot, TopicIndex};
 use tidelog_fuzz::{Edit, bend};
 
 static TRUTH: LazyLock<Report> = LazyLock::new(|| {
@@ -51,7 +51,7 @@ libfuzzer_sys::fuzz_target!(|input: ([u8; 3], Vec<Edit>)| {
             let (kind, batch) =
                 (TRUTH.leaves[taken.slot.0 as usize].kind, &TRUTH.batches[taken.slot.0 as usize]);
             assert_eq!(taken.kind.account(), kind.account());
-            assert_eq!(taken.payments, TopicIndex::of(batch, kind).prove(topic).payments);
+            assert_eq!(taken.payments, TopicIndex::of(batch, kind, SlotTime::Unknown).prove(topic).payments);
         }
     }
 });

@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, u32)>, u32, Vec<Edit>)| {
     for (lane, minute) in ticks.into_iter().take(24) {
         let (lane, minute) = (usize::from(lane % 4), minute.try_into().unwrap_or(Minute::LAST));
         let (tick, before) = (Header::tick(&head.tips[lane], minute, [0; 16]), head.block.time());
-        head = head.child(&LOG.counting(), Digest::ZERO, vec![tick], head.tips.clone(), Default::default());
+        head = head.child(&LOG.counting(), Digest::ZERO, None, vec![tick], head.tips.clone(), Default::default());
         named[lane] = minute;
         let backers = named.iter().filter(|it| Some(**it) >= head.block.time()).count();
         assert!(head.block.time() == before || (head.block.time() > before && backers >= 3));

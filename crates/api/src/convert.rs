@@ -98,6 +98,9 @@ impl From<&core::PayerPart> for PayerPart {
             elapsed: part.elapsed,
             topics: bytes(&part.topics),
             signature: Bytes::copy_from_slice(&part.signature.0),
+            context: part.context.map(|core::BatchContext { timestamp, height, parties }| {
+                crate::BatchContext { timestamp: timestamp.millis(), height, parties }
+            }),
         }
     }
 }
@@ -106,6 +109,9 @@ impl TryFrom<PayerPart> for core::PayerPart {
     type Error = Malformed;
 
     fn try_from(part: PayerPart) -> Result<Self, Malformed> {
+        let context = |crate::BatchContext { timestamp, height, parties }| {
+            Ok(core::BatchContext { timestamp: crate::timestamp(timestamp)?, height, parties })
+        };
         Ok(Self {
             account: account(part.account)?,
             term: core::Term { key: key_number(part.key)?, counter: part.counter },
@@ -113,6 +119,7 @@ impl TryFrom<PayerPart> for core::PayerPart {
             elapsed: part.elapsed,
             topics: digest(&part.topics)?,
             signature: signature(&part.signature)?,
+            context: part.context.map(context).transpose()?,
         })
     }
 }
@@ -132,6 +139,11 @@ impl From<&core::Header> for Header {
             part: header.part.as_ref().map(|part| match part {
                 core::HeaderPart::Payer(part) => Part::Payer(part.into()),
                 core::HeaderPart::Charter(hash) => Part::Charter(bytes(hash)),
+                core::HeaderPart::Plain(timestamp) => Part::Plain(timestamp.millis()),
+                core::HeaderPart::Tick { beat, timestamp } => {
+                    Part::Tick(crate::Tick { beat: beat.0, timestamp: timestamp.millis() })
+                }
+                core::HeaderPart::Consent(floor) => Part::Consent(floor.0),
             }),
         }
     }
@@ -155,6 +167,14 @@ impl TryFrom<Header> for core::Header {
                 None => None,
                 Some(Part::Payer(part)) => Some(core::HeaderPart::Payer(part.try_into()?)),
                 Some(Part::Charter(hash)) => Some(core::HeaderPart::Charter(digest(&hash)?)),
+                Some(Part::Plain(millis)) => {
+                    Some(core::HeaderPart::Plain(crate::timestamp(millis)?))
+                }
+                Some(Part::Tick(tick)) => Some(core::HeaderPart::Tick {
+                    beat: core::Beat(tick.beat),
+                    timestamp: crate::timestamp(tick.timestamp)?,
+                }),
+                Some(Part::Consent(floor)) => Some(core::HeaderPart::Consent(BlockNumber(floor))),
             },
         })
     }
@@ -172,6 +192,7 @@ impl From<&core::Block> for Block {
             cut: bytes(&block.cut),
             accounts_root: block.accounts_root.as_ref().map(bytes),
             minute: block.minute.map(Into::into),
+            timing: block.timing.map(Into::into),
         }
     }
 }
@@ -189,7 +210,8 @@ impl TryFrom<Block> for core::Block {
             tips_root: digest(&block.tips_root)?,
             cut: digest(&block.cut)?,
             accounts_root: block.accounts_root.as_deref().map(digest).transpose()?,
-            minute: crate::minute(block.minute)?,
+            minute: crate::time::minute(block.minute)?,
+            timing: block.timing.map(TryInto::try_into).transpose()?,
         })
     }
 }
@@ -244,6 +266,7 @@ impl From<&core::CheckpointProof> for CheckpointProof {
             root: bytes(&of.root),
             topics: bytes(&of.topics),
         };
+        let (minute, exact) = crate::time_fields(proof.leaf.time);
         Self {
             checkpoint_slots: proof.checkpoint.slots.0,
             checkpoint_root: bytes(&proof.checkpoint.root),
@@ -252,7 +275,8 @@ impl From<&core::CheckpointProof> for CheckpointProof {
             header: bytes(&proof.leaf.header),
             contents: proof.leaf.contents.map(contents),
             kind: proof.leaf.kind.number(),
-            minute: proof.leaf.minute.map(Into::into),
+            minute,
+            exact,
             path: path(&proof.path),
         }
     }
@@ -280,7 +304,7 @@ impl TryFrom<CheckpointProof> for core::CheckpointProof {
                 header: digest(&proof.header)?,
                 contents: proof.contents.map(contents).transpose()?,
                 kind: kind(proof.kind)?,
-                minute: crate::minute(proof.minute)?,
+                time: crate::slot_time(proof.minute, proof.exact)?,
             },
             path: digests(&proof.path)?,
         })

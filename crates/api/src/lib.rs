@@ -19,7 +19,7 @@ mod generated {
 pub use convert::{Malformed, account, digest, digests, kind, path, present};
 pub use footprint::{Footprint, decode_bounded, footprint_limit};
 pub use generated::*;
-pub use time::minute;
+pub use time::{slot_time, time_fields, timestamp};
 
 /// The schema in protobuf's own encoding, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

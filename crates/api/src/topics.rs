@@ -35,22 +35,22 @@ impl TryFrom<TopicPage> for core::TopicPage {
 
 fn write_slot(slot: core::TopicSlot) -> TopicSlot {
     let (header, kind) = (bytes(&slot.header), slot.kind.number());
-    let minute = slot.minute.map(Into::into);
+    let (minute, exact) = crate::time_fields(slot.time);
     let Some(core::TopicContents { count, root, topic }) = slot.contents else {
-        return TopicSlot { header, kind, minute, ..TopicSlot::default() };
+        return TopicSlot { header, kind, minute, exact, ..TopicSlot::default() };
     };
-    TopicSlot { header, count, root: bytes(&root), topic: Some(topic.into()), kind, minute }
+    TopicSlot { header, count, root: bytes(&root), topic: Some(topic.into()), kind, minute, exact }
 }
 
 fn read_slot(slot: TopicSlot) -> Result<core::TopicSlot, Malformed> {
     let (header, kind) = (digest(&slot.header)?, kind(slot.kind)?);
-    let minute = crate::minute(slot.minute)?;
+    let time = crate::slot_time(slot.minute, slot.exact)?;
     let Some(topic) = slot.topic else {
-        return Ok(core::TopicSlot { header, contents: None, kind, minute });
+        return Ok(core::TopicSlot { header, contents: None, kind, time });
     };
     let (root, topic) = (digest(&slot.root)?, topic.try_into()?);
     let contents = core::TopicContents { count: slot.count, root, topic };
-    Ok(core::TopicSlot { header, contents: Some(contents), kind, minute })
+    Ok(core::TopicSlot { header, contents: Some(contents), kind, time })
 }
 
 impl From<core::TopicProof> for TopicProof {

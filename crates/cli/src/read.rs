@@ -9,7 +9,7 @@ use base64::engine::general_purpose::STANDARD;
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use serde_json::{Value, json};
 use tidelog_client::{Client, Entry, Options, Origin, Page, Read, Right, Select};
-use tidelog_core::{Envelope, Minute, Payment, Position, Slot, SlotKind, ValidatorId};
+use tidelog_core::{Envelope, Payment, Position, Slot, SlotKind, Timestamp, ValidatorId};
 
 use crate::access::{Access, with_remedy};
 use crate::daemon::{WARNINGS, start_log};
@@ -26,10 +26,10 @@ pub struct Args {
     from: Position,
     /// Print only the entries of this time or later, as in 2027-01-08T09:00:00Z, or a date in UTC
     #[arg(long, value_name = "TIME", conflicts_with_all = ["copies", "mark_repeats"])]
-    since: Option<Minute>,
+    since: Option<Timestamp>,
     /// Print only those before this time. If it has passed, that is all of them
     #[arg(long, value_name = "TIME", conflicts_with_all = ["copies", "mark_repeats"])]
-    until: Option<Minute>,
+    until: Option<Timestamp>,
     /// Begin each line with its entry's time, or with - if it has none. JSON always has the time
     // Gains the time in plain text. Off because scripts take a line's first word for its position. Turn it on
     // when a person reads the output. See journal/agreed-time.md.
@@ -156,9 +156,9 @@ fn print(page: &Page, json: bool, times: bool) -> io::Result<()> {
     for content in &page.slots {
         for (position, data) in content.entries() {
             let repeat = content.repeat_of(position.index);
-            print_time(&mut out, content.time, times && !json)?;
+            print_time(&mut out, content.time.get(), times && !json)?;
             if json {
-                let mut entry = in_json(position, content.time, data);
+                let mut entry = in_json(position, content.time.get(), data);
                 if matches!(content.kind, SlotKind::Stale | SlotKind::Counted(_)) {
                     entry["kind"] = json!(content.kind);
                 }
@@ -176,13 +176,13 @@ fn print(page: &Page, json: bool, times: bool) -> io::Result<()> {
     out.flush()
 }
 
-fn in_json(Position { slot, index }: Position, time: Option<Minute>, data: &[u8]) -> Value {
+fn in_json(Position { slot, index }: Position, time: Option<Timestamp>, data: &[u8]) -> Value {
     let mut entry = json!({"slot": slot, "index": index, "data": STANDARD.encode(data)});
     time.inspect(|time| entry["time"] = time.to_string().into());
     entry
 }
 
-fn print_time(out: &mut impl Write, time: Option<Minute>, is_wanted: bool) -> io::Result<()> {
+fn print_time(out: &mut impl Write, time: Option<Timestamp>, is_wanted: bool) -> io::Result<()> {
     match time {
         _ if !is_wanted => Ok(()),
         Some(time) => write!(out, "{time} "),

@@ -7,8 +7,8 @@ use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use tidelog_client::{Entry, Error, Options, Origin, PeriodError, Right, Select, text};
 use tidelog_core::{
-    Cluster, Digest, Envelope, Hasher, Heading, Minute, Signers, StatedPayment, StatementChecker,
-    StatementError, StatementLine, codec, decode_text,
+    Cluster, Digest, Envelope, Hasher, Heading, Signers, StatedPayment, StatementChecker,
+    StatementError, StatementLine, Timestamp, codec, decode_text,
 };
 use tokio::time::{Instant, sleep};
 
@@ -30,10 +30,10 @@ pub struct Args {
     topic: String,
     /// The start of the period, as in 2027-01-08T09:00:00Z, or a date in UTC
     #[arg(long, value_name = "TIME")]
-    since: Minute,
+    since: Timestamp,
     /// Its end, which is not part of it. The end of the present minute is waited for
     #[arg(long, value_name = "TIME")]
-    until: Minute,
+    until: Timestamp,
     #[command(flatten)]
     access: Access,
     #[command(flatten)]
@@ -51,8 +51,7 @@ pub async fn run(Args { topic, since, until, access, mirrors }: Args) -> Result<
         match client.statement(topic.clone().into(), since..until).await {
             // The log's time can be a moment behind the clock by which the minute was named.
             Err(Error::Period(PeriodError::Open(now)))
-                if until.start() <= now.start() + 2 * Minute::LENGTH
-                    && Instant::now() < deadline =>
+                if until.since(now) <= Duration::from_mins(2) && Instant::now() < deadline =>
             {
                 if !std::mem::replace(&mut has_waited, true) {
                     eprintln!("waiting until the log's time is {until}");

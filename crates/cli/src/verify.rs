@@ -216,6 +216,14 @@ impl Judge<'_> {
                 object["cancelled"] = true.into();
                 format!("cancelled: {payer} pays nothing under the key {key}, {saved}")
             }
+            Meaning::Expired(account, envelope) => {
+                let (payer, key) = (payer(account)?, one_word(envelope.key()));
+                describe(payer, &envelope, &mut object);
+                object["cancelled"] = true.into();
+                format!(
+                    "cancelled: {payer} pays nothing under the key {key}, since its deadline had passed, {saved}"
+                )
+            }
             Meaning::Unsigned(payment) => {
                 ensure!(
                     payment.validity().contains(slot),

@@ -13,7 +13,7 @@ use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
     Accounts, Ack, AttestedStream, Body, ChainProof, Checkpoint, CheckpointProof, Committee,
     Digest, Meaning, OrderProof, PageProof, Position, ProofError, Receipt, Slot, SlotKind,
-    SlotProof, Statement, TopicPage, Verifier, verify_acks,
+    SlotProof, SlotTime, Statement, TopicPage, Verifier, verify_acks,
 };
 
 use crate::error::Lie;
@@ -79,7 +79,7 @@ impl Auditor {
     ) -> Result<Proven, Lie> {
         let log = Arc::new(self.checkpoint(log)?);
         let contents = log.leaf.contents.ok_or(ProofError::InvalidSlot)?;
-        require_meanings(log.leaf.kind, claims)?;
+        require_meanings(log.leaf.kind, log.leaf.time, claims)?;
         let verify = |claim: &Claim| {
             let leaves = claim.transactions().map(|bytes| merkle::leaf(bytes)).collect();
             let branch =
@@ -102,7 +102,7 @@ impl Auditor {
         let proof = PageProof::try_from(present(pages, "page proof")?)?;
         let claimed = claims.iter().flat_map(Claim::indexed);
         let pages = proof.verify(self.committee.sizes().at(order.slot), &order.header, claimed)?;
-        require_meanings(order.kind(), claims)?;
+        require_meanings(order.kind(), order.block.slot_time(), claims)?;
         let slot = order.slot;
         let evidence = Arc::new(Evidence::Pages { order: Box::new(order), pages });
         Ok((slot, vec![evidence; claims.len()]))
@@ -126,7 +126,10 @@ impl Auditor {
         });
         let content =
             SlotContent::new(slot, header.digest(), kind, batch.is_some(), transactions.collect());
-        Ok(SlotContent { time: self.chain.as_ref().and_then(|chain| chain.time(slot)), ..content })
+        Ok(SlotContent {
+            time: self.chain.as_ref().map(|chain| chain.time(slot)).unwrap_or_default(),
+            ..content
+        })
     }
 
     /// The hash of the block that holds `slot`, if the last chain has that.
@@ -228,10 +231,10 @@ impl Auditor {
 }
 
 /// The last step of [`Receipt::verify`]: bytes are not saved where readers pass over them.
-fn require_meanings(kind: SlotKind, claims: &[Claim]) -> Result<(), ProofError> {
+fn require_meanings(kind: SlotKind, time: SlotTime, claims: &[Claim]) -> Result<(), ProofError> {
     let mut transactions = claims.iter().flat_map(Claim::transactions);
     transactions
-        .all(|it| Meaning::of(kind, it).is_some())
+        .all(|it| Meaning::of(kind, time, it).is_some())
         .then_some(())
         .ok_or(ProofError::Uncounted)
 }

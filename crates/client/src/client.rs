@@ -9,8 +9,8 @@ use tidelog_api::{
     MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
 };
 use tidelog_core::{
-    Addresses, ApprovedCharter, Cluster, Committee, Minute, NodeId, Operator, Position, Proof,
-    Receipt, Signers, Slot, ValidatorId, Verifier,
+    Addresses, ApprovedCharter, Cluster, Committee, NodeId, Operator, Position, Proof, Receipt,
+    Signers, Slot, Timestamp, ValidatorId, Verifier,
 };
 use tokio::time::timeout;
 
@@ -119,7 +119,7 @@ impl Client {
     }
 
     /// Where the log's time reaches `time`, or that it has not yet. Both are proven.
-    pub async fn find_time(&self, time: Minute) -> Result<Reached, Error> {
+    pub async fn find_time(&self, time: Timestamp) -> Result<Reached, Error> {
         period::find(&self.validators, time, false).await
     }
 
@@ -127,7 +127,7 @@ impl Client {
     pub async fn statement(
         &self,
         topic: Bytes,
-        period: Range<Minute>,
+        period: Range<Timestamp>,
     ) -> Result<StatementWriter, Error> {
         StatementWriter::start(self.validators.clone(), topic, period).await
     }

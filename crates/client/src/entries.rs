@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidelog_core::{Account, Meaning, Minute, NodeId, Payment, Slot, ValidatorId};
+use tidelog_core::{Account, Meaning, NodeId, Payment, Slot, Timestamp, ValidatorId};
 use tokio::time::Instant;
 
 use crate::counting::Counter;
@@ -33,9 +33,9 @@ pub struct Select {
     /// The first slot. It need not exist yet.
     pub from: Slot,
     /// Only the entries of this time or a later one (rule X16).
-    pub since: Option<Minute>,
+    pub since: Option<Timestamp>,
     /// Only those of an earlier time. If the log has reached it, the read has all of them or fails. A follower ends there.
-    pub until: Option<Minute>,
+    pub until: Option<Timestamp>,
     /// Only the payments of this topic, at little more than their size, and with proof that none is
     /// missing. Unless the read is raw, that waits until f + 1 validators have downloaded them, or until
     /// the client's [signers](crate::Options::signers) have attested to them.
@@ -99,8 +99,8 @@ pub struct EntryReader {
     source: Source,
     reader: Reader,
     unsigned: bool,
-    since: Option<Minute>,
-    until: Option<Minute>,
+    since: Option<Timestamp>,
+    until: Option<Timestamp>,
     /// Whether the slots of those two have yet to be looked for.
     must_search: bool,
     /// Whether `from` already takes `since` into account.
@@ -221,7 +221,7 @@ impl EntryReader {
             return Err(PeriodError::Empty.into());
         }
         let (validators, follow) = (&self.source.validators, self.source.follow);
-        let find = |time: Option<Minute>| async move {
+        let find = |time: Option<Timestamp>| async move {
             let Some(time) = time else { return Ok(None) };
             period::find(validators, time, follow).await.map(Some)
         };
@@ -306,7 +306,8 @@ impl EntryReader {
         if page.is_before_cut_over && !self.unsigned {
             return Err(Error::BeforeCutOver);
         }
-        let reached = page.times.iter().find(|(_, time)| self.until.is_some_and(|it| *time >= it));
+        let reached =
+            page.times.iter().find(|(_, time)| self.until.is_some_and(|it| time.get() >= Some(it)));
         self.source.end = self.source.end.or(reached.map(|(slot, _)| *slot));
         let (mut entries, end) = (Vec::new(), self.source.end);
         for (position, transaction, meaning) in page.meanings() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_core::{Account, Envelope, Minute, Payment, Position};
+use tidelog_core::{Account, Envelope, Payment, Position, Timestamp};
 
 /// A payment, or in an [unsigned](crate::Select::unsigned) read also a plain transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,7 +11,7 @@ pub struct Entry {
     /// Where it is.
     pub position: Position,
     /// The agreed time of its block, unless that is from before the log had one (rule X16).
-    pub time: Option<Minute>,
+    pub time: Option<Timestamp>,
     /// Its bytes in the log.
     pub transaction: Bytes,
     /// Where it comes from.

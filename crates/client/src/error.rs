@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
 use tidelog_core::{
-    Account, HandoverError, MAX_TRANSACTION_BYTES, Minute, Position, ProofError, Slot,
-    StatementError, ValidatorId,
+    Account, HandoverError, MAX_TRANSACTION_BYTES, Position, ProofError, Slot, StatementError,
+    Timestamp, ValidatorId,
 };
 use tonic::Code;
 
@@ -168,9 +168,9 @@ pub enum PeriodError {
     #[error("this log has no time, since its cluster runs a protocol before 3")]
     NoTime,
     #[error("the log got its time during the minute of {0}, and its earlier entries have none")]
-    BeforeTime(Minute),
+    BeforeTime(Timestamp),
     #[error("the period is not over, since the log's time is only {0}")]
-    Open(Minute),
+    Open(Timestamp),
 }
 
 impl PeriodError {

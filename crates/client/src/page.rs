@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use tidelog_core::{
-    Digest, Meaning, Minute, Payment, Position, Slot, SlotKind, StatementLine, ValidatorId,
+    Digest, Meaning, Payment, Position, Slot, SlotKind, SlotTime, StatementLine, Timestamp,
+    ValidatorId,
 };
 
 /// Consecutive slots of the log.
@@ -15,7 +16,7 @@ pub struct Page {
     /// Whether unsigned payments count in any of the slots (rule X17).
     pub(crate) is_before_cut_over: bool,
     /// Each time that they have, with the first of them that has it. A raw read by topic knows only those of its matches.
-    pub(crate) times: Vec<(Slot, Minute)>,
+    pub(crate) times: Vec<(Slot, SlotTime)>,
     /// The proof of a page by topic, if the read keeps those.
     pub(crate) evidence: Option<Box<StatementLine>>,
     /// What is proven at the last of the slots.
@@ -42,9 +43,14 @@ impl Page {
         Position { slot: self.next, index: self.next_index }
     }
 
-    /// The agreed time of one of its slots, if that has one (rule X16).
-    pub fn time(&self, slot: Slot) -> Option<Minute> {
-        self.times[..self.times.partition_point(|(first, _)| *first <= slot)].last().map(|it| it.1)
+    /// The agreed time of one of its slots, if that has one (rule T3).
+    pub fn time(&self, slot: Slot) -> Option<Timestamp> {
+        self.slot_time(slot).get()
+    }
+
+    fn slot_time(&self, slot: Slot) -> SlotTime {
+        let begun = &self.times[..self.times.partition_point(|(first, _)| *first <= slot)];
+        begun.last().map(|it| it.1).unwrap_or_default()
     }
 
     /// Every transaction with its position, also those that mean nothing.
@@ -54,7 +60,9 @@ impl Page {
 
     /// The transactions that have a meaning in their slots, with that.
     pub fn meanings(&self) -> impl Iterator<Item = (Position, &Bytes, Meaning)> {
-        self.with_kinds().filter_map(|(at, it, kind)| Some((at, it, Meaning::of(kind, it)?)))
+        self.with_kinds().filter_map(|(at, it, kind)| {
+            Some((at, it, Meaning::of(kind, self.slot_time(at.slot), it)?))
+        })
     }
 
     /// The copies of unsigned payments that rules E2 and E3 apply to.
@@ -104,8 +112,8 @@ pub struct SlotContent {
     pub valid: bool,
     /// What its block says of the batch: whether it counts, and who pays in it.
     pub kind: SlotKind,
-    /// The agreed time of that block, if it has one.
-    pub time: Option<Minute>,
+    /// The agreed time of that block.
+    pub time: SlotTime,
     /// The index of the first of `transactions`: 0, unless the read began inside this slot.
     pub first_index: u32,
     /// Its transactions, as far as the read's limit goes. A lying owner's batch can have empty

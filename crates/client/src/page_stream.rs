@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use tidelog_api::{self as api, ReadRequest, digest, kind, present};
 use tidelog_core::{
-    Ack, AttestedPage, AttestedStream, Block, ClaimedSlot, Listed, Minute, NodeId, Position, Slot,
-    StatementLine, ValidatorId,
+    Ack, AttestedPage, AttestedStream, Block, ClaimedSlot, Listed, NodeId, Position, Slot,
+    SlotTime, StatementLine, ValidatorId,
 };
 use tonic::Streaming;
 
@@ -46,7 +46,7 @@ pub(crate) struct PageStream {
     next: Slot,
     barrier: Option<Slot>,
     /// Those of the page that is being verified.
-    times: Vec<(Slot, Minute)>,
+    times: Vec<(Slot, SlotTime)>,
     evidence: Option<Box<StatementLine>>,
     landmark: Option<Landmark>,
     id: u64,
@@ -174,7 +174,7 @@ impl PageStream {
             let end = Slot(if self.request.until == 0 { u64::MAX } else { self.request.until });
             let (proven, prefix) = self.auditor.topic((self.next, end), topic, proof)?;
             for (offset, slot) in (0..).zip(&proven.slots) {
-                note(&mut self.times, self.next.plus(offset), slot.minute);
+                note(&mut self.times, self.next.plus(offset), slot.time);
                 for (position, bytes) in slot.payments(self.next.plus(offset)) {
                     matches.push(Match { position, transaction: bytes.clone(), kind: slot.kind });
                 }
@@ -192,7 +192,7 @@ impl PageStream {
         } else {
             for it in page.matches.drain(..) {
                 let position = Position { slot: Slot(it.slot), index: it.index };
-                note(&mut self.times, position.slot, api::minute(it.minute)?);
+                note(&mut self.times, position.slot, api::slot_time(it.minute, it.exact)?);
                 matches.push(Match { position, transaction: it.transaction, kind: kind(it.kind)? });
             }
             (Slot(page.next), page.before_cut_over)
@@ -238,7 +238,7 @@ impl PageStream {
                 attestations.push(vetting.attestations(&block, root));
             }
             for ClaimedSlot { slot, kind, payments } in slots {
-                note(&mut self.times, slot, block.time());
+                note(&mut self.times, slot, block.slot_time());
                 has_legacy |= kind.is_legacy();
                 for Listed { index, transaction } in payments {
                     matches.push(Match { position: Position { slot, index }, transaction, kind });
@@ -284,14 +284,15 @@ impl PageStream {
 
 fn unverified(content: api::SlotContent) -> Result<SlotContent, Lie> {
     let (header, kind) = (digest(&content.header)?, kind(content.kind)?);
-    let time = api::minute(content.minute)?;
+    let time = api::slot_time(content.minute, content.exact)?;
     Ok(SlotContent {
         time,
         ..SlotContent::new(Slot(content.slot), header, kind, content.valid, content.transactions)
     })
 }
 
-fn note(times: &mut Vec<(Slot, Minute)>, slot: Slot, time: Option<Minute>) {
-    let is_new = |time: &Minute| times.last().is_none_or(|(_, last)| last != time);
-    times.extend(time.filter(is_new).map(|time| (slot, time)));
+fn note(times: &mut Vec<(Slot, SlotTime)>, slot: Slot, time: SlotTime) {
+    if times.last().map(|(_, last)| *last).unwrap_or_default() != time {
+        times.push((slot, time));
+    }
 }

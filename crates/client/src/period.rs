@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_api::{FoundTime, MAX_SMALL_RESPONSE_BYTES, TimeRequest};
-use tidelog_core::{Block, Cluster, Committee, Minute, Slot, TimeProof};
+use tidelog_core::{Block, Cluster, Committee, Slot, TimeProof, Timestamp};
 use tokio::time::sleep;
 
 use crate::audit::Auditor;
@@ -31,7 +31,7 @@ pub enum Reached {
         /// A length that the log has had since then.
         end: Slot,
         /// Its time at that length.
-        time: Minute,
+        time: Timestamp,
     },
 }
 
@@ -47,7 +47,7 @@ impl Reached {
 /// For a read that `follows`, this outlasts the failures that the read itself would.
 pub(crate) async fn find(
     validators: &Validators,
-    time: Minute,
+    time: Timestamp,
     follows: bool,
 ) -> Result<Reached, Error> {
     loop {
@@ -61,7 +61,7 @@ pub(crate) async fn find(
 /// The first slot that shows `time` or a later one. Unlike [`find`], this passes over those that have no time.
 pub(crate) async fn first_slot_showing(
     validators: &Validators,
-    time: Minute,
+    time: Timestamp,
 ) -> Result<Slot, Error> {
     let (reached, earlier) = search(validators, time, false).await?;
     reached.slot().map(|_| earlier.end_slot())
@@ -70,7 +70,7 @@ pub(crate) async fn first_slot_showing(
 /// Where `time` is reached, and the last block before that.
 async fn search(
     validators: &Validators,
-    time: Minute,
+    time: Timestamp,
     follows: bool,
 ) -> Result<(Reached, Block), Error> {
     let has_time = |it: &Cluster| it.charter().terms().protocol.has_time();
@@ -81,7 +81,7 @@ async fn search(
     let ask = |source, stub: Stub| async move {
         let (source, challenge) = (numbered(source), rand::random::<[u8; 32]>());
         let request =
-            TimeRequest { minute: time.number(), challenge: Bytes::copy_from_slice(&challenge) };
+            TimeRequest { time: time.millis(), challenge: Bytes::copy_from_slice(&challenge) };
         let answer =
             stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES).find_time(request).await;
         let answer = answer.map_err(|status| Error::from_status(source, &status))?.into_inner();
@@ -95,7 +95,7 @@ async fn search(
         (Some(time), None) => Ok(Reached::NotYet { end: earlier.end_slot(), time }),
         (None, Some(_)) if cluster.has_time_from_start() => Ok(Reached::At(Slot(0))),
         (None, Some(block)) => {
-            Err(PeriodError::BeforeTime(block.minute.unwrap_or_default()).into())
+            Err(PeriodError::BeforeTime(block.time().unwrap_or_default()).into())
         }
         (None, None) => Err(Error::TimeNotAgreed),
     };
@@ -105,7 +105,7 @@ async fn search(
 /// A block before `time`, and the next one if that has reached it.
 fn verify(
     committee: Arc<Committee>,
-    time: Minute,
+    time: Timestamp,
     challenge: &[u8],
     mut answer: FoundTime,
 ) -> Result<(Block, Option<Block>), Lie> {

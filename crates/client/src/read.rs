@@ -344,9 +344,11 @@ impl Reader {
 fn narrow(page: &mut Page, topic: &[u8]) {
     for content in std::mem::take(&mut page.slots) {
         for (position, bytes) in content.entries() {
-            let is_listed = match Meaning::of(content.kind, bytes) {
+            let is_listed = match Meaning::of(content.kind, content.time, bytes) {
                 Some(Meaning::Unsigned(payment)) => payment.listed_under().any(|it| it == topic),
-                Some(Meaning::Payment(_, payment)) => payment.listed_under().any(|it| it == topic),
+                Some(Meaning::Payment(_, payment) | Meaning::Expired(_, payment)) => {
+                    payment.listed_under().any(|it| it == topic)
+                }
                 _ => false,
             };
             if is_listed {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidelog_api::{Member, Overview, ReadRequest, StatusRequest, present};
 use tidelog_core::{
     Ack, Block, Cluster, Digest, Heading, Minute, MirrorList, Mirrors, NodeId, Position, Signature,
-    Slot, SlotProof, StatementChecker, StatementError, StatementLine, Verifier, codec,
+    Slot, SlotProof, StatementChecker, StatementError, StatementLine, Timestamp, Verifier, codec,
 };
 
 use crate::audit::Auditor;
@@ -42,7 +42,7 @@ impl StatementWriter {
     pub(crate) async fn start(
         mut validators: Validators,
         topic: Bytes,
-        period: Range<Minute>,
+        period: Range<Timestamp>,
     ) -> Result<Self, Error> {
         let Range { start: since, end: until } = period;
         if until <= since {
@@ -163,7 +163,7 @@ async fn whole_slot(validators: &Validators, slot: Slot) -> Result<SlotProof, Er
 /// A statement is judged by their list, so this has `validators` read by it too, and returns it.
 async fn rely_on_listed_mirrors(
     validators: &mut Validators,
-    until: Minute,
+    until: Timestamp,
 ) -> Result<Option<MirrorList>, Error> {
     let members = validators.epochs.members();
     if validators.options.signers.is_some() || matches!(members.findings, Ok(None)) {
@@ -191,7 +191,7 @@ async fn rely_on_listed_mirrors(
 }
 
 /// The founders' word, from `until` or later, on who the mirrors are. Every node hears it from them.
-async fn mirror_list(validators: &Validators, until: Minute) -> Result<MirrorList, Error> {
+async fn mirror_list(validators: &Validators, until: Timestamp) -> Result<MirrorList, Error> {
     let cluster = &validators.epochs.members().cluster.clone();
     let ask = |source, mut stub: Stub| async move {
         let validator = numbered(source);
@@ -210,7 +210,7 @@ async fn mirror_list(validators: &Validators, until: Minute) -> Result<MirrorLis
 }
 
 /// The mirrors in `overview`, which the cluster file may lack, if f + 1 founders have signed them for one minute from `until` on.
-fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Minute) -> Option<MirrorList> {
+fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Timestamp) -> Option<MirrorList> {
     let key = |it: &Member| {
         Some((NodeId(it.id.try_into().ok()?), Digest(it.signing_key[..].try_into().ok()?)))
     };
@@ -228,7 +228,9 @@ fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Minute) -> Opti
             minute,
             acks: Vec::new(),
         });
-        if minute >= until && founders.verify(signer, &list.statement(), &signature) {
+        if Timestamp::from(minute) >= until
+            && founders.verify(signer, &list.statement(), &signature)
+        {
             list.acks.push(Ack { signer, signature, epoch: 0 });
         }
         (list.acks.len() > founders.thresholds().f).then(|| list.clone())

@@ -61,7 +61,7 @@ fn verify_page_proof(bencher: Bencher, count: u32) {
 #[divan::bench(args = SIZES)]
 fn hash_transactions(bencher: Bencher, bytes: usize) {
     let (_, batch, _) = batch(bytes);
-    bencher.bench(|| Contents::of(&batch, SlotKind::Legacy));
+    bencher.bench(|| Contents::of(&batch, SlotKind::Legacy, tidelog_core::SlotTime::Unknown));
 }
 
 /// All that a mirror computes for a batch of payments of uneven sizes: verify any k chunks, decode them, check
@@ -86,8 +86,13 @@ fn download(bencher: Bencher, bytes: usize) {
         let verify = |(id, chunk): (_, Chunk)| chunk.verify(thresholds, &header, id).unwrap();
         let verified: Vec<_> = chosen.into_iter().map(verify).collect();
         let verdict = rebuild(thresholds, &header, &verified).unwrap();
-        let (leaf, index) =
-            Leaf::with_index(Slot(0), &header, SlotKind::Counted(Account(0)), &verdict);
+        let (leaf, index) = Leaf::with_index(
+            Slot(0),
+            &header,
+            SlotKind::Counted(Account(0)),
+            tidelog_core::SlotTime::Unknown,
+            &verdict,
+        );
         (leaf, TopicOutline::encode(&index.unwrap()))
     });
 }

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Digest, Hasher, PayerHeader, Payers, Slot, Term, Thresholds, Verifier};
+use crate::{
+    Account, Digest, Hasher, PayerHeader, Payers, Protocol, Slot, Term, Thresholds, Verifier,
+};
 
 /// All of a cluster that decides whether a signed batch counts.
 #[derive(Clone, Copy, Debug)]
@@ -19,10 +21,10 @@ pub struct Counting<'a> {
     pub thresholds: Thresholds,
     /// Who may pay.
     pub payers: &'a Payers,
-    /// Whether every block has a table, also before any signed batch has counted (rule X17).
-    pub is_signed_only: bool,
-    /// Whether ticks count (rule X16).
-    pub has_time: bool,
+    /// The version of the rules.
+    pub protocol: Protocol,
+    /// What a batch must name as its `parties`. It is 0, since no charter can list parties yet.
+    pub parties: u64,
 }
 
 impl<'a> Counting<'a> {
@@ -31,8 +33,8 @@ impl<'a> Counting<'a> {
         cluster: Digest::ZERO,
         thresholds: Thresholds { n: 4, f: 1, q: 3, k: 2 },
         payers: &Payers::NONE,
-        is_signed_only: false,
-        has_time: false,
+        protocol: Protocol::UNSIGNED,
+        parties: 0,
     };
 
     /// That under which the batch at `slot` was ordered, as far as its digest goes (rule H12).
@@ -47,8 +49,8 @@ impl<'a> Counting<'a> {
             cluster: verifier.cluster(),
             thresholds: verifier.thresholds(),
             payers: &rules.payers,
-            is_signed_only: rules.protocol.is_signed_only(),
-            has_time: rules.protocol.has_time(),
+            protocol: rules.protocol,
+            parties: 0,
         }
     }
 }
@@ -117,7 +119,7 @@ impl Accounts {
         let (part, row) = (&header.part, self.get(header.part.account));
         let extends = row.is_some_and(|row| row.term == part.term && row.chain == part.previous);
         let takes_over = header.length == 0 && row.is_none_or(|row| row.term < part.term);
-        if !(extends || takes_over) || !header.is_signed(counting) {
+        if !(extends || takes_over) || !header.is_current(counting) || !header.is_signed(counting) {
             return None;
         }
         let before = row.map_or(Digest::ZERO, |row| row.chain);

@@ -9,10 +9,39 @@ use serde::{Deserialize, Serialize};
 use crate::mark::slot_leaf;
 use crate::merkle::{self, Tree};
 use crate::{
-    Accounts, Ack, BatchId, BlockNumber, Clocks, Counting, Digest, Fences, Hasher, Header, Mark,
-    Minute, ProofError, Slot, SlotKind, Statement, Thresholds, Tip, ValidatorId, Verifier,
-    verify_acks,
+    Accounts, Ack, BatchId, Beat, BlockNumber, Clocks, Counting, Digest, ExactTime, Fences, Hasher,
+    Header, Mark, Minute, ProofError, Slot, SlotKind, SlotTime, Statement, Thresholds, Timestamp,
+    Tip, ValidatorId, Verifier, verify_acks,
 };
+
+/// What a block says of the time from protocol 5 on (rules T3 and T5). Only `checked` can fall.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timing {
+    /// The highest of its parent's time, its cut's timestamp and those of its slots.
+    pub time: Timestamp,
+    /// Whether its cut has a timestamp, which voters have found to be recent.
+    pub checked: bool,
+    /// The highest of its parent's beat and those of its ticks.
+    pub beat: Beat,
+    /// The first block that nodes must keep. It is 0 under a charter that keeps the log for ever,
+    /// as all do so far.
+    pub floor: BlockNumber,
+}
+
+impl Timing {
+    /// That of the block after `parent` which orders `headers` by a cut with this `timestamp`.
+    pub fn after(parent: &Block, timestamp: Option<Timestamp>, headers: &[Header]) -> Self {
+        let Self { beat, floor, .. } = parent.timing.unwrap_or_default();
+        let timestamps = headers.iter().filter_map(Header::timestamp).chain(timestamp);
+        Self {
+            time: timestamps.chain(parent.time()).max().unwrap_or(Timestamp::NONE),
+            checked: timestamp.is_some(),
+            beat: headers.iter().filter_map(Header::beat).fold(beat, Beat::max),
+            floor,
+        }
+    }
+}
 
 /// What an order ack signs the hash of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,15 +64,27 @@ pub struct Block {
     /// The hash of the table of accounts after it. Blocks have one from the cut-over on (rule X17).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accounts_root: Option<Digest>,
-    /// The agreed minute, which is [unknown](Minute::UNKNOWN) at first. Blocks have one from the first tick on (rule X16).
+    /// The agreed minute, which is [unknown](Minute::UNKNOWN) at first. Blocks of protocols 3 and 4 have
+    /// one from their first tick on, and so has the block that follows their last (rules X16 and H6).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub minute: Option<Minute>,
+    /// What takes the place of `minute` in every block that protocol 5 has ordered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
 }
 
 impl Block {
     /// The hash of every field.
     pub fn hash(&self) -> Digest {
-        let hasher = Hasher::new(b"tidelog/block/")
+        let hasher = match self.timing {
+            Some(Timing { time, checked, beat, floor }) => Hasher::new(b"tidelog/timed-block/")
+                .number(time)
+                .number(checked)
+                .number(beat.0)
+                .number(floor.0),
+            None => Hasher::new(b"tidelog/block/"),
+        };
+        let hasher = hasher
             .number(self.number.0)
             .digest(&self.parent)
             .number(self.first_slot.0)
@@ -56,15 +97,36 @@ impl Block {
     }
 
     /// The time of all its entries, once the log has one.
-    pub fn time(&self) -> Option<Minute> {
-        self.minute.filter(|it| *it != Minute::UNKNOWN)
+    pub fn time(&self) -> Option<Timestamp> {
+        self.slot_time().get()
+    }
+
+    /// What the leaves of its slots say of the time.
+    pub fn slot_time(&self) -> SlotTime {
+        match (self.timing, self.minute) {
+            (Some(Timing { time, checked, .. }), _) => SlotTime::Exact(ExactTime { time, checked }),
+            (None, Some(minute)) if minute != Minute::UNKNOWN => SlotTime::Minute(minute),
+            (None, _) => SlotTime::Unknown,
+        }
+    }
+
+    /// Its beat, which is 0 before protocol 5.
+    pub fn beat(&self) -> Beat {
+        self.timing.unwrap_or_default().beat
+    }
+
+    /// Whether a slot of its epoch can have `time`, if this is the epoch's last block. Keys of an
+    /// earlier protocol never vouch for a slot of protocol 5.
+    pub(crate) fn covers(&self, time: SlotTime) -> bool {
+        time.get() <= self.time() && (time.exact().is_none() || self.timing.is_some())
     }
 
     /// Whether it claims nothing that comes after the block `last`.
     pub(crate) fn ends_by(&self, last: &Self) -> bool {
         self.number <= last.number
             && self.end_slot() <= last.end_slot()
-            && self.minute <= last.minute
+            && self.beat() <= last.beat()
+            && last.covers(self.slot_time())
     }
 
     /// What its order acks sign.
@@ -122,17 +184,21 @@ impl FullBlock {
             cut: Digest::ZERO,
             accounts_root: None,
             minute: None,
+            timing: None,
         };
         let (headers, decision, accounts, counted, clocks) = Default::default();
         Self { block, headers, tips, fences, decision, accounts, counted, clocks }
     }
 
     /// The block after this one that gives `headers` the next slots and leaves the lanes at `tips`.
+    /// The `cut` has a `timestamp` if a leader has proposed it (rule T2).
+    ///
     /// It verifies the signature of each signed batch that would extend its account's chain.
     pub fn child(
         &self,
         counting: &Counting,
         cut: Digest,
+        timestamp: Option<Timestamp>,
         headers: Vec<Header>,
         tips: Vec<Tip>,
         decision: Bytes,
@@ -145,8 +211,14 @@ impl FullBlock {
             Some((offset, before?))
         };
         let counted = (0..).zip(&headers).filter_map(count).collect();
-        let has_table = counting.is_signed_only || !accounts.is_empty();
-        let clocks = self.clocks.after(if counting.has_time { &headers } else { &[] }, tips.len());
+        let protocol = counting.protocol;
+        let has_table = protocol.is_signed_only() || !accounts.is_empty();
+        let timing =
+            protocol.has_timestamps().then(|| Timing::after(&self.block, timestamp, &headers));
+        let clocks = match timing.is_none() && protocol.has_time() {
+            true => self.clocks.after(&headers, tips.len()),
+            false => Clocks::default(),
+        };
         let block = Block {
             number,
             parent: self.block.hash(),
@@ -156,7 +228,8 @@ impl FullBlock {
             tips_root: tips_root(&tips, &fences, &clocks),
             cut,
             accounts_root: has_table.then(|| accounts.root()),
-            minute: self.block.minute.max(clocks.median()),
+            minute: self.block.minute.max(clocks.median()).filter(|_| timing.is_none()),
+            timing,
         };
         Self { block, headers, tips, fences, decision, accounts, counted, clocks }
     }

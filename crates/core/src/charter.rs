@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Block, Cluster, Committee, CommitteeError, Digest, Hasher, Member, Membership, Mirrors, Node,
-    NodeId, Payers, Protocol, Rules, Sizes, Slot, Thresholds, ValidatorId, Verifier,
+    Block, Cluster, Committee, CommitteeError, Digest, Extension, Hasher, Member, Membership,
+    Mirrors, Node, NodeId, Payers, Protocol, Rules, Sizes, Slot, Thresholds, ValidatorId, Verifier,
 };
 
 /// The holder of one seat.
@@ -59,7 +59,7 @@ pub struct Terms {
     pub first_leader: ValidatorId,
     /// The first slot that validators must keep. It is 0 in every protocol so far.
     pub keep_from: Slot,
-    /// Settings of later protocols. It is empty up to protocol 3, and has [`Self::expelled`] in protocol 4.
+    /// The bytes of an [`Extension`], whose form depends on `protocol`.
     #[serde(with = "blob")]
     pub extension: Bytes,
 }
@@ -138,6 +138,7 @@ impl Charter {
             let node = Node { id: NodeId::founder(seat), operator, addresses };
             Seat { node, keys, coin_share: seat.0 }
         };
+        let extension = rules.extension();
         let seats = Vec::from_iter(committee.thresholds().validators().zip(members).map(seat));
         let terms = Terms {
             cluster: committee.id(),
@@ -153,7 +154,7 @@ impl Charter {
             mirrors: Mirrors::default(),
             first_leader: ValidatorId(0),
             keep_from: Slot(0),
-            extension: Bytes::new(),
+            extension,
         };
         let bytes = codec::encode(&terms);
         Self { terms, bytes, hash: committee.id(), signers: committee.clone() }
@@ -194,7 +195,9 @@ impl Charter {
     /// The terms of a next epoch in which nothing changes, from which to draft.
     pub fn draft_next(&self) -> Terms {
         let epoch = self.terms.epoch.saturating_add(1);
-        Terms { epoch, previous: self.hash, extension: Bytes::new(), ..self.terms.clone() }
+        let mut next = Terms { epoch, previous: self.hash, ..self.terms.clone() };
+        next.amend(next.protocol, |it| it.expelled.clear());
+        next
     }
 
     /// The validators of its epoch, with the quotas of `local`. It fails if this release does not speak
@@ -202,10 +205,6 @@ impl Charter {
     pub fn committee(&self, local: &Rules) -> Result<Committee, CommitteeError> {
         self.signers.under(self.terms.rules(local))
     }
-}
-
-fn extension_of(expelled: &BTreeSet<NodeId>) -> Bytes {
-    if expelled.is_empty() { Bytes::new() } else { codec::encode(expelled) }
 }
 
 fn check_size(bytes: &[u8], most: usize) -> Result<(), CharterError> {
@@ -222,18 +221,28 @@ impl Terms {
         validators.chain(self.mirrors.iter().map(|it| (&it.node, &it.signing_key)))
     }
 
+    /// What its `extension` says. That is the defaults if this release cannot read it, as may
+    /// happen under a later protocol.
+    pub fn settings(&self) -> Extension {
+        Extension::decode(self.protocol, &self.extension).unwrap_or_default()
+    }
+
+    /// Sets the `protocol`, and writes the settings in its form once `change` has seen them.
+    pub fn amend(&mut self, protocol: Protocol, change: impl FnOnce(&mut Extension)) {
+        let mut settings = self.settings();
+        change(&mut settings);
+        (self.protocol, self.extension) = (protocol, settings.encode(protocol));
+    }
+
     /// The former validators that may hand nothing on from this epoch on, whatever later charters say (rule H14).
     pub fn expelled(&self) -> BTreeSet<NodeId> {
-        let listed = codec::decode(&self.extension).ok();
-        listed.filter(|_| self.protocol >= Protocol::EXPELLING).unwrap_or_default()
+        self.settings().expelled
     }
 
     /// Expels these `nodes`, and raises the protocol if that takes it.
     pub fn expel(&mut self, nodes: &BTreeSet<NodeId>) {
-        self.extension = extension_of(nodes);
-        if !nodes.is_empty() {
-            self.protocol = self.protocol.max(Protocol::EXPELLING);
-        }
+        let least = if nodes.is_empty() { self.protocol } else { Protocol::EXPELLING };
+        self.amend(self.protocol.max(least), |it| it.expelled.clone_from(nodes));
     }
 
     /// All that the committee does not check.
@@ -246,14 +255,13 @@ impl Terms {
         require(self.first_leader.index() < self.seats.len(), "first_leader", "a seat")?;
         if self.protocol <= *Protocol::KNOWN.end() {
             require(self.keep_from == Slot(0), "keep_from", "0 in this protocol")?;
-            let expelled = self.expelled();
             let has_left =
                 |id: &NodeId| *id <= self.last_node && self.nodes().all(|it| it.0.id != *id);
-            let holds = self.extension == extension_of(&expelled) && expelled.iter().all(has_left);
+            let settings = Extension::decode(self.protocol, &self.extension);
             require(
-                holds,
+                settings.is_some_and(|it| it.expelled.iter().all(has_left)),
                 "extension",
-                "empty, or from protocol 4 on a list of nodes that have left",
+                "the settings of its protocol, and expel only nodes that have left",
             )?;
         }
         let shares = BTreeSet::from_iter(self.seats.iter().map(|it| usize::from(it.coin_share)));
@@ -272,7 +280,8 @@ impl Terms {
     /// The rules of its epoch, with the quotas of `local`.
     pub fn rules(&self, local: &Rules) -> Rules {
         let Self { protocol, window, leader_views, .. } = *self;
-        Rules { protocol, window, leader_views, payers: self.payers.clone(), ..local.clone() }
+        let (payers, key_retention) = (self.payers.clone(), self.settings().key_retention);
+        Rules { protocol, window, leader_views, payers, key_retention, ..local.clone() }
     }
 
     fn committee(&self, protocol: Protocol) -> Result<Committee, CommitteeError> {

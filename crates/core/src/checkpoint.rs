@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Batch, Digest, Header, Minute, ProofError, Slot, SlotKind, Statement, TopicIndex, Verdict,
-    Verifier, merkle, verify_acks,
+    Ack, Batch, Digest, ExactTime, Header, ProofError, Slot, SlotKind, SlotTime, Statement,
+    TopicIndex, Verdict, Verifier, merkle, verify_acks,
 };
 
 /// What a valid batch holds.
@@ -20,14 +20,14 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Hashes every transaction of `batch`, which is in a slot of that `kind`.
-    pub fn of(batch: &Batch, kind: SlotKind) -> Self {
-        Self::with_index(batch, kind).0
+    /// Hashes every transaction of `batch`, which is in a slot of that `kind` and `time`.
+    pub fn of(batch: &Batch, kind: SlotKind, time: SlotTime) -> Self {
+        Self::with_index(batch, kind, time).0
     }
 
-    fn with_index(batch: &Batch, kind: SlotKind) -> (Self, TopicIndex) {
+    fn with_index(batch: &Batch, kind: SlotKind, time: SlotTime) -> (Self, TopicIndex) {
         let leaves = batch.leaves();
-        let index = TopicIndex::with_leaves(batch, kind, &leaves);
+        let index = TopicIndex::with_leaves(batch, kind, time, &leaves);
         let root = merkle::Tree::new(leaves).root();
         (Self { count: batch.count(), root, topics: index.root() }, index)
     }
@@ -47,8 +47,7 @@ impl Contents {
 }
 
 /// One slot of the log, once it is retrieved and judged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(remote = "Self", deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Leaf {
     /// The slot, which is also the leaf's index.
     pub slot: Slot,
@@ -57,17 +56,21 @@ pub struct Leaf {
     /// What the batch holds, or `None` if it is invalid.
     pub contents: Option<Contents>,
     /// What the slot's block says of the batch.
-    #[serde(default, skip_serializing_if = "SlotKind::is_legacy")]
     pub kind: SlotKind,
-    /// The time of that block, if it has one (rule X16).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub minute: Option<Minute>,
+    /// The time of that block.
+    pub time: SlotTime,
 }
 
 impl Leaf {
-    /// The leaf of a judged batch, in a block that has no time.
-    pub fn new(slot: Slot, header: &Header, kind: SlotKind, verdict: &Verdict) -> Self {
-        Self::with_index(slot, header, kind, verdict).0
+    /// The leaf of a judged batch.
+    pub fn new(
+        slot: Slot,
+        header: &Header,
+        kind: SlotKind,
+        time: SlotTime,
+        verdict: &Verdict,
+    ) -> Self {
+        Self::with_index(slot, header, kind, time, verdict).0
     }
 
     /// The same, with the batch's topic index, which then takes no more hashing.
@@ -75,11 +78,12 @@ impl Leaf {
         slot: Slot,
         header: &Header,
         kind: SlotKind,
+        time: SlotTime,
         verdict: &Verdict,
     ) -> (Self, Option<TopicIndex>) {
         let (contents, index) =
-            verdict.as_ref().ok().map(|it| Contents::with_index(it, kind)).unzip();
-        (Self { slot, header: header.digest(), contents, kind, minute: None }, index)
+            verdict.as_ref().ok().map(|it| Contents::with_index(it, kind, time)).unzip();
+        (Self { slot, header: header.digest(), contents, kind, time }, index)
     }
 
     /// Its hash in the log's tree. Unless it is a legacy slot's, that covers a label and its kind too,
@@ -93,11 +97,16 @@ impl Leaf {
         let valid = u64::from(self.contents.is_some());
         let [slot, valid, count] = [self.slot.0, valid, count.into()].map(u64::to_be_bytes);
         let mut fields = [&slot[..], &self.header.0, &valid, &count, &root.0, &topics.0].concat();
-        fields.extend(self.minute.iter().flat_map(|it| u64::from(it.number()).to_be_bytes()));
+        let kind = u64::from(self.kind.number()).to_be_bytes();
+        if let Some(ExactTime { time, checked }) = self.time.exact() {
+            fields.extend([time.millis(), checked.into()].map(u64::to_be_bytes).as_flattened());
+            return merkle::leaf(&[&b"tidelog/timed-slot/"[..], &kind, &fields].concat());
+        }
+        fields
+            .extend(self.time.minute().iter().flat_map(|it| u64::from(it.number()).to_be_bytes()));
         if self.kind.is_legacy() {
             return merkle::leaf(&fields);
         }
-        let kind = u64::from(self.kind.number()).to_be_bytes();
         merkle::leaf(&[&b"tidelog/slot/"[..], &kind, &fields].concat())
     }
 }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Batch, Block, Commitment, Digest, Header, Minute, MinuteError, ProofError, Tip,
+    Ack, Batch, Block, Commitment, Digest, Header, Minute, ProofError, TimeError, Timestamp, Tip,
     ValidatorId, Verifier, verify_acks,
 };
 
@@ -78,7 +78,7 @@ impl Clocks {
         self.iter().map(|it| it.number().wrapping_sub(base.number()).cast_signed()).collect()
     }
 
-    pub(crate) fn from_offsets(base: Minute, offsets: Vec<i32>) -> Result<Self, MinuteError> {
+    pub(crate) fn from_offsets(base: Minute, offsets: Vec<i32>) -> Result<Self, TimeError> {
         let minute = |offset| base.number().wrapping_add_signed(offset).try_into();
         offsets.into_iter().map(minute).collect::<Result<_, _>>().map(Self)
     }
@@ -98,7 +98,7 @@ pub struct TimeProof {
 
 impl TimeProof {
     /// Checks that the log's time reaches `time` with its block.
-    pub fn verify(&self, verifier: &dyn Verifier, time: Minute) -> Result<(), ProofError> {
+    pub fn verify(&self, verifier: &dyn Verifier, time: Timestamp) -> Result<(), ProofError> {
         if self.parent.time() >= Some(time) || self.block.time() < Some(time) {
             return Err(ProofError::Elsewhere);
         }

@@ -16,8 +16,8 @@ use crate::codec::{blob, fixed};
 use crate::file::{parse_toml, require_text};
 use crate::lineage::{AddressTable, HandoverTable, Lineage};
 use crate::{
-    Committee, CommitteeError, Digest, FileError, LaneRates, Member, Membership, Mirror, Mirrors,
-    Node, NodeId, Payer, Payers, Protocol, Quota, Rules, Thresholds, ValidatorId,
+    Committee, CommitteeError, Digest, FileError, KeyRetention, LaneRates, Member, Membership,
+    Mirror, Mirrors, Node, NodeId, Payer, Payers, Protocol, Quota, Rules, Thresholds, ValidatorId,
 };
 
 const VERSION: u32 = 2;
@@ -153,6 +153,8 @@ struct SharedRules {
     protocol: Protocol,
     window: u8,
     leader_views: u8,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    key_retention: Option<KeyRetention>,
     quota: Quota,
 }
 
@@ -241,10 +243,21 @@ impl Cluster {
             ..
         } = parse_toml(path, text)?;
 
-        let SharedRules { protocol, window, leader_views, quota: default_quota } = rules;
+        let SharedRules { protocol, window, leader_views, key_retention, quota } = rules;
         let payers = Payers::new(payer).map_err(|error| FileError::new(path, error, FRESH_COPY))?;
-        let lane_rates = BTreeMap::new();
-        let mut rules = Rules { protocol, window, leader_views, default_quota, lane_rates, payers };
+        if key_retention.is_some() != protocol.has_timestamps() {
+            let problem = "`key_retention` belongs in a file with `protocol = 5`, and in no other";
+            return Err(FileError::new(path, problem, FRESH_COPY));
+        }
+        let mut rules = Rules {
+            protocol,
+            window,
+            leader_views,
+            default_quota: quota,
+            lane_rates: BTreeMap::new(),
+            payers,
+            key_retention: key_retention.unwrap_or_default(),
+        };
         let (mut members, mut addresses, mut operators) = (Vec::new(), Vec::new(), Vec::new());
         for (place, entry) in validator.into_iter().enumerate() {
             let Entry {
@@ -293,9 +306,10 @@ impl Cluster {
         let committee = Committee::new(Membership { epoch, rules, members, coin_key });
         let committee = committee.map_err(|error| {
             let remedy = match error {
-                CommitteeError::Rule { key: "protocol" | "window" | "leader_views", .. } => {
-                    FRESH_COPY
-                }
+                CommitteeError::Rule {
+                    key: "protocol" | "window" | "leader_views" | "key_retention",
+                    ..
+                } => FRESH_COPY,
                 CommitteeError::Rule { .. } | CommitteeError::LaneRate { .. } => {
                     "set it so in every copy of this file"
                 }
@@ -305,7 +319,7 @@ impl Cluster {
         })?;
         if committee.id() != fingerprint {
             let problem = "`fingerprint` does not match: `epoch`, `protocol`, `window`, \
-                           `leader_views` or a key has been changed";
+                           `leader_views`, `key_retention` or a key has been changed";
             return Err(FileError::new(path, problem, FRESH_COPY));
         }
         let mirrors = mirror.into_iter().map(Mirror::from).collect();
@@ -387,9 +401,17 @@ impl Cluster {
     /// The text of its cluster file.
     pub fn to_toml(&self) -> String {
         let Membership { epoch, rules, members, coin_key } = self.committee.membership().clone();
-        let Rules { protocol, window, leader_views, default_quota: quota, lane_rates, payers } =
-            rules;
-        let rules = SharedRules { protocol, window, leader_views, quota };
+        let Rules {
+            protocol,
+            window,
+            leader_views,
+            default_quota: quota,
+            lane_rates,
+            payers,
+            key_retention,
+        } = rules;
+        let key_retention = protocol.has_timestamps().then_some(key_retention);
+        let rules = SharedRules { protocol, window, leader_views, key_retention, quota };
         let entry = |(id, Member { signing_key, voting_key, possession }): (usize, Member)| {
             let Addresses { peer, client } = self.addresses[id].clone();
             let Operator { name, contact } = self.operators[id].clone();

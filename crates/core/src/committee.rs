@@ -177,7 +177,8 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
         true => Ok(()),
         false => Err(CommitteeError::Rule { key, expected }),
     };
-    require(Protocol::KNOWN.contains(&rules.protocol), "protocol", "1 to 4")?;
+    require(Protocol::KNOWN.contains(&rules.protocol), "protocol", "1 to 5")?;
+    require(rules.key_retention.is_sound(), "key_retention", "at least a second")?;
     require(Rules::WINDOWS.contains(&rules.window), "window", "1 to 8")?;
     require(usize::from(rules.leader_views) <= Rules::LEADER_VIEWS, "leader_views", "0 to 3")?;
     rules
@@ -202,7 +203,10 @@ fn identity(membership: &Membership) -> Digest {
     let identity = membership.members.iter().fold(start, add).bytes(&membership.coin_key).finish();
     match membership.rules.protocol {
         Protocol::UNSIGNED => identity,
-        later => Hasher::new(b"tidelog/founding/").number(later.0).digest(&identity).finish(),
+        later => {
+            let hasher = Hasher::new(b"tidelog/founding/").number(later.0).digest(&identity);
+            hasher.bytes(&membership.rules.extension()).finish()
+        }
     }
 }
 

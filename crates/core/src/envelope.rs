@@ -7,21 +7,95 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::topic_list::TopicList;
-use crate::{MAX_TRANSACTION_BYTES, PaymentError};
+use crate::{MAX_TRANSACTION_BYTES, PaymentError, SlotTime, Timestamp};
 
 /// No text in UTF-8 starts like this, and random bytes do so once in 2⁶⁴.
 const MAGIC: &[u8; 8] = b"\xfftidekey";
-const PAYMENT: u8 = 0;
-const CANCELLATION: u8 = 1;
-/// The magic, the kind and the length of the key.
-const KEY_START: usize = MAGIC.len() + 1 + 2;
 
-/// A transaction that is a well-formed envelope. Clones share its bytes.
+/// The byte after the magic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Payment,
+    Cancellation,
+    PaymentWithDeadline,
+    SealedPayment,
+    SealedCancellation,
+    SealedPaymentWithDeadline,
+}
+
+impl Kind {
+    const ALL: [Self; 6] = [
+        Self::Payment,
+        Self::Cancellation,
+        Self::PaymentWithDeadline,
+        Self::SealedPayment,
+        Self::SealedCancellation,
+        Self::SealedPaymentWithDeadline,
+    ];
+
+    fn is_cancellation(self) -> bool {
+        matches!(self, Self::Cancellation | Self::SealedCancellation)
+    }
+
+    fn has_deadline(self) -> bool {
+        matches!(self, Self::PaymentWithDeadline | Self::SealedPaymentWithDeadline)
+    }
+
+    fn is_sealed(self) -> bool {
+        !matches!(self, Self::Payment | Self::Cancellation | Self::PaymentWithDeadline)
+    }
+
+    /// Before protocol 5, the later kinds were plain bytes. They stay so there, or the topics roots
+    /// of those slots would change.
+    fn exists_in(self, time: SlotTime) -> bool {
+        matches!(self, Self::Payment | Self::Cancellation) || time.exact().is_some()
+    }
+}
+
+/// Where an envelope has the parts that everybody can read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Frame {
+    kind: Kind,
+    not_after: Option<Timestamp>,
+    /// It is empty if the envelope is sealed. The topics follow it.
+    key: Range<usize>,
+    data_start: usize,
+}
+
+impl Frame {
+    fn of(transaction: &[u8]) -> Option<Self> {
+        let mut rest = transaction.strip_prefix(MAGIC)?;
+        let kind = *Kind::ALL.get(usize::from(rest.try_get_u8().ok()?))?;
+        let not_after = match kind.has_deadline() {
+            true => Some(rest.try_get_u64().ok()?.try_into().ok()?),
+            false => None,
+        };
+        let mut key_bytes = 0;
+        if !kind.is_sealed() {
+            key_bytes = rest.try_get_u16().ok()?.into();
+            Envelope::check_key(rest.split_off(..key_bytes)?).ok()?;
+        }
+        let key_end = transaction.len() - rest.len();
+        let is_sound = match kind {
+            Kind::Cancellation => rest == [0],
+            Kind::SealedCancellation => rest.starts_with(&[0]),
+            _ => true,
+        };
+        TopicList::skip(&mut rest).filter(|()| is_sound)?;
+        let (key, data_start) = (key_end - key_bytes..key_end, transaction.len() - rest.len());
+        Some(Self { kind, not_after, key, data_start })
+    }
+
+    fn topics<'a>(&self, transaction: &'a [u8]) -> TopicList<'a> {
+        TopicList(&transaction[self.key.end..self.data_start])
+    }
+}
+
+/// A transaction that is a well-formed envelope, and is not sealed. Clones share its bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Envelope {
     bytes: Bytes,
-    key_end: usize,
-    data_start: usize,
+    frame: Frame,
 }
 
 impl Envelope {
@@ -39,55 +113,79 @@ impl Envelope {
         topics: impl IntoIterator<Item = T>,
         data: &[u8],
     ) -> Result<Self, PaymentError> {
+        Self::payment_by(None, key, topics, data)
+    }
+
+    /// The same for a payment that counts by the time `not_after`, if there is one, or else never
+    /// (rule T7).
+    pub fn payment_by<T: AsRef<[u8]>>(
+        not_after: Option<Timestamp>,
+        key: &[u8],
+        topics: impl IntoIterator<Item = T>,
+        data: &[u8],
+    ) -> Result<Self, PaymentError> {
+        let kind = not_after.map_or(Kind::Payment, |_| Kind::PaymentWithDeadline);
         let given = Vec::from_iter(topics);
-        Self::new(PAYMENT, key, &TopicList::sorted(&given)?, data)
+        Self::new(kind, not_after, key, &TopicList::sorted(&given)?, data)
     }
 
     /// What uses up `key` and pays nothing (rule X10).
     pub fn cancellation(key: &[u8]) -> Result<Self, PaymentError> {
-        Self::new(CANCELLATION, key, &[], &[])
+        Self::new(Kind::Cancellation, None, key, &[], &[])
     }
 
-    fn new(kind: u8, key: &[u8], topics: &[&[u8]], data: &[u8]) -> Result<Self, PaymentError> {
+    fn new(
+        kind: Kind,
+        not_after: Option<Timestamp>,
+        key: &[u8],
+        topics: &[&[u8]],
+        data: &[u8],
+    ) -> Result<Self, PaymentError> {
         Self::check_key(key)?;
-        let key_end = KEY_START + key.len();
+        let deadline = not_after.map(|it| it.millis().to_be_bytes());
+        let deadline = deadline.as_slice().as_flattened();
+        let key_start = MAGIC.len() + size_of::<u8>() + deadline.len() + size_of::<u16>();
+        let key_end = key_start + key.len();
         let data_start = key_end + TopicList::length(topics);
         if data_start + data.len() > MAX_TRANSACTION_BYTES {
             return Err(PaymentError::Size(data_start + data.len()));
         }
         let mut bytes = Vec::with_capacity(data_start + data.len());
         bytes.put_slice(MAGIC);
-        bytes.put_u8(kind);
+        bytes.put_u8(kind as u8);
+        bytes.put_slice(deadline);
         bytes.put_u16(key.len() as u16);
         bytes.put_slice(key);
         TopicList::write(topics, &mut bytes);
         bytes.put_slice(data);
-        Ok(Self { bytes: bytes.into(), key_end, data_start })
+        let frame = Frame { kind, not_after, key: key_start..key_end, data_start };
+        Ok(Self { bytes: bytes.into(), frame })
     }
 
-    /// The envelope that `transaction` is, or `None` if it is anything else.
+    /// The envelope that `transaction` is, or `None` if it is sealed or is anything else. Only
+    /// [`Meaning::of`](crate::Meaning::of) says what it does in a slot.
     pub fn parse(transaction: Bytes) -> Option<Self> {
-        let topics = Self::find_topics(&transaction)?;
-        Some(Self { bytes: transaction, key_end: topics.start, data_start: topics.end })
+        let frame = Frame::of(&transaction).filter(|it| !it.kind.is_sealed())?;
+        Some(Self { bytes: transaction, frame })
     }
 
-    /// Where `transaction` has its list of topics, if it is an envelope.
-    fn find_topics(transaction: &[u8]) -> Option<Range<usize>> {
-        let mut rest = transaction.strip_prefix(MAGIC)?;
-        let kind = rest.try_get_u8().ok()?;
-        let key_bytes = usize::from(rest.try_get_u16().ok()?);
-        Self::check_key(rest.split_off(..key_bytes)?).ok()?;
-        if kind != PAYMENT && (kind, rest) != (CANCELLATION, &[0]) {
-            return None;
-        }
-        TopicList::skip(&mut rest)?;
-        Some(KEY_START + key_bytes..transaction.len() - rest.len())
+    /// Whether `transaction` is an envelope of any kind, sealed or not. Only a signed batch may
+    /// hold one.
+    pub fn is_one(transaction: &[u8]) -> bool {
+        Frame::of(transaction).is_some()
     }
 
-    /// The topics of `transaction`, if it is an envelope that pays. Unlike [`Self::parse`], it counts no reference.
-    pub(crate) fn paid_topics(transaction: &[u8]) -> Option<TopicList<'_>> {
-        let topics = TopicList(&transaction[Self::find_topics(transaction)?]);
-        (transaction[MAGIC.len()] == PAYMENT).then_some(topics)
+    /// The same in a slot of this `time`, whose protocol may have had fewer kinds.
+    pub(crate) fn is_one_in(time: SlotTime, transaction: &[u8]) -> bool {
+        Frame::of(transaction).is_some_and(|it| it.kind.exists_in(time))
+    }
+
+    /// The topics of `transaction`, if it is a payment's envelope in a slot of this `time`. Unlike
+    /// [`Self::parse`], it counts no reference.
+    pub(crate) fn paid_topics(time: SlotTime, transaction: &[u8]) -> Option<TopicList<'_>> {
+        let frame = Frame::of(transaction)?;
+        let pays = frame.kind.exists_in(time) && !frame.kind.is_cancellation();
+        pays.then(|| frame.topics(transaction))
     }
 
     /// Succeeds if an envelope can have `key`.
@@ -109,12 +207,17 @@ impl Envelope {
 
     /// Whether it pays nothing. It then has no topics and no data.
     pub fn is_cancellation(&self) -> bool {
-        self.bytes[MAGIC.len()] == CANCELLATION
+        self.frame.kind.is_cancellation()
+    }
+
+    /// The last time at which it can count, if it has a deadline (rule T7).
+    pub fn not_after(&self) -> Option<Timestamp> {
+        self.frame.not_after
     }
 
     /// The payer's name for it, which an honest payer uses once in an account.
     pub fn key(&self) -> &[u8] {
-        &self.bytes[KEY_START..self.key_end]
+        &self.bytes[self.frame.key.clone()]
     }
 
     /// Its key as text. Gateways take only UTF-8, so two keys read the same only if their own payer lies.
@@ -134,11 +237,11 @@ impl Envelope {
     }
 
     fn topic_list(&self) -> TopicList<'_> {
-        TopicList(&self.bytes[self.key_end..self.data_start])
+        self.frame.topics(&self.bytes)
     }
 
     /// The application's bytes.
     pub fn data(&self) -> Bytes {
-        self.bytes.slice(self.data_start..)
+        self.bytes.slice(self.frame.data_start..)
     }
 }

@@ -8,7 +8,7 @@ use crate::codec::{self, blob};
 use crate::signing::verify_enough;
 use crate::{
     Accounts, Ack, Block, Charter, CharterError, Clocks, Digest, Fences, FullBlock, Generation,
-    ProofError, Statement, SuccessionError, Thresholds, Tip, ValidatorId, Verifier,
+    ProofError, Statement, SuccessionError, Thresholds, Timing, Tip, ValidatorId, Verifier,
 };
 
 const MOST_SIGNERS: usize = *Thresholds::SIZES.end();
@@ -120,6 +120,9 @@ impl Handover {
     }
 
     /// The first block of the epoch of its `charter` (rule H6). It voids every unordered batch.
+    ///
+    /// It has the form of the last block, also where protocol 5 begins: the release before has
+    /// computed and stored that block too.
     pub(crate) fn first_block(&self, charter: &Charter) -> FullBlock {
         let (last, terms) = (self.proof.block, charter.terms());
         let (number, thresholds) = (last.number.next(), Thresholds::of(terms.seats.len()));
@@ -137,6 +140,7 @@ impl Handover {
             cut: charter.hash(),
             accounts_root: has_table.then(|| self.accounts.root()),
             minute: last.minute,
+            timing: last.timing.map(|it| Timing { checked: false, ..it }),
             ..first.block
         };
         first

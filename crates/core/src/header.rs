@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, BlockNumber, Digest, Generation, Hasher, Height, MAX_BATCH_BYTES, NodeId, PayerHeader,
-    PayerPart, ValidatorId,
+    Batch, Beat, BlockNumber, Digest, Generation, Hasher, Height, MAX_BATCH_BYTES, NodeId,
+    PayerHeader, PayerPart, Timestamp, ValidatorId,
 };
 
 /// A batch's place in its lane. Generations order before heights.
@@ -40,24 +40,32 @@ pub enum HeaderPart {
     Payer(PayerPart),
     /// The batch is empty, and proposes the charter with this hash (rule H3).
     Charter(Digest),
+    /// Its owner made the batch from plain transactions, at this time by its clock (rule T1).
+    Plain(Timestamp),
+    /// The batch is empty, and names a beat (rule T5).
+    Tick {
+        /// The beat.
+        beat: Beat,
+        /// Its owner's clock, or [`Timestamp::NONE`] while the owner doubts that.
+        timestamp: Timestamp,
+    },
+    /// The batch is empty, and its owner consents to a floor at this block. It means nothing under
+    /// a charter that keeps the log for ever, as all do so far.
+    Consent(BlockNumber),
 }
 
 impl HeaderPart {
     /// The signature is covered too, or an owner could show validators different ones and split them.
     fn hash_into(&self, hasher: Hasher) -> Hasher {
         match self {
-            Self::Payer(PayerPart { account, term, previous, elapsed, topics, signature }) => {
-                hasher
-                    .number(1u8)
-                    .number(account.0)
-                    .number(term.key.0)
-                    .number(term.counter)
-                    .digest(previous)
-                    .number(*elapsed)
-                    .digest(topics)
-                    .bytes(&signature.0)
+            Self::Payer(part) => {
+                let kind: u8 = if part.context.is_some() { 3 } else { 1 };
+                part.hash_into(hasher.number(kind)).bytes(&part.signature.0)
             }
             Self::Charter(hash) => hasher.number(2u8).digest(hash),
+            Self::Plain(timestamp) => hasher.number(4u8).number(*timestamp),
+            Self::Tick { beat, timestamp } => hasher.number(5u8).number(beat.0).number(*timestamp),
+            Self::Consent(floor) => hasher.number(6u8).number(floor.0),
         }
     }
 }
@@ -115,7 +123,8 @@ pub struct Header {
     pub prints: Digest,
     /// A barrier's challenge, or else random, so that a new batch is never taken for an old one.
     pub nonce: Digest,
-    /// What it has beyond that, unless its owner made the batch from plain transactions.
+    /// What it has beyond that. An opening and an empty barrier have nothing, and nor has a batch
+    /// of plain transactions from before protocol 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<HeaderPart>,
 }
@@ -177,6 +186,26 @@ impl Header {
     pub fn charter(&self) -> Option<Digest> {
         let Some(HeaderPart::Charter(hash)) = self.part else { return None };
         Some(hash)
+    }
+
+    /// Whether its batch can hold plain transactions: no payer signed it, and it has no other job.
+    pub fn is_plain(&self) -> bool {
+        matches!(self.part, None | Some(HeaderPart::Plain(_)))
+    }
+
+    /// The beat that it names, if it is a tick.
+    pub fn beat(&self) -> Option<Beat> {
+        let Some(HeaderPart::Tick { beat, .. }) = self.part else { return None };
+        Some(beat)
+    }
+
+    /// What the clock of its payer or its owner showed, if it says (rule T1).
+    pub fn timestamp(&self) -> Option<Timestamp> {
+        match self.part? {
+            HeaderPart::Payer(part) => part.context?.timestamp.known(),
+            HeaderPart::Plain(timestamp) | HeaderPart::Tick { timestamp, .. } => timestamp.known(),
+            HeaderPart::Charter(_) | HeaderPart::Consent(_) => None,
+        }
     }
 
     /// Whether its sizes are possible, so that it may get a vote (rule P6). The bound on `count` keeps

@@ -63,6 +63,10 @@ number! {
     BlockNumber(u64)
 }
 number! {
+    /// The log's running time, in steps of at least 10 s that no clock can hurry (rule T5).
+    Beat(u64)
+}
+number! {
     /// One attempt of an agreement instance to decide, from 0.
     View(u32)
 }

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Block, Digest, Hasher, Header, KeyNumber, merkle};
+use crate::{Account, Block, Digest, Hasher, Header, KeyNumber, Payers, merkle};
 
 /// What the leaf of a batch that counts holds beside its header's digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +102,8 @@ impl SlotKind {
             0 => Self::Legacy,
             1 => Self::Plain,
             2 => Self::Stale,
-            _ => Self::Counted(Account((number - 3).try_into().ok()?)),
+            _ if number - 3 >= Payers::MAX_ACCOUNTS.into() => return None,
+            _ => Self::Counted(Account((number - 3) as u16)),
         })
     }
 }

@@ -16,10 +16,11 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::timed_texts::slot_time;
 use crate::{
-    Accounts, Ack, Block, BlockNumber, Clocks, Contents, Digest, Fences, FullBlock, Generation,
-    Header, HeaderPart, Height, Leaf, Minute, OrderProof, Signature, Slot, SlotKind, Tip,
-    ValidatorId,
+    Account, Accounts, Ack, BatchContext, Block, BlockNumber, Clocks, Contents, Digest, ExactTime,
+    Fences, FullBlock, Generation, Header, HeaderPart, Height, Leaf, Minute, OrderProof, PayerPart,
+    Signature, Slot, SlotKind, SlotTime, Term, Timestamp, Tip, ValidatorId,
 };
 
 /// Writes `head`, and then `tail` if there is one.
@@ -28,21 +29,21 @@ fn write<S: Serializer>(
     head: impl Serialize,
     tail: Option<impl Serialize>,
 ) -> Result<S::Ok, S::Error> {
-    write_two(serializer, head, tail, None::<()>)
+    write_three(serializer, head, (tail, None::<()>, None::<()>))
 }
 
-/// The same with a `later` tail, which a later protocol has added.
-fn write_two<S: Serializer>(
+/// The same with up to three tails, which later protocols have added one by one.
+fn write_three<S: Serializer>(
     serializer: S,
     head: impl Serialize,
-    tail: Option<impl Serialize>,
-    later: Option<impl Serialize>,
+    (first, second, third): Tails<impl Serialize, impl Serialize, impl Serialize>,
 ) -> Result<S::Ok, S::Error> {
-    let length = 1 + usize::from(tail.is_some()) + usize::from(later.is_some());
-    let mut tuple = serializer.serialize_tuple(length)?;
+    let tails = [first.is_some(), second.is_some(), third.is_some()].map(usize::from);
+    let mut tuple = serializer.serialize_tuple(1 + tails.iter().sum::<usize>())?;
     tuple.serialize_element(&head)?;
-    tail.map(|tail| tuple.serialize_element(&tail)).transpose()?;
-    later.map(|later| tuple.serialize_element(&later)).transpose()?;
+    first.map(|tail| tuple.serialize_element(&tail)).transpose()?;
+    second.map(|tail| tuple.serialize_element(&tail)).transpose()?;
+    third.map(|tail| tuple.serialize_element(&tail)).transpose()?;
     tuple.end()
 }
 
@@ -51,51 +52,57 @@ fn read<'de, D: Deserializer<'de>, H: Deserialize<'de>, T: Deserialize<'de>>(
     deserializer: D,
     has_tail: fn(&H) -> bool,
 ) -> Result<(H, Option<T>), D::Error> {
-    let (head, tail, _) = read_two::<_, _, _, ()>(deserializer, |head| [has_tail(head), false])?;
+    let has_tails = |head: &H| [has_tail(head), false, false];
+    let (head, (tail, ..)) = read_three::<_, _, _, (), ()>(deserializer, has_tails)?;
     Ok((head, tail))
 }
 
-type WithTails<H, T, L> = (H, Option<T>, Option<L>);
+type Tails<A, B, C> = (Option<A>, Option<B>, Option<C>);
+type WithTails<H, A, B, C> = (H, Tails<A, B, C>);
 
-/// The same with a later tail.
-fn read_two<
-    'de,
+/// The same with up to three tails.
+fn read_three<'de, D, H, A, B, C>(
+    deserializer: D,
+    has_tails: impl Fn(&H) -> [bool; 3],
+) -> Result<WithTails<H, A, B, C>, D::Error>
+where
     D: Deserializer<'de>,
     H: Deserialize<'de>,
-    T: Deserialize<'de>,
-    L: Deserialize<'de>,
->(
-    deserializer: D,
-    has_tails: impl Fn(&H) -> [bool; 2],
-) -> Result<WithTails<H, T, L>, D::Error> {
+    A: Deserialize<'de>,
+    B: Deserialize<'de>,
+    C: Deserialize<'de>,
+{
     struct Parts<F, V>(F, PhantomData<V>);
 
-    impl<'de, F, H, T, L> Visitor<'de> for Parts<F, (H, T, L)>
+    fn next<'de, S: SeqAccess<'de>, T: Deserialize<'de>>(seq: &mut S) -> Result<T, S::Error> {
+        seq.next_element()?.ok_or_else(|| Error::custom("an announced part is missing"))
+    }
+
+    impl<'de, F, H, A, B, C> Visitor<'de> for Parts<F, (H, A, B, C)>
     where
-        F: Fn(&H) -> [bool; 2],
+        F: Fn(&H) -> [bool; 3],
         H: Deserialize<'de>,
-        T: Deserialize<'de>,
-        L: Deserialize<'de>,
+        A: Deserialize<'de>,
+        B: Deserialize<'de>,
+        C: Deserialize<'de>,
     {
-        type Value = WithTails<H, T, L>;
+        type Value = WithTails<H, A, B, C>;
 
         fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             f.write_str("a value, and the parts that it announces")
         }
 
-        fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
-            let missing = |index| Error::invalid_length(index, &self);
-            let head = seq.next_element()?.ok_or_else(|| missing(0))?;
-            let [has_tail, has_later] = self.0(&head);
-            let tail =
-                has_tail.then(|| seq.next_element()?.ok_or_else(|| missing(1))).transpose()?;
-            let later =
-                has_later.then(|| seq.next_element()?.ok_or_else(|| missing(2))).transpose()?;
-            Ok((head, tail, later))
+        fn visit_seq<S: SeqAccess<'de>>(self, mut seq: S) -> Result<Self::Value, S::Error> {
+            let head = next(&mut seq)?;
+            let [has_first, has_second, has_third] = self.0(&head);
+            let first = has_first.then(|| next(&mut seq)).transpose()?;
+            let second = has_second.then(|| next(&mut seq)).transpose()?;
+            let third = has_third.then(|| next(&mut seq)).transpose()?;
+            Ok((head, (first, second, third)))
         }
     }
 
-    deserializer.deserialize_tuple(3, Parts(has_tails, PhantomData::<(H, T, L)>))
+    deserializer.deserialize_tuple(4, Parts(has_tails, PhantomData::<(H, A, B, C)>))
 }
 
 /// A number of type `N`, with a flag in the bit just above that type.
@@ -142,7 +149,7 @@ macro_rules! two_forms {
     )*};
 }
 
-two_forms!(Ack, Header, Block, FullBlock, OrderProof, Leaf);
+two_forms!(Ack, Header, PayerPart, Block, FullBlock, OrderProof, Leaf);
 
 impl Ack {
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -176,24 +183,43 @@ impl Header {
     }
 }
 
+impl PayerPart {
+    fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { account, term, previous, elapsed, topics, signature, context } = self;
+        let account = Flagged::new(account.0, context.is_some());
+        write(serializer, (account, term, previous, elapsed, topics, signature), context.as_ref())
+    }
+
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        type Head = (Flagged<u16>, Term, Digest, u64, Digest, Signature);
+        let ((account, term, previous, elapsed, topics, signature), context) =
+            read::<_, Head, BatchContext>(deserializer, |head| head.0.flag())?;
+        let account = Account(account.number()?);
+        Ok(Self { account, term, previous, elapsed, topics, signature, context })
+    }
+}
+
 impl Block {
-    /// The bit above the flag of its table.
+    /// The two bits above the flag of its table.
     const HAS_MINUTE: u64 = Flagged::<u32>::FLAG << 1;
+    const HAS_TIMING: u64 = Flagged::<u32>::FLAG << 2;
 
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { number, parent, first_slot, slots_root, tips_root, cut, .. } = self;
         let mut slot_count = Flagged::new(self.slot_count, self.accounts_root.is_some());
         slot_count.0 |= self.minute.map_or(0, |_| Self::HAS_MINUTE);
+        slot_count.0 |= self.timing.map_or(0, |_| Self::HAS_TIMING);
         let head = (number, parent, first_slot, slot_count, slots_root, tips_root, cut);
-        write_two(serializer, head, self.accounts_root, self.minute)
+        write_three(serializer, head, (self.accounts_root, self.minute, self.timing))
     }
 
     fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         type Head = (BlockNumber, Digest, Slot, Flagged<u32>, Digest, Digest, Digest);
-        let has_tails = |head: &Head| [head.3.flag(), head.3.0 & Self::HAS_MINUTE != 0];
-        let (head, accounts_root, minute) = read_two(deserializer, has_tails)?;
+        let flags = [Flagged::<u32>::FLAG, Self::HAS_MINUTE, Self::HAS_TIMING];
+        let has_tails = |head: &Head| flags.map(|flag| head.3.0 & flag != 0);
+        let (head, (accounts_root, minute, timing)) = read_three(deserializer, has_tails)?;
         let (number, parent, first_slot, mut slot_count, slots_root, tips_root, cut) = head;
-        slot_count.0 &= !Self::HAS_MINUTE;
+        slot_count.0 &= !(Self::HAS_MINUTE | Self::HAS_TIMING);
         let slot_count = slot_count.number()?;
         Ok(Self {
             number,
@@ -205,6 +231,7 @@ impl Block {
             cut,
             accounts_root,
             minute,
+            timing,
         })
     }
 }
@@ -214,15 +241,19 @@ impl FullBlock {
         let Self { block, headers, tips, fences, decision, accounts, counted, clocks } = self;
         let tail = block.accounts_root.map(|_| (accounts, counted));
         let offsets = block.minute.map(|it| clocks.offsets(it));
-        write_two(serializer, (block, headers, tips, fences, decision), tail, offsets)
+        write_three(
+            serializer,
+            (block, headers, tips, fences, decision),
+            (tail, offsets, None::<()>),
+        )
     }
 
     fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         type Head = (Block, Vec<Header>, Vec<Tip>, Fences, Bytes);
         type Tail = (Accounts, BTreeMap<u32, Digest>);
         let has_tails =
-            |(block, ..): &Head| [block.accounts_root.is_some(), block.minute.is_some()];
-        let (head, tail, offsets) = read_two::<_, _, Tail, _>(deserializer, has_tails)?;
+            |(block, ..): &Head| [block.accounts_root.is_some(), block.minute.is_some(), false];
+        let (head, (tail, offsets, _)) = read_three::<_, _, Tail, _, ()>(deserializer, has_tails)?;
         let ((block, headers, tips, fences, decision), (accounts, counted)) =
             (head, tail.unwrap_or_default());
         let clocks =
@@ -250,20 +281,42 @@ impl OrderProof {
 impl Leaf {
     /// A bit above every kind, which leaves that number three bytes long.
     const HAS_MINUTE: u32 = 1 << 20;
+    /// Two bits above the kinds of all listed accounts, which leave it two bytes long. With six
+    /// bytes of time, such a leaf is no longer than one with a minute, and fits the store's rows.
+    const IS_EXACT: u32 = 1 << 12;
+    const IS_CHECKED: u32 = 1 << 13;
 
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let tag = self.kind.number() << 1 | u32::from(self.contents.is_some());
-        let tag = tag | self.minute.map_or(0, |_| Self::HAS_MINUTE);
-        write_two(serializer, (self.slot, self.header, tag), self.contents, self.minute)
+        let flags = match self.time {
+            SlotTime::Unknown => 0,
+            SlotTime::Minute(_) => Self::HAS_MINUTE,
+            SlotTime::Exact(ExactTime { checked: false, .. }) => Self::IS_EXACT,
+            SlotTime::Exact(ExactTime { checked: true, .. }) => Self::IS_EXACT | Self::IS_CHECKED,
+        };
+        let millis = self.time.exact().map(|it| {
+            let [_, _, low @ ..] = it.time.millis().to_be_bytes();
+            low
+        });
+        let tails = (self.contents, self.time.minute(), millis);
+        write_three(serializer, (self.slot, self.header, tag | flags), tails)
     }
 
     fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let has_tails =
-            |(.., tag): &(Slot, Digest, u32)| [tag & 1 == 1, tag & Self::HAS_MINUTE != 0];
-        let ((slot, header, tag), contents, minute) =
-            read_two::<_, _, Contents, Minute>(deserializer, has_tails)?;
+        let has_tails = |(.., tag): &(Slot, Digest, u32)| {
+            [1, Self::HAS_MINUTE, Self::IS_EXACT].map(|flag| tag & flag != 0)
+        };
+        let ((slot, header, mut tag), (contents, minute, millis)) =
+            read_three::<_, _, Contents, Minute, [u8; 6]>(deserializer, has_tails)?;
+        let mut exact = None;
+        if let Some([a, b, c, d, e, f]) = millis {
+            let time = Timestamp::try_from(u64::from_be_bytes([0, 0, a, b, c, d, e, f]));
+            let (time, checked) = (time.map_err(Error::custom)?, tag & Self::IS_CHECKED != 0);
+            exact = Some(ExactTime { time, checked });
+            tag &= !(Self::IS_EXACT | Self::IS_CHECKED);
+        }
         let kind = SlotKind::from_number((tag & !Self::HAS_MINUTE) >> 1)
             .ok_or_else(|| Error::custom("no such kind"))?;
-        Ok(Self { slot, header, contents, kind, minute })
+        Ok(Self { slot, header, contents, kind, time: slot_time(minute, exact)? })
     }
 }

@@ -124,7 +124,8 @@ impl Payee {
     /// if that is invalid.
     pub fn judge(&mut self, source: NodeId, claim: &Claim, slot: Slot, batch: Option<&Batch>) {
         let Some(dispute) = claim.disputes.iter().find(|it| it.slot == slot) else { return };
-        let index = batch.map(|batch| TopicIndex::of(batch, SlotKind::Counted(dispute.account)));
+        let (kind, time) = (SlotKind::Counted(dispute.account), claim.block.slot_time());
+        let index = batch.map(|batch| TopicIndex::of(batch, kind, time));
         let truth = index.map_or_else(TopicIndex::empty_root, |index| index.root());
         if dispute.signed != truth {
             self.convict(Culprit::Key(dispute.account, dispute.key), slot);

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::fixed;
 use crate::{
-    Account, Batch, Commitment, Counting, Digest, KeyNumber, PayerHeader, PayerPart,
-    PayerPublicKey, Signature, SignedBatch, SlotKind, Term, TopicIndex,
+    Account, Batch, BatchContext, Commitment, Counting, Digest, KeyNumber, PayerHeader, PayerPart,
+    PayerPublicKey, Signature, SignedBatch, Term, Timestamp, TopicIndex,
 };
 
 /// A batch of this size is indexed on a second thread while it is coded. That saves several times what it takes to start one.
@@ -33,6 +33,28 @@ impl PayerKey {
 impl fmt::Debug for PayerKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("PayerKey(hidden)")
+    }
+}
+
+/// Where a batch goes in its account's chain, and when it was signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placement {
+    /// The counter of its term.
+    pub counter: u64,
+    /// The chain hash that it extends.
+    pub previous: Digest,
+    /// As in [`PayerPart`].
+    pub elapsed: u64,
+    /// As in [`BatchContext`].
+    pub timestamp: Timestamp,
+    /// As in [`BatchContext`].
+    pub height: u64,
+}
+
+impl Placement {
+    /// That of a takeover with this `counter`, whose `previous` is `random` (rule X4).
+    pub fn takeover(counter: u64, random: Digest) -> Self {
+        Self { counter, previous: random, elapsed: 0, timestamp: Timestamp::NONE, height: 0 }
     }
 }
 
@@ -61,17 +83,11 @@ impl PayerSigner {
         self.number
     }
 
-    /// Codes and signs `batch`, to extend the chain hash `previous` in the term with this `counter`.
-    /// An empty batch with a higher term and a random `previous` is a takeover (rule X4).
-    pub fn sign(
-        &self,
-        counting: &Counting,
-        counter: u64,
-        previous: Digest,
-        elapsed: u64,
-        batch: &Batch,
-    ) -> SignedBatch {
-        let topics = || TopicIndex::of(batch, SlotKind::Counted(self.account)).root();
+    /// Codes and signs `batch`, in the format of the cluster's protocol.
+    pub fn sign(&self, counting: &Counting, placement: Placement, batch: &Batch) -> SignedBatch {
+        let Placement { counter, previous, elapsed, timestamp, height } = placement;
+        let context = BatchContext { timestamp, height, parties: counting.parties };
+        let topics = || TopicIndex::signed(batch).root();
         let (commitment, topics) = thread::scope(|scope| {
             let is_large = batch.bytes().len() >= TWO_THREADS_FROM_BYTES;
             let other = is_large.then(|| thread::Builder::new().spawn_scoped(scope, topics));
@@ -85,6 +101,7 @@ impl PayerSigner {
             elapsed,
             topics,
             signature: Signature([0; 64]),
+            context: counting.protocol.has_timestamps().then_some(context),
         };
         let header = PayerHeader {
             length: batch.bytes().len() as u32,

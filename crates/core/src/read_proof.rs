@@ -11,8 +11,8 @@ use crate::codec::blob;
 use crate::mark::slot_leaf;
 use crate::merkle::Tree;
 use crate::{
-    Ack, Batch, Block, CheckpointProof, Chunk, Contents, Digest, FullBlock, Header, Mark, Minute,
-    ProofError, Slot, SlotKind, Statement, Thresholds, ValidatorId, check, mend, rebuild,
+    Ack, Batch, Block, CheckpointProof, Chunk, Contents, Digest, FullBlock, Header, Mark,
+    ProofError, Slot, SlotKind, SlotTime, Statement, Thresholds, ValidatorId, check, mend, rebuild,
 };
 
 /// What one slot of a read holds, and why.
@@ -61,7 +61,8 @@ impl Body {
             Self::Checkpoint { log, batch } => {
                 log.verify_path()?;
                 let batch = log.leaf.contents.map(|_| Batch::framed(header, batch)).transpose()?;
-                let contents = batch.as_ref().map(|batch| Contents::of(batch, log.leaf.kind));
+                let contents =
+                    batch.as_ref().map(|batch| Contents::of(batch, log.leaf.kind, log.leaf.time));
                 let holds = log.leaf.slot == slot && log.leaf.contents == contents;
                 holds.then_some(batch).ok_or(ProofError::Elsewhere)
             }
@@ -165,8 +166,8 @@ impl ChainProof {
     }
 
     /// The time of `slot`, which it must list.
-    pub fn time(&self, slot: Slot) -> Option<Minute> {
-        self.locate(slot)?.0.block.time()
+    pub fn time(&self, slot: Slot) -> SlotTime {
+        self.locate(slot).map(|(link, _)| link.block.slot_time()).unwrap_or_default()
     }
 
     /// The link that would hold `slot`, and the slot's place in it.

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    Block, Body, CheckpointProof, Chunk, Digest, Invalid, Meaning, Minute, OrderProof, PageProof,
-    Position, Slot, SlotKind, ValidatorId, Verifier,
+    Block, Body, CheckpointProof, Chunk, Digest, Invalid, Meaning, OrderProof, PageProof, Position,
+    Slot, SlotKind, SlotTime, Timestamp, ValidatorId, Verifier,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -147,16 +147,21 @@ impl Receipt {
         match &self.proof {
             Proof::Pages { order, .. } | Proof::Whole { order, .. } => order.block.ends_by(last),
             Proof::Compact { log, .. } => {
-                log.checkpoint.slots <= last.end_slot() && log.leaf.minute <= last.time()
+                log.checkpoint.slots <= last.end_slot() && last.covers(log.leaf.time)
             }
         }
     }
 
-    /// The time that it claims, if the log had one by then (rule X16).
-    pub fn time(&self) -> Option<Minute> {
+    /// The time that it claims, if the log had one by then (rule T3).
+    pub fn time(&self) -> Option<Timestamp> {
+        self.slot_time().get()
+    }
+
+    /// That time, in the form that its slot has.
+    pub fn slot_time(&self) -> SlotTime {
         match &self.proof {
-            Proof::Pages { order, .. } | Proof::Whole { order, .. } => order.block.time(),
-            Proof::Compact { log, .. } => log.leaf.minute,
+            Proof::Pages { order, .. } | Proof::Whole { order, .. } => order.block.slot_time(),
+            Proof::Compact { log, .. } => log.leaf.time,
         }
     }
 
@@ -170,6 +175,9 @@ impl Receipt {
 
     /// Succeeds only if the transaction is at the position in the verifier's cluster. If it has the form
     /// of a payment, its slot must also be of the kind in which such a payment counts (rules X5 and X17).
+    ///
+    /// A cancellation and an expired payment have receipts too, so only its
+    /// [meaning](Self::meaning) says that it has paid.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let holds = match &self.proof {
             Proof::Pages { order, pages } => {
@@ -200,6 +208,6 @@ impl Receipt {
 
     /// What the transaction is to its readers, if the receipt [verifies](Self::verify).
     pub fn meaning(&self) -> Result<Meaning, ProofError> {
-        Meaning::of(self.kind(), &self.transaction).ok_or(ProofError::Uncounted)
+        Meaning::of(self.kind(), self.slot_time(), &self.transaction).ok_or(ProofError::Uncounted)
     }
 }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Hasher, LaneRates, Payers, Quota, ValidatorId, View};
+use crate::{Digest, Extension, Hasher, KeyRetention, LaneRates, Payers, Quota, ValidatorId, View};
 
 /// What follows from the number of validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,17 +66,26 @@ impl Protocol {
     pub const TIMED: Self = Self(3);
     /// A charter can expel a validator (rule H14), and strike off a key that has the last number (rule H1).
     pub const EXPELLING: Self = Self(4);
-    /// The versions that this release speaks.
-    pub const KNOWN: std::ops::RangeInclusive<Self> = Self::UNSIGNED..=Self::EXPELLING;
+    /// Batches and cuts have timestamps, and payments can have deadlines (rules T1 to T7).
+    pub const TIMESTAMPED: Self = Self(5);
+    /// The one version under which this release orders.
+    pub const CURRENT: Self = Self::TIMESTAMPED;
+    /// The versions whose proofs and stored data this release reads.
+    pub const KNOWN: std::ops::RangeInclusive<Self> = Self::UNSIGNED..=Self::CURRENT;
 
     /// Whether no unsigned payment is valid under it.
     pub fn is_signed_only(&self) -> bool {
         *self >= Self::SIGNED
     }
 
-    /// Whether ticks count under it.
+    /// Whether its blocks have a time, in minutes or in milliseconds.
     pub fn has_time(&self) -> bool {
         *self >= Self::TIMED
+    }
+
+    /// Whether its blocks have a time in milliseconds.
+    pub fn has_timestamps(&self) -> bool {
+        *self >= Self::TIMESTAMPED
     }
 
     pub(crate) fn is_default(&self) -> bool {
@@ -113,6 +123,10 @@ pub struct Rules {
     /// its founding.
     #[serde(default, skip_serializing_if = "Payers::is_empty")]
     pub payers: Payers,
+    /// How long gateways remember idempotency keys. It counts from protocol 5 on, and the founders'
+    /// is then part of the cluster's identity.
+    #[serde(default, skip_serializing_if = "KeyRetention::is_default")]
+    pub key_retention: KeyRetention,
 }
 
 impl Rules {
@@ -123,9 +137,21 @@ impl Rules {
 
     /// The defaults for `n` validators.
     pub fn for_size(n: usize) -> Self {
-        let (default_quota, lane_rates) = (Quota::for_size(n), BTreeMap::new());
-        let (protocol, payers) = (Protocol::TIMED, Payers::NONE);
-        Self { protocol, window: 4, leader_views: 3, default_quota, lane_rates, payers }
+        Self {
+            protocol: Protocol::CURRENT,
+            window: 4,
+            leader_views: 3,
+            default_quota: Quota::for_size(n),
+            lane_rates: BTreeMap::new(),
+            payers: Payers::NONE,
+            key_retention: KeyRetention::default(),
+        }
+    }
+
+    /// The `extension` of the charter that founders with these rules stand for.
+    pub(crate) fn extension(&self) -> Bytes {
+        let key_retention = self.key_retention.clone();
+        Extension { key_retention, ..Extension::default() }.encode(self.protocol)
     }
 
     /// What `lane` may ask of the others.

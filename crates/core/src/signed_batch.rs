@@ -6,11 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, Batch, Commitment, Counting, Digest, Encoding, Hasher, KeyNumber, MAX_BATCH_BYTES,
-    Signature,
+    Signature, Timestamp,
 };
-
-/// The format of the batch's code and envelopes, which the payer signs.
-const FORMAT: u64 = 1;
 
 /// One writer's time in an account's chain. Keys' numbers order before counters.
 #[derive(
@@ -24,9 +21,21 @@ pub struct Term {
     pub counter: u64,
 }
 
+/// What a payer signs from protocol 5 on, in format 2.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchContext {
+    /// The gateway's clock, or [`Timestamp::NONE`] in a takeover (rule T1).
+    pub timestamp: Timestamp,
+    /// It is 0 in a takeover, and one more in each later batch. It plays no part in counting.
+    pub height: u64,
+    /// The epoch in which the list of parties last changed, or 0 while no charter has one.
+    pub parties: u64,
+}
+
 /// What a payer adds to a header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct PayerPart {
     /// Who pays.
     pub account: Account,
@@ -40,6 +49,19 @@ pub struct PayerPart {
     pub topics: Digest,
     /// The signature on [`PayerHeader::digest`].
     pub signature: Signature,
+    /// What format 2 adds. A batch of format 1 counts only before protocol 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub context: Option<BatchContext>,
+}
+
+impl PayerPart {
+    /// Adds every field but the signature to `hasher`.
+    pub(crate) fn hash_into(&self, hasher: Hasher) -> Hasher {
+        let Self { account, term, previous, elapsed, topics, signature: _, context } = self;
+        let hasher = hasher.number(account.0).number(term.key.0).number(term.counter);
+        let context = context.iter().flat_map(|it| [it.timestamp.millis(), it.height, it.parties]);
+        context.fold(hasher.digest(previous).number(*elapsed), Hasher::number).digest(topics)
+    }
 }
 
 /// All of a header that its payer fixes. It is the same in every lane that carries the batch.
@@ -63,17 +85,10 @@ impl PayerHeader {
     ///
     /// It covers n, because the chunks of a small batch can verify under another n and decode to nothing.
     pub fn digest(&self, counting: &Counting) -> Digest {
-        let PayerPart { account, term, previous, elapsed, topics, signature: _ } = &self.part;
-        Hasher::new(b"tidelog/signed/")
-            .digest(&counting.cluster)
-            .number(counting.thresholds.n as u64)
-            .number(FORMAT)
-            .number(account.0)
-            .number(term.key.0)
-            .number(term.counter)
-            .digest(previous)
-            .number(*elapsed)
-            .digest(topics)
+        let format: u8 = if self.part.context.is_some() { 2 } else { 1 };
+        let hasher = Hasher::new(b"tidelog/signed/").digest(&counting.cluster);
+        self.part
+            .hash_into(hasher.number(counting.thresholds.n as u64).number(format))
             .number(self.length)
             .number(self.count)
             .digest(&self.root)
@@ -85,6 +100,14 @@ impl PayerHeader {
     pub fn is_signed(&self, counting: &Counting) -> bool {
         let PayerPart { account, term, signature, .. } = &self.part;
         counting.payers.verify(*account, term.key, &self.digest(counting), signature)
+    }
+
+    /// Whether it has the format of the present protocol, and unless it is empty, names the present
+    /// parties (rule X4).
+    pub fn is_current(&self, counting: &Counting) -> bool {
+        let has_the_parties = |it: BatchContext| self.length == 0 || it.parties == counting.parties;
+        self.part.context.is_some() == counting.protocol.has_timestamps()
+            && self.part.context.is_none_or(has_the_parties)
     }
 
     /// The account's chain hash after this batch has counted on top of `before`.
@@ -110,6 +133,9 @@ pub enum SignedBatchError {
     /// The signature is false, or was made for another cluster or size.
     #[error("the payer's signature does not hold in this cluster")]
     Signature,
+    /// It was signed for an earlier protocol, or for other parties.
+    #[error("the batch was signed for an earlier protocol or charter")]
+    Outdated,
     /// The bytes are not `count` transactions of `length` bytes in all.
     #[error("the batch is not framed as its header says")]
     Framing,
@@ -143,6 +169,9 @@ impl SignedBatch {
         let PayerPart { account, term, .. } = self.header.part;
         let key = counting.payers.key(account, term.key);
         key.ok_or(SignedBatchError::UnknownKey(account, term.key))?;
+        if !self.header.is_current(counting) {
+            return Err(SignedBatchError::Outdated);
+        }
         if !self.header.is_signed(counting) {
             return Err(SignedBatchError::Signature);
         }

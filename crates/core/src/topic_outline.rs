@@ -97,9 +97,9 @@ impl TopicOutline {
         topic: &[u8],
         read: impl FnMut(Range<usize>) -> Option<Bytes>,
     ) -> Option<TopicSlot> {
-        let Leaf { header, kind, minute, .. } = *leaf;
+        let Leaf { header, kind, time, .. } = *leaf;
         let Some(contents) = leaf.contents else {
-            return Some(TopicSlot { header, contents: None, kind, minute });
+            return Some(TopicSlot { header, contents: None, kind, time });
         };
         let found = self.topics.binary_search_by_key(&topic, |(it, _)| &it.topic);
         let leaves = proven_leaves(found, self.topics.len());
@@ -117,7 +117,7 @@ impl TopicOutline {
         let proof = TopicProof { payments, neighbours, size, first, path: tree.range_path(leaves) };
         let holds = proof.root(topic).ok()? == contents.topics;
         let contents = TopicContents { count: contents.count, root: contents.root, topic: proof };
-        holds.then_some(TopicSlot { header, contents: Some(contents), kind, minute })
+        holds.then_some(TopicSlot { header, contents: Some(contents), kind, time })
     }
 
     /// The payments of the topic at place `at`.

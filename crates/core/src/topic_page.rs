@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::Branch;
 use crate::{
-    Ack, Checkpoint, Contents, Digest, Leaf, Minute, Position, ProofError, Slot, SlotKind,
+    Ack, Checkpoint, Contents, Digest, Leaf, Position, ProofError, Slot, SlotKind, SlotTime,
     TopicIndex, TopicProof,
 };
 
@@ -28,19 +28,16 @@ pub struct TopicPage {
 }
 
 /// A slot's leaf, with the proof of one topic in place of the root of them all.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicSlot {
     /// The digest of the header there.
     pub header: Digest,
     /// `None` if the batch is invalid.
     pub contents: Option<TopicContents>,
     /// What the slot's block says of the batch, and so who pays in it.
-    #[serde(default, skip_serializing_if = "SlotKind::is_legacy")]
     pub kind: SlotKind,
-    /// The time of that block, if it has one (rule X16).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub minute: Option<Minute>,
+    /// The time of that block.
+    pub time: SlotTime,
 }
 
 /// What a valid batch holds of one topic.
@@ -64,7 +61,7 @@ impl TopicSlot {
             header: leaf.header,
             contents: leaf.contents.map(narrow),
             kind: leaf.kind,
-            minute: leaf.minute,
+            time: leaf.time,
         }
     }
 
@@ -79,7 +76,7 @@ impl TopicSlot {
             of.topic.root(topic).map(|topics| Contents { count: of.count, root: of.root, topics })
         };
         let contents = self.contents.as_ref().map(widen).transpose()?;
-        Ok(Leaf { slot, header: self.header, contents, kind: self.kind, minute: self.minute })
+        Ok(Leaf { slot, header: self.header, contents, kind: self.kind, time: self.time })
     }
 }
 

@@ -14,23 +14,21 @@ use crate::codec::{self, blob};
 use crate::{
     Account, Ack, Attestation, AttestedPage, AttestedStream, Attester, Block, Body, Charter,
     Checkpoint, Claim, ClaimedSlot, Cluster, Digest, Envelope, Handover, HandoverError, KeyNumber,
-    Meaning, Minute, MirrorList, NodeId, Position, ProofError, Signers, SignersError, Slot,
-    SlotKind, SlotProof, TopicIndex, TopicPage, verify_acks,
+    Meaning, MirrorList, NodeId, Position, ProofError, Signers, SignersError, Slot, SlotKind,
+    SlotProof, SlotTime, Timestamp, TopicIndex, TopicPage, verify_acks,
 };
 
 /// What a statement is about.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Heading {
     /// The cluster's identity.
     pub cluster: Digest,
     /// The topic.
-    #[serde(with = "blob")]
     pub topic: Bytes,
-    /// The period's first minute.
-    pub since: Minute,
-    /// The minute after its last.
-    pub until: Minute,
+    /// The period's first millisecond.
+    pub since: Timestamp,
+    /// The millisecond after its last.
+    pub until: Timestamp,
 }
 
 /// One line of a statement's file, which is its JSON.
@@ -113,7 +111,7 @@ pub struct StatedPayment {
     /// Where it is.
     pub position: Position,
     /// The time of its block. A payment of a new cluster's first moments may have none.
-    pub time: Option<Minute>,
+    pub time: Option<Timestamp>,
     /// Who pays.
     pub account: Account,
     /// The transaction.
@@ -121,7 +119,7 @@ pub struct StatedPayment {
 }
 
 /// A proven slot, with its time.
-type Proven = (ClaimedSlot, Option<Minute>);
+type Proven = (ClaimedSlot, SlotTime);
 
 /// Checks the lines of one statement in turn. Nothing is known to be complete until [`Self::finish`] succeeds.
 pub struct StatementChecker {
@@ -138,7 +136,7 @@ pub struct StatementChecker {
     /// Whether any of those has a time, and whether one is after the period.
     has_time: bool,
     is_complete: bool,
-    /// The payments of a new cluster's first moments, which belong to its first minute.
+    /// The payments of a new cluster's first moments, which belong to its first time.
     untimed: Vec<StatedPayment>,
     /// The blocks that were proven last, and the epoch of their acks.
     attested: (AttestedStream, u64),
@@ -232,8 +230,9 @@ impl StatementChecker {
         proven: Proven,
         found: &mut Vec<StatedPayment>,
     ) -> Result<(), StatementError> {
-        let ((ClaimedSlot { slot, kind, payments }, time), Heading { since, until, .. }) =
+        let ((ClaimedSlot { slot, kind, payments }, slot_time), Heading { since, until, .. }) =
             (proven, &self.heading);
+        let time = slot_time.get();
         let is_before = time.is_some_and(|it| it < *since);
         let begins_the_log = slot == Slot(0) && self.cluster.has_time_from_start();
         match self.next {
@@ -245,7 +244,7 @@ impl StatementChecker {
         }
         for listed in payments {
             if let Some(Meaning::Payment(account, envelope)) =
-                Meaning::of(kind, &listed.transaction)
+                Meaning::of(kind, slot_time, &listed.transaction)
             {
                 let position = Position { slot, index: listed.index };
                 self.untimed.push(StatedPayment { position, time, account, envelope });
@@ -269,7 +268,7 @@ impl StatementChecker {
 
     fn take_mirrors(&mut self, list: &MirrorList) -> Result<(), StatementError> {
         verify_acks(&**self.rely_on(0)?.0.signers(), &list.statement(), &list.acks)?;
-        if list.minute < self.heading.until {
+        if Timestamp::from(list.minute) < self.heading.until {
             return Err(StatementError::EarlyMirrors);
         }
         self.proven_mirrors = Some(list.signers()?);
@@ -287,16 +286,18 @@ impl StatementChecker {
         Ok((self.charters[epoch as usize].clone(), last))
     }
 
-    /// Verifies the acks on a checkpoint, under which some slot has `time`.
+    /// Verifies the acks on a checkpoint, under which slots have these `times`.
     fn verify_checkpoint(
         &mut self,
         checkpoint: Checkpoint,
         acks: &[Ack],
-        time: Option<Minute>,
+        mut times: impl Iterator<Item = SlotTime>,
     ) -> Result<(), ProofError> {
         let (charter, last) = self.rely_on(epoch_of(acks))?;
         verify_acks(&**charter.signers(), &checkpoint.statement(), acks)?;
-        match last.is_none_or(|last| checkpoint.slots <= last.end_slot() && time <= last.time()) {
+        let is_within =
+            |last: Block| checkpoint.slots <= last.end_slot() && times.all(|it| last.covers(it));
+        match last.is_none_or(is_within) {
             true => Ok(()),
             false => Err(ProofError::BeyondEpoch(epoch_of(acks))),
         }
@@ -315,11 +316,10 @@ impl StatementChecker {
         page: TopicPage,
     ) -> Result<Vec<Proven>, StatementError> {
         page.verify_paths(first, &self.heading.topic)?;
-        let latest = page.slots.iter().filter_map(|it| it.minute).max();
-        self.verify_checkpoint(page.checkpoint, &page.acks, latest)?;
+        self.verify_checkpoint(page.checkpoint, &page.acks, page.slots.iter().map(|it| it.time))?;
         let slots = (0..).zip(page.slots).map(|(offset, it)| {
             let payments = it.contents.map(|it| it.topic.payments).unwrap_or_default();
-            (ClaimedSlot { slot: first.plus(offset), kind: it.kind, payments }, it.minute)
+            (ClaimedSlot { slot: first.plus(offset), kind: it.kind, payments }, it.time)
         });
         Ok(slots.collect())
     }
@@ -352,7 +352,7 @@ impl StatementChecker {
                 word.inspect(|(_, word)| _ = claim.hear(verifier, signer, word));
             }
             self.believe(&claim, &signers)?;
-            let time = claim.block().time();
+            let time = claim.block().slot_time();
             slots.extend(claim.take_slots().into_iter().map(|slot| (slot, time)));
         }
         Ok(slots)
@@ -392,7 +392,7 @@ impl StatementChecker {
         let charter = self.charter_over(&chain.links[chain.links.len() - 1].block, &chain.acks)?;
         verify_acks(&**charter.signers(), &statement, &chain.acks)?;
         if let Body::Checkpoint { log, .. } = &body {
-            self.verify_checkpoint(log.checkpoint, &log.acks, log.leaf.minute)?;
+            self.verify_checkpoint(log.checkpoint, &log.acks, [log.leaf.time].into_iter())?;
         }
         let (Some(kind @ SlotKind::Counted(account)), Some(payer)) =
             (chain.kind(slot, &header), header.payer())
@@ -400,8 +400,9 @@ impl StatementChecker {
             return Err(StatementError::NotFaulty(slot));
         };
         let batch = body.judge(self.cluster.sizes().at(slot), slot, &header)?;
-        let truth =
-            batch.map_or_else(TopicIndex::empty_root, |it| TopicIndex::of(&it, kind).root());
+        let truth = batch.map_or_else(TopicIndex::empty_root, |it| {
+            TopicIndex::of(&it, kind, chain.time(slot)).root()
+        });
         if truth == payer.part.topics {
             return Err(StatementError::NotFaulty(slot));
         }

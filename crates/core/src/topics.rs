@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::codec::blob;
 use crate::merkle::{self, Branch, Tree};
 use crate::topic_list::TopicList;
-use crate::{Batch, Digest, Envelope, Hasher, Payment, ProofError, SlotKind};
+use crate::{
+    Account, Batch, Digest, Envelope, ExactTime, Hasher, Payment, ProofError, SlotKind, SlotTime,
+    Timestamp,
+};
 
 /// A transaction that is listed under a topic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,13 +101,25 @@ pub struct TopicIndex {
 }
 
 impl TopicIndex {
-    /// Hashes every payment of `batch`. The `kind` of its slot says which transactions are payments.
-    pub fn of(batch: &Batch, kind: SlotKind) -> Self {
-        Self::with_leaves(batch, kind, &batch.leaves())
+    /// Hashes every payment of `batch`. The `kind` of its slot and the form of its `time` say which
+    /// transactions are listed. A payment is listed whether or not its deadline has passed.
+    pub fn of(batch: &Batch, kind: SlotKind, time: SlotTime) -> Self {
+        Self::with_leaves(batch, kind, time, &batch.leaves())
+    }
+
+    /// The index that `batch` has in any slot of protocol 5 in which it counts.
+    pub fn signed(batch: &Batch) -> Self {
+        let time = SlotTime::Exact(ExactTime { time: Timestamp::NONE, checked: false });
+        Self::of(batch, SlotKind::Counted(Account(0)), time)
     }
 
     /// The same, given the leaf hash of each of the batch's transactions.
-    pub(crate) fn with_leaves(batch: &Batch, kind: SlotKind, leaves: &[Digest]) -> Self {
+    pub(crate) fn with_leaves(
+        batch: &Batch,
+        kind: SlotKind,
+        time: SlotTime,
+        leaves: &[Digest],
+    ) -> Self {
         let (bytes, mut listings) = (batch.bytes(), Vec::new());
         for (index, transaction) in (0..).zip(batch.transactions()) {
             let list = |topic: &[u8]| Listing {
@@ -114,7 +129,7 @@ impl TopicIndex {
             };
             match kind {
                 SlotKind::Counted(_) => listings.extend(
-                    Envelope::paid_topics(transaction)
+                    Envelope::paid_topics(time, transaction)
                         .into_iter()
                         .flat_map(TopicList::or_empty)
                         .map(list),

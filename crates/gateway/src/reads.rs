@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Reached, Read, Select};
-use tidelog_core::{Envelope, Minute, Position, Slot};
+use tidelog_core::{Envelope, Position, Slot, Timestamp};
 use tokio::time::Instant;
 
 use crate::Refusal;
@@ -72,7 +72,7 @@ pub struct Cursor {
     checked_request: Option<u64>,
     topic: Option<Bytes>,
     unsigned: bool,
-    period: [Option<Minute>; 2],
+    period: [Option<Timestamp>; 2],
     /// The first position that no page has had.
     from: Position,
     ahead: Ahead,

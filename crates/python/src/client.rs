@@ -7,7 +7,7 @@ use std::time::Duration;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tidelog_client::{Credentials, Options, OwnTls, ProofStore, Receipts, Select};
-use tidelog_core::{Cluster, Minute, NodeId, Position, Signers, Slot, ValidatorId};
+use tidelog_core::{Cluster, NodeId, Position, Signers, Slot, Timestamp, ValidatorId};
 
 use crate::failure::exception;
 use crate::patience::Patience;
@@ -151,7 +151,7 @@ impl Client {
     ) -> PyResult<Results> {
         let (patience, topic) = (self.0.get()?.clone(), topic.map(Into::into));
         let [since, until] = period.map(|text| {
-            let time = text.map(|it| it.parse::<Minute>()).transpose();
+            let time = text.map(|it| it.parse::<Timestamp>()).transpose();
             time.map_err(|why| PyValueError::new_err(why.to_string()))
         });
         let (since, until) = (since?, until?);

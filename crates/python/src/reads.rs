@@ -35,18 +35,18 @@ pub async fn entries(patience: Patience, select: Select, outlet: Outlet) -> PyRe
     }
 }
 
-/// A slot, an index and a minute. Then a signed payment's data with its payer, key and topics, or any other transaction whole.
-type Row = (u64, u32, Option<u32>, Data, Option<(String, Data, Vec<Data>)>);
+/// A slot, an index and a time in milliseconds. Then a signed payment's data with its payer, key and topics, or any other transaction whole.
+type Row = (u64, u32, Option<u64>, Data, Option<(String, Data, Vec<Data>)>);
 
 fn row(entry: Entry) -> Row {
     let (slot, index) = (entry.position.slot.0, entry.position.index);
-    let minute = entry.time.map(Into::into);
+    let millis = entry.time.map(Into::into);
     let Some((payer, key)) = entry.payer().zip(entry.key()) else {
-        return (slot, index, minute, Data(entry.transaction), None);
+        return (slot, index, millis, Data(entry.transaction), None);
     };
     let copy = |bytes| Data(Bytes::copy_from_slice(bytes));
     let topics = entry.topics().into_iter().map(copy).collect();
-    (slot, index, minute, Data(entry.data()), Some((payer.into(), copy(key), topics)))
+    (slot, index, millis, Data(entry.data()), Some((payer.into(), copy(key), topics)))
 }
 
 async fn give_in_parts<T>(mut rows: impl ExactSizeIterator<Item = T>, outlet: &Outlet)

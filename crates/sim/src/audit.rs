@@ -241,7 +241,7 @@ impl Audit {
         );
         agree("saved stays", &mut self.blocks, proof.block.number, proof.block.hash());
         agree("saved stays", &mut self.headers, proof.slot, proof.header.digest());
-        if proof.header.lane != who || proof.header.part.is_some() {
+        if proof.header.lane != who || !proof.header.is_plain() {
             return;
         }
         for number in self.by_root.remove(&(who, proof.header.root)).unwrap_or_default() {
@@ -261,8 +261,7 @@ impl Audit {
     pub fn on_entry(&mut self, entry: &Entry) {
         let (slot, lane) = (entry.slot(), entry.header.lane);
         let verdict = entry.batch.clone().ok_or(tidelog_core::Invalid::Root);
-        let leaf = Leaf::new(slot, &entry.header, entry.leaf.kind, &verdict);
-        let leaf = Leaf { minute: entry.leaf.minute, ..leaf };
+        let leaf = Leaf::new(slot, &entry.header, entry.leaf.kind, entry.leaf.time, &verdict);
         assert_eq!(leaf, entry.leaf, "same bytes: an entry is not what its leaf says");
         assert!(
             verdict.is_ok() && entry.recoding.is_none() || self.liars.contains(lane),

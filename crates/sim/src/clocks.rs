@@ -61,7 +61,7 @@ impl WallClocks {
     }
 
     pub fn on_block(&mut self, block: &Block) {
-        let (number, time) = (block.number, block.time());
+        let (number, time) = (block.number, block.slot_time().minute());
         assert!(
             time <= Some(Minute::at(self.true_time())),
             "time: block {number} is of the future"
@@ -78,7 +78,12 @@ impl WallClocks {
     pub fn on_leaf(&self, leaf: &Leaf) {
         let block = self.by_slot.range(..=leaf.slot).next_back();
         if let Some((_, block)) = block.filter(|(_, it)| it.contains(leaf.slot)) {
-            assert_eq!(leaf.minute, block.time(), "time: slot {} has not its block's", leaf.slot);
+            assert_eq!(
+                leaf.time,
+                block.slot_time(),
+                "time: slot {} has not its block's",
+                leaf.slot
+            );
         }
     }
 }

@@ -117,7 +117,7 @@ impl Counting {
 
 /// The payments that a reader of `topic`, or of the whole log, gets of one slot.
 fn serve(leaf: &Leaf, batch: &Batch, topic: Option<&str>) -> Vec<(u32, Payment)> {
-    let parse = |(index, bytes): (u32, Bytes)| match Meaning::of(leaf.kind, &bytes)? {
+    let parse = |(index, bytes): (u32, Bytes)| match Meaning::of(leaf.kind, leaf.time, &bytes)? {
         Meaning::Unsigned(payment) => Some((index, payment)),
         _ => None,
     };
@@ -125,8 +125,10 @@ fn serve(leaf: &Leaf, batch: &Batch, topic: Option<&str>) -> Vec<(u32, Payment)>
         let transactions = batch.transactions().map(|bytes| batch.bytes().slice_ref(bytes));
         return (0..).zip(transactions).filter_map(parse).collect();
     };
-    let (proof, root) =
-        (TopicIndex::of(batch, leaf.kind).prove(topic), leaf.contents.map(|it| it.topics));
+    let (proof, root) = (
+        TopicIndex::of(batch, leaf.kind, leaf.time).prove(topic),
+        leaf.contents.map(|it| it.topics),
+    );
     assert_eq!(proof.root(topic).ok(), root, "topics: a true proof fails at slot {}", leaf.slot);
     let mut thinned = proof.clone();
     assert!(

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use divan::{Bencher, counter::BytesCount};
 use tempfile::TempDir;
 use tidelog_core::{
-    Batch, Digest, Encoding, Generation, Header, Height, Leaf, Slot, SlotKind, Thresholds,
-    ValidatorId,
+    Batch, Digest, Encoding, Generation, Header, Height, Leaf, Slot, SlotKind, SlotTime,
+    Thresholds, ValidatorId,
 };
 use tidelog_store::{
     Commit, FolderArchive, FolderDisk, LogEntry, Maintenance, MemoryDisk, Settings, Store,
@@ -43,7 +43,7 @@ impl Fixture {
         let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
         let bytes = batch.bytes().clone();
         let first = LogEntry {
-            leaf: Leaf::new(Slot(0), &header, SlotKind::Legacy, &Ok(batch)),
+            leaf: Leaf::new(Slot(0), &header, SlotKind::Legacy, SlotTime::Unknown, &Ok(batch)),
             recoding: None,
             chunks: Vec::new(),
             outline: Default::default(),

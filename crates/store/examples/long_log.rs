@@ -9,7 +9,7 @@ use std::{error::Error, sync::Arc, time::Instant};
 use bytes::Bytes;
 use tidelog_core::{
     Batch, Counting, Digest, Encoding, FullBlock, Generation, Header, Leaf, Slot, SlotKind,
-    Thresholds, Tip, ValidatorId,
+    SlotTime, Thresholds, Tip, ValidatorId,
 };
 use tidelog_store::{Commit, FolderArchive, FolderDisk, LogEntry, Maintenance, Settings, Store};
 
@@ -61,13 +61,20 @@ fn live(store: &Store, settings: &Settings) -> Result<(), Box<dyn Error>> {
     for _ in 0..BLOCKS_AT_ONCE {
         let headers: Vec<_> = newest.tips.iter().map(next).collect();
         let tips = headers.iter().map(Header::tip).collect();
-        newest =
-            Arc::new(newest.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new()));
+        newest = Arc::new(newest.child(
+            &Counting::NO_PAYERS,
+            Digest::ZERO,
+            None,
+            headers,
+            tips,
+            Bytes::new(),
+        ));
         commit.put_block(newest.clone());
         for (slot, &header) in newest.slots() {
             commit.put_chunk(header, encoding.chunk(settings.me.chunk()));
             commit.put_record(header.lane.0.to_be_bytes(), header.digest().0.to_vec());
-            let leaf = Leaf::new(slot, &header, SlotKind::Legacy, &Ok(batch.clone()));
+            let leaf =
+                Leaf::new(slot, &header, SlotKind::Legacy, SlotTime::Unknown, &Ok(batch.clone()));
             entries.push(LogEntry {
                 leaf,
                 recoding: None,

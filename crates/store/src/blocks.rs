@@ -16,7 +16,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Block, BlockNumber, Digest, FullBlock, Minute, Rules, Slot};
+use tidelog_core::{Block, BlockNumber, Digest, FullBlock, Rules, Slot, Timestamp};
 
 use crate::{
     Error, Result, Settings,
@@ -323,7 +323,7 @@ impl Blocks {
     }
 
     /// The last block before `time` and the one after that, if both are held. It halves each run of held blocks.
-    pub fn around(&self, time: Minute) -> Result<Option<[Block; 2]>> {
+    pub fn around(&self, time: Timestamp) -> Result<Option<[Block; 2]>> {
         let block = |number| match number {
             0 => Ok(Some(self.genesis)),
             _ => self.get(BlockNumber(number)).map(|it| it.map(|it| it.block)),

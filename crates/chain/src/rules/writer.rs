@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidelog_core::{
     Batch, Commitment, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, PayerSigner,
-    SignedBatch, Term, Thresholds, Verifier,
+    Placement, SignedBatch, Term, Thresholds, Timestamp, Verifier,
 };
 
 use super::lists::Predecessors;
@@ -259,7 +259,17 @@ impl Writer {
         let batch = self.batch_of(numbers.clone(), cancels_below);
         let elapsed = now.saturating_sub(self.last_batch_at).as_millis() as u64;
         let counting = Counting::of(&*self.cluster);
-        let signed = self.signer.sign(&counting, term.counter, self.end()?, elapsed, &batch);
+        let signed = self.signer.sign(
+            &counting,
+            Placement {
+                counter: term.counter,
+                previous: self.end()?,
+                elapsed,
+                timestamp: Timestamp::NONE,
+                height: 0,
+            },
+            &batch,
+        );
         let signing = Signing { header: signed.header, numbers: numbers.clone(), cancels_below };
         self.last_batch_at = now;
         self.remember(signed, batch, self.cluster.thresholds(), numbers, cancels_below);
@@ -276,7 +286,8 @@ impl Writer {
 
     fn sign_takeover(&mut self, counter: u64, random: Digest) {
         let counting = Counting::of(&*self.cluster);
-        let signed = self.signer.sign(&counting, counter, random, 0, &Batch::default());
+        let signed =
+            self.signer.sign(&counting, Placement::takeover(counter, random), &Batch::default());
         self.takeover = Some((signed.header.digest(&counting), signed));
     }
 

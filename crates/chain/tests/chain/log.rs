@@ -62,7 +62,8 @@ impl Log {
     ) -> OrderProof {
         let header = Header::carrying(&Tip::none(lane), &signed.header, Digest::ZERO);
         let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
-        self.last = self.last.child(&counting(), Digest::ZERO, vec![header], tips, [][..].into());
+        self.last =
+            self.last.child(&counting(), Digest::ZERO, None, vec![header], tips, [][..].into());
         let proof = self.last.prove(slot, Vec::new()).unwrap();
         let batch = check(counting().thresholds, &header, signed.bytes.clone()).ok();
         self.slots.push(Ordered { proof: proof.clone(), batch, at });

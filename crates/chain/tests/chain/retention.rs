@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_chain::{Answer, Config, Outbox, Question, Reach, Retention, Role, WINDOW};
-use tidelog_core::{Batch, Digest, Minute, Slot};
+use tidelog_core::{Batch, Digest, Minute, Placement, Slot};
 
 use crate::copy::{Copy, KEEP, config};
 use crate::log::{counting, signer};
@@ -106,7 +106,10 @@ fn a_spare_that_takes_over_before_it_has_read_the_chain_loses_no_promise() {
 #[test]
 fn a_standby_reads_the_keys_of_a_writer_of_the_last_release_and_leaves_it_alone() {
     let mut world = World::new();
-    world.log.order(world.now, &signer(0).sign(&counting(), 0, Digest::ZERO, 0, &Batch::default()));
+    world.log.order(
+        world.now,
+        &signer(0).sign(&counting(), Placement::takeover(0, Digest::ZERO), &Batch::default()),
+    );
     append(&mut world, 0, &batch_of("k"), |_| ());
     (0..2 * WINDOW).for_each(|it| append(&mut world, 60_000, &batch_of(&it.to_string()), |_| ()));
     let mut standby = world.start(forgetful());
@@ -195,7 +198,8 @@ fn hours(key: u8, hours: u64) -> Config {
 /// Has a gateway of 0.3.0 take over and pay a key an hour. It pays "k" over 30 hours before the end.
 fn pay_as_last_release(world: &mut World) {
     let counter = world.log.row().map_or(0, |it| it.term.counter + 1);
-    let takeover = signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default());
+    let takeover =
+        signer(0).sign(&counting(), Placement::takeover(counter, Digest::ZERO), &Batch::default());
     world.log.order(world.now, &takeover);
     for hour in 0..200 {
         let key = if hour == 136 { "k".into() } else { hour.to_string() };
@@ -302,7 +306,10 @@ fn a_spare_of_the_last_release_hides_no_retention_that_was_stated_before() {
     let mut world = paid_by_the_last_release();
     let mut writer = world.start(stating(72));
     grow(&mut world, &mut writer, WINDOW + 8);
-    world.log.order(world.now, &signer(1).sign(&counting(), 0, Digest::ZERO, 0, &Batch::default()));
+    world.log.order(
+        world.now,
+        &signer(1).sign(&counting(), Placement::takeover(0, Digest::ZERO), &Batch::default()),
+    );
     let mut empty = world.start(with(1, |it| (it.keep, it.stolen_since) = (BRIEFLY, Slot(1000))));
     assert_knows_k(&mut world, &mut empty);
 }
@@ -409,7 +416,11 @@ fn gateways_of_the_last_release_are_upgraded_in_turn_while_the_other_pays() {
         world.pay(&mut first, "by the first");
 
         let counter = world.log.row().unwrap().term.counter + 1;
-        let takeover = signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default());
+        let takeover = signer(0).sign(
+            &counting(),
+            Placement::takeover(counter, Digest::ZERO),
+            &Batch::default(),
+        );
         world.log.order(world.now, &takeover);
         append(&mut world, 0, &batch_of("by the second"), |_| ());
         first.pay(world.now, "again", "data");
@@ -536,7 +547,8 @@ fn roll_back_for_long(world: &mut World) -> Copy {
     let mut writer = world.start(config(0));
     world.pay(&mut writer, "before the rollback");
     let counter = world.log.row().unwrap().term.counter + 1023;
-    let takeover = signer(0).sign(&counting(), counter, Digest::ZERO, 0, &Batch::default());
+    let takeover =
+        signer(0).sign(&counting(), Placement::takeover(counter, Digest::ZERO), &Batch::default());
     world.log.order(world.now, &takeover);
     pay_as_last_release(world);
     writer

@@ -326,7 +326,7 @@ impl Table<'_> {
                 .unsigned_payment()
                 .map(|it| i64::try_from(it.validity().expiry.0))
                 .transpose()?;
-            let time = entry.time.map(|it| UNIX_EPOCH + it.start());
+            let time = entry.time.map(|it| UNIX_EPOCH + it.unix_time());
             put_row(
                 &mut piece,
                 [&slot, &index, &key, &topics, &expiry, &&entry.data()[..], &payer, &time],

@@ -106,8 +106,7 @@ impl Payer {
         let cluster = self.cluster.lock().await;
         // A retry may name fewer topics than the payment has.
         output.one(&receipt, |line| {
-            if let Some(Meaning::Payment(account, paid)) =
-                Meaning::of(receipt.kind(), &receipt.transaction)
+            if let Some(Meaning::Payment(account, paid)) = receipt.meaning().ok()
                 && let Some(payer) = cluster.payers().name(account)
             {
                 describe(payer, &paid, line);
@@ -287,7 +286,7 @@ fn key(envelope: &Envelope) -> &str {
 
 /// Whether `receipt` is that of a payment with the data of `envelope`. An imported key may be spelled otherwise there.
 fn pays(receipt: &Receipt, envelope: &Envelope) -> bool {
-    match Meaning::of(receipt.kind(), &receipt.transaction) {
+    match receipt.meaning().ok() {
         Some(Meaning::Payment(_, it)) => it.data() == envelope.data(),
         Some(Meaning::Unsigned(it)) => it.data() == envelope.data(),
         _ => false,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidelog_client::{Client, Options};
 use tidelog_core::{
     Account, Addresses, Batch, CarryEvent, Counting, Digest, Envelope, OrderProof, PayerSigner,
-    Payment, Protocol, Rules, Slot, ValidatorId, Validity, read_toml,
+    Payment, Placement, Protocol, Rules, Slot, Timestamp, ValidatorId, Validity, read_toml,
 };
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::{Dealt, DealtPayers};
@@ -104,7 +104,19 @@ impl Writer {
     fn order(&self, previous: Digest, transactions: &[Bytes], shown: &[Bytes]) -> OrderProof {
         let (committee, batch) = (&self.file.committee, Batch::of(transactions).unwrap());
         let counting = Counting::of(&**committee);
-        let sign = |batch: &Batch| self.signer.sign(&counting, 1, previous, self.elapsed, batch);
+        let sign = |batch: &Batch| {
+            self.signer.sign(
+                &counting,
+                Placement {
+                    counter: 1,
+                    previous,
+                    elapsed: self.elapsed,
+                    timestamp: Timestamp::NONE,
+                    height: 0,
+                },
+                batch,
+            )
+        };
         let mut signed = sign(&batch);
         signed.header.part.topics = sign(&Batch::of(shown).unwrap()).header.part.topics;
         signed.header = self.signer.sign_header(&counting, signed.header);

@@ -393,6 +393,7 @@ async fn renewing_gives_a_true_receipt_fresh_acks_and_exposes_one_that_retired_k
     let block = genesis.child(
         &Counting::NO_PAYERS,
         Digest::ZERO,
+        None,
         vec![header],
         genesis.tips.clone(),
         "".into(),

@@ -20,6 +20,7 @@ fn client(letters: &str) -> Client {
         head = head.child(
             &Counting::NO_PAYERS,
             Digest::ZERO,
+            None,
             vec![header],
             head.tips.clone(),
             "".into(),

@@ -93,14 +93,21 @@ pub fn page_of_topic(batch: &Batch, topic: &[u8], slots: usize) -> api::TopicPag
     let tree = Tree::new((0..LONG).map(|slot| Leaf { slot: Slot(slot), ..leaf }.hash()).collect());
     let checkpoint = Checkpoint { slots: Slot(LONG), root: tree.root() };
     let (path, acks) = (tree.range_path(0..slots), acks(checkpoint.statement()));
-    let slots = vec![TopicSlot::new(&leaf, &TopicIndex::of(batch, SlotKind::Legacy), topic); slots];
+    let slots = vec![
+        TopicSlot::new(
+            &leaf,
+            &TopicIndex::of(batch, SlotKind::Legacy, tidelog_core::SlotTime::Unknown),
+            topic
+        );
+        slots
+    ];
     TopicPage { slots, path, checkpoint, acks }.into()
 }
 
 fn leaf_of(slot: Slot, batch: &Batch) -> Leaf {
     let commitment = Encoding::of(COMMITTEE.thresholds(), batch.bytes()).commitment();
     let header = Header::after(&Tip::none(ValidatorId(0)), batch, commitment, Digest::ZERO);
-    Leaf::new(slot, &header, SlotKind::Legacy, &Ok(batch.clone()))
+    Leaf::new(slot, &header, SlotKind::Legacy, tidelog_core::SlotTime::Unknown, &Ok(batch.clone()))
 }
 
 pub struct Log {
@@ -123,7 +130,8 @@ impl Log {
         let mut head = FullBlock::genesis(COMMITTEE.thresholds());
         let child = |slots: Range<usize>| {
             let (headers, tips) = (self.headers[slots].to_vec(), head.tips.clone());
-            head = head.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new());
+            head =
+                head.child(&Counting::NO_PAYERS, Digest::ZERO, None, headers, tips, Bytes::new());
             head.clone()
         };
         BLOCKS.map(child).into()
@@ -145,7 +153,13 @@ impl Log {
     pub fn checkpoint_proof(&self, slot: usize, slots: usize) -> api::CheckpointProof {
         let leaf = |slot| {
             let verdict = if slot == INVALID { Err(Invalid::Root) } else { Ok(batch(slot)) };
-            Leaf::new(Slot(slot as u64), &self.headers[slot], SlotKind::Legacy, &verdict)
+            Leaf::new(
+                Slot(slot as u64),
+                &self.headers[slot],
+                SlotKind::Legacy,
+                tidelog_core::SlotTime::Unknown,
+                &verdict,
+            )
         };
         let tree = Tree::new((0..slots).map(|slot| leaf(slot).hash()).collect());
         let checkpoint = Checkpoint { slots: Slot(slots as u64), root: tree.root() };

@@ -32,11 +32,32 @@ pub fn log_of(batches: impl IntoIterator<Item = (Batch, Batch)>) -> Arc<SignedLo
     let mut head = FullBlock::genesis(counting.thresholds);
     let order = |(batch, signed_for): (Batch, Batch)| {
         let previous = head.accounts.get(ACME).map_or(Digest::ZERO, |it| it.chain);
-        let mut header = signer.sign(&counting, 1, previous, 0, &batch).header;
-        header.part.topics = TopicIndex::of(&signed_for, SlotKind::Counted(ACME)).root();
+        let mut header = signer
+            .sign(
+                &counting,
+                tidelog_core::Placement {
+                    counter: 1,
+                    previous,
+                    elapsed: 0,
+                    timestamp: tidelog_core::Timestamp::NONE,
+                    height: 0,
+                },
+                &batch,
+            )
+            .header;
+        header.part.topics =
+            TopicIndex::of(&signed_for, SlotKind::Counted(ACME), tidelog_core::SlotTime::Unknown)
+                .root();
         let header = signer.sign_header(&counting, header);
         let header = Header::carrying(&Tip::none(ValidatorId(0)), &header, Digest::ZERO);
-        head = head.child(&counting, Digest::ZERO, vec![header], head.tips.clone(), Bytes::new());
+        head = head.child(
+            &counting,
+            Digest::ZERO,
+            None,
+            vec![header],
+            head.tips.clone(),
+            Bytes::new(),
+        );
         (head.clone(), batch)
     };
     let (blocks, batches) = [Default::default()].into_iter().chain(batches).map(order).unzip();

@@ -64,7 +64,19 @@ impl SignedLog {
         let signed = |account, previous, transactions: &[Bytes]| {
             let batch = Batch::of(transactions).unwrap();
             let signer = PayerSigner::new(&counting, &key(account)).unwrap();
-            let header = signer.sign(&counting, 1, previous, 0, &batch).header;
+            let header = signer
+                .sign(
+                    &counting,
+                    tidelog_core::Placement {
+                        counter: 1,
+                        previous,
+                        elapsed: 0,
+                        timestamp: tidelog_core::Timestamp::NONE,
+                        height: 0,
+                    },
+                    &batch,
+                )
+                .header;
             (Header::carrying(&parent, &header, Digest::ZERO), batch)
         };
         let [acme, rival] = [0, 1].map(|account| signed(account, Digest::ZERO, &[]));
@@ -90,7 +102,8 @@ impl SignedLog {
         let child = |slots: Vec<(Header, Batch)>| {
             let headers = slots.iter().map(|(header, _)| *header).collect();
             batches.extend(slots.into_iter().map(|(_, batch)| batch));
-            head = head.child(&counting, Digest::ZERO, headers, head.tips.clone(), Bytes::new());
+            head =
+                head.child(&counting, Digest::ZERO, None, headers, head.tips.clone(), Bytes::new());
             head.clone()
         };
         Self { blocks: blocks.map(child).into(), batches }
@@ -108,7 +121,13 @@ impl SignedLog {
 
     pub fn leaf(&self, slot: usize) -> Leaf {
         let order = self.order(slot);
-        Leaf::new(order.slot, &order.header, order.kind(), &Ok(self.batches[slot].clone()))
+        Leaf::new(
+            order.slot,
+            &order.header,
+            order.kind(),
+            tidelog_core::SlotTime::Unknown,
+            &Ok(self.batches[slot].clone()),
+        )
     }
 
     fn tree(&self) -> (Tree, Checkpoint) {
@@ -133,7 +152,15 @@ impl SignedLog {
         if let Some(topic) = &request.topic {
             let narrow = |slot| {
                 let leaf = self.leaf(slot);
-                TopicSlot::new(&leaf, &TopicIndex::of(&self.batches[slot], leaf.kind), topic)
+                TopicSlot::new(
+                    &leaf,
+                    &TopicIndex::of(
+                        &self.batches[slot],
+                        leaf.kind,
+                        tidelog_core::SlotTime::Unknown,
+                    ),
+                    topic,
+                )
             };
             let (tree, checkpoint) = self.tree();
             let (acks, path) = (acks(checkpoint.statement()), tree.range_path(slots.clone()));

@@ -35,6 +35,7 @@ impl Log {
             blocks.push(head.child(
                 &counting,
                 Digest::ZERO,
+                None,
                 ticks.collect(),
                 tips,
                 Default::default(),

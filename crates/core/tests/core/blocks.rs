@@ -9,7 +9,7 @@ fn moving(parent: &FullBlock, lanes: &[(u16, u64)]) -> FullBlock {
     let opening = |&(lane, to): &(u16, u64)| Header::opening(ValidatorId(lane), Generation(to));
     let (headers, mut tips) = (Vec::from_iter(lanes.iter().map(opening)), parent.tips.clone());
     headers.iter().for_each(|header| tips[header.lane.index()] = header.tip());
-    parent.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Default::default())
+    parent.child(&Counting::NO_PAYERS, Digest::ZERO, None, headers, tips, Default::default())
 }
 
 #[test]

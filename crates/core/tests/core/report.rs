@@ -33,7 +33,8 @@ impl Report {
     pub fn lying(mut self, slot: usize, batch: Option<Batch>) -> Self {
         let leaf = &mut self.leaves[slot];
         leaf.kind = SlotKind::Counted(Account(0));
-        leaf.contents = batch.as_ref().map(|it| Contents::of(it, leaf.kind));
+        leaf.contents =
+            batch.as_ref().map(|it| Contents::of(it, leaf.kind, tidelog_core::SlotTime::Unknown));
         self.batches[slot] = batch.unwrap_or_default();
         self
     }
@@ -47,8 +48,14 @@ impl Report {
         let part = |link: &ChainLink| {
             let own =
                 Vec::from_iter(slots.clone().filter(|it| link.block.contains(Slot(*it as u64))));
-            let prove =
-                |at: &usize| TopicIndex::of(&self.batches[*at], self.leaves[*at].kind).prove(topic);
+            let prove = |at: &usize| {
+                TopicIndex::of(
+                    &self.batches[*at],
+                    self.leaves[*at].kind,
+                    tidelog_core::SlotTime::Unknown,
+                )
+                .prove(topic)
+            };
             let first = Slot(*own.first()? as u64);
             BlockPart::new((link, &self.tree(&link.block)), first, topic, own.iter().map(prove))
         };

@@ -29,7 +29,17 @@ fn a_batch_that_comes_before_its_parent_is_stale_and_can_be_sent_again() {
     let mut log = taken_over();
     let parent = log.sign_next(ACME, &batch("a"));
     let chain = parent.header.chain_after(&log.counting(), &parent.header.part.previous);
-    let child = log.signer(ACME, 0).sign(&log.counting(), 1, chain, 0, &batch("b"));
+    let child = log.signer(ACME, 0).sign(
+        &log.counting(),
+        tidelog_core::Placement {
+            counter: 1,
+            previous: chain,
+            elapsed: 0,
+            timestamp: tidelog_core::Timestamp::NONE,
+            height: 0,
+        },
+        &batch("b"),
+    );
     let order = [&child, &parent, &child].map(SignedLog::carried);
     assert_eq!(log.order(order), [Stale, Counted(ACME), Counted(ACME)]);
 }
@@ -45,8 +55,19 @@ fn a_takeover_kills_the_batches_under_way_and_needs_a_higher_term() {
 #[test]
 fn a_chain_begins_with_a_takeover_and_no_takeover_holds_a_payment() {
     let mut log = SignedLog::empty(Protocol::SIGNED);
-    let sign =
-        |counter| log.signer(ACME, 0).sign(&log.counting(), counter, Digest::ZERO, 0, &batch("a"));
+    let sign = |counter| {
+        log.signer(ACME, 0).sign(
+            &log.counting(),
+            tidelog_core::Placement {
+                counter,
+                previous: Digest::ZERO,
+                elapsed: 0,
+                timestamp: tidelog_core::Timestamp::NONE,
+                height: 0,
+            },
+            &batch("a"),
+        )
+    };
     let order = [0, 1].map(|counter| SignedLog::carried(&sign(counter)));
     assert_eq!(log.order(order), [Stale, Stale]);
     assert!(log.head().accounts.is_empty());
@@ -58,7 +79,17 @@ fn a_spare_cuts_off_a_stolen_key_that_has_used_the_highest_counter() {
     log.order([log.takeover(ACME, 0, u64::MAX)]);
     assert_eq!(log.order([log.takeover(ACME, 1, 0)]), [Counted(ACME)]);
     let ChainTip { chain, .. } = *log.head().accounts.get(ACME).unwrap();
-    let stolen = log.signer(ACME, 0).sign(&log.counting(), 0, chain, 0, &batch("a"));
+    let stolen = log.signer(ACME, 0).sign(
+        &log.counting(),
+        tidelog_core::Placement {
+            counter: 0,
+            previous: chain,
+            elapsed: 0,
+            timestamp: tidelog_core::Timestamp::NONE,
+            height: 0,
+        },
+        &batch("a"),
+    );
     assert_eq!(
         log.order([SignedLog::carried(&stolen), log.takeover(ACME, 0, u64::MAX)]),
         [Stale; 2]
@@ -108,7 +139,20 @@ fn a_batch_that_was_signed_for_another_size_or_cluster_is_stale() {
     let at = |n| Counting { thresholds: Thresholds::of(n), ..log.counting() };
     let small = Batch::of([vec![7; 297]]).unwrap();
     let ChainTip { chain, .. } = *log.head().accounts.get(ACME).unwrap();
-    let header = log.signer(ACME, 0).sign(&at(128), 1, chain, 0, &small).header;
+    let header = log
+        .signer(ACME, 0)
+        .sign(
+            &at(128),
+            tidelog_core::Placement {
+                counter: 1,
+                previous: chain,
+                elapsed: 0,
+                timestamp: tidelog_core::Timestamp::NONE,
+                height: 0,
+            },
+            &small,
+        )
+        .header;
     let counts = |under| log.head().accounts.clone().count(&under, Slot(1), &header).is_some();
     assert!(counts(at(128)));
     assert!(!counts(at(115)));
@@ -139,7 +183,17 @@ fn a_carrier_refuses_bytes_that_are_not_the_signed_ones() {
 #[test]
 fn the_cut_over_is_the_first_block_in_which_a_signed_batch_counts() {
     let mut log = SignedLog::empty(Protocol::UNSIGNED);
-    let stale = log.signer(ACME, 0).sign(&log.counting(), 1, Digest::ZERO, 0, &batch("a"));
+    let stale = log.signer(ACME, 0).sign(
+        &log.counting(),
+        tidelog_core::Placement {
+            counter: 1,
+            previous: Digest::ZERO,
+            elapsed: 0,
+            timestamp: tidelog_core::Timestamp::NONE,
+            height: 0,
+        },
+        &batch("a"),
+    );
     assert_eq!(log.order([log.plain(&batch("a")), SignedLog::carried(&stale)]), [Legacy, Stale]);
     assert_eq!(log.head().block.accounts_root, None);
     assert_eq!(

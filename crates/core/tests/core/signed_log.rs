@@ -89,13 +89,27 @@ impl SignedLog {
 
     pub fn takeover(&self, account: Account, number: u16, counter: u64) -> (Header, Batch) {
         let (signer, random) = (self.signer(account, number), Digest::of(b"random"));
-        Self::carried(&signer.sign(&self.counting(), counter, random, 0, &Batch::default()))
+        Self::carried(&signer.sign(
+            &self.counting(),
+            tidelog_core::Placement::takeover(counter, random),
+            &Batch::default(),
+        ))
     }
 
     /// `batch`, signed to extend the chain of `account` as the newest block has it.
     pub fn sign_next(&self, account: Account, batch: &Batch) -> SignedBatch {
         let ChainTip { term, chain, .. } = *self.head().accounts.get(account).unwrap();
-        self.signer(account, term.key.0).sign(&self.counting(), term.counter, chain, 250, batch)
+        self.signer(account, term.key.0).sign(
+            &self.counting(),
+            tidelog_core::Placement {
+                counter: term.counter,
+                previous: chain,
+                elapsed: 250,
+                timestamp: tidelog_core::Timestamp::NONE,
+                height: 0,
+            },
+            batch,
+        )
     }
 
     pub fn next(&self, account: Account, batch: &Batch) -> (Header, Batch) {
@@ -106,7 +120,8 @@ impl SignedLog {
     pub fn order(&mut self, slots: impl IntoIterator<Item = (Header, Batch)>) -> Vec<SlotKind> {
         let (headers, batches): (Vec<_>, Vec<_>) = slots.into_iter().unzip();
         let (head, cut) = (self.head(), Digest::of(b"cut"));
-        let block = head.child(&self.counting(), cut, headers, head.tips.clone(), Bytes::new());
+        let block =
+            head.child(&self.counting(), cut, None, headers, head.tips.clone(), Bytes::new());
         assert!(block.is_consistent());
         let kinds = block.slots().map(|(slot, _)| block.kind(slot).unwrap()).collect();
         self.blocks.push(block);
@@ -133,7 +148,13 @@ impl SignedLog {
     pub fn leaves(&self) -> Vec<Leaf> {
         let leaf = |(slot, batch): (u64, &Batch)| {
             let order = self.order_proof(Slot(slot));
-            let leaf = Leaf::new(order.slot, &order.header, order.kind(), &Ok(batch.clone()));
+            let leaf = Leaf::new(
+                order.slot,
+                &order.header,
+                order.kind(),
+                tidelog_core::SlotTime::Unknown,
+                &Ok(batch.clone()),
+            );
             Leaf { minute: order.block.time(), ..leaf }
         };
         (0..).zip(&self.batches).map(leaf).collect()
@@ -173,7 +194,11 @@ impl SignedLog {
     pub fn topic_page(&self, topic: &str) -> TopicPage {
         let (checkpoint, acks, tree) = self.checkpoint();
         let slot = |(leaf, batch): (Leaf, &Batch)| {
-            TopicSlot::new(&leaf, &TopicIndex::of(batch, leaf.kind), topic.as_bytes())
+            TopicSlot::new(
+                &leaf,
+                &TopicIndex::of(batch, leaf.kind, tidelog_core::SlotTime::Unknown),
+                topic.as_bytes(),
+            )
         };
         let slots = Vec::from_iter(self.leaves().into_iter().zip(&self.batches).map(slot));
         TopicPage { path: tree.range_path(0..slots.len()), slots, checkpoint, acks }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidelog_core::StatementError::*;
 use tidelog_core::{
     Ack, Batch, Body, ChainProof, Charter, Cluster, Digest, FullBlock, HandoverProof, Mirrors,
-    ProofError, Protocol, Rules, Seat, SecretKeys, Slot, SlotKind, SlotProof, Statement,
+    ProofError, Protocol, Rules, Seat, SecretKeys, Slot, SlotKind, SlotProof, SlotTime, Statement,
     StatementError, StatementLine, Terms, TopicIndex, TopicPage, codec, deal,
 };
 
@@ -138,7 +138,8 @@ fn log_with_a_false_root() -> SignedLog {
     let [real, shown] =
         ["bob", "carol"].map(|topic| Batch::of([payment("hidden", topic)]).unwrap());
     let mut signed = log.sign_next(ACME, &real);
-    signed.header.part.topics = TopicIndex::of(&shown, SlotKind::Counted(ACME)).root();
+    signed.header.part.topics =
+        TopicIndex::of(&shown, SlotKind::Counted(ACME), SlotTime::Unknown).root();
     signed.header = log.signer(ACME, 0).sign_header(&log.counting(), signed.header);
     log.order([SignedLog::carried(&signed)]);
     log.order([0, 1, 2].map(|lane| tick(lane, at(6))));

@@ -16,7 +16,7 @@ use base64::engine::general_purpose::STANDARD;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use tidelog_client::Select;
-use tidelog_core::{Minute, Receipt, Slot};
+use tidelog_core::{Receipt, Slot, Timestamp};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::listener::{Permit, require};
@@ -305,7 +305,7 @@ impl Parameters {
     }
 
     /// A `+` that was not percent-encoded has become a space, and can only have been that of the zone.
-    fn time(&self, name: &str) -> Result<Option<Minute>, Refusal> {
+    fn time(&self, name: &str) -> Result<Option<Timestamp>, Refusal> {
         let mend = |text: String| match text.rsplit_once(' ') {
             Some((start, zone)) if start.contains(':') => (name.into(), format!("{start}+{zone}")),
             _ => (name.into(), text),

@@ -15,7 +15,7 @@ use tidelog_chain::{
 use tidelog_core::{
     Account, Advice, Batch, CarryEvent, ChainPage, Committee, CountedBatch, Counting, Digest,
     Envelope, FullBlock, Header, KeyNumber, NumberedKey, OrderProof, PayerKey, PayerSigner, Payers,
-    Position, Rules, SignedBatch, Slot, Tip, ValidatorId, deal,
+    Placement, Position, Rules, SignedBatch, Slot, Timestamp, Tip, ValidatorId, deal,
 };
 use tidelog_gateway::Error;
 use tidelog_gateway::folder::{Folder, Owner};
@@ -77,7 +77,8 @@ impl Log {
         let header = Header::carrying(&Tip::none(ValidatorId(0)), &signed.header, Digest::ZERO);
         let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
         let counting = Counting::of(&**CLUSTER);
-        self.last = self.last.child(&counting, Digest::ZERO, vec![header], tips, [][..].into());
+        self.last =
+            self.last.child(&counting, Digest::ZERO, None, vec![header], tips, [][..].into());
         let (proof, batch) = (self.last.prove(slot, Vec::new()).unwrap(), signed.batch().unwrap());
         if proof.before.is_some() {
             for (bytes, index) in batch.transactions().zip(0..) {
@@ -109,7 +110,17 @@ impl Log {
         let link = |keys: Range<u32>| {
             let cancel = |key: u32| Envelope::cancellation(key.to_string().as_bytes()).unwrap();
             let batch = Batch::of(keys.clone().map(|it| cancel(it).bytes().clone())).unwrap();
-            let proof = self.order(&signer.sign(&counting, counter, end, 0, &batch));
+            let proof = self.order(&signer.sign(
+                &counting,
+                Placement {
+                    counter,
+                    previous: end,
+                    elapsed: 0,
+                    timestamp: Timestamp::NONE,
+                    height: 0,
+                },
+                &batch,
+            ));
             let counted = CountedBatch::of(&proof).unwrap();
             end = counted.after(&**CLUSTER);
             let (next_slot, term) = (proof.slot.next(), Some(counted.header.part.term));

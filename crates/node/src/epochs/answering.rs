@@ -119,7 +119,7 @@ fn decide(
         Request::Confirm(slot, contents) if contents.nonce == piece::nonce(caller.node.id) => {
             let store = board.log_stores()?.store();
             let block = store.blocks().containing(slot).ok()??;
-            let (_, header) = block.slots().find(|it| it.0 == slot && it.1.part.is_none())?;
+            let (_, header) = block.slots().find(|it| it.0 == slot && it.1.is_plain())?;
             (Contents::of_slot(header, store.sizes().at(slot)) == contents)
                 .then_some(Answer::Confirmed)
         }

@@ -29,7 +29,7 @@ impl PieceSearch {
         let nonce = piece::nonce(self.leaver);
         while self.searched < last {
             let block = store.blocks().get(self.searched.next()).ok()??;
-            for (slot, header) in block.slots().filter(|it| it.1.part.is_none()) {
+            for (slot, header) in block.slots().filter(|it| it.1.is_plain()) {
                 let contents = Contents::of_slot(header, block.code());
                 let count = self.by_lane.entry(header.lane).or_default();
                 if contents.nonce == nonce && *count < MOST_OF_A_LANE {

@@ -24,7 +24,7 @@ pub async fn route(
         match event {
             Event::Carried(stream, news) => streams.on_news(stream, news),
             // A payer can sign a batch that has the root of one of the validator's own.
-            Event::Saved(proof) if proof.header.part.is_some() => {}
+            Event::Saved(proof) if !proof.header.is_plain() => {}
             // That task has gone only when the port is closing.
             event => drop(submissions.send(event)),
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_api::{FoundTime, TimeRequest};
-use tidelog_core::{Minute, TimeProof};
+use tidelog_core::{TimeProof, Timestamp};
 use tokio::time::timeout;
 
 use super::head::head;
@@ -20,7 +20,7 @@ pub async fn find_time(
     request: TimeRequest,
 ) -> Result<FoundTime, Rejection> {
     let time =
-        Minute::try_from(request.minute).map_err(|why| Rejection::Invalid(why.to_string()))?;
+        Timestamp::try_from(request.time).map_err(|why| Rejection::Invalid(why.to_string()))?;
     if let Some(proof) = prove(services, permit, time).await? {
         return Ok(proof.into());
     }
@@ -34,7 +34,7 @@ pub async fn find_time(
 async fn prove(
     services: &Services,
     permit: &Permit,
-    time: Minute,
+    time: Timestamp,
 ) -> Result<Option<TimeProof>, Rejection> {
     let store = services.order.store.clone();
     let search = move || {

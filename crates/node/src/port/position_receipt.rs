@@ -106,7 +106,7 @@ async fn prove(
     bill.pay().await;
     let batch = entry.batch.clone().unwrap_or_default();
     let transaction = transaction_at(&batch, slot, index)?;
-    if Meaning::of(leaf.kind, &transaction).is_none() {
+    if Meaning::of(leaf.kind, leaf.time, &transaction).is_none() {
         let why = tidelog_core::ProofError::Uncounted;
         return Err(Rejection::NotFound(format!("{slot}.{index} has no receipt, since {why}")));
     }

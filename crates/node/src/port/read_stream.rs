@@ -388,12 +388,14 @@ fn content(entry: &Entry) -> SlotContent {
     let transactions = entry.batch.iter().flat_map(|batch| {
         batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
     });
+    let (minute, exact) = tidelog_api::time_fields(entry.leaf.time);
     SlotContent {
         slot: entry.slot().0,
         header: entry.leaf.header.0.to_vec().into(),
         valid: entry.batch.is_some(),
         kind: entry.leaf.kind.number(),
-        minute: entry.leaf.minute.map(Into::into),
+        minute,
+        exact,
         transactions: transactions.collect(),
         proof: None,
     }

@@ -50,7 +50,7 @@ struct Indexed {
 impl Indexed {
     fn of(entry: Entry) -> Arc<Self> {
         let batch = entry.batch.unwrap_or_default();
-        let index = TopicIndex::of(&batch, entry.leaf.kind);
+        let index = TopicIndex::of(&batch, entry.leaf.kind, entry.leaf.time);
         let bytes = batch.bytes().len() + index.bytes() + SLOT_BYTES;
         Arc::new(Self { leaf: entry.leaf, index, bytes })
     }

@@ -79,13 +79,8 @@ impl Found {
         for (offset, it) in (0..).zip(&self.slots) {
             for (Position { slot, index }, bytes) in it.payments(self.first.plus(offset)) {
                 let (transaction, kind) = (bytes.clone(), it.kind.number());
-                matches.push(Match {
-                    slot: slot.0,
-                    index,
-                    transaction,
-                    kind,
-                    minute: it.minute.map(Into::into),
-                });
+                let (minute, exact) = tidelog_api::time_fields(it.time);
+                matches.push(Match { slot: slot.0, index, transaction, kind, minute, exact });
             }
         }
         matches

@@ -386,12 +386,12 @@ impl LogStores {
         if let Some(leaf) = or_later(log.leaf(slot)) {
             return leaf.header == header.digest() && leaf.contents.is_none();
         }
-        let Some((kind, minute)) =
-            self.block_of(slot).and_then(|it| Some((it.kind(slot)?, it.block.time())))
+        let Some((kind, time)) =
+            self.block_of(slot).and_then(|it| Some((it.kind(slot)?, it.block.slot_time())))
         else {
             return false;
         };
-        let invalid = Leaf { slot, header: header.digest(), contents: None, kind, minute };
+        let invalid = Leaf { slot, header: header.digest(), contents: None, kind, time };
         or_later(log.path(slot, size)).zip(or_later(log.root(size))).is_some_and(|(path, root)| {
             merkle::root_from_path(invalid.hash(), slot.0, size.0, &path) == Some(root)
         })

@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
     Batch, BlockNumber, Committee, Counting, Digest, Encoding, FullBlock, Header, Keyring, Leaf,
-    NodeId, Rules, Slot, SlotKind, Thresholds, ValidatorId, deal,
+    NodeId, Rules, Slot, SlotKind, SlotTime, Thresholds, ValidatorId, deal,
 };
 use tidelog_net::{
     Hello, Inbox, Limits, Mesh, MeshConfig, Peer, PerChannel, Pin, Roster, WIRE_VERSIONS,
@@ -81,8 +81,10 @@ fn thinned_log(settings: Settings, bucket: Arc<Bucket>) -> Arc<Store> {
     for slot in (0..4 * SEGMENTS).map(Slot) {
         let (commitment, batch) = &coded[usize::from(slot.0 % 4 != 1)];
         let header = Header::after(&tips[15], batch, *commitment, Digest::ZERO);
-        let (leaf, bytes) =
-            (Leaf::new(slot, &header, SlotKind::Legacy, &Ok(batch.clone())), batch.bytes().clone());
+        let (leaf, bytes) = (
+            Leaf::new(slot, &header, SlotKind::Legacy, SlotTime::Unknown, &Ok(batch.clone())),
+            batch.bytes().clone(),
+        );
         let entry = LogEntry {
             leaf,
             recoding: None,
@@ -95,7 +97,8 @@ fn thinned_log(settings: Settings, bucket: Arc<Bucket>) -> Arc<Store> {
         tips[15] = header.tip();
         headers.push(header);
     }
-    let block = genesis.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new());
+    let block =
+        genesis.child(&Counting::NO_PAYERS, Digest::ZERO, None, headers, tips, Bytes::new());
     let mut commit = Commit::default();
     commit.put_block(block.into());
     store.commit(&commit).unwrap();
@@ -259,6 +262,7 @@ fn a_bucket_that_hangs_in_a_listing_stops_only_those_who_need_it() {
     let block = Arc::new(genesis.child(
         &Counting::NO_PAYERS,
         Digest::ZERO,
+        None,
         vec![header],
         tips,
         Bytes::new(),

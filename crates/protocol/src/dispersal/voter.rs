@@ -172,6 +172,7 @@ impl Voter {
         let is_allowed = header.part.is_none_or(|part| match part {
             HeaderPart::Payer(it) => cx.rules().payers.key(it.account, it.term.key).is_some(),
             HeaderPart::Charter(hash) => header.length == 0 && has_charter(&hash),
+            HeaderPart::Plain(_) | HeaderPart::Tick { .. } | HeaderPart::Consent(_) => false,
         });
         if !is_allowed {
             return;

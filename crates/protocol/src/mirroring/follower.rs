@@ -305,7 +305,7 @@ impl Ordering for Follower {
             awaited_peers: Vec::new(),
             block: head.number,
             first_needed_block: BlockNumber(u64::MAX),
-            time: head.time(),
+            time: head.slot_time().minute(),
             awaits_first_time: false,
             is_cut_over: head.accounts_root.is_some(),
             restore_block: Some(BlockNumber(0)),

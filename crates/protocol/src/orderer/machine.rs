@@ -530,9 +530,10 @@ impl Ordering for Orderer {
             block: self.head(),
             first_needed_block: self.head().minus(env.window()).max(env.first_block).next(),
             ordered: head.block.end_slot(),
-            time: head.block.time(),
-            awaits_first_time: head.block.time().is_none()
+            time: head.block.slot_time().minute(),
+            awaits_first_time: head.block.slot_time().minute().is_none()
                 && env.rules.protocol.has_time()
+                && !env.rules.protocol.has_timestamps()
                 && self.cx.epoch() == 0
                 && (self.owner.has_own_to_seal(false)
                     || self.owner.carried.streams().next().is_some()

@@ -94,7 +94,10 @@ impl OwnLane<'_> {
         let Self { cx, policy, owner, ledger, .. } = self;
         let head = ledger.head();
         let named = ticks(owner).last().map_or(head.clocks.of(cx.me()), |(_, minute)| minute);
-        let Some(minute) = policy.ticker.due(&mut cx.env, head.block.time(), named) else { return };
+        let Some(minute) = policy.ticker.due(&mut cx.env, head.block.slot_time().minute(), named)
+        else {
+            return;
+        };
         // One tick without a certificate is enough, however long a stall lasts.
         let may_tick =
             |it: &Owner| ticks(it).last().is_none_or(|(id, _)| it.disperser.is_certified(id));

@@ -44,9 +44,11 @@ impl Ticker {
         head: &FullBlock,
         next: NextBlock<impl FnOnce(&Env) -> Option<Minute>>,
     ) -> Option<AwaitedTime> {
-        let (agreed, word) = (head.block.time(), self.lag.as_ref().map(|it| it.word(env)));
+        let (agreed, word) =
+            (head.block.slot_time().minute(), self.lag.as_ref().map(|it| it.word(env)));
         self.time = self.clock.as_mut()?.bounds(env, agreed, word.unwrap_or_default());
         let has_time = env.rules.protocol.has_time()
+            && !env.rules.protocol.has_timestamps()
             && (agreed.is_some() || env.first_block == BlockNumber(0));
         let overdue = |time: Option<Duration>| {
             Minute::at(time.unwrap_or_default().saturating_sub(LONGEST_LAG))
@@ -104,7 +106,10 @@ impl Ticker {
 
     /// The minute to name now, if the log has the time `agreed`, and the lane's newest tick has `named` another.
     pub fn due(&mut self, env: &mut Env, agreed: Option<Minute>, named: Minute) -> Option<Minute> {
-        let time = self.time.earliest.filter(|_| env.rules.protocol.has_time())?;
+        let time = self
+            .time
+            .earliest
+            .filter(|_| env.rules.protocol.has_time() && !env.rules.protocol.has_timestamps())?;
         let time = time.saturating_sub(TURN * env.me.0.into());
         let mut minute = Minute::at(time);
         let left = next(minute).start().saturating_sub(time);

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Minute, Slot, SlotKind, Thresholds, ValidatorId};
+use tidelog_core::{FullBlock, Header, Slot, SlotKind, SlotTime, Thresholds, ValidatorId};
 
 use super::chunks::Chunks;
 use super::judge::{Entry, Failure, Gathered, Judgement, Material};
@@ -71,7 +71,7 @@ struct Buffered {
     header: Header,
     code: Thresholds,
     kind: SlotKind,
-    minute: Option<Minute>,
+    time: SlotTime,
     claim: Claim,
     stage: Stage,
 }
@@ -297,9 +297,9 @@ impl DownloadBuffer {
             else {
                 break;
             };
-            let minute = self.block.as_ref().and_then(|it| it.block.time());
+            let time = self.block.as_ref().map(|it| it.block.slot_time()).unwrap_or_default();
             let stage = Stage::Gathering(Box::default());
-            self.slots.insert(slot, Buffered { header, code, kind, minute, claim, stage });
+            self.slots.insert(slot, Buffered { header, code, kind, time, claim, stage });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
@@ -332,8 +332,8 @@ impl DownloadBuffer {
             && matches!(buffered.stage, Stage::Gathering(_))
         {
             buffered.stage = Stage::Gathered;
-            let Buffered { header, code, kind, minute, .. } = *buffered;
-            self.gathered.push(Gathered { slot, header, code, kind, minute, material });
+            let Buffered { header, code, kind, time, .. } = *buffered;
+            self.gathered.push(Gathered { slot, header, code, kind, time, material });
         }
     }
 

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Minute, Peer, Recoding,
-    Slot, SlotKind, Thresholds, TopicOutline, ValidatorId, Verdict, VerifiedChunk, check, mend,
+    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Peer, Recoding, Slot,
+    SlotKind, SlotTime, Thresholds, TopicOutline, ValidatorId, Verdict, VerifiedChunk, check, mend,
     rebuild,
 };
 
@@ -86,7 +86,7 @@ pub struct Gathered {
     pub(super) header: Header,
     pub(super) code: Thresholds,
     pub(super) kind: SlotKind,
-    pub(super) minute: Option<Minute>,
+    pub(super) time: SlotTime,
     pub(super) material: Material,
 }
 
@@ -161,7 +161,7 @@ impl Material {
         slot: Slot,
         header: &Header,
         kind: SlotKind,
-        minute: Option<Minute>,
+        time: SlotTime,
     ) -> Result<Found, Failure> {
         let clean = |verdict: Option<Verdict>| verdict.and_then(Result::ok).ok_or(Failure::Unclean);
         Ok(match self {
@@ -181,9 +181,8 @@ impl Material {
             }
             Self::Recoded(claim, chunks) => {
                 let verdict = rebuild(thresholds, &Header { root: claim.root, ..*header }, &chunks);
-                let gives_leaf = |it: &Verdict| {
-                    Leaf { minute, ..Leaf::new(slot, header, kind, it) }.hash() == claim.leaf
-                };
+                let gives_leaf =
+                    |it: &Verdict| Leaf::new(slot, header, kind, time, it).hash() == claim.leaf;
                 let verdict = verdict.filter(|it| it.is_ok() && gives_leaf(it));
                 Found::Unclean(verdict.ok_or(Failure::FalseRecoding(claim))?, None)
             }
@@ -200,9 +199,9 @@ impl Gathered {
     }
 
     fn into_entry(self, me: Peer) -> Result<Entry, Failure> {
-        let Self { slot, header, code, kind, minute, material } = self;
+        let Self { slot, header, code, kind, time, material } = self;
         let downloaded = material.bytes_from_peers(me.seat().map(|it| code.chunk_of(it)), &header);
-        let (verdict, is_clean, chunks) = match material.read(code, slot, &header, kind, minute)? {
+        let (verdict, is_clean, chunks) = match material.read(code, slot, &header, kind, time)? {
             Found::Clean(batch) => (Ok(batch), true, None),
             Found::Unclean(verdict, chunks) => (verdict, false, chunks),
         };
@@ -210,13 +209,12 @@ impl Gathered {
             let chunks = chunks.into_iter().map(|it| (it.verified().holder(), it.into_chunk()));
             Evidence { slot, header, chunks: chunks.collect() }
         });
-        let (leaf, index) = Leaf::with_index(slot, &header, kind, &verdict);
+        let (leaf, index) = Leaf::with_index(slot, &header, kind, time, &verdict);
         let outline = index.as_ref().map(TopicOutline::encode).unwrap_or_default();
         let batch = verdict.ok();
         let mended = batch.as_ref().filter(|_| !is_clean);
         let recoding =
             mended.map(|batch| Recoding::of(code, batch.bytes(), me.chunk_under(code)).into());
-        let leaf = Leaf { minute, ..leaf };
         Ok(Entry { header, leaf, batch, outline, recoding, evidence, downloaded })
     }
 }

@@ -62,6 +62,7 @@ impl OneBlock {
         let block = genesis.child(
             &Counting::NO_PAYERS,
             Digest::ZERO,
+            None,
             headers,
             genesis.tips.clone(),
             Bytes::new(),

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tidelog_core::{
     Account, Advice, Batch, BlockNumber, Counting, Digest, DropReason, Header, KeyNumber,
-    NumberedKey, Payer, PayerKey, PayerSigner, Payers, Rules, SignedBatch, SlotKind, Statement,
+    NumberedKey, Payer, PayerKey, PayerSigner, Payers, Placement, Rules, SignedBatch, SlotKind,
+    Statement, Timestamp,
 };
 use tidelog_protocol::wire::DispersalMessage;
 use tidelog_protocol::{CarryNews, CheckedBatch, Event, Input, StreamId, Ticket, Write};
@@ -25,7 +26,17 @@ fn rules() -> Rules {
 fn signed(label: u64, transactions: &[&[u8]]) -> SignedBatch {
     let (verifier, batch) = (verifier(rules()), Batch::of(transactions).unwrap());
     let counting = Counting::of(&*verifier);
-    PayerSigner::new(&counting, &KEY).unwrap().sign(&counting, 1, Digest::ZERO, label, &batch)
+    PayerSigner::new(&counting, &KEY).unwrap().sign(
+        &counting,
+        Placement {
+            counter: 1,
+            previous: Digest::ZERO,
+            elapsed: label,
+            timestamp: Timestamp::NONE,
+            height: 0,
+        },
+        &batch,
+    )
 }
 
 /// Hands over `batch` without a poll, and returns its digest.

@@ -17,6 +17,7 @@ fn recent_blocks(kept: &Decision) -> [FullBlock; 2] {
         parent.child(
             &Counting::NO_PAYERS,
             cut(1).digest(),
+            None,
             Vec::new(),
             parent.tips.clone(),
             codec::encode(decision),
@@ -121,6 +122,7 @@ fn a_recent_block_with_a_true_decision_needs_acks_on_its_contents() {
         parent.child(
             &Counting::NO_PAYERS,
             cut(1).digest(),
+            None,
             headers,
             parent.tips.clone(),
             codec::encode(&decision),
@@ -161,6 +163,7 @@ fn an_own_batch_that_a_skipped_block_may_hold_is_sealed_again_only_if_that_block
             blocks.push(parent.child(
                 &Counting::NO_PAYERS,
                 cut(1).digest(),
+                None,
                 headers,
                 tips,
                 codec::encode(&decision(number, &cut(1))),

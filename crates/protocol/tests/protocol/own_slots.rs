@@ -13,7 +13,7 @@ fn child_with(parent: &FullBlock, headers: &[Header]) -> FullBlock {
     let mut tips = parent.tips.clone();
     headers.iter().for_each(|header| tips[header.lane.index()] = header.tip());
     let decision = codec::encode(&decision(parent.block.number.next().0, &cut(1)));
-    parent.child(&Counting::NO_PAYERS, cut(1).digest(), headers.to_vec(), tips, decision)
+    parent.child(&Counting::NO_PAYERS, cut(1).digest(), None, headers.to_vec(), tips, decision)
 }
 
 /// Validator 0 that has fast-forwarded over the first block, which has its opening and its payment.

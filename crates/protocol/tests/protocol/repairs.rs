@@ -29,6 +29,7 @@ fn repairs(damaged: &[u64], time: Duration, disk: impl Fn(&mut VecDeque<Slot>)) 
     let block = Arc::new(genesis.child(
         &Counting::NO_PAYERS,
         Digest::ZERO,
+        None,
         headers,
         genesis.tips.clone(),
         Bytes::new(),

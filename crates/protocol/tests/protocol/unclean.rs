@@ -1,7 +1,7 @@
 //! Batches that no bytes code to: mended or invalid, from chunks or on the word of those who have
 //! judged them (rules F6, R2 and R6).
 
-use tidelog_core::{Batch, Header, Leaf, Recoding, Slot, SlotKind, ValidatorId};
+use tidelog_core::{Batch, Header, Leaf, Recoding, Slot, SlotKind, SlotTime, ValidatorId};
 use tidelog_protocol::wire::retrieval::{Form, Holding, Message, Recoded};
 
 use crate::harness::*;
@@ -147,8 +147,13 @@ fn a_released_batch_is_rebuilt_only_under_a_root_that_k_validators_give_with_the
 #[test]
 fn a_forged_recoding_misleads_nobody_however_many_give_it() {
     let (stored, forged) = (Stored::unclean(PAYMENT, true), Stored::of(b"pay carol 10"));
-    let false_leaf =
-        Leaf::new(Slot(0), &stored.header, SlotKind::Legacy, &Ok(forged.batch.clone()));
+    let false_leaf = Leaf::new(
+        Slot(0),
+        &stored.header,
+        SlotKind::Legacy,
+        SlotTime::Unknown,
+        &Ok(forged.batch.clone()),
+    );
     for liars_leaf in [stored.leaf(), false_leaf] {
         let mut reader = Reader::new(stored.header);
         let leaf = |peer| if peer == LIAR { liars_leaf } else { stored.leaf() };

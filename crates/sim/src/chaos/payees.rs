@@ -55,7 +55,9 @@ fn indexes(full: &FullBlock, batches: &[Option<Batch>]) -> Vec<TopicIndex> {
     let kinds = full.slots().filter_map(|(slot, _)| full.kind(slot));
     kinds
         .zip(batches)
-        .map(|(kind, it)| TopicIndex::of(&it.clone().unwrap_or_default(), kind))
+        .map(|(kind, it)| {
+            TopicIndex::of(&it.clone().unwrap_or_default(), kind, full.block.slot_time())
+        })
         .collect()
 }
 
@@ -74,7 +76,7 @@ fn falsify(
     rng: &mut ChaCha8Rng,
 ) -> Vec<Option<Batch>> {
     let tell = |((slot, _), batch): ((Slot, _), &Option<Batch>)| {
-        let invented = |account| TopicIndex::of(&invented_payments(), SlotKind::Counted(account));
+        let invented = |_| TopicIndex::signed(&invented_payments());
         match full.mark(slot) {
             Some(mark) if mark.topics == invented(mark.account).root() => Some(invented_payments()),
             _ if rng.random_bool(odds) => rng.random::<bool>().then(invented_payments),

@@ -60,7 +60,7 @@ pub(super) fn finish(cluster: &mut Cluster) {
         let is_whole = blocks.last().map(|it| it.number) == store.newest_number();
         let steps = blocks.windows(2).filter(|it| is_whole && it[0].time() < it[1].time());
         let found = |step: &[Block]| {
-            assert_eq!(store.around(step[1].minute.unwrap()).unwrap().unwrap(), step)
+            assert_eq!(store.around(step[1].time().unwrap()).unwrap().unwrap(), step)
         };
         for _ in 0..steps.map(found).count() {
             cluster.world.audit.chains.note("minute-found");

@@ -85,6 +85,7 @@ impl FalseHoldings {
                         slot,
                         &header,
                         SlotKind::Legacy,
+                        tidelog_core::SlotTime::Unknown,
                         &Batch::framed(&header, zeros.into()),
                     );
                     Holding::Mended(None, Some(Box::new(Recoded { leaf: leaf.hash(), recoding })))

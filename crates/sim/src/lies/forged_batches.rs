@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidelog_core::{
     Account, Batch, Counting, Digest, Encoding, Envelope, KeyNumber, PayerHeader, PayerSigner,
-    SignedBatch,
+    Placement, SignedBatch, Timestamp,
 };
 
 use super::liar::Context;
@@ -69,12 +69,36 @@ fn steal(cx: &mut Context, signer: &PayerSigner, junk: &Batch) -> Forged {
     let (counting, row) = (Counting::of(&*cx.setup.verifier), cx.accounts.get(signer.account()));
     let Some(row) = row.filter(|_| cx.rng.random_ratio(3, 4)) else {
         let (counter, batch) = (row.map_or(0, |it| it.term.counter) + 1, Batch::default());
-        let header = signer.sign(&counting, counter, Digest(cx.rng.random()), 0, &batch).header;
+        let header = signer
+            .sign(
+                &counting,
+                Placement {
+                    counter,
+                    previous: Digest(cx.rng.random()),
+                    elapsed: 0,
+                    timestamp: Timestamp::NONE,
+                    height: 0,
+                },
+                &batch,
+            )
+            .header;
         return Forged { header, batch, miscoding: None };
     };
     // Every other time it signs the topics of payments that its batch does not hold (rule X15).
     let claimed = if row.chain.0[0].is_multiple_of(2) { &invented_payments() } else { junk };
-    let true_header = signer.sign(&counting, row.term.counter, row.chain, 0, claimed).header;
+    let true_header = signer
+        .sign(
+            &counting,
+            Placement {
+                counter: row.term.counter,
+                previous: row.chain,
+                elapsed: 0,
+                timestamp: Timestamp::NONE,
+                height: 0,
+            },
+            claimed,
+        )
+        .header;
     let batch = if cx.rng.random_ratio(1, 3) { misframe(junk, &mut cx.rng) } else { junk.clone() };
     let miscoding = Miscoding::of(cx.thresholds, &batch, &Flaws::draw(cx.thresholds, &mut cx.rng));
     let (commitment, length, count) =
@@ -133,7 +157,19 @@ mod tests {
         let batch = Batch::of([payment(2).bytes()]).unwrap();
         let counting = Counting { thresholds: larger, ..Counting::of(world.verifier()) };
         let signer = payers::signer(world.verifier(), account, FIRST_KEY);
-        let header = signer.sign(&counting, tip.term.unwrap().counter, tip.hash, 0, &batch).header;
+        let header = signer
+            .sign(
+                &counting,
+                Placement {
+                    counter: tip.term.unwrap().counter,
+                    previous: tip.hash,
+                    elapsed: 0,
+                    timestamp: Timestamp::NONE,
+                    height: 0,
+                },
+                &batch,
+            )
+            .header;
         world.liars.plant(header, Miscoding::of(larger, &batch, &Flaws::default()));
         cluster.lie(0, [Lie::ForgeBatches]);
         cluster.run_until("it to be read as invalid", |it| !it.invalid_slots().is_empty());
@@ -149,7 +185,17 @@ mod tests {
             Shape { hands_over: true, spares: 1, ..Shape::of(4).with_liar(0).with_payers(1) };
         let (mut cluster, account, empty) = (Cluster::of(shape), Account(0), Batch::default());
         let signer = payers::signer(cluster.verifier(), account, FIRST_KEY);
-        let takeover = signer.sign(&Counting::of(cluster.verifier()), 1, Digest::ZERO, 0, &empty);
+        let takeover = signer.sign(
+            &Counting::of(cluster.verifier()),
+            Placement {
+                counter: 1,
+                previous: Digest::ZERO,
+                elapsed: 0,
+                timestamp: Timestamp::NONE,
+                height: 0,
+            },
+            &empty,
+        );
         cluster.world.audit.chains.on_signed(takeover.header);
         let mut terms = cluster.draft();
         cluster.resize(5, &mut terms).hand_over(1, &terms);

@@ -253,7 +253,8 @@ pub(super) fn made_up_block(real: &FullBlock) -> FullBlock {
     }
     let before = Block { number: number.minus(1), first_slot, slot_count: 0, ..real.block };
     let before = FullBlock { block: before, ..real.clone() };
-    let mut made_up = before.child(&Counting::NO_PAYERS, cut, headers, tips, real.decision.clone());
+    let mut made_up =
+        before.child(&Counting::NO_PAYERS, cut, None, headers, tips, real.decision.clone());
     made_up.block.parent = parent;
     made_up
 }

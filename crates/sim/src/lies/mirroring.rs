@@ -56,7 +56,8 @@ impl LyingFeed {
         let mut acks = Vec::new();
         if let Some(full) = newest.filter(|_| self.misbehaviour.tells(&Lie::Equivocate)) {
             let (headers, tips) = (full.headers.clone(), full.tips.clone());
-            let rival = full.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new());
+            let rival =
+                full.child(&Counting::NO_PAYERS, Digest::ZERO, None, headers, tips, Bytes::new());
             let block = self.rival.insert(rival).block;
             acks.push(FeedAnswer::Ack(
                 block.number,

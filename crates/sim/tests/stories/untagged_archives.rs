@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{Batch, Digest, Header, Leaf, Recoding, Slot, SlotKind, ValidatorId};
+use tidelog_core::{Batch, Digest, Header, Leaf, Recoding, Slot, SlotKind, SlotTime, ValidatorId};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::{
@@ -50,7 +50,13 @@ fn forge(cluster: &Cluster, id: u16, slot: Slot) {
     };
     let filler = |slot| {
         let header = Header::opening(me, header.generation);
-        let leaf = Leaf::new(Slot(slot), &header, SlotKind::Legacy, &Ok(Batch::default()));
+        let leaf = Leaf::new(
+            Slot(slot),
+            &header,
+            SlotKind::Legacy,
+            SlotTime::Unknown,
+            &Ok(Batch::default()),
+        );
         LogEntry { leaf, header, recoding: None, bytes: Default::default(), ..forged.clone() }
     };
     let entries = Vec::from_iter((0..slot.0).map(filler).chain([forged.clone()]));

@@ -76,7 +76,7 @@ impl LogEntry {
         let code = sizes.at(leaf.slot);
         let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
         let batch = leaf.contents.and_then(|_| check(code, &Header { root, ..header }, bytes).ok());
-        leaf.contents == batch.as_ref().map(|batch| Contents::of(batch, leaf.kind))
+        leaf.contents == batch.as_ref().map(|batch| Contents::of(batch, leaf.kind, leaf.time))
             && recoding.is_none_or(|it| it.verify(code, &header, me.chunk_under(code)).is_some())
             && (chunks.is_empty()
                 || Body::Chunks(chunks).judge(code, leaf.slot, &header) == Ok(batch))
@@ -357,7 +357,9 @@ impl WholeLog {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_core::{Account, Digest, Minute, SlotKind, codec};
+    use tidelog_core::{
+        Account, Digest, ExactTime, Minute, Payers, SlotKind, SlotTime, Timestamp, codec,
+    };
 
     use super::*;
 
@@ -365,10 +367,14 @@ mod tests {
     fn the_widest_row_fits_its_table() {
         let contents =
             Some(Contents { count: (1 << 21) - 1, root: Digest::ZERO, topics: Digest::ZERO });
-        let (slot, kind) = (Slot((1 << 42) - 1), SlotKind::Counted(Account(u16::MAX)));
-        let leaf = Leaf { slot, header: Digest::ZERO, contents, kind, minute: Some(Minute::LAST) };
+        let (slot, kind) =
+            (Slot((1 << 42) - 1), SlotKind::Counted(Account(Payers::MAX_ACCOUNTS - 1)));
         let location = Location { segment: (1 << 28) - 1, offset: u32::MAX, size: (1 << 28) - 1 };
-        let row = Row { leaf, mended: true, location, repaired: true, is_tagged: true };
-        assert_eq!(codec::encode(&row).len(), 129);
+        let exact = ExactTime { time: Timestamp::LAST, checked: true };
+        for time in [SlotTime::Minute(Minute::LAST), SlotTime::Exact(exact)] {
+            let leaf = Leaf { slot, header: Digest::ZERO, contents, kind, time };
+            let row = Row { leaf, mended: true, location, repaired: true, is_tagged: true };
+            assert_eq!(codec::encode(&row).len(), 129);
+        }
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_core::{
     Batch, Chunk, Counting, Digest, Encoding, Fingerprinter, FullBlock, Generation, Header,
-    Invalid, Layout, Leaf, Recoding, Slot, SlotKind, Thresholds, Tip, ValidatorId, chunk_tree,
-    merkle::Tree, row_tree,
+    Invalid, Layout, Leaf, Recoding, Slot, SlotKind, SlotTime, Thresholds, Tip, ValidatorId,
+    chunk_tree, merkle::Tree, row_tree,
 };
 use tidelog_store::{ArchiveKey, Commit, Judged, LogEntry, Settings};
 
@@ -130,8 +130,14 @@ impl History {
 
     fn append(&mut self, headers: Vec<Header>, tips: Vec<Tip>) -> Arc<FullBlock> {
         let parent = self.blocks.last().unwrap();
-        let block =
-            Arc::new(parent.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new()));
+        let block = Arc::new(parent.child(
+            &Counting::NO_PAYERS,
+            Digest::ZERO,
+            None,
+            headers,
+            tips,
+            Bytes::new(),
+        ));
         self.blocks.push(block.clone());
         block
     }
@@ -153,7 +159,7 @@ impl History {
             Judged::Invalid => Err(Invalid::Prints),
             _ => Batch::framed(&header, bytes),
         };
-        let leaf = Leaf::new(Slot(slot), &header, SlotKind::Legacy, &verdict);
+        let leaf = Leaf::new(Slot(slot), &header, SlotKind::Legacy, SlotTime::Unknown, &verdict);
         LogEntry {
             leaf,
             recoding,

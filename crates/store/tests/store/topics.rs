@@ -1,8 +1,8 @@
 //! Reading one topic of a slot by its outline.
 
 use tidelog_core::{
-    Account, Batch, Envelope, Generation, Header, Leaf, Slot, SlotKind, TopicIndex, TopicOutline,
-    TopicSlot,
+    Account, Batch, Envelope, Generation, Header, Leaf, Slot, SlotKind, SlotTime, TopicIndex,
+    TopicOutline, TopicSlot,
 };
 use tidelog_store::{Disk, Held, LogEntry};
 
@@ -19,8 +19,18 @@ fn batch(topics: impl Iterator<Item = Vec<String>>, bytes: usize) -> Batch {
 
 fn entry(slot: u64, batch: &Batch) -> LogEntry {
     let header = Header::opening(ME, Generation(1));
-    let leaf = Leaf::new(Slot(slot), &header, SlotKind::Counted(Account(0)), &Ok(batch.clone()));
-    let outline = TopicOutline::encode(&TopicIndex::of(batch, SlotKind::Counted(Account(0))));
+    let leaf = Leaf::new(
+        Slot(slot),
+        &header,
+        SlotKind::Counted(Account(0)),
+        SlotTime::Unknown,
+        &Ok(batch.clone()),
+    );
+    let outline = TopicOutline::encode(&TopicIndex::of(
+        batch,
+        SlotKind::Counted(Account(0)),
+        SlotTime::Unknown,
+    ));
     let (bytes, chunks) = (batch.bytes().clone(), Vec::new());
     LogEntry { leaf, recoding: None, header, bytes, chunks, outline }
 }
@@ -28,7 +38,7 @@ fn entry(slot: u64, batch: &Batch) -> LogEntry {
 fn expected(entry: &LogEntry, batch: &Batch, topic: &str) -> TopicSlot {
     TopicSlot::new(
         &entry.leaf,
-        &TopicIndex::of(batch, SlotKind::Counted(Account(0))),
+        &TopicIndex::of(batch, SlotKind::Counted(Account(0)), SlotTime::Unknown),
         topic.as_bytes(),
     )
 }

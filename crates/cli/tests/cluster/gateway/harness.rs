@@ -12,7 +12,7 @@ use reqwest::RequestBuilder;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 use tidelog_client::{Client, Options, Read};
-use tidelog_core::{Committee, Envelope, Meaning, Position, Receipt, Slot, ValidatorId};
+use tidelog_core::{Committee, Envelope, Meaning, Position, Receipt, Slot, SlotTime, ValidatorId};
 use tidelog_gateway::api::gateway_client::GatewayClient;
 use tidelog_node::port::Tamper;
 use tidelog_node::{Config, Hooks};
@@ -258,7 +258,7 @@ pub fn proven(committee: &Committee, answer: &Value) -> Envelope {
     let receipt: Receipt = serde_json::from_value(answer["receipt"].clone()).unwrap();
     receipt.verify(committee).unwrap();
     assert_eq!(receipt.position(), position(answer));
-    match Meaning::of(receipt.kind(), &receipt.transaction) {
+    match Meaning::of(receipt.kind(), SlotTime::Unknown, &receipt.transaction) {
         Some(Meaning::Payment(_, envelope)) => envelope,
         other => panic!("no payment: {other:?}"),
     }

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, CarryEvent, ChainQuery, CountedBatch, Counting, Digest, Envelope, PayerSigner, Position,
-    Slot, ValidatorId,
+    Batch, CarryEvent, ChainQuery, CountedBatch, Counting, Digest, Envelope, PayerSigner,
+    Placement, Position, Slot, Timestamp, ValidatorId,
 };
 use tidelog_node::config::read_secret;
 use tidelog_sim::lies::{Flaws, Lie, Misbehaviour, Miscoding};
@@ -26,7 +26,17 @@ async fn steal(cluster: &Cluster, batches: Vec<Vec<Bytes>>) -> Vec<Slot> {
     let (mut previous, mut slots) = (Digest::ZERO, Vec::new());
     for transactions in [Vec::new()].into_iter().chain(batches) {
         let batch = Batch::of(transactions).unwrap();
-        let mut signed = signer.sign(&counting, u64::MAX, previous, u64::MAX, &batch);
+        let mut signed = signer.sign(
+            &counting,
+            Placement {
+                counter: u64::MAX,
+                previous,
+                elapsed: u64::MAX,
+                timestamp: Timestamp::NONE,
+                height: 0,
+            },
+            &batch,
+        );
         signed.header.part.topics = Digest::of(b"false");
         signed.header = signer.sign_header(&counting, signed.header);
         carrier.send(signed);
@@ -133,8 +143,19 @@ async fn pay_after_miscoded_batches(cluster: Cluster) -> Vec<serde_json::Value> 
     ] {
         let batch = Batch::of(payments).unwrap();
         let coding = Miscoding::of(counting.thresholds, &batch, &flaws);
-        let mut header =
-            signer.sign(&counting, u64::MAX, newest.after(&*committee), 0, &batch).header;
+        let mut header = signer
+            .sign(
+                &counting,
+                Placement {
+                    counter: u64::MAX,
+                    previous: newest.after(&*committee),
+                    elapsed: 0,
+                    timestamp: Timestamp::NONE,
+                    height: 0,
+                },
+                &batch,
+            )
+            .header;
         (header.root, header.prints) = (coding.commitment().root, coding.commitment().prints);
         accomplice.plant(signer.sign_header(&counting, header), coding);
         accomplice.set_lies(vec![Lie::ForgeBatches]);

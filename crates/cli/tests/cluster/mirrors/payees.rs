@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{self as api, Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::{Account, AttestedStream, Batch, Claim, Slot, SlotKind, TopicIndex, TopicProof};
+use tidelog_core::{
+    Account, AttestedStream, Batch, Claim, Slot, SlotKind, SlotTime, TopicIndex, TopicProof,
+};
 use tidelog_node::Hooks;
 use tidelog_node::config::{MirrorKey, read_secret};
 use tidelog_node::port::{AttestingKey, Tamper};
@@ -87,8 +89,11 @@ impl Plot {
     fn lie(&self, liars: &[usize], slot: Slot, transactions: &[Bytes]) {
         *self.lie.lock().unwrap() = None;
         let (topic, mut page) = (TOPIC.as_bytes(), self.true_page(slot));
-        let index =
-            TopicIndex::of(&Batch::of(transactions).unwrap(), SlotKind::Counted(Account(0)));
+        let index = TopicIndex::of(
+            &Batch::of(transactions).unwrap(),
+            SlotKind::Counted(Account(0)),
+            SlotTime::Unknown,
+        );
         let sent = &mut page.parts[0].slots[0];
         let truth = TopicProof::try_from(sent.topic.replace(index.prove(topic).into()).unwrap());
         sent.signed.get_or_insert(truth.unwrap().root(topic).unwrap().0.to_vec().into());

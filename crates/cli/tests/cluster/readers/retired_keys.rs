@@ -4,7 +4,7 @@ use std::fs;
 
 use tidelog_core::{
     Account, Ack, Batch, Checkpoint, CheckpointProof, Contents, Digest, Keyring, Leaf, Proof,
-    Receipt, Signer, Slot, SlotKind, StatementLine,
+    Receipt, Signer, Slot, SlotKind, SlotTime, StatementLine,
 };
 use tidelog_node::config::{KeyFile, read_secret};
 
@@ -82,7 +82,7 @@ fn retired_keys_cannot_make_up_a_payment_that_its_payer_never_signed() {
     cluster.submit(0, "first");
     let stolen = retire_two_keys(&cluster, || ());
     let (transaction, kind) = (payment("never", "mallory", "1000"), SlotKind::Counted(Account(0)));
-    let contents = Some(Contents::of(&Batch::of([&transaction]).unwrap(), kind));
+    let contents = Some(Contents::of(&Batch::of([&transaction]).unwrap(), kind, SlotTime::Unknown));
     let leaf = Leaf { slot: Slot(0), header: Digest::ZERO, contents, kind, minute: None };
     let checkpoint = Checkpoint { slots: Slot(1), root: leaf.hash() };
     let log = CheckpointProof {

@@ -71,6 +71,7 @@ impl Log {
             parent.child(
                 &Counting::NO_PAYERS,
                 Digest::of(b"cut"),
+                None,
                 headers,
                 genesis.tips.clone(),
                 Bytes::new(),
@@ -84,8 +85,9 @@ impl Log {
             slot: Slot(slot as u64),
             header: stored.header.digest(),
             kind: SlotKind::Legacy,
-            contents: (![INVALID, ILL_FORMED].contains(&slot))
-                .then(|| Contents::of(&stored.batch, SlotKind::Legacy)),
+            contents: (![INVALID, ILL_FORMED].contains(&slot)).then(|| {
+                Contents::of(&stored.batch, SlotKind::Legacy, tidelog_core::SlotTime::Unknown)
+            }),
         };
         let leaves: Vec<_> = slots.iter().enumerate().map(leaf).collect();
         let tree = Tree::new(leaves.iter().map(Leaf::hash).collect());

@@ -38,7 +38,11 @@ pub fn receipts(log: &Log, cases: &mut Cases) {
 
 fn page(log: &Log, topic: &str, slots: Range<usize>) -> TopicPage {
     let narrow = |slot: usize| {
-        let index = TopicIndex::of(&log.slots[slot].batch, SlotKind::Legacy);
+        let index = TopicIndex::of(
+            &log.slots[slot].batch,
+            SlotKind::Legacy,
+            tidelog_core::SlotTime::Unknown,
+        );
         TopicSlot::new(&log.checkpointed(slot).leaf, &index, topic.as_bytes())
     };
     TopicPage {

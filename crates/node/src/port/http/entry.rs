@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::Serialize;
-use tidelog_core::{Meaning, Minute, Payers, SlotKind};
+use tidelog_core::{Meaning, Payers, SlotKind, SlotTime, Timestamp};
 use utoipa::ToSchema;
 
 use crate::port::rejection::Rejection;
@@ -19,7 +19,7 @@ pub struct Entry {
     /// The agreed time of its block in RFC 3339, if the log had one by then.
     #[serde(skip_serializing_if = "Option::is_none", serialize_with = "in_rfc_3339")]
     #[schema(value_type = String, format = DateTime, required = false)]
-    time: Option<Minute>,
+    time: Option<Timestamp>,
     /// In base64: a signed payment's data, or all the bytes of any other transaction.
     data: String,
     // A batch can have two million plain transactions, which should not each have room for this.
@@ -48,12 +48,12 @@ impl Entry {
         payers: &Payers,
         slot: u64,
         index: u32,
-        (kind, minute): (u32, Option<u32>),
+        (kind, time): (u32, SlotTime),
         transaction: &Bytes,
     ) -> Result<Option<Self>, Rejection> {
         let kind = SlotKind::from_number(kind).ok_or_else(Rejection::away)?;
-        let (data, signed) = match Meaning::of(kind, transaction) {
-            None | Some(Meaning::Cancellation(..)) => return Ok(None),
+        let (data, signed) = match Meaning::of(kind, time, transaction) {
+            None | Some(Meaning::Cancellation(..) | Meaning::Expired(..)) => return Ok(None),
             Some(Meaning::Plain | Meaning::Unsigned(_)) => (transaction.clone(), None),
             Some(Meaning::Payment(account, envelope)) => {
                 let unlisted = || {
@@ -69,13 +69,13 @@ impl Entry {
                 (envelope.data(), Some(Box::new(signed)))
             }
         };
-        let time = tidelog_api::minute(minute)?;
+        let time = time.get();
         Ok(Some(Self { slot, index, time, data: STANDARD.encode(data), signed }))
     }
 }
 
 fn in_rfc_3339<S: serde::Serializer>(
-    time: &Option<Minute>,
+    time: &Option<Timestamp>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     time.map(|it| it.to_string()).serialize(serializer)

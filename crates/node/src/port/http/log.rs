@@ -141,13 +141,13 @@ pub async fn read(
             bytes += page.encoded_len();
             pages.push(page.try_into().map_err(|_| Rejection::away())?);
         }
-        for Match { slot, index, transaction, kind, minute } in page.matches {
+        for Match { slot, index, transaction, kind, minute, exact } in page.matches {
             bytes += transaction.len();
             answer.entries.extend(Entry::of(
                 &verifier.rules().payers,
                 slot,
                 index,
-                (kind, minute),
+                (kind, tidelog_api::slot_time(minute, exact)?),
                 &transaction,
             )?);
         }
@@ -160,7 +160,8 @@ pub async fn read(
             let indices = (0..).zip(content.transactions);
             for (index, transaction) in indices.filter(|(_, bytes)| !bytes.is_empty()) {
                 bytes += transaction.len();
-                let (slot, kind) = (content.slot, (content.kind, content.minute));
+                let time = tidelog_api::slot_time(content.minute, content.exact)?;
+                let (slot, kind) = (content.slot, (content.kind, time));
                 answer.entries.extend(Entry::of(
                     &verifier.rules().payers,
                     slot,

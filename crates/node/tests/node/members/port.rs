@@ -12,7 +12,8 @@ use tidelog_api::{
 use tidelog_client::Carrier;
 use tidelog_core::{
     Account, ApprovedCharter, Batch, CarryEvent, Charter, Counting, Digest, DropReason, Handover,
-    KeyNumber, Mirror, Mirrors, NumberedKey, Payer, PayerKey, PayerSigner, Payers, Position,
+    KeyNumber, Mirror, Mirrors, NumberedKey, Payer, PayerKey, PayerSigner, Payers, Placement,
+    Position,
 };
 use tonic::{Code, Streaming};
 
@@ -260,7 +261,11 @@ async fn take_over(
     signer: &PayerSigner,
 ) -> Result<u64, DropReason> {
     let (counting, term) = (Counting::of(&*consortium.file.committee), consortium.file.epoch());
-    carrier.send(signer.sign(&counting, term, Digest(rand::random()), 0, &Batch::default()));
+    carrier.send(signer.sign(
+        &counting,
+        Placement::takeover(term, Digest(rand::random())),
+        &Batch::default(),
+    ));
     loop {
         match soon(carrier.next()).await.unwrap() {
             CarryEvent::Ordered(_, proof) => {

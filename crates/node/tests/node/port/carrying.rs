@@ -10,8 +10,8 @@ use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_client::{Carrier, Chains, Credentials, Error, Options, State};
 use tidelog_core::{
     Account, Batch, CarryEvent, ChainQuery, CountedBatch, Counting, Digest, DropReason, Envelope,
-    OrderProof, PayerSigner, Payers, Payment, Protocol, Rules, SignedBatch, Slot, SlotKind,
-    ValidatorId, Validity,
+    OrderProof, PayerSigner, Payers, Payment, Placement, Protocol, Rules, SignedBatch, Slot,
+    SlotKind, Timestamp, ValidatorId, Validity,
 };
 use tidelog_node::Hooks;
 use tidelog_node::found::AccountKeys;
@@ -73,7 +73,17 @@ impl Paying {
     }
 
     fn sign(&mut self, previous: Digest, batch: &Batch) -> SignedBatch {
-        let signed = self.signer.sign(&self.counting(), self.counter, previous, 0, batch);
+        let signed = self.signer.sign(
+            &self.counting(),
+            Placement {
+                counter: self.counter,
+                previous,
+                elapsed: 0,
+                timestamp: Timestamp::NONE,
+                height: 0,
+            },
+            batch,
+        );
         self.chain = signed.header.chain_after(&self.counting(), &self.chain);
         signed
     }

@@ -95,6 +95,7 @@ impl Tamper for Proposer {
         let full = genesis.child(
             &Counting::NO_PAYERS,
             Digest::ZERO,
+            None,
             vec![header],
             genesis.tips.clone(),
             "".into(),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidelog_client::{Client, Error, Select};
 use tidelog_core::{
     Account, Batch, CarryEvent, CountedBatch, Counting, Digest, Envelope, KeyNumber, NumberedKey,
-    Payer, PayerKey, PayerSigner, Payers, Position, Rules, SignedBatch,
+    Payer, PayerKey, PayerSigner, Payers, Placement, Position, Rules, SignedBatch, Timestamp,
 };
 use tidelog_node::port::{PortConfig, Tamper};
 
@@ -36,11 +36,25 @@ pub async fn pay_all(cluster: &Cluster, carrier: u16, payments: &[Bytes]) -> Vec
     let (counting, term) =
         (Counting::of(&*cluster.committee), TERMS.fetch_add(1, Ordering::Relaxed));
     let (signer, client) = (PayerSigner::new(&counting, &KEY).unwrap(), cluster.pinned(carrier));
-    let takeover = signer.sign(&counting, term, Digest(rand::random()), 0, &Batch::default());
+    let takeover = signer.sign(
+        &counting,
+        Placement::takeover(term, Digest(rand::random())),
+        &Batch::default(),
+    );
     let first = carry(&client, &[takeover]).await[0];
     let mut chain = first.header.chain_after(&counting, &first.before);
     let batches = Vec::from_iter(payments.chunks(BATCH_BYTES / payments[0].len()).map(|it| {
-        let signed = signer.sign(&counting, term, chain, 0, &Batch::of(it).unwrap());
+        let signed = signer.sign(
+            &counting,
+            Placement {
+                counter: term,
+                previous: chain,
+                elapsed: 0,
+                timestamp: Timestamp::NONE,
+                height: 0,
+            },
+            &Batch::of(it).unwrap(),
+        );
         chain = signed.header.chain_after(&counting, &chain);
         signed
     }));

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_core::{
     Account, Accounts, Batch, BlockNumber, Counting, Digest, FullBlock, Generation, Header,
-    KeyNumber, NumberedKey, Payer, PayerKey, PayerSigner, Payers, Slot, Thresholds, ValidatorId,
+    KeyNumber, NumberedKey, Payer, PayerKey, PayerSigner, Payers, Placement, Slot, Thresholds,
+    ValidatorId,
 };
 
 use super::{INTERVALS, SECOND, at, only, thresholds};
@@ -32,6 +33,7 @@ fn block(number: u64) -> FullBlock {
         parent.child(
             &Counting::NO_PAYERS,
             Digest::ZERO,
+            None,
             Vec::new(),
             parent.tips.clone(),
             "a decision".into(),
@@ -109,12 +111,16 @@ fn signed_chain() -> [FullBlock; 4] {
     let counting = Counting { payers: &payers, ..Counting::NO_PAYERS };
     let signer = PayerSigner::new(&counting, &key).unwrap();
     let takeover = |counter| {
-        let signed = signer.sign(&counting, counter, Digest::of(b"random"), 0, &Batch::default());
+        let signed = signer.sign(
+            &counting,
+            Placement::takeover(counter, Digest::of(b"random")),
+            &Batch::default(),
+        );
         let parent = Header::opening(ValidatorId(2), Generation(1)).tip();
         Header::carrying(&parent, &signed.header, Digest::ZERO)
     };
     let child = |parent: &FullBlock, headers| {
-        parent.child(&counting, Digest::ZERO, headers, parent.tips.clone(), Bytes::new())
+        parent.child(&counting, Digest::ZERO, None, headers, parent.tips.clone(), Bytes::new())
     };
     let second = child(&block(1), vec![takeover(1), takeover(1)]);
     let third = child(&second, vec![takeover(2)]);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidelog_core::merkle::Tree;
 use tidelog_core::{
     Batch, BlockNumber, Chunk, Counting, Digest, Encoding, Fingerprinter, FullBlock, Header,
-    Layout, Leaf, Rules, Slot, SlotKind, ValidatorId, chunk_tree, codec, row_tree,
+    Layout, Leaf, Rules, Slot, SlotKind, SlotTime, ValidatorId, chunk_tree, codec, row_tree,
 };
 use tidelog_protocol::retrieval::{Entry, Event, Input, Outcome, Storage, Task};
 use tidelog_protocol::wire::retrieval::{Answer, Envelope, Form, Holding, Message, Part, Question};
@@ -74,7 +74,13 @@ impl Stored {
 
     /// The leaf that says that it is valid.
     pub fn leaf(&self) -> Leaf {
-        Leaf::new(Slot(0), &self.header, SlotKind::Legacy, &Ok(self.batch.clone()))
+        Leaf::new(
+            Slot(0),
+            &self.header,
+            SlotKind::Legacy,
+            SlotTime::Unknown,
+            &Ok(self.batch.clone()),
+        )
     }
 }
 
@@ -117,6 +123,7 @@ impl Reader {
         let block = genesis.child(
             &Counting::NO_PAYERS,
             Digest::ZERO,
+            None,
             vec![header],
             genesis.tips.clone(),
             Bytes::new(),
