@@ -18,6 +18,10 @@ pub fn at(time: &str) -> String {
     format!("2027-01-08T{time}:00Z")
 }
 
+fn minute_at(time: &str) -> Minute {
+    Minute::at(at(time).parse::<tidelog_core::Timestamp>().unwrap().unix_time())
+}
+
 /// Four validators whose clocks stand still. They show 09:00 at first.
 pub struct Clocked {
     shown: Arc<Mutex<Minute>>,
@@ -26,7 +30,7 @@ pub struct Clocked {
 
 impl Clocked {
     pub fn start(cluster: &Cluster) -> Self {
-        let shown = Arc::new(Mutex::new(at("09:00").parse().unwrap()));
+        let shown = Arc::new(Mutex::new(minute_at("09:00")));
         let _validators = [0, 1, 2, 3].map(|node| {
             let shown = shown.clone();
             let wrap =
@@ -39,11 +43,11 @@ impl Clocked {
 
     /// Sets all clocks, and waits until the log has that time. The barriers of those questions wake the validators.
     pub fn reach(&self, cluster: &Cluster, time: &str) {
-        let minute = at(time).parse().unwrap();
+        let minute = minute_at(time);
         *self.shown.lock().unwrap() = minute;
         let find = || async {
             tidelog_client::Client::of(cluster_file(cluster), Default::default())?
-                .find_time(minute)
+                .find_time(minute.into())
                 .await
         };
         until("the log has that time", || {

@@ -80,7 +80,7 @@ fn cheat(log: &mut SignedLog) -> Batch {
     let [real, shown] = ["carol", "bob"].map(|topic| Batch::of([payment("k", topic)]).unwrap());
     let mut signed = log.sign_next(ACME, &real);
     signed.header.part.topics =
-        TopicIndex::of(&shown, SlotKind::Counted(ACME), tidelog_core::SlotTime::Unknown).root();
+        TopicIndex::of(&shown, SlotKind::Counted(ACME), SlotTime::Unknown).root();
     signed.header = log.signer(ACME, 0).sign_header(&log.counting(), signed.header);
     assert_eq!(log.order([SignedLog::carried(&signed)]), [SlotKind::Counted(ACME)]);
     shown

@@ -151,7 +151,7 @@ fn an_impossible_length_empties_its_own_index_and_spoils_no_other() {
     assert_eq!(Batch::parse(bytes.clone()), None);
 
     let (contents, tree) =
-        (Contents::of(&batch, SlotKind::Legacy, tidelog_core::SlotTime::Unknown), batch.tree());
+        (Contents::of(&batch, SlotKind::Legacy, SlotTime::Unknown), batch.tree());
     assert_eq!(contents.verify(2, b"c", &tree.path(2)), Ok(()));
     assert_eq!(contents.verify(1, b"", &tree.path(1)), Err(ProofError::Path("transaction")));
     assert_eq!(check(thresholds, &Header { count: 5, ..header }, bytes), Err(Invalid::Header));

@@ -65,20 +65,8 @@ pub fn log() -> Log {
         |proof| Receipt { slot: Slot(1), index: 1, transaction: "pay bob 20".into(), proof };
     let order = block.prove(Slot(1), acks(block.block.statement())).unwrap();
     let leaves = [
-        Leaf::new(
-            Slot(0),
-            &opening,
-            SlotKind::Legacy,
-            tidelog_core::SlotTime::Unknown,
-            &Ok(Batch::default()),
-        ),
-        Leaf::new(
-            Slot(1),
-            &header,
-            SlotKind::Legacy,
-            tidelog_core::SlotTime::Unknown,
-            &Ok(batch.clone()),
-        ),
+        Leaf::new(Slot(0), &opening, SlotKind::Legacy, SlotTime::Unknown, &Ok(Batch::default())),
+        Leaf::new(Slot(1), &header, SlotKind::Legacy, SlotTime::Unknown, &Ok(batch.clone())),
     ];
     let tree = Tree::new(leaves.iter().map(Leaf::hash).collect());
     let checkpoint = Checkpoint { slots: Slot(2), root: tree.root() };

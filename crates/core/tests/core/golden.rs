@@ -77,7 +77,7 @@ fn the_formats_are_those_of_the_published_vectors() {
         "counting_rule": Vec::from_iter(payments::story().into_iter().map(counted)),
         "batch_with_topics": {
             "batch": hex::encode(topics::batch().bytes()),
-            "contents": Contents::of(&topics::batch(), SlotKind::Legacy, tidelog_core::SlotTime::Unknown),
+            "contents": Contents::of(&topics::batch(), SlotKind::Legacy, SlotTime::Unknown),
         },
         "topic_pages": (["", "bob", "carol", "zoe"].map(topic_page)),
     });

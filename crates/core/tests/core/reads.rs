@@ -73,13 +73,7 @@ fn a_leaf_vouches_for_exactly_its_slot_and_its_transactions() {
     let batch = Batch::of(["pay alice 10", "pay bob 20"]).unwrap();
     let (header, _) = disperse(7, &batch, MENDED);
     let with = |slot, verdict: Verdict, bytes: &Bytes| {
-        let leaf = Leaf::new(
-            Slot(slot),
-            &header,
-            SlotKind::Legacy,
-            tidelog_core::SlotTime::Unknown,
-            &verdict,
-        );
+        let leaf = Leaf::new(Slot(slot), &header, SlotKind::Legacy, SlotTime::Unknown, &verdict);
         let tree = merkle::Tree::new(vec![leaf.hash(); 2]);
         let checkpoint = Checkpoint { slots: Slot(2), root: tree.root() };
         let log = CheckpointProof { checkpoint, acks: vec![], leaf, path: tree.path(0) };

@@ -45,9 +45,7 @@ fn one_validator_cannot_ack_twice_and_f_are_too_few() {
 #[test]
 fn the_leaf_of_an_invalid_batch_is_not_that_of_an_empty_one() {
     let header = Header::opening(ValidatorId(0), Generation(1));
-    let leaf = |verdict| {
-        Leaf::new(Slot(0), &header, SlotKind::Legacy, tidelog_core::SlotTime::Unknown, &verdict)
-            .hash()
-    };
+    let leaf =
+        |verdict| Leaf::new(Slot(0), &header, SlotKind::Legacy, SlotTime::Unknown, &verdict).hash();
     assert_ne!(leaf(Ok(Batch::default())), leaf(Err(Invalid::Root)));
 }

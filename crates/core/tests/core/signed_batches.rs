@@ -31,11 +31,11 @@ fn a_batch_that_comes_before_its_parent_is_stale_and_can_be_sent_again() {
     let chain = parent.header.chain_after(&log.counting(), &parent.header.part.previous);
     let child = log.signer(ACME, 0).sign(
         &log.counting(),
-        tidelog_core::Placement {
+        Placement {
             counter: 1,
             previous: chain,
             elapsed: 0,
-            timestamp: tidelog_core::Timestamp::NONE,
+            timestamp: Timestamp::NONE,
             height: 0,
         },
         &batch("b"),
@@ -58,11 +58,11 @@ fn a_chain_begins_with_a_takeover_and_no_takeover_holds_a_payment() {
     let sign = |counter| {
         log.signer(ACME, 0).sign(
             &log.counting(),
-            tidelog_core::Placement {
+            Placement {
                 counter,
                 previous: Digest::ZERO,
                 elapsed: 0,
-                timestamp: tidelog_core::Timestamp::NONE,
+                timestamp: Timestamp::NONE,
                 height: 0,
             },
             &batch("a"),
@@ -81,11 +81,11 @@ fn a_spare_cuts_off_a_stolen_key_that_has_used_the_highest_counter() {
     let ChainTip { chain, .. } = *log.head().accounts.get(ACME).unwrap();
     let stolen = log.signer(ACME, 0).sign(
         &log.counting(),
-        tidelog_core::Placement {
+        Placement {
             counter: 0,
             previous: chain,
             elapsed: 0,
-            timestamp: tidelog_core::Timestamp::NONE,
+            timestamp: Timestamp::NONE,
             height: 0,
         },
         &batch("a"),
@@ -143,11 +143,11 @@ fn a_batch_that_was_signed_for_another_size_or_cluster_is_stale() {
         .signer(ACME, 0)
         .sign(
             &at(128),
-            tidelog_core::Placement {
+            Placement {
                 counter: 1,
                 previous: chain,
                 elapsed: 0,
-                timestamp: tidelog_core::Timestamp::NONE,
+                timestamp: Timestamp::NONE,
                 height: 0,
             },
             &small,
@@ -185,11 +185,11 @@ fn the_cut_over_is_the_first_block_in_which_a_signed_batch_counts() {
     let mut log = SignedLog::empty(Protocol::UNSIGNED);
     let stale = log.signer(ACME, 0).sign(
         &log.counting(),
-        tidelog_core::Placement {
+        Placement {
             counter: 1,
             previous: Digest::ZERO,
             elapsed: 0,
-            timestamp: tidelog_core::Timestamp::NONE,
+            timestamp: Timestamp::NONE,
             height: 0,
         },
         &batch("a"),

@@ -91,25 +91,29 @@ impl SignedLog {
         let (signer, random) = (self.signer(account, number), Digest::of(b"random"));
         Self::carried(&signer.sign(
             &self.counting(),
-            tidelog_core::Placement::takeover(counter, random),
+            Placement::takeover(counter, random),
             &Batch::default(),
         ))
     }
 
     /// `batch`, signed to extend the chain of `account` as the newest block has it.
     pub fn sign_next(&self, account: Account, batch: &Batch) -> SignedBatch {
-        let ChainTip { term, chain, .. } = *self.head().accounts.get(account).unwrap();
-        self.signer(account, term.key.0).sign(
-            &self.counting(),
-            tidelog_core::Placement {
-                counter: term.counter,
-                previous: chain,
-                elapsed: 250,
-                timestamp: tidelog_core::Timestamp::NONE,
-                height: 0,
-            },
-            batch,
-        )
+        self.sign_next_at(Timestamp::NONE, account, batch)
+    }
+
+    /// The same by a gateway whose clock shows `timestamp`.
+    pub fn sign_next_at(
+        &self,
+        timestamp: Timestamp,
+        account: Account,
+        batch: &Batch,
+    ) -> SignedBatch {
+        let ChainTip { term, chain, slot } = *self.head().accounts.get(account).unwrap();
+        let newest = self.order_proof(slot).header.payer().unwrap().part;
+        let height = newest.context.unwrap_or_default().height + 1;
+        let placement =
+            Placement { counter: term.counter, previous: chain, elapsed: 250, timestamp, height };
+        self.signer(account, term.key.0).sign(&self.counting(), placement, batch)
     }
 
     pub fn next(&self, account: Account, batch: &Batch) -> (Header, Batch) {
@@ -118,10 +122,19 @@ impl SignedLog {
 
     /// Adds a block, and returns the kinds of its slots.
     pub fn order(&mut self, slots: impl IntoIterator<Item = (Header, Batch)>) -> Vec<SlotKind> {
+        self.order_at(None, slots)
+    }
+
+    /// The same by a cut that may have a `timestamp`.
+    pub fn order_at(
+        &mut self,
+        timestamp: Option<Timestamp>,
+        slots: impl IntoIterator<Item = (Header, Batch)>,
+    ) -> Vec<SlotKind> {
         let (headers, batches): (Vec<_>, Vec<_>) = slots.into_iter().unzip();
         let (head, cut) = (self.head(), Digest::of(b"cut"));
         let block =
-            head.child(&self.counting(), cut, None, headers, head.tips.clone(), Bytes::new());
+            head.child(&self.counting(), cut, timestamp, headers, head.tips.clone(), Bytes::new());
         assert!(block.is_consistent());
         let kinds = block.slots().map(|(slot, _)| block.kind(slot).unwrap()).collect();
         self.blocks.push(block);
@@ -148,14 +161,8 @@ impl SignedLog {
     pub fn leaves(&self) -> Vec<Leaf> {
         let leaf = |(slot, batch): (u64, &Batch)| {
             let order = self.order_proof(Slot(slot));
-            let leaf = Leaf::new(
-                order.slot,
-                &order.header,
-                order.kind(),
-                tidelog_core::SlotTime::Unknown,
-                &Ok(batch.clone()),
-            );
-            Leaf { minute: order.block.time(), ..leaf }
+            let time = order.block.slot_time();
+            Leaf::new(order.slot, &order.header, order.kind(), time, &Ok(batch.clone()))
         };
         (0..).zip(&self.batches).map(leaf).collect()
     }
@@ -194,11 +201,7 @@ impl SignedLog {
     pub fn topic_page(&self, topic: &str) -> TopicPage {
         let (checkpoint, acks, tree) = self.checkpoint();
         let slot = |(leaf, batch): (Leaf, &Batch)| {
-            TopicSlot::new(
-                &leaf,
-                &TopicIndex::of(batch, leaf.kind, tidelog_core::SlotTime::Unknown),
-                topic.as_bytes(),
-            )
+            TopicSlot::new(&leaf, &TopicIndex::of(batch, leaf.kind, leaf.time), topic.as_bytes())
         };
         let slots = Vec::from_iter(self.leaves().into_iter().zip(&self.batches).map(slot));
         TopicPage { path: tree.range_path(0..slots.len()), slots, checkpoint, acks }

@@ -47,7 +47,7 @@ fn a_payment_from_before_the_first_time_has_none() {
     let StatementLine::Statement(heading) = log.heading(0..1) else { unreachable!() };
     let mut checker = tidelog_core::StatementChecker::new(log.cluster(), None, heading).unwrap();
     let payments = checker.take(log.checkpointed(0..7)).unwrap();
-    assert_eq!(Vec::from_iter(payments.iter().map(|it| it.time)), [None, Some(at(0))]);
+    assert_eq!(Vec::from_iter(payments.iter().map(|it| it.time)), [None, Some(at(0).into())]);
 }
 
 /// Each line and cluster file is published once, and the cases name them by number.
@@ -65,14 +65,25 @@ fn number(known: &mut Vec<String>, text: String) -> usize {
     })
 }
 
+/// The text of `line` as the releases of protocols 3 and 4 wrote it.
+fn in_minutes(line: &StatementLine) -> String {
+    let StatementLine::Statement(heading) = line else { return json!(line).to_string() };
+    let [since, until] = [heading.since, heading.until].map(|it| it.millis() / 60_000);
+    let Value::Object(fields) = json!(heading) else { unreachable!() };
+    let (cluster, topic) = (&fields["cluster"], &fields["topic"]);
+    let old = json!({"cluster": cluster, "topic": topic, "since": since, "until": until});
+    let old = json!({"statement": old}).to_string();
+    assert_eq!(serde_json::from_str::<StatementLine>(&old).unwrap(), *line);
+    old
+}
+
 type Verdict<'a> = Result<&'a [&'a str], StatementError>;
 
 impl Vectors {
     fn case(&mut self, cluster: &Cluster, name: &str, lines: &[&StatementLine], verdict: Verdict) {
         let found = keys_in(cluster, &Vec::from_iter(lines.iter().copied().cloned()));
         assert_eq!(found.clone().map(|it| it.join(" ")), verdict.map(|it| it.join(" ")), "{name}");
-        let lines =
-            Vec::from_iter(lines.iter().map(|it| number(&mut self.lines, json!(it).to_string())));
+        let lines = Vec::from_iter(lines.iter().map(|it| number(&mut self.lines, in_minutes(it))));
         let file = number(&mut self.cluster_files, cluster.to_toml());
         self.cases
             .push(json!({"name": name, "cluster_file": file, "lines": lines, "keys": found.ok()}));
@@ -126,9 +137,13 @@ fn with_checkpoints(vectors: &mut Vectors) {
     );
     forged("a batch called invalid", |it| it.slots[0].contents = None, false_path());
     forged("a batch called stale", |it| it.slots[0].kind = SlotKind::Stale, false_path());
-    forged("a payment dated back", |it| it.slots[0].minute = Some(at(0)), false_path());
-    forged("a payment without its time", |it| it.slots[0].minute = None, false_path());
-    forged("an end that is dated ahead", |it| it.slots[2].minute = Some(at(4)), false_path());
+    forged("a payment dated back", |it| it.slots[0].time = SlotTime::Minute(at(0)), false_path());
+    forged("a payment without its time", |it| it.slots[0].time = SlotTime::Unknown, false_path());
+    forged(
+        "an end that is dated ahead",
+        |it| it.slots[2].time = SlotTime::Minute(at(4)),
+        false_path(),
+    );
     forged("one ack", |it| it.acks.truncate(1), ProofError::TooFewAcks { held: 1, needed: 2 });
 }
 
@@ -308,7 +323,7 @@ fn forged_and_shortened_statements_are_refused_as_published() {
         |it: &FullBlock| json!({"block": it.block, "hash": it.block.hash(), "clocks": it.clocks});
     vectors["blocks"] = log.blocks[2..5].iter().map(block).collect();
     vectors["tick"] =
-        json!({"header": tick(0, at(0)).0, "minute": at(0), "time": at(0).to_string()});
+        json!({"header": tick(0, at(0)).0, "minute": at(0), "time": "2027-01-08T21:00:00Z"});
     vectors["receipts"] = json!(log.receipts(9, 0));
     crate::golden::assert_published("vectors/statements.json", &vectors);
 }

@@ -19,7 +19,7 @@ fn a_block_has_the_minute_that_most_lanes_have_reached_and_never_an_earlier_one(
     ];
     for (lane, minute, time) in steps {
         log.order([tick(lane, minute)]);
-        assert_eq!(log.head().block.time(), time);
+        assert_eq!(log.head().block.time(), time.map(Timestamp::from));
         assert_eq!(codec::decode::<FullBlock>(&codec::encode(log.head())).unwrap(), *log.head());
     }
     assert!(
@@ -52,7 +52,7 @@ fn only_the_first_block_of_a_time_has_a_proof_of_that() {
             block,
             acks: log.acks(block.statement()),
         });
-        let proofs = proofs.filter(|it| it.verify(&*log.committee, at(minute)).is_ok());
+        let proofs = proofs.filter(|it| it.verify(&*log.committee, at(minute).into()).is_ok());
         Vec::from_iter(proofs.map(|it| it.block.first_slot.0))
     };
     assert_eq!([0, 1, 3, 5, 6].map(proven), [vec![2], vec![6], vec![14], vec![14], vec![]]);
@@ -62,7 +62,7 @@ fn only_the_first_block_of_a_time_has_a_proof_of_that() {
 fn no_kind_of_receipt_holds_with_another_time_or_with_none() {
     let log = SignedLog::timed();
     for receipt in log.receipts(9, 0) {
-        assert_eq!((receipt.verify(&*log.committee), receipt.time()), (Ok(()), Some(at(1))));
+        assert_eq!((receipt.verify(&*log.committee), receipt.time()), (Ok(()), Some(at(1).into())));
         assert_eq!(codec::decode::<Receipt>(&codec::encode(&receipt)).unwrap(), receipt);
         for minute in [None, Some(Minute::UNKNOWN), Some(at(2))] {
             let mut forged = receipt.clone();
@@ -70,7 +70,7 @@ fn no_kind_of_receipt_holds_with_another_time_or_with_none() {
                 Proof::Pages { order, .. } | Proof::Whole { order, .. } => {
                     order.block.minute = minute
                 }
-                Proof::Compact { log, .. } => log.leaf.minute = minute,
+                Proof::Compact { log, .. } => log.leaf.time = SlotTime::of(minute, None).unwrap(),
             }
             assert!(forged.verify(&*log.committee).is_err());
         }
@@ -79,7 +79,7 @@ fn no_kind_of_receipt_holds_with_another_time_or_with_none() {
 
 #[test]
 fn the_bounds_of_a_period_are_read_in_any_zone_and_rounded_up() {
-    let read = |text: &str| text.parse::<Minute>().map(|it| it.to_string());
+    let read = |text: &str| text.parse::<Timestamp>().map(|it| it.to_string());
     for same in [
         "2027-01-09T00:00:00Z",
         "2027-01-09",
@@ -87,10 +87,10 @@ fn the_bounds_of_a_period_are_read_in_any_zone_and_rounded_up() {
         "2027-01-08 19:00:00-05:00",
         "2027-01-08 19:00:00-05",
         "2027-01-09T05:30:00+0530",
-        "2027-01-08t23:59:00.001z",
-        "2027-01-08T23:59:59Z\r\n",
+        "2027-01-08t23:59:59.9991z",
+        "2027-01-09T00:00:00.000Z\r\n",
     ] {
-        assert_eq!(read(same).as_deref(), Ok("2027-01-09T00:00:00Z"), "{same}");
+        assert_eq!(read(same).as_deref(), Ok("2027-01-09T00:00:00.000Z"), "{same}");
     }
     for malformed in [
         "",
@@ -102,10 +102,10 @@ fn the_bounds_of_a_period_are_read_in_any_zone_and_rounded_up() {
         "2027-01-09T00:0é",
         "2027-01-09T00:00+0é0",
     ] {
-        assert_eq!(read(malformed), Err(MinuteError::Malformed), "{malformed}");
+        assert_eq!(read(malformed), Err(TimeError::Malformed), "{malformed}");
     }
-    assert_eq!(read("2016-12-31T23:59:60Z").unwrap(), "2017-01-01T00:00:00Z");
-    assert_eq!(read("0001-01-01").unwrap(), "1970-01-01T00:00:00Z");
-    assert_eq!(read("9999-12-31T23:59:00Z"), Ok(Minute::LAST.to_string()));
-    assert_eq!(read("9999-12-31T23:59:59-23:00"), Ok(Minute::LAST.to_string()));
+    assert_eq!(read("2016-12-31T23:59:60Z").unwrap(), "2017-01-01T00:00:00.000Z");
+    assert_eq!(read("0001-01-01").unwrap(), "1970-01-01T00:00:00.000Z");
+    assert_eq!(read("9999-12-31T23:59:59.999Z"), Ok(Timestamp::LAST.to_string()));
+    assert_eq!(read("9999-12-31T23:59:59-23:00"), Ok(Timestamp::LAST.to_string()));
 }

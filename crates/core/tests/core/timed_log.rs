@@ -46,7 +46,8 @@ impl SignedLog {
     }
 
     pub fn heading(&self, minutes: Range<u32>) -> StatementLine {
-        let (cluster, since, until) = (self.committee.id(), at(minutes.start), at(minutes.end));
+        let (cluster, since, until) =
+            (self.committee.id(), at(minutes.start).into(), at(minutes.end).into());
         StatementLine::Statement(Heading { cluster, topic: "bob".into(), since, until })
     }
 

@@ -29,14 +29,8 @@ pub fn page(topic: &str) -> TopicPage {
         let batch = verdict.clone().unwrap_or_default();
         let (header, _) = fixture::header_of(committee.thresholds(), &batch);
         (
-            Leaf::new(
-                Slot(slot),
-                &header,
-                SlotKind::Legacy,
-                tidelog_core::SlotTime::Unknown,
-                &verdict,
-            ),
-            TopicIndex::of(&batch, SlotKind::Legacy, tidelog_core::SlotTime::Unknown),
+            Leaf::new(Slot(slot), &header, SlotKind::Legacy, SlotTime::Unknown, &verdict),
+            TopicIndex::of(&batch, SlotKind::Legacy, SlotTime::Unknown),
         )
     });
     let judged: Vec<_> = judged.collect();
@@ -99,11 +93,8 @@ fn nothing_can_be_left_out_added_or_moved() {
 fn no_true_leaves_prove_a_topic_absent_that_is_there() {
     let topics = ["alice", "bob", "carol", "dave", "erin"];
     let pay = |topic| payment(20, 20, "k", &[topic], "").bytes().clone();
-    let index = TopicIndex::of(
-        &Batch::of(topics.map(pay)).unwrap(),
-        SlotKind::Legacy,
-        tidelog_core::SlotTime::Unknown,
-    );
+    let index =
+        TopicIndex::of(&Batch::of(topics.map(pay)).unwrap(), SlotKind::Legacy, SlotTime::Unknown);
     let leaf = |topic: &str| index.prove(format!("{topic}!").as_bytes()).neighbours[0].clone();
     let leaves = topics.map(leaf);
     let hash = |leaf: &TopicLeaf| merkle::leaf(&[&leaf.list.0[..], &leaf.topic].concat());
@@ -147,8 +138,8 @@ fn the_index_of_a_liars_batch_with_as_many_topics_as_fit_takes_a_bounded_multipl
         Payment::new(validity, b"k", topics, b"").unwrap().bytes().clone()
     };
     let batch = Batch::of((0..10_000).map(payment)).unwrap();
-    let times = TopicIndex::of(&batch, SlotKind::Legacy, tidelog_core::SlotTime::Unknown).bytes()
-        / batch.bytes().len();
+    let times =
+        TopicIndex::of(&batch, SlotKind::Legacy, SlotTime::Unknown).bytes() / batch.bytes().len();
     assert!(times < 18, "{times}");
 }
 
@@ -159,8 +150,7 @@ fn topics_that_differ_only_in_length_or_in_a_late_byte_are_kept_apart() {
     let topics = Vec::from_iter([255, 0, 1].into_iter().flat_map(ending_in));
     let pay = |topic| Envelope::payment(b"key", [topic], &[]).unwrap().bytes().clone();
     let batch = Batch::of(topics.iter().chain(topics.iter().rev()).map(pay)).unwrap();
-    let index =
-        TopicIndex::of(&batch, SlotKind::Counted(Account(0)), tidelog_core::SlotTime::Unknown);
+    let index = TopicIndex::of(&batch, SlotKind::Counted(Account(0)), SlotTime::Unknown);
     for (first, topic) in (0..).zip(&topics) {
         let listed = Vec::from_iter(index.prove(topic).payments.iter().map(|it| it.index));
         assert_eq!(listed, [first, batch.count() - 1 - first], "{topic:?}");

@@ -272,7 +272,9 @@ pub async fn counted(cluster: &Cluster, node: u16) -> BTreeMap<String, Option<Po
         for (position, _, meaning) in page.unwrap().meanings() {
             let (envelope, position) = match meaning {
                 Meaning::Payment(_, envelope) => (envelope, Some(position)),
-                Meaning::Cancellation(_, envelope) => (envelope, None),
+                Meaning::Cancellation(_, envelope) | Meaning::Expired(_, envelope) => {
+                    (envelope, None)
+                }
                 Meaning::Plain | Meaning::Unsigned(_) => continue,
             };
             let key = String::from_utf8(envelope.key().to_vec()).unwrap();

@@ -66,7 +66,7 @@ fn a_receipt_of_retired_keys_counts_only_once_the_present_members_confirm_it() {
     let mut backdated: Receipt =
         serde_json::from_slice(&fs::read(cluster.path("pages.json")).unwrap()).unwrap();
     let Proof::Pages { order, .. } = &mut backdated.proof else { panic!("another kind") };
-    order.block.minute = Some("2020-01-01".parse().unwrap());
+    order.block.timing.as_mut().unwrap().time = "2020-01-01".parse().unwrap();
     order.acks = acks(&stolen, &order.block.statement());
     fs::write(cluster.path("forged.json"), serde_json::to_vec(&backdated).unwrap()).unwrap();
     cluster.ok(&["verify", "forged.json", "--accept-retired-keys"]);
@@ -83,7 +83,8 @@ fn retired_keys_cannot_make_up_a_payment_that_its_payer_never_signed() {
     let stolen = retire_two_keys(&cluster, || ());
     let (transaction, kind) = (payment("never", "mallory", "1000"), SlotKind::Counted(Account(0)));
     let contents = Some(Contents::of(&Batch::of([&transaction]).unwrap(), kind, SlotTime::Unknown));
-    let leaf = Leaf { slot: Slot(0), header: Digest::ZERO, contents, kind, minute: None };
+    let leaf =
+        Leaf { slot: Slot(0), header: Digest::ZERO, contents, kind, time: SlotTime::Unknown };
     let checkpoint = Checkpoint { slots: Slot(1), root: leaf.hash() };
     let log = CheckpointProof {
         checkpoint,
@@ -128,7 +129,7 @@ fn a_statement_of_retired_keys_counts_only_once_the_present_members_confirm_it()
             let mut parent = page.blocks[0].parent;
             for block in &mut page.blocks {
                 if block.time() == at("09:00").parse().ok() {
-                    block.minute = Some("2027-01-07".parse().unwrap());
+                    block.timing.as_mut().unwrap().time = "2027-01-07".parse().unwrap();
                 }
                 block.parent = parent;
                 parent = block.hash();

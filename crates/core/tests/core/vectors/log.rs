@@ -81,13 +81,12 @@ impl Log {
         let second = child(&first, &slots[LARGE..]);
 
         let leaf = |(slot, stored): (usize, &Stored)| Leaf {
-            minute: None,
+            time: SlotTime::Unknown,
             slot: Slot(slot as u64),
             header: stored.header.digest(),
             kind: SlotKind::Legacy,
-            contents: (![INVALID, ILL_FORMED].contains(&slot)).then(|| {
-                Contents::of(&stored.batch, SlotKind::Legacy, tidelog_core::SlotTime::Unknown)
-            }),
+            contents: (![INVALID, ILL_FORMED].contains(&slot))
+                .then(|| Contents::of(&stored.batch, SlotKind::Legacy, SlotTime::Unknown)),
         };
         let leaves: Vec<_> = slots.iter().enumerate().map(leaf).collect();
         let tree = Tree::new(leaves.iter().map(Leaf::hash).collect());

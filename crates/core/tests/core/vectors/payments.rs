@@ -38,11 +38,7 @@ pub fn receipts(log: &Log, cases: &mut Cases) {
 
 fn page(log: &Log, topic: &str, slots: Range<usize>) -> TopicPage {
     let narrow = |slot: usize| {
-        let index = TopicIndex::of(
-            &log.slots[slot].batch,
-            SlotKind::Legacy,
-            tidelog_core::SlotTime::Unknown,
-        );
+        let index = TopicIndex::of(&log.slots[slot].batch, SlotKind::Legacy, SlotTime::Unknown);
         TopicSlot::new(&log.checkpointed(slot).leaf, &index, topic.as_bytes())
     };
     TopicPage {

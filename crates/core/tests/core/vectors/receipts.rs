@@ -134,11 +134,7 @@ pub fn compact(log: &Log, cases: &mut Cases) {
     base.forged("an invalid batch", "", |it| *it = compact_receipt(log, INVALID, 1));
     base.forged("contents for an invalid batch", "", |it| {
         *it = compact_receipt(log, INVALID, 1);
-        let contents = Contents::of(
-            &log.slots[INVALID].batch,
-            SlotKind::Legacy,
-            tidelog_core::SlotTime::Unknown,
-        );
+        let contents = Contents::of(&log.slots[INVALID].batch, SlotKind::Legacy, SlotTime::Unknown);
         it["proof"]["compact"]["log"]["leaf"]["contents"] = json!(contents);
     });
     base.forged("an inner node as its transaction", "", |it| {
