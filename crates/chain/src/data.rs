@@ -86,12 +86,16 @@ pub struct Tip {
     pub term: Option<Term>,
     /// Whether this copy signed the last batch.
     pub is_own: bool,
+    /// The height of the last batch, if that has been read and has format 2. It is not stored,
+    /// since that batch's header has it.
+    #[serde(skip)]
+    pub height: Option<u64>,
 }
 
 impl Tip {
     /// That of an account that has never paid.
     pub const FIRST: Self =
-        Self { hash: Digest::ZERO, next_slot: Slot(0), term: None, is_own: false };
+        Self { hash: Digest::ZERO, next_slot: Slot(0), term: None, is_own: false, height: None };
 }
 
 /// The next batch of the chain, proven to count. Its keys have their outcomes for good.

@@ -35,5 +35,5 @@ pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, 
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
     Admission, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Lists, Outbox, Pending, Postponed,
-    Predecessors, Promise, Reach, Retention, Trust, WINDOW, states_retention,
+    Predecessors, Promise, Reach, Retention, Trust, WINDOW, retention_stated_by, states_retention,
 };

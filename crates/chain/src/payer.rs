@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    CarryEvent, Digest, PayerSigner, SignedBatch, Slot, Term, ValidatorId, Verifier,
+    CarryEvent, Digest, PayerSigner, SignedBatch, Slot, Term, Timestamp, ValidatorId, Verifier,
 };
 
 use crate::calls::{Action, Answer, CallId, Question};
@@ -260,10 +260,12 @@ impl Payer {
     }
 
     /// The next thing to do. All that is to be stored comes before the actions that depend on it.
-    pub fn poll_output(&mut self) -> Option<Output> {
+    ///
+    /// `clock` is the wall clock, which is only signed into batches (rule T1). Nothing ages by it.
+    pub fn poll_output(&mut self, clock: Timestamp) -> Option<Output> {
         if std::mem::take(&mut self.has_news) {
             self.read();
-            self.write();
+            self.write(clock);
             self.poll();
         }
         self.to_store.pop_front().or_else(|| self.network.next_action().map(Output::Act))
@@ -461,14 +463,14 @@ impl Payer {
     }
 
     /// Signs and sends what is due.
-    fn write(&mut self) {
+    fn write(&mut self, clock: Timestamp) {
         if self.writer.is_struck_off() {
             return self.hang_up();
         }
         self.carry();
         let term = self.term();
         // A spare cuts a thief off at once, without reading what that has written.
-        if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover() {
+        if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover(clock) {
             let promise = self.reader.horizon.bits(self.now);
             self.writer.take_over(term, promise, self.network.random(self.now));
         } else if self.writer.may_sign()
@@ -478,7 +480,8 @@ impl Payer {
         {
             let first = self.writer.first_unsigned();
             let overdue = self.deadline.map(|it| self.pending().overdue_until(first, self.now, it));
-            let signing = self.writer.sign(self.now, Size { bytes, count }, overdue.unwrap_or(0));
+            let signing =
+                self.writer.sign((self.now, clock), Size { bytes, count }, overdue.unwrap_or(0));
             self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
             self.carriers.note_signed(self.now);
         }
@@ -510,7 +513,7 @@ impl Payer {
         self.carriers.advance(self.now, &mut self.network, &outstanding, self.polls.read_at());
     }
 
-    fn wants_takeover(&mut self) -> bool {
+    fn wants_takeover(&mut self, clock: Timestamp) -> bool {
         self.is_asked_to_write &= !self.writer.is_writer();
         // The chain is read first, so that the account does not stand still during the download.
         let has_read = self.tip().is_some() && self.reader.is_idle();
@@ -531,7 +534,8 @@ impl Payer {
             let must_cancel =
                 self.oldest_signed_payment().zip(self.deadline).is_some_and(is_overdue);
             return must_cancel
-                || self.writer.is_miscoded()
+                || self.writer.is_outdated()
+                || self.writer.has_signed_ahead_of(clock)
                 || self.obstruction().is_some()
                 || self.carriers.wants_takeover();
         }
@@ -588,7 +592,7 @@ fn outstanding<'a>(
     let batches = writer.unanswered().iter().map(|it| (it.digest, &it.signed));
     // Once a batch's place is taken, or its term has ended, sending it again is of no use.
     let batches = batches.filter(|(_, SignedBatch { header, .. })| {
-        !writer.is_miscoded()
+        !writer.is_outdated()
             && !reader.has_successor_of(&header.part.previous)
             && reader.newest().is_none_or(|it| it.header.part.term <= header.part.term)
     });

@@ -9,7 +9,7 @@ mod writer;
 
 pub use lists::{Lists, Predecessors};
 pub use pending::{Backlog, Pending, Postponed};
-pub use promise::{Promise, states_retention};
+pub use promise::{Promise, retention_stated_by, states_retention};
 pub(crate) use reader::Reader;
 pub(crate) use retention::Horizon;
 pub use retention::{Outbox, Reach, Retention, Trust, WINDOW};

@@ -160,6 +160,12 @@ impl Statement {
     }
 }
 
+/// The retention that the writer of `term` has stated, as gateways did before protocol 5. It holds
+/// for the whole chain if a batch of that term that is not empty has counted.
+pub fn retention_stated_by(term: Term) -> Option<Duration> {
+    Statement::of(term).map(|it| it.keep)
+}
+
 /// Whether the writer of `term` says for how long its keys are kept.
 pub fn states_retention(term: Term) -> bool {
     term.counter >= TAKEOVER && term.counter.is_multiple_of(REPLACES)

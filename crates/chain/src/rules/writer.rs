@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Batch, Commitment, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, PayerSigner,
-    Placement, SignedBatch, Term, Thresholds, Timestamp, Verifier,
+    Batch, Commitment, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, Meaning,
+    OrderProof, PayerSigner, Placement, SignedBatch, Term, Thresholds, Timestamp, Verifier,
 };
 
 use super::lists::Predecessors;
@@ -30,6 +30,10 @@ use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip};
 pub const GRPC_PAGE_BYTES: usize = (4 << 20) - 1024;
 /// The most that a payment takes in such a page beside its envelope.
 pub const GRPC_ENTRY_BYTES: usize = 86;
+
+/// A writer takes over once its clock is this far behind a batch that it has signed, since no
+/// carrier would keep that batch until its time (rule T1).
+const MOST_CLOCK_FALL: Duration = Duration::from_secs(5);
 
 /// What has become of a key that was offered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,10 +145,12 @@ impl Writer {
         self.unanswered.back().map_or(0, |last| last.numbers.end)
     }
 
-    /// Whether the newest takeover is this copy's, and no other has written since.
+    /// Whether the newest takeover is this copy's and of the present format, and no other copy has
+    /// written since.
     pub fn is_writer(&self) -> bool {
         let is_ours = |term: Term| term.key == self.signer.number();
-        self.tip.is_some_and(|tip| tip.is_own && tip.term.is_some_and(is_ours))
+        self.tip
+            .is_some_and(|tip| tip.is_own && tip.height.is_some() && tip.term.is_some_and(is_ours))
     }
 
     /// Goes on in a `cluster` with another number of seats (rule H12).
@@ -155,9 +161,20 @@ impl Writer {
         }
     }
 
-    /// Whether it has unanswered batches of a former code. Those have counted already or never will, and a takeover shows which.
-    pub fn is_miscoded(&self) -> bool {
-        self.unanswered.front().is_some_and(|it| it.code != self.cluster.thresholds())
+    /// Whether it has unanswered batches of a former code, protocol or list of parties. Those have
+    /// counted already or never will, and a takeover shows which.
+    pub fn is_outdated(&self) -> bool {
+        let counting = Counting::of(&*self.cluster);
+        let is_current = |it: &Unanswered| {
+            it.code == counting.thresholds && it.signed.header.is_current(&counting)
+        };
+        self.unanswered.front().is_some_and(|it| !is_current(it))
+    }
+
+    /// Whether its `clock` has fallen far behind the timestamp of an unanswered batch.
+    pub fn has_signed_ahead_of(&self, clock: Timestamp) -> bool {
+        let mut contexts = self.unanswered.iter().filter_map(|it| it.signed.header.part.context);
+        contexts.any(|it| it.timestamp.since(clock) >= MOST_CLOCK_FALL)
     }
 
     /// Notes that a charter has dropped its key, so that nothing more that it signs can count (rule H1).
@@ -238,14 +255,20 @@ impl Writer {
         let has_keys = self.pending.within(self.first_unsigned()..Number::MAX).next().is_some();
         has_keys
             && self.is_writer()
-            && !self.is_miscoded()
+            && !self.is_outdated()
             && self.takeover.is_none()
             && self.unanswered.len() < WINDOW
     }
 
     /// Signs the oldest keys that no unanswered batch has, as cancellations if they are below `cancels_below`.
-    pub fn sign(&mut self, now: Duration, size: Size, cancels_below: Number) -> Option<Signing> {
+    pub fn sign(
+        &mut self,
+        (now, clock): (Duration, Timestamp),
+        size: Size,
+        cancels_below: Number,
+    ) -> Option<Signing> {
         let term = self.tip?.term.filter(|_| self.may_sign())?;
+        let height = self.tip?.height? + self.unanswered.len() as u64 + 1;
         let mut keys = self.pending.within(self.first_unsigned()..Number::MAX).peekable();
         let first = keys.peek()?.0;
         let (mut bytes, mut page_bytes, most_bytes) = (0, 0, size.bytes.min(MAX_BATCH_BYTES));
@@ -258,18 +281,9 @@ impl Writer {
         let numbers = first..fitting.last()?.0 + 1;
         let batch = self.batch_of(numbers.clone(), cancels_below);
         let elapsed = now.saturating_sub(self.last_batch_at).as_millis() as u64;
-        let counting = Counting::of(&*self.cluster);
-        let signed = self.signer.sign(
-            &counting,
-            Placement {
-                counter: term.counter,
-                previous: self.end()?,
-                elapsed,
-                timestamp: Timestamp::NONE,
-                height: 0,
-            },
-            &batch,
-        );
+        let (counter, previous) = (term.counter, self.end()?);
+        let placement = Placement { counter, previous, elapsed, timestamp: clock, height };
+        let signed = self.signer.sign(&Counting::of(&*self.cluster), placement, &batch);
         let signing = Signing { header: signed.header, numbers: numbers.clone(), cancels_below };
         self.last_batch_at = now;
         self.remember(signed, batch, self.cluster.thresholds(), numbers, cancels_below);
@@ -299,11 +313,8 @@ impl Writer {
         let mut is_own = true;
         let (batch, keys) = match self.unanswered.pop_front_if(|it| it.digest == digest) {
             Some(own) => {
-                let record = |((number, request), index): ((Number, &Request), u32)| {
-                    let content = (number >= own.cancels_below).then(|| request.content());
-                    KeyRecord { key: request.key(), index, content }
-                };
-                let keys = self.pending.within(own.numbers).zip(0..).map(record).collect();
+                let requests = self.pending.within(own.numbers).map(|(_, request)| request);
+                let keys = keys_of(&proof, &own.batch, requests);
                 (own.batch, keys)
             }
             // It has taken the place of the first unanswered batch, so all of those are dead.
@@ -318,7 +329,7 @@ impl Writer {
                 self.last_batch_at = now;
                 let batch =
                     batch.expect("the reader passes on another's batch only with its bytes");
-                let keys = keys_of(&batch);
+                let keys = keys_of(&proof, &batch, std::iter::empty());
                 self.pending.withdraw_behind_conflict(&keys);
                 (batch, keys)
             }
@@ -326,7 +337,8 @@ impl Writer {
         self.pending.settle(keys.iter().map(|record| record.key));
         self.takeover.take_if(|(_, own)| own.header.part.term <= term);
         let (hash, next_slot) = (counted.after(&*self.cluster), counted.slot.next());
-        let tip = *self.tip.insert(Tip { hash, next_slot, term: Some(term), is_own });
+        let height = counted.header.part.context.map(|it| it.height);
+        let tip = *self.tip.insert(Tip { hash, next_slot, term: Some(term), is_own, height });
         Link { proof, batch, keys, age, tip }
     }
 
@@ -373,12 +385,25 @@ fn envelope(number: Number, request: &Request, cancels_below: Number) -> Cow<'_,
     cancellation.expect("it is the key of an envelope").bytes().to_vec().into()
 }
 
-/// What readers take from another's batch, which a thief may have filled with anything.
-fn keys_of(batch: &Batch) -> Vec<KeyRecord> {
+/// The keys that `batch` uses up in the slot of `proof`, as its readers judge that. A thief may have
+/// filled it with anything. If this copy has signed it, `own` has the request behind each
+/// transaction, whose hashes are known already.
+fn keys_of<'a>(
+    proof: &OrderProof,
+    batch: &Batch,
+    mut own: impl Iterator<Item = &'a Request>,
+) -> Vec<KeyRecord> {
+    let (kind, time) = (proof.kind(), proof.block.slot_time());
     let record = |(transaction, index): (&[u8], u32)| {
-        let request = Request::new(Envelope::parse(batch.bytes().slice_ref(transaction))?);
-        let content = (!request.envelope().is_cancellation()).then(|| request.content());
-        Some(KeyRecord { key: request.key(), index, content })
+        let known = own.next();
+        let (envelope, pays) = match Meaning::of(kind, time, &batch.bytes().slice_ref(transaction))?
+        {
+            Meaning::Payment(_, envelope) => (envelope, true),
+            Meaning::Cancellation(_, envelope) | Meaning::Expired(_, envelope) => (envelope, false),
+            Meaning::Plain | Meaning::Unsigned(_) => return None,
+        };
+        let request = known.map_or_else(|| Cow::Owned(Request::new(envelope)), Cow::Borrowed);
+        Some(KeyRecord { key: request.key(), index, content: pays.then(|| request.content()) })
     };
     batch.transactions().zip(0..).filter_map(record).collect()
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_chain::*;
-use tidelog_core::{CarryEvent, Digest, Envelope, Position, SignedBatch, Slot, ValidatorId};
+use tidelog_core::{
+    CarryEvent, Digest, Envelope, Position, SignedBatch, Slot, Timestamp, ValidatorId,
+};
 
 use crate::log::{CLUSTER, Log, signer};
 
@@ -47,6 +49,8 @@ pub struct Copy {
     /// All that it has put on the network.
     pub sent: Vec<SignedBatch>,
     pub downloads: usize,
+    /// Its wall clock, which stands still unless a test sets it.
+    pub clock: Timestamp,
     tip: Option<Tip>,
     signings: Vec<Signing>,
 }
@@ -55,7 +59,8 @@ impl Copy {
     pub fn new(now: Duration, config: Config) -> Self {
         let payer = Payer::new(now, config.clone(), None, Backlog::default());
         let (index, streams, questions, sent, downloads, tip, signings) = Default::default();
-        Self { config, payer, index, streams, questions, sent, downloads, tip, signings }
+        let clock = Timestamp::at(Duration::from_hours(500_000));
+        Self { config, payer, index, streams, questions, sent, downloads, clock, tip, signings }
     }
 
     /// Starts it again from its folder.
@@ -131,7 +136,7 @@ impl Copy {
     }
 
     pub fn drain(&mut self) {
-        while let Some(output) = self.payer.poll_output() {
+        while let Some(output) = self.payer.poll_output(self.clock) {
             match output {
                 Output::Discard => (self.tip, self.index) = Default::default(),
                 Output::Begin(tip) => self.tip = Some(tip),

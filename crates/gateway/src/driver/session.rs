@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tidelog_chain::{
     Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Trust,
 };
 use tidelog_client::{Chains, Client};
-use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId};
+use tidelog_core::{Account, Digest, KeyNumber, Slot, Timestamp, ValidatorId};
 use tidelog_store::Disk;
 use tokio::sync::{mpsc, watch};
 
@@ -350,7 +350,8 @@ impl Session {
         self.payer.handle_timeout(now);
         let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
         let mut postponed = BTreeMap::new();
-        while let Some(output) = self.payer.poll_output() {
+        let clock = Timestamp::at(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        while let Some(output) = self.payer.poll_output(clock) {
             match output {
                 Output::Discard => {
                     tracing::info!(

@@ -537,6 +537,7 @@ impl Segment {
             let Some(link) = scan.next().flatten().filter(follows) else { return Ok(end) };
             link.add_to(index, self.number, self.link_bytes);
             end = link.end;
+            end.tip.height = link.proof.header.payer().and_then(|it| Some(it.part.context?.height));
         }
     }
 

@@ -129,7 +129,7 @@ impl Log {
                 index,
                 content: None,
             });
-            let tip = tidelog_chain::Tip { hash: end, next_slot, term, is_own };
+            let tip = tidelog_chain::Tip { hash: end, next_slot, term, is_own, height: None };
             Link { proof, keys: keys.collect(), batch, age: Duration::ZERO, tip }
         };
         (!is_writer).then_some(0..0).into_iter().chain([keys]).map(link).collect()
@@ -296,7 +296,7 @@ impl Gateway {
     /// Stores what there is to store, as the driver does.
     pub fn round(&mut self) -> Result<(), Error> {
         self.payer.handle_timeout(self.now);
-        while let Some(output) = self.payer.poll_output() {
+        while let Some(output) = self.payer.poll_output(Timestamp::at(self.now)) {
             match output {
                 Output::Discard => self.folder.discard()?,
                 Output::Begin(tip) => self.folder.begin(self.now, tip)?,

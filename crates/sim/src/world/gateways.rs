@@ -10,7 +10,7 @@ use tidelog_chain::{
     Role, Signing, Tip,
 };
 use tidelog_core::{
-    Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, ValidatorId,
+    Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, Timestamp, ValidatorId,
 };
 
 use super::{Happening, World};
@@ -191,7 +191,7 @@ impl World {
 
     fn poll_gateway(&mut self, id: GatewayId) {
         while let Some(it) = self.gateways.get_mut(&id) {
-            match it.machine.poll_output() {
+            match it.machine.poll_output(Timestamp::at(self.audit.clocks.true_time())) {
                 Some(Output::Act(action)) => {
                     if let Action::Send(_, batch) = &action
                         && batch.bytes.is_empty()
