@@ -6,7 +6,7 @@
 //!
 //! | step | writes | which holds |
 //! | --- | --- | --- |
-//! | [`enrol`] | `NAME.member` | public keys, addresses, a contact and a quota |
+//! | [`enrol`] | `NAME.member` | public keys, addresses, a contact, a quota and a retention of keys |
 //! | [`Founder::deal`] | `NAME.dealing` | a commitment, and a share encrypted to each member |
 //! | [`Founder::check`] | `NAME.approvals` | a signature for each dealing whose share was right |
 //! | [`Founder::close`] | `NAME.transcript` | the approvals of its dealing |

@@ -12,8 +12,8 @@ use rustls_pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Addresses, Digest, FileError, Hasher, LaneRates, Member, Operator, Payers, Quota, Seat,
-    SecretKeys, Terms, Thresholds, read_toml,
+    Addresses, Digest, FileError, Hasher, KeyRetention, LaneRates, Member, Operator, Payers, Quota,
+    Seat, SecretKeys, Terms, Thresholds, read_toml,
 };
 
 use super::encryption::{self, DecryptionKey};
@@ -61,6 +61,7 @@ struct MemberFile {
     contact: String,
     peer: String,
     client: String,
+    key_retention_s: u32,
     #[serde(with = "fixed")]
     encryption_key: [u8; 32],
     /// On the [`terms`], by the signing key in `keys`. It also proves that the member holds that key.
@@ -79,6 +80,9 @@ pub struct Application {
     pub addresses: Addresses,
     /// The rates that it asks for its lane.
     pub rates: LaneRates,
+    /// For how many seconds it wants idempotency keys kept. The cluster gets the longest that any
+    /// founder wants, so no founder can shorten another's.
+    pub key_retention_s: u32,
 }
 
 impl Application {
@@ -88,6 +92,7 @@ impl Application {
             operator: operator.clone(),
             addresses: addresses.clone(),
             rates: LaneRates::default(),
+            key_retention_s: KeyRetention::default().seconds,
         }
     }
 
@@ -186,11 +191,13 @@ pub(super) fn write_member_file(
     let terms = terms(&application, &keys, &encryption_key);
     let signature = secrets.signer().sign(MEMBER_NAMESPACE, &terms).encode();
     let signature = signature[..].try_into().expect("an Ed25519 signature is 64 bytes");
-    let Application { operator, addresses: Addresses { peer, client }, rates: quota } = application;
+    let Application { operator, addresses, rates: quota, key_retention_s } = application;
+    let Addresses { peer, client } = addresses;
     let file = MemberFile {
         contact: operator.contact,
         peer,
         client,
+        key_retention_s,
         encryption_key,
         signature,
         keys,
@@ -201,8 +208,8 @@ pub(super) fn write_member_file(
 
 /// All that a member's file says, with the name that it has.
 fn terms(application: &Application, keys: &Member, encryption_key: &[u8; 32]) -> Bytes {
-    let Application { operator, addresses: Addresses { peer, client }, rates } = application;
-    codec::encode(&(operator, peer, client, rates, keys, encryption_key))
+    let Application { operator, addresses, rates, key_retention_s } = application;
+    codec::encode(&(operator, addresses, rates, key_retention_s, keys, encryption_key))
 }
 
 /// A member whose file has been checked.
@@ -221,11 +228,19 @@ impl Enrolled {
     fn load(path: &Path) -> Result<Self, FileError> {
         let ask_again = "ask that member for a new file, or delete it to found without them";
         let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let MemberFile { contact, peer, client, encryption_key, signature, keys, quota: rates } =
-            read_toml(path, ask_again)
-                .map_err(|error| FileError { remedy: ask_again.into(), ..error })?;
+        let MemberFile {
+            contact,
+            peer,
+            client,
+            key_retention_s,
+            encryption_key,
+            signature,
+            keys,
+            quota,
+        } = read_toml(path, ask_again)
+            .map_err(|error| FileError { remedy: ask_again.into(), ..error })?;
         let (operator, addresses) = (Operator { name, contact }, Addresses { peer, client });
-        let application = Application { operator, addresses, rates };
+        let application = Application { operator, addresses, rates: quota, key_retention_s };
         application.check(path)?;
         let is_sound = keys.is_sound() && encryption::encrypt(&encryption_key, &[], &[]).is_some();
         let identity = PublicKey::decode(keys.signing_key.to_vec()).ok().filter(|_| is_sound);
@@ -246,7 +261,7 @@ impl Enrolled {
 pub(super) struct Roster {
     pub members: Vec<Enrolled>,
     pub payers: Payers,
-    /// Covers every name, contact, address, quota, payer and key, so that all members see the same.
+    /// Covers every name, contact, address, quota, retention, payer and key, so that all members see the same.
     pub digest: Digest,
 }
 

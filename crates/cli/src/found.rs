@@ -1,6 +1,7 @@
 //! `tidelog found`: one firm's part in founding a cluster with no trusted party, and in changing its mirrors.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use indicatif::{DecimalBytes, HumanCount};
@@ -10,6 +11,8 @@ use tidelog_ceremony::{
 };
 use tidelog_core::{Addresses, LaneRates, Mirrors, Node, NodeId, Operator, Payers, Thresholds};
 use tidelog_node::found::add_payers;
+
+use crate::key_retention;
 
 const DAY_SECONDS: u64 = 86_400;
 
@@ -46,6 +49,9 @@ enum Step {
         /// Its lane's quota of megabytes a second, likewise
         #[arg(long, value_name = "MB")]
         mb_per_s: Option<f64>,
+        /// How long gateways must remember an idempotency key. The cluster gets the longest that any founder names
+        #[arg(long, default_value = "24h", value_name = "TIME", value_parser = key_retention::seconds)]
+        key_retention: u32,
         /// Where other validators will reach it
         #[arg(long, value_name = "HOST:PORT")]
         peer: String,
@@ -127,12 +133,13 @@ pub fn run(Args { dir, exchange, without, charter, step }: Args) -> Result<()> {
     }
     let founder = || Founder::open(&dir, &exchange, without.clone());
     match step {
-        Step::Enrol { name, contact, tx_per_s, mb_per_s, peer, client } => {
+        Step::Enrol { name, contact, tx_per_s, mb_per_s, key_retention, peer, client } => {
             let bytes_per_s = mb_per_s.map(|mb| (mb * 1e6).round() as u64);
             let application = Application {
                 operator: Operator { name, contact },
                 addresses: Addresses { peer, client },
                 rates: LaneRates { transactions_per_s: tx_per_s, bytes_per_s, batches_per_s: None },
+                key_retention_s: key_retention,
             };
             hand_over(&enrol(&dir, &exchange, application)?, "deal");
         }
@@ -248,6 +255,10 @@ fn introduce(founder: &Founder) {
         eprintln!("      {:width$}  peers {peer}, clients {client}", "");
     }
     list_payers(&rules.payers);
+    eprintln!(
+        "Gateways will remember each idempotency key for {}, the longest that a founder has named.",
+        humantime::format_duration(Duration::from_secs(rules.key_retention.seconds.into()))
+    );
     let bytes = rules.sum_of_f_largest(thresholds, |quota| quota.bytes_per_s);
     let transactions = rules.sum_of_f_largest(thresholds, |quota| quota.transactions_per_s);
     eprintln!(

@@ -11,6 +11,7 @@ mod export;
 mod found;
 mod fsck;
 mod gateway;
+mod key_retention;
 mod mirror;
 mod mirror_choice;
 mod node;

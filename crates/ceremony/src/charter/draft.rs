@@ -11,6 +11,7 @@ use tidelog_core::{
 use super::candidates::Candidate;
 use super::payer_changes::PayerChange;
 use super::proposal::Proposal;
+use super::retention::RetentionChange;
 use crate::mirrors::HIGHEST_CHOSEN_ID;
 
 const CORRECT: &str = "correct the options of `tidelog charter draft`";
@@ -43,6 +44,8 @@ pub struct Change {
     pub contacts: Vec<(String, String)>,
     /// The changes to payers.
     pub payers: PayerChange,
+    /// The changes to how long idempotency keys are kept.
+    pub key_retention: RetentionChange,
     /// The new version of the protocol.
     pub protocol: Option<Protocol>,
 }
@@ -98,7 +101,9 @@ pub fn draft(
     if terms.payers.iter().any(|it| strikes_last_number(it, &present.terms().payers)) {
         terms.protocol = terms.protocol.max(Protocol::EXPELLING);
     }
-    terms.protocol = change.protocol.unwrap_or(terms.protocol);
+    let present_retention = terms.settings().key_retention;
+    let retention = change.key_retention.apply(present_retention, &terms.payers, cluster_file)?;
+    terms.amend(change.protocol.unwrap_or(terms.protocol), |it| it.key_retention = retention);
     terms.last_node = terms.nodes().map(|(node, _)| node.id).fold(terms.last_node, NodeId::max);
     // A seat that changes or moves may not be up when the epoch begins.
     let seats = (0..).zip(terms.seats.iter().zip(&present.terms().seats));

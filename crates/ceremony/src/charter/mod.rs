@@ -17,6 +17,7 @@ mod draft;
 mod node_files;
 mod payer_changes;
 mod proposal;
+mod retention;
 
 pub use approvals::{Gathered, approve, gather, inherit};
 pub use candidates::{Candidate, Enrolment, enrol, rotate};
@@ -25,3 +26,4 @@ pub use draft::{Change, draft};
 pub use node_files::{NodeFiles, append_handovers};
 pub use payer_changes::PayerChange;
 pub use proposal::Proposal;
+pub use retention::RetentionChange;

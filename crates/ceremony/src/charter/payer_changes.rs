@@ -51,7 +51,11 @@ impl PayerChange {
     }
 }
 
-fn find<'a>(list: &'a mut [Payer], given: &str, file: &Path) -> Result<&'a mut Payer, FileError> {
+pub(super) fn find<'a>(
+    list: &'a mut [Payer],
+    given: &str,
+    file: &Path,
+) -> Result<&'a mut Payer, FileError> {
     let fits = |it: &&mut Payer| it.name == given || it.account.0.to_string() == given;
     match <[_; 1]>::try_from(Vec::from_iter(list.iter_mut().filter(fits))) {
         Ok([only]) => Ok(only),

@@ -18,7 +18,9 @@ use commonware_utils::{N3f1, ordered::Set};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Cluster, Committee, FileError, Hasher, Membership, Rules, ValidatorId, codec};
+use tidelog_core::{
+    Cluster, Committee, FileError, Hasher, KeyRetention, Membership, Rules, ValidatorId, codec,
+};
 
 use super::Remark;
 use super::encryption::{self, Encrypted};
@@ -121,7 +123,9 @@ impl Founder {
         let lanes = (0..).map(ValidatorId).zip(self.applications().map(|it| it.rates));
         let lane_rates = lanes.filter(|(_, rates)| !rates.is_empty()).collect();
         let payers = self.exchange.roster.payers.clone();
-        Rules { lane_rates, payers, ..Rules::for_size(self.members().len()) }
+        let seconds = self.applications().map(|it| it.key_retention_s).fold(1, u32::max);
+        let key_retention = KeyRetention { seconds, ..KeyRetention::default() };
+        Rules { lane_rates, payers, key_retention, ..Rules::for_size(self.members().len()) }
     }
 
     /// The second step: deals a share of a fresh secret to each member. Returns the file's path.

@@ -1,6 +1,6 @@
 //! What `draft` makes, what `show` says of it, and what all commands refuse.
 
-use tidelog_ceremony::charter::{Change, PayerChange, cautions, differences};
+use tidelog_ceremony::charter::{Change, PayerChange, RetentionChange, cautions, differences};
 use tidelog_ceremony::{MirrorChange, change_mirrors, enrol_payer};
 use tidelog_core::{Account, KeyNumber, NodeId, PayerKey, Protocol, SecretKeys, ValidatorId};
 use tidelog_node::config::read_secret;
@@ -147,6 +147,36 @@ fn nobody_approves_an_unknown_protocol_a_retired_key_or_a_strangers_key_for_its_
     firms.draft(&Change::default()).unwrap();
     let former = proposal.present.terms().seats[1].keys.clone();
     assert_refused(firms.bend(|terms| terms.seats[1].keys = former), "retired after epoch 0");
+}
+
+#[test]
+fn a_change_of_retention_is_shown_and_only_a_lower_one_is_warned_of() {
+    let firms = Consortium::new();
+    let draft = |default, accounts: &[(&str, u32)]| {
+        let accounts = accounts.iter().map(|(name, seconds)| ((*name).into(), *seconds)).collect();
+        let key_retention = RetentionChange { default, accounts };
+        firms.draft(&Change { key_retention, ..Change::default() })
+    };
+    assert_refused(draft(None, &[("nobody", 60)]), "no account is called");
+    let raised = draft(Some(48 * 3600), &[("payer-1", 72 * 3600)]).unwrap();
+    assert_eq!(
+        differences(&raised),
+        [
+            "The default retention of idempotency keys changes from 1day to 2days.",
+            "Account 1 (payer-1): its retention of idempotency keys changes from 1day to 3days."
+        ]
+    );
+    assert_eq!(cautions(&raised), [""; 0]);
+    firms.begin(&raised);
+    assert_eq!(differences(&draft(None, &[]).unwrap()), [""; 0]);
+
+    let lowered = draft(Some(120), &[]).unwrap();
+    let retention = lowered.next.terms().settings().key_retention;
+    assert_eq!([0, 1].map(|it| retention.of(Account(it)).as_secs()), [120, 72 * 3600]);
+    let [caution] = &cautions(&lowered)[..] else { panic!("only one account's falls") };
+    assert!(caution.starts_with("Account 0 (payer-0) may forget an idempotency key after 2m,"));
+    let shared = draft(None, &[("1", 48 * 3600)]).unwrap();
+    assert!(shared.next.terms().settings().key_retention.accounts.is_empty());
 }
 
 #[test]

@@ -4,10 +4,11 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use tidelog_ceremony::charter::{Change, PayerChange};
+use tidelog_ceremony::charter::{Change, PayerChange, RetentionChange};
 use tidelog_core::{KeyNumber, Protocol, ValidatorId};
 
 use crate::access::Access;
+use crate::key_retention::seconds;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,6 +51,9 @@ pub struct Args {
     /// Strike off the key of an account that has this number, or `all` of them
     #[arg(long, value_name = "ACCOUNT=NUMBER", value_parser = struck_key)]
     strike_key: Vec<(String, Option<KeyNumber>)>,
+    /// How long gateways must remember an idempotency key, such as 72h: by default, or for one account
+    #[arg(long, value_name = "[ACCOUNT=]TIME", value_parser = retention)]
+    key_retention: Vec<(Option<String>, u32)>,
     /// Raise the version of the protocol
     #[arg(long, value_name = "N")]
     protocol: Option<u16>,
@@ -59,6 +63,13 @@ pub struct Args {
 
 impl From<Args> for Change {
     fn from(args: Args) -> Self {
+        let mut key_retention = RetentionChange::default();
+        for (account, seconds) in args.key_retention {
+            match account {
+                Some(account) => key_retention.accounts.push((account, seconds)),
+                None => key_retention.default = Some(seconds),
+            }
+        }
         Self {
             seats: args.seat.into_iter().map(|(seat, file)| (ValidatorId(seat), file)).collect(),
             add_seats: args.add_seat,
@@ -76,6 +87,7 @@ impl From<Args> for Change {
                 replace: args.payer_keys,
                 strike: args.strike_key,
             },
+            key_retention,
             protocol: args.protocol.map(Protocol),
         }
     }
@@ -90,6 +102,13 @@ fn pair<K: FromStr<Err: Display>, V: FromStr<Err: Display>>(text: &str) -> Resul
 fn struck_key(text: &str) -> Result<(String, Option<KeyNumber>), String> {
     let (account, key): (String, String) = pair(text)?;
     Ok((account, (key != "all").then(|| parse(&key).map(KeyNumber)).transpose()?))
+}
+
+fn retention(text: &str) -> anyhow::Result<(Option<String>, u32)> {
+    match text.split_once('=') {
+        Some((account, time)) => Ok((Some(account.into()), seconds(time)?)),
+        None => Ok((None, seconds(text)?)),
+    }
 }
 
 fn parse<T: FromStr<Err: Display>>(text: &str) -> Result<T, String> {

@@ -25,6 +25,7 @@ use tokio::task::spawn_blocking;
 use self::children::{Child, Children};
 use self::members::{Member, Role};
 use crate::access::DEFAULT_CLUSTER_FILE;
+use crate::key_retention;
 
 const DEFAULT_NODES: u16 = 4;
 const DEFAULT_PAYERS: u16 = 2;
@@ -41,6 +42,9 @@ pub struct Args {
     /// How many mirrors. With any, they serve all reads and validators only vote [default: 0]
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..=Mirrors::MAX as i64))]
     mirrors: Option<u16>,
+    /// How long gateways remember an idempotency key, which is the most that their --keep-hours may be [default: 24h]
+    #[arg(long, value_name = "TIME", value_parser = key_retention::seconds)]
+    key_retention: Option<u32>,
     /// The folder for the cluster's files and data
     #[arg(long, default_value = ".tidelog")]
     dir: PathBuf,
@@ -135,7 +139,8 @@ fn create(args: &Args) -> Result<Cluster> {
         peer: listen(id).peers.to_string(),
         client: format!("http://{}", listen(id).clients),
     };
-    let rules = Rules { payers: create_payers(args)?, ..Rules::for_size(n.into()) };
+    let mut rules = Rules { payers: create_payers(args)?, ..Rules::for_size(n.into()) };
+    rules.key_retention.seconds = args.key_retention.unwrap_or(rules.key_retention.seconds);
     let dealt = Dealt::new((0..n).map(addresses).collect(), rules, rand::random())?
         .with_mirrors((n..nodes).map(addresses).collect())
         .map_err(|(problem, _)| anyhow!(problem))?;
@@ -195,6 +200,14 @@ fn reopen(args: &Args) -> Result<Cluster> {
         "{} already holds a cluster of {n} validators, the first at {first}, {mirrors} mirrors and {payers} payers\n\
          remedy: leave out --nodes, --mirrors, --payers and --base-port to reopen it, or choose another --dir",
         args.dir.display()
+    );
+    let kept = cluster.charter().terms().settings().key_retention.seconds;
+    ensure!(
+        args.key_retention.is_none_or(|wanted| wanted == kept),
+        "{} already holds a cluster that keeps idempotency keys for {}\n\
+         remedy: leave out --key-retention to reopen it, and change that with `tidelog charter draft --key-retention`",
+        args.dir.display(),
+        humantime::format_duration(Duration::from_secs(kept.into()))
     );
     Ok(cluster)
 }
