@@ -7,9 +7,9 @@ from .cluster import Cluster, has_signed
 from .handovers import SIGNATURE_BYTES
 from .hashing import join, whole_branch
 from .kinds import COUNTED, LEGACY, PLAIN
-from .minutes import minute_in
 from .order import block_hash
 from .proofs import Held
+from .times import block_time
 from .topics import NO_TOPICS, topics_root
 from .untrusted import Json, as_digest, as_hex, as_list, as_number, as_object, as_path, require
 
@@ -43,7 +43,7 @@ def block_part(
             if "unsigned" in fields:
                 attested[at], entries = topics_root(slot, topic, fields["unsigned"])
         require(all(a.index < b.index for a, b in pairwise(entries)), "payments are out of order")
-        found.append(Held(kind, entries, minute_in(block) or None))
+        found.append(Held(kind, entries, block_time(block)))
     root = whole_branch(ordered, block["slot_count"], as_path(part["order_path"])).root
     require(
         root == as_digest(block["slots_root"]), f"the block has other marks from slot {first} on"

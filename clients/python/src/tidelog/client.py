@@ -14,11 +14,11 @@ from .cluster import Cluster
 from .entries import Counted
 from .envelopes import MAX_TOPIC_BYTES, SignedPayment
 from .errors import Refused, RetiredKeys
-from .minutes import Time, in_rfc_3339, time_of
 from .native import open_client, running
-from .proofs import Entry, Saved, by_receipt, minute_of, verified
+from .proofs import Entry, Saved, by_receipt, verified
 from .statements import Statement, verify_statement
 from .stream import stream, submit
+from .times import Time, in_rfc_3339, time_of
 from .tls import serve
 from .trust import refuse_ports_that_can_pose, refuse_ports_that_can_sign
 from .unsigned import UnsignedPayment
@@ -152,7 +152,7 @@ class Client:
         self.head()
         old = verified(self.cluster.accepting_retired_keys(), receipt)
         fresh = self.receipt(old.slot, old.index)
-        claimed, proven = ((it.data, it.kind, minute_of(it.receipt)) for it in (old, fresh))
+        claimed, proven = ((it.data, it.kind, it.slot_time) for it in (old, fresh))
         require(claimed == proven, "the log has something else there, so the receipt is forged")
         return fresh
 
@@ -254,11 +254,11 @@ class Client:
     ) -> Iterator[Counted]:
         with running(self._native.entries(first, topic, unsigned, memos, period)) as pages:
             for page in pages:
-                for slot, index, minute, data, signed in page:
-                    time = time_of(minute) if minute else None
+                for slot, index, millis, data, signed in page:
+                    time = time_of(millis) if millis else None
                     if signed:
                         payer, key, topics = signed
-                        paid = SignedPayment(payer, key, tuple(topics), data)
+                        paid = SignedPayment(payer, key, tuple(topics), data, account=0)
                         yield Counted(slot, index, data, paid, time)
                     else:
                         earlier = UnsignedPayment.parse(data)

@@ -11,7 +11,7 @@ from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from .errors import LaterEpoch, RetiredKeys, UnknownPayer, Unproven
-from .handovers import SIGNATURE_BYTES, LastBlock, parse_handover
+from .handovers import SIGNATURE_BYTES, LastBlock, founding_extension, parse_handover
 from .hashing import digest
 from .untrusted import (
     Json,
@@ -27,8 +27,12 @@ from .untrusted import (
 
 FILE_VERSION = 2
 HANDOVER = 11
-# The first protocol in which blocks have a time.
-TIMED = 3
+DEFAULT_KEY_RETENTION = {"seconds": 24 * 3600}
+# The first protocols in which blocks have a time, and one in milliseconds.
+TIMED, TIMESTAMPED = 3, 5
+
+# The kind of a statement, and its fields (rule F7).
+Fields = tuple[int, *tuple[bytes | int, ...]]
 
 
 class Code(Protocol):
@@ -107,7 +111,9 @@ class Cluster:
         coin_key = b64decode(charter["coin_key"])
         cluster_id = digest(b"tidelog/cluster/", *rules, len(validators), *keys, coin_key)
         if (protocol := charter["rules"].get("protocol", 1)) > 1:
-            cluster_id = digest(b"tidelog/founding/", protocol, cluster_id)
+            retention = charter["rules"].get("key_retention", DEFAULT_KEY_RETENTION)
+            extension = founding_extension(retention) if protocol >= TIMESTAMPED else b""
+            cluster_id = digest(b"tidelog/founding/", protocol, cluster_id, extension)
         listed = charter["rules"].get("payers", [])
         payers = {it["account"]: it["name"] for it in listed}
         addresses = [validator.get("client", "") for validator in validators]
@@ -154,7 +160,7 @@ class Cluster:
         """The next epoch. That its charter is a sound one is the word of the quorum that has signed."""
         last, charter, signatures = parse_handover(as_base64(proof))
         statement = self.statement(HANDOVER, last.hash, charter.hash)
-        self._check_signatures([statement], signatures, self.n - self.f)
+        self._check_signatures([[statement]] * len(signatures), signatures, self.n - self.f)
         named = charter.cluster, charter.epoch, charter.previous
         follows = named == (self.id, self.epoch + 1, self.charter or self.id)
         require(follows, f"its charter cannot follow that of epoch {self.epoch}")
@@ -218,7 +224,11 @@ class Cluster:
 
         If that epoch is over, it returns its last block, beyond which they may have signed nothing.
         """
-        epoch = as_number(acks[0].get("epoch", 0)) if as_list(acks) else self.epoch
+        return self.check_each_ack(acks, [(kind, *fields)] * len(as_list(acks)))
+
+    def check_each_ack(self, acks: list[Json], statements: list[Fields]) -> LastBlock | None:
+        """The same where each ack signs a statement of its own."""
+        epoch = as_number(acks[0].get("epoch", 0)) if acks else self.epoch
         if epoch > self.epoch:
             raise LaterEpoch(
                 f"it is of epoch {epoch}, and the cluster file ends with epoch {self.epoch}: "
@@ -227,9 +237,8 @@ class Cluster:
         is_known = epoch == self.epoch or epoch in self.retired
         require(is_known, f"the keys of epoch {epoch} are retired")
         signers, last = self.retired.get(epoch, (self, None))
-        signers._check_signatures(
-            signers.ack_messages(signers.statement(kind, *fields)), acks, signers.f + 1
-        )
+        signed = {it: signers.ack_messages(signers.statement(*it)) for it in {*statements}}
+        signers._check_signatures([signed[it] for it in statements], acks, signers.f + 1)
         self.refuse_retired_keys(epoch)
         return last
 
@@ -254,12 +263,13 @@ class Cluster:
                 "`Cluster.accepting_retired_keys`"
             )
 
-    def _check_signatures(self, messages: list[bytes], acks: list[Json], needed: int) -> None:
+    def _check_signatures(self, signed: list[list[bytes]], acks: list[Json], needed: int) -> None:
+        """Each ack must sign one of the messages that `signed` has at its place."""
         fields = ["signer", "signature", *(["epoch"] if self.epoch else [])]
         signers = {as_number(as_object(ack, fields)["signer"]) for ack in acks}
         require(len(signers) >= needed, f"{len(signers)} validators ack it, and {needed} must")
         require(len(signers) == len(acks), "an ack is repeated")
-        for ack in acks:
+        for ack, messages in zip(acks, signed, strict=True):
             require(as_number(ack.get("epoch", 0)) == self.epoch, "its acks are of two epochs")
             key = self.signing_keys[ack["signer"]]
             signature = as_hex(ack["signature"], SIGNATURE_BYTES)

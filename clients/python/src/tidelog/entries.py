@@ -8,8 +8,8 @@ from .cluster import Cluster
 from .envelopes import Envelope, SignedPayment
 from .errors import Refused
 from .kinds import LEGACY, meaning
-from .minutes import time_of
 from .proofs import Held, signed_payment
+from .times import time_of
 from .unsigned import Deduplicator, UnsignedPayment, ValidCopy
 
 
@@ -23,7 +23,7 @@ class _Fields(NamedTuple):
 class Counted(_Fields):
     """A `payment` where it counts, whose `data` this is, or in an unsigned read a plain transaction.
 
-    Its `time` is the agreed minute of its block, unless the log had none yet. Like the later fields
+    Its `time` is the agreed time of its block, unless the log had none yet. Like the later fields
     of `os.stat_result`, that is no part of the tuple, so an entry unpacks into four values.
     """
 
@@ -47,6 +47,16 @@ class Counted(_Fields):
         return self.payment.payer if self.payment else None
 
     @property
+    def account(self) -> int | None:
+        """The account from which it was paid. That and the `key` identify a payment."""
+        return self.payment.account if isinstance(self.payment, SignedPayment) else None
+
+    @property
+    def not_after(self) -> datetime | None:
+        """Its deadline, if it had one."""
+        return self.payment.not_after if isinstance(self.payment, SignedPayment) else None
+
+    @property
     def key(self) -> str | None:
         """That payer's key for it. Two read the same only if the payer lies."""
         return self.payment.key.decode(errors="replace") if self.payment and self.payer else None
@@ -55,13 +65,15 @@ class Counted(_Fields):
 def counted(cluster: Cluster, log: Iterable[Held], *, unsigned: bool = False) -> Iterator[Counted]:
     """What counts in some verified slots, as the specification has it. An `unsigned` log begins at slot 0."""
     seen = Deduplicator()
-    for kind, entries, minute in log:
-        time = time_of(minute) if minute else None
+    for kind, entries, slot_time in log:
+        time = time_of(slot_time.millis) if slot_time.millis else None
         if kind == LEGACY and not unsigned:
             raise Refused(400, "the log begins before the cut-over, so it needs `unsigned=True`")
         for slot, index, data in entries:
-            match meaning(kind, data):
-                case Envelope(is_cancellation=False) as envelope:
+            match meaning(kind, slot_time, data):
+                case Envelope(is_cancellation=False) as envelope if not envelope.is_expired(
+                    slot_time
+                ):
                     paid = signed_payment(cluster, kind, envelope)
                     yield Counted(slot, index, paid.data, paid, time)
                 case UnsignedPayment() as payment:

@@ -1,60 +1,102 @@
 """The transactions of a signed batch (rule X14), and the payments that they are where it counts."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import datetime
 from itertools import pairwise
 from typing import NamedTuple
 
+from .times import LAST_MILLIS, SlotTime
+
 MAGIC = b"\xfftidekey"
-PAYMENT, CANCELLATION = b"\0", b"\1"
+PAYMENT, CANCELLATION, DUE, SEALED, SEALED_CANCELLATION, SEALED_DUE = (bytes([i]) for i in range(6))
 MAX_KEY_BYTES, MAX_TOPICS, MAX_TOPIC_BYTES = 1024, 8, 64
+DEADLINE_BYTES = 8
 
 
 class Envelope(NamedTuple):
-    """What uses up a key of its batch's account. A cancellation pays nothing."""
+    """What uses up a key of its batch's account. A cancellation pays nothing.
+
+    A payment may have to count by the time `not_after`, in milliseconds (rule T7). Of one that
+    `is_sealed`, only that and the topics can be read.
+    """
 
     is_cancellation: bool
     key: bytes
     topics: tuple[bytes, ...]
     data: bytes
+    not_after: int | None = None
+    is_sealed: bool = False
 
     @classmethod
     def parse(cls, transaction: bytes) -> "Envelope | None":
         """The envelope that `transaction` is, or None if it is anything else."""
-        is_cancellation = transaction.startswith(MAGIC + CANCELLATION)
-        if not is_cancellation and not transaction.startswith(MAGIC + PAYMENT):
+        at, not_after = len(MAGIC) + 1, None
+        if not transaction.startswith(MAGIC):
             return None
-        if (parts := key_topics_and_data(transaction, len(MAGIC) + 1)) is None:
+        if (kind := transaction[len(MAGIC) : at]) in (DUE, SEALED_DUE):
+            not_after, at = (
+                int.from_bytes(transaction[at : at + DEADLINE_BYTES]),
+                at + DEADLINE_BYTES,
+            )
+        parts = None
+        if kind in (PAYMENT, CANCELLATION, DUE):
+            parts = key_topics_and_data(transaction, at)
+        elif clear := _topics_and_rest(transaction, at):
+            is_known = kind in (SEALED, SEALED_CANCELLATION, SEALED_DUE)
+            parts = (b"", clear[0], b"") if is_known else None
+        is_cancellation = kind in (CANCELLATION, SEALED_CANCELLATION)
+        if parts is None or (is_cancellation and any(parts[1:])) or (not_after or 0) > LAST_MILLIS:
             return None
-        return None if is_cancellation and any(parts[1:]) else cls(is_cancellation, *parts)
+        return cls(is_cancellation, *parts, not_after, is_sealed=not parts[0])
+
+    @classmethod
+    def in_slot(cls, time: SlotTime, transaction: bytes) -> "Envelope | None":
+        """The same in a slot of that time. Before protocol 5, the later kinds were plain bytes."""
+        is_early_kind = transaction.startswith((MAGIC + PAYMENT, MAGIC + CANCELLATION))
+        return cls.parse(transaction) if is_early_kind or time.is_exact else None
+
+    def is_expired(self, time: SlotTime) -> bool:
+        """Whether a slot of that time comes after its deadline, so that it pays nothing there."""
+        return self.not_after is not None and time.millis > self.not_after
 
 
 @dataclass(frozen=True, slots=True)
 class SignedPayment:
-    """A payment that counts, from the `payer` of that name, which uses each `key` once."""
+    """A payment that counts, from the `payer` of that name.
+
+    A payer may have several accounts, and uses each `key` once in each. So it is the `account` and
+    the `key` that identify a payment. `not_after` is its deadline, if it had one.
+    """
 
     payer: str
     key: bytes
     topics: tuple[bytes, ...]
     data: bytes
+    account: int = field(kw_only=True)
+    not_after: datetime | None = field(default=None, kw_only=True)
 
 
 def key_topics_and_data(
     transaction: bytes, start: int
 ) -> tuple[bytes, tuple[bytes, ...], bytes] | None:
-    """What either kind of envelope has from the length of its key on, if that is well formed."""
-    at, topics = start + 2 + int.from_bytes(transaction[start : start + 2]) + 1, []
-    key = transaction[start + 2 : at - 1]
+    """What an unsealed envelope has from the length of its key on, if that is well formed."""
+    end = start + 2 + int.from_bytes(transaction[start : start + 2])
+    key, rest = transaction[start + 2 : end], _topics_and_rest(transaction, end)
+    return (key, *rest) if rest and 1 <= len(key) <= MAX_KEY_BYTES else None
+
+
+def _topics_and_rest(transaction: bytes, start: int) -> tuple[tuple[bytes, ...], bytes] | None:
+    at, topics = start + 1, []
     try:
-        for _ in range(transaction[at - 1]):
+        for _ in range(transaction[start]):
             first, at = at + 1, at + 1 + transaction[at]
             topics.append(transaction[first:at])
     except IndexError:
         return None
     fits = (
         at <= len(transaction)
-        and 1 <= len(key) <= MAX_KEY_BYTES
         and len(topics) <= MAX_TOPICS
         and all(1 <= len(it) <= MAX_TOPIC_BYTES for it in topics)
         and all(one < other for one, other in pairwise(topics))
     )
-    return (key, tuple(topics), transaction[at:]) if fits else None
+    return (tuple(topics), transaction[at:]) if fits else None

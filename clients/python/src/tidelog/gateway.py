@@ -13,8 +13,8 @@ from .cluster import Cluster
 from .entries import Counted
 from .envelopes import Envelope, SignedPayment
 from .errors import Expired, Refused
-from .minutes import Time, in_rfc_3339
 from .port import PAUSE_SECONDS, Port
+from .times import Time, in_rfc_3339
 from .unsigned import UnsignedPayment
 from .untrusted import Json
 
@@ -225,7 +225,9 @@ class Gateway:
             data, payment = b64decode(it["data"]), None
             if "payer" in it:
                 topics = tuple(map(str.encode, it["topics"]))
-                payment = SignedPayment(it["payer"], it["key"].encode(), topics, data)
+                payment = SignedPayment(
+                    it["payer"], it["key"].encode(), topics, data, account=it["account"]
+                )
             agreed = datetime.fromisoformat(it["time"]) if "time" in it else None
             return Counted(it["slot"], it["index"], data, payment, agreed)
 

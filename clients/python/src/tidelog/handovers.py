@@ -3,12 +3,14 @@
 from typing import Any, NamedTuple
 
 from .hashing import ZERO, digest, join
-from .postcard import Reader
+from .postcard import Reader, varint
+from .times import MINUTE_MILLIS, SlotTime
 from .untrusted import Json, require
 
 SIGNATURE_BYTES = 64
-# What a number has added if an optional part follows: a block's table or minute, or an ack's epoch.
-HAS_TABLE, HAS_MINUTE, HAS_EPOCH = 1 << 32, 1 << 33, 1 << 16
+# What a number has added if an optional part follows: a block's table, minute or timing, or an
+# ack's epoch.
+HAS_TABLE, HAS_MINUTE, HAS_TIMING, HAS_EPOCH = 1 << 32, 1 << 33, 1 << 34, 1 << 16
 
 
 class Charter(NamedTuple):
@@ -33,7 +35,8 @@ class LastBlock(NamedTuple):
     hash: bytes
     number: int
     end_slot: int
-    minute: int
+    time: SlotTime
+    beat: int
 
 
 class Handover(NamedTuple):
@@ -52,8 +55,13 @@ def parse_handover(data: bytes) -> Handover:
     flagged, roots = it.number(), it.fixed(3 * len(ZERO))
     table = it.fixed() if flagged & HAS_TABLE else b""
     minute = [it.number()] if flagged & HAS_MINUTE else []
-    slot_count = flagged & ~(HAS_TABLE | HAS_MINUTE)
-    block = digest(b"tidelog/block/", number, parent, first_slot, slot_count, roots, table, *minute)
+    label, time, beat = b"tidelog/block/", SlotTime(sum(minute) * MINUTE_MILLIS), 0
+    if flagged & HAS_TIMING:
+        millis, checked, beat, floor = (it.number() for _ in range(4))
+        label = join(b"tidelog/timed-block/", millis, checked, beat, floor)
+        time = SlotTime(millis, is_exact=True, is_checked=bool(checked))
+    slot_count = flagged & ~(HAS_TABLE | HAS_MINUTE | HAS_TIMING)
+    block = digest(label, number, parent, first_slot, slot_count, roots, table, *minute)
     charter, signatures = _charter(it.blob()), it.several(lambda: _ack(it))
     rows = it.several(lambda: join(*(it.number() for _ in range(4)), it.fixed()))
     names = it.fixed()
@@ -62,9 +70,19 @@ def parse_handover(data: bytes) -> Handover:
     require(is_its_table, "the table of accounts is not that of the last block")
     require(it.is_done, "something follows the proof")
     return Handover(
-        LastBlock(block, number, first_slot + slot_count, max(minute, default=0)),
+        LastBlock(block, number, first_slot + slot_count, time, beat),
         charter,
         signatures,
+    )
+
+
+def founding_extension(key_retention: dict[str, Any]) -> bytes:
+    """The `extension` that a cluster file of protocol 5 stands for (rules F8 and H1)."""
+    accounts = sorted((int(it), own) for it, own in key_retention.get("accounts", {}).items())
+    numbers = [key_retention["seconds"], len(accounts), *(it for pair in accounts for it in pair)]
+    parts, name, version, body = 1, b"key_retention", 1, b"".join(map(varint, numbers))
+    return b"".join(
+        [varint(parts), varint(len(name)), name, varint(version), varint(len(body)), body]
     )
 
 

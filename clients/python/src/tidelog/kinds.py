@@ -1,8 +1,9 @@
-"""The kinds of slots (rule X5), and what a transaction means in each (rules X14 and X17)."""
+"""The kinds of slots (rule X5), and what a transaction means in each (rules X14, X17 and T7)."""
 
 from typing import Any, Literal
 
 from .envelopes import Envelope
+from .times import SlotTime
 from .unsigned import UnsignedPayment
 from .untrusted import Json, as_number, as_object, require
 
@@ -29,10 +30,16 @@ def kind_of(block: Json, header: Json, is_marked: bool) -> int:
     return PLAIN if "accounts_root" in block else LEGACY
 
 
-def meaning(kind: int, transaction: bytes) -> Envelope | UnsignedPayment | Literal["plain"] | None:
-    """What `transaction` is in a slot of that kind, or None if readers pass over it."""
-    if envelope := Envelope.parse(transaction):
-        return envelope if kind >= COUNTED else None
+def meaning(
+    kind: int, time: SlotTime, transaction: bytes
+) -> Envelope | UnsignedPayment | Literal["plain"] | None:
+    """What `transaction` is in a slot of that kind and time, or None if readers pass over it.
+
+    An envelope that it returns has used up its key. It may be a cancellation, or have expired.
+    """
+    if envelope := Envelope.in_slot(time, transaction):
+        is_judged = envelope.not_after is None or time.is_checked or envelope.is_expired(time)
+        return envelope if kind >= COUNTED and is_judged and not envelope.is_sealed else None
     if unsigned := UnsignedPayment.parse(transaction):
         return unsigned if kind == LEGACY else None
     return None if kind == STALE else "plain"

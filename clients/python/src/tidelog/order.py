@@ -4,7 +4,7 @@ from .cluster import Cluster
 from .handovers import SIGNATURE_BYTES
 from .hashing import digest, join, path_root
 from .kinds import kind_of
-from .minutes import minute_in
+from .times import SlotTime, as_millis, as_minute, block_time
 from .untrusted import Json, as_digest, as_hex, as_number, as_object, as_path, require
 
 ORDER_ACK = 1
@@ -22,10 +22,17 @@ def header_digest(header: Json) -> bytes:
 
 
 def block_hash(block: Json) -> bytes:
-    fields = _fields(as_object(block, BLOCK, ["accounts_root", "minute"]), BLOCK)
+    fields = _fields(as_object(block, BLOCK, ["accounts_root", "minute", "timing"]), BLOCK)
     table = as_digest(block["accounts_root"]) if "accounts_root" in block else b""
-    minute = minute_in(block)
-    return digest(b"tidelog/block/", fields, table, b"" if minute is None else minute)
+    minute = as_minute(block["minute"]) if "minute" in block else b""
+    if not (time := block_time(block)).is_exact:
+        return digest(b"tidelog/block/", fields, table, minute)
+    timing = time.millis, time.is_checked, beat_of(block), as_number(block["timing"]["floor"])
+    return digest(b"tidelog/timed-block/", *timing, fields, table, minute)
+
+
+def beat_of(block: Json) -> int:
+    return as_number(block["timing"]["beat"]) if "timing" in block else 0
 
 
 def marked_leaf(header: bytes, mark: Json) -> bytes:
@@ -36,8 +43,8 @@ def marked_leaf(header: bytes, mark: Json) -> bytes:
     return join(counted, *numbers, as_digest(mark["topics"]))
 
 
-def ordered_header(cluster: Cluster, proof: Json) -> tuple[int, Json, int]:
-    """The slot of an order proof, the header that it shows to be there, and the slot's kind."""
+def ordered_header(cluster: Cluster, proof: Json) -> tuple[int, Json, int, SlotTime]:
+    """The slot of an order proof, the header that it shows to be there, and the slot's kind and time."""
     as_object(proof, ["block", "acks", "slot", "header", "path"], ["before"])
     slot, block, header = as_number(proof["slot"]), proof["block"], proof["header"]
     check_order_acks(cluster, block, proof["acks"])
@@ -49,12 +56,12 @@ def ordered_header(cluster: Cluster, proof: Json) -> tuple[int, Json, int]:
     index, path = slot - block["first_slot"], as_path(proof["path"])
     holds = path_root(leaf, index, block["slot_count"], path) == as_digest(block["slots_root"])
     require(holds, f"the block does not have that header in slot {slot}")
-    return slot, header, kind_of(block, header, is_marked)
+    return slot, header, kind_of(block, header, is_marked), block_time(block)
 
 
 def barrier_slot(cluster: Cluster, challenge: bytes, proof: Json) -> int:
     """A slot that was ordered after `challenge` was drawn (rule O6)."""
-    slot, header, _ = ordered_header(
+    slot, header, _, _ = ordered_header(
         cluster, as_object(proof, ["order", "index", "count", "path"])["order"]
     )
     place = as_number(proof["index"]), as_number(proof["count"])
@@ -68,7 +75,8 @@ def check_order_acks(cluster: Cluster, block: Json, acks: list[Json]) -> None:
     if last := cluster.check_acks(acks, ORDER_ACK, block_hash(block)):
         end_slot = block["first_slot"] + block["slot_count"]
         require(block["number"] <= last.number and end_slot <= last.end_slot, BEYOND_EPOCH)
-        require((minute_in(block) or 0) <= last.minute, BEYOND_EPOCH)
+        require(block_time(block).is_covered_by(last.time), BEYOND_EPOCH)
+        require(beat_of(block) <= last.beat, BEYOND_EPOCH)
 
 
 def _fields(fields: Json, names: list[str]) -> bytes:
@@ -76,15 +84,30 @@ def _fields(fields: Json, names: list[str]) -> bytes:
 
 
 def _part(part: Json) -> bytes:
-    if "charter" in part:
-        return join(2, as_digest(as_object(part, ["charter"])["charter"]))
-    payer = as_object(as_object(part, ["payer"])["payer"], PAYER)
-    term = as_object(payer["term"], ["key", "counter"])
+    [(name, value)] = part.items()
+    if name == "charter":
+        return join(2, as_digest(value))
+    if name == "plain":
+        return join(4, as_millis(value))
+    if name == "tick":
+        as_object(value, ["beat", "timestamp"])
+        return join(5, as_number(value["beat"]), as_millis(value["timestamp"]))
+    if name == "consent":
+        return join(6, as_number(value))
+    payer = as_object(as_object(part, ["payer"])["payer"], PAYER, ["context"])
+    term, context = as_object(payer["term"], ["key", "counter"]), []
+    if "context" in payer:
+        given = as_object(payer["context"], ["timestamp", "height", "parties"])
+        context = [
+            as_millis(given["timestamp"]),
+            *map(as_number, [given["height"], given["parties"]]),
+        ]
     return join(
-        1,
+        3 if context else 1,
         *map(as_number, [payer["account"], term["key"], term["counter"]]),
         as_digest(payer["previous"]),
         as_number(payer["elapsed"]),
+        *context,
         as_digest(payer["topics"]),
         as_hex(payer["signature"], SIGNATURE_BYTES),
     )

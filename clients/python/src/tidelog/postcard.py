@@ -1,4 +1,4 @@
-"""Reading postcard, the encoding of charters and handover proofs (rules H1 and H9)."""
+"""Postcard, the encoding of charters and handover proofs (rules H1 and H9)."""
 
 from collections.abc import Callable
 from typing import TypeVar
@@ -6,6 +6,12 @@ from typing import TypeVar
 from .untrusted import require
 
 T = TypeVar("T")
+
+
+def varint(number: int) -> bytes:
+    """A number as postcard writes it."""
+    rest = number >> 7
+    return bytes([number & 0x7F | 0x80]) + varint(rest) if rest else bytes([number])
 
 
 class Reader:

@@ -15,9 +15,9 @@ from .envelopes import Envelope, SignedPayment
 from .errors import Unproven
 from .hashing import ZERO, Branch, join, path_root, whole_branch
 from .kinds import COUNTED, LEGACY, kind_in, meaning
-from .minutes import minute_in
 from .order import BEYOND_EPOCH, ordered_header
 from .pages import Pages
+from .times import MINUTE_MILLIS, NO_TIME, SlotTime, leaf_time, time_of
 from .unsigned import UnsignedPayment
 from .untrusted import (
     Json,
@@ -35,6 +35,7 @@ from .verdict import judge_whole
 
 CHECKPOINT_ACK = 2
 UNCOUNTED = "the transaction does not count there: its batch is stale, or is not one that can pay"
+LEAF_OPTIONS = ["kind", "minute", "exact"]
 PARTS = {"pages": ["order", "pages"], "compact": ["log", "path"], "whole": ["order", "body"]}
 
 
@@ -51,20 +52,26 @@ class Held(NamedTuple):
 
     kind: int
     entries: list[Entry]
-    minute: int | None = None
+    time: SlotTime = NO_TIME
 
 
 class Saved:
     """A transaction whose position has been verified."""
 
-    __slots__ = ("_prove", "data", "index", "kind", "slot")
+    __slots__ = ("_prove", "data", "index", "kind", "slot", "slot_time")
 
     def __init__(
-        self, slot: int, index: int, data: bytes, prove: Callable[[int], Json], kind: int = LEGACY
+        self,
+        slot: int,
+        index: int,
+        data: bytes,
+        prove: Callable[[int], Json],
+        kind: int = LEGACY,
+        time: SlotTime = NO_TIME,
     ):
-        require(meaning(kind, data) is not None, UNCOUNTED)
+        require(meaning(kind, time, data) is not None, UNCOUNTED)
         self.slot, self.index, self.data, self._prove = slot, index, data, prove
-        self.kind = kind
+        self.kind, self.slot_time = kind, time
 
     @property
     def entry(self) -> Entry:
@@ -73,7 +80,9 @@ class Saved:
 
     @property
     def counts(self) -> bool:
-        """False for a copy of an unsigned payment that is not valid here."""
+        """False for an expired payment, and for a copy of an unsigned one that is not valid here."""
+        if envelope := Envelope.in_slot(self.slot_time, self.data):
+            return not envelope.is_expired(self.slot_time)
         payment = UnsignedPayment.parse(self.data)
         return payment is None or self.slot in payment.valid_slots
 
@@ -106,14 +115,16 @@ def verify_payment(
     """The payment that a receipt shows to count, with its `payer` and its `key`.
 
     One from before the cut-over has None for a payer, and may count at an earlier copy (rule E4).
-    Raises `Unproven` also for a true receipt of a plain transaction or of a cancellation.
+    Raises `Unproven` also for a true receipt of a plain transaction, of a cancellation, or of a
+    payment that was ordered after its deadline.
     """
     saved = verified(cluster, receipt)
-    match meaning(saved.kind, saved.data):
+    match meaning(saved.kind, saved.slot_time, saved.data):
         case Envelope() as envelope:
             payment = signed_payment(cluster, saved.kind, envelope)
             if envelope.is_cancellation:
                 raise Unproven(f"{payment.payer} has cancelled that key, and pays nothing")
+            require(saved.counts, "the payment was ordered after its deadline, and pays nothing")
             return payment
         case UnsignedPayment() as unsigned:
             require(saved.counts, f"the payment is not valid in slot {saved.slot}")
@@ -123,9 +134,9 @@ def verify_payment(
 
 def signed_payment(cluster: Cluster, kind: int, envelope: Envelope) -> SignedPayment:
     """The payment that `envelope` is in a counted slot of that kind."""
-    return SignedPayment(
-        cluster.payer(kind - COUNTED), envelope.key, envelope.topics, envelope.data
-    )
+    account, fields = kind - COUNTED, (envelope.key, envelope.topics, envelope.data)
+    not_after = None if envelope.not_after is None else time_of(envelope.not_after)
+    return SignedPayment(cluster.payer(account), *fields, account=account, not_after=not_after)
 
 
 def verified(cluster: Cluster, receipt: Json | str | bytes) -> Saved:
@@ -133,12 +144,6 @@ def verified(cluster: Cluster, receipt: Json | str | bytes) -> Saved:
     with untrusted():
         parsed = parse(decode_text(receipt)) if isinstance(receipt, str | bytes) else receipt
         return by_receipt(cluster, parsed)
-
-
-def minute_of(receipt: Json) -> int | None:
-    """The time that a verified receipt shows."""
-    [proof] = receipt["proof"].values()
-    return minute_in(proof["log"]["leaf"] if "log" in proof else proof["order"]["block"]) or None
 
 
 def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
@@ -158,11 +163,11 @@ def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
 
 
 def _by_whole_batch(cluster: Cluster, proof: Json, index: int, data: bytes) -> Saved:
-    slot, header, kind = ordered_header(cluster, proof["order"])
+    slot, header, kind, time = ordered_header(cluster, proof["order"])
     batch = judge_whole(cluster.code_of(slot), slot, header, proof["body"])
     holds = (index, data) in transactions(batch, header["count"])
     require(holds, "the transaction is not at that index of its batch")
-    return Saved(slot, index, data, lambda _: {"whole": proof}, kind)
+    return Saved(slot, index, data, lambda _: {"whole": proof}, kind, time)
 
 
 def by_pages(cluster: Cluster, order: Json, proof: Json, runs: Sequence[Run]) -> list[Saved]:
@@ -171,18 +176,18 @@ def by_pages(cluster: Cluster, order: Json, proof: Json, runs: Sequence[Run]) ->
     claimed = dict(claims)
     # The same bytes, sent twice, get one index. Different ones must not.
     require(all(claimed[index] == data for index, data in claims), "an index is given out twice")
-    slot, header, kind = ordered_header(cluster, order)
+    slot, header, kind, time = ordered_header(cluster, order)
     pages = Pages(cluster.code_of(slot), header, claimed, proof)
 
     def prove(index: int) -> Json:
         return {"pages": {"order": order, "pages": pages.proof(index)}}
 
-    return [Saved(slot, index, data, prove, kind) for index, data in claims]
+    return [Saved(slot, index, data, prove, kind, time) for index, data in claims]
 
 
 def by_checkpoint(cluster: Cluster, log: Json, runs: Sequence[Run]) -> list[Saved]:
     """The transactions of `runs` in order, if each run has a path to the contents in `log`."""
-    slot, kind, count, root = contents_of(cluster, log)
+    slot, kind, time, count, root = contents_of(cluster, log)
     require(count > 0, "the batch holds no transactions")
 
     def prove(branch: Branch, index: int) -> Json:
@@ -195,15 +200,17 @@ def by_checkpoint(cluster: Cluster, log: Json, runs: Sequence[Run]) -> list[Save
         holds = all(run.transactions) and branch.root == root
         require(holds, "the transaction is not at that index of its batch")
         prove_one = partial(prove, branch)
-        saved += [Saved(slot, index, data, prove_one, kind) for index, data in claimed.items()]
+        saved += [
+            Saved(slot, index, data, prove_one, kind, time) for index, data in claimed.items()
+        ]
     return saved
 
 
-def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, int, bytes]:
-    """A slot, with its kind, and the count and the root of its transactions. An invalid batch has none."""
+def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, SlotTime, int, bytes]:
+    """A slot, with its kind and time, and the count and the root of its transactions, if it has any."""
     as_object(proof, ["checkpoint", "acks", "leaf", "path"])
-    leaf = as_object(proof["leaf"], ["slot", "header", "contents"], ["kind", "minute"])
-    slots, root = acked_checkpoint(cluster, proof, minute_in(leaf) or 0)
+    leaf = as_object(proof["leaf"], ["slot", "header", "contents"], LEAF_OPTIONS)
+    slots, root = acked_checkpoint(cluster, proof, [time := leaf_time(leaf)])
     slot, kind, contents = as_number(leaf["slot"]), kind_in(leaf), None
     if (fields := leaf["contents"]) is not None:
         as_object(fields, ["count", "root", "topics"])
@@ -212,18 +219,19 @@ def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, int, bytes]:
             as_digest(fields["root"]),
             as_digest(fields["topics"]),
         )
-    data = slot_leaf(slot, kind, as_digest(leaf["header"]), contents, minute_in(leaf))
+    data = slot_leaf(slot, kind, as_digest(leaf["header"]), contents, time)
     found = path_root(data, slot, slots, as_path(proof["path"]))
     require(found == root, f"the checkpoint has something else in slot {slot}")
-    return (slot, kind, *contents[:2]) if contents else (slot, kind, 0, ZERO)
+    return (slot, kind, time, *contents[:2]) if contents else (slot, kind, time, 0, ZERO)
 
 
-def acked_checkpoint(cluster: Cluster, proof: Json, minute: int) -> tuple[int, bytes]:
-    """The size and the root of a proof's `checkpoint`, if its `acks` sign that and may sign for `minute`."""
+def acked_checkpoint(cluster: Cluster, proof: Json, times: Sequence[SlotTime]) -> tuple[int, bytes]:
+    """The size and the root of a proof's `checkpoint`, if its `acks` sign that and may sign for `times`."""
     checkpoint = as_object(proof["checkpoint"], ["slots", "root"])
     slots, root = as_number(checkpoint["slots"]), as_digest(checkpoint["root"])
     if last := cluster.check_acks(proof["acks"], CHECKPOINT_ACK, slots, root):
-        require(slots <= last.end_slot and minute <= last.minute, BEYOND_EPOCH)
+        require(slots <= last.end_slot, BEYOND_EPOCH)
+        require(all(it.is_covered_by(last.time) for it in times), BEYOND_EPOCH)
     return slots, root
 
 
@@ -232,9 +240,11 @@ def slot_leaf(
     kind: int,
     header: bytes,
     contents: tuple[int, bytes, bytes] | None,
-    minute: int | None = None,
+    time: SlotTime = NO_TIME,
 ) -> bytes:
     """What a checkpoint holds for a slot. A valid batch's `contents` are its count and its two roots."""
-    label = b"" if kind == LEGACY else join(b"tidelog/slot/", kind)
     fields = join(slot, header, int(contents is not None), *(contents or (0, ZERO, ZERO)))
-    return join(label, fields, b"" if minute is None else minute)
+    if time.is_exact:
+        return join(b"tidelog/timed-slot/", kind, fields, time.millis, time.is_checked)
+    label = b"" if kind == LEGACY else join(b"tidelog/slot/", kind)
+    return join(label, fields, time.millis // MINUTE_MILLIS or b"")

@@ -7,9 +7,9 @@ from .cluster import Cluster
 from .errors import Unproven
 from .hashing import tree_root
 from .kinds import kind_of
-from .minutes import minute_in
 from .order import block_hash, check_order_acks, header_digest, marked_leaf
 from .proofs import Entry, Held, contents_of
+from .times import block_time
 from .untrusted import Json, as_base64, as_digest, as_object, as_path, require
 from .verdict import judge_whole
 
@@ -44,7 +44,7 @@ class Slots:
         if ordered is None or ordered.header != header_digest(header):
             raise Unproven(f"that is not slot {slot}")
         kind = kind_of(ordered.block, header, ordered.is_marked)
-        return Held(kind, self._judged(slot, header, body), minute_in(ordered.block) or None)
+        return Held(kind, self._judged(slot, header, body), block_time(ordered.block))
 
     def _judged(self, slot: int, header: Json, body: Json) -> list[Entry]:
         if "checkpoint" in body:
@@ -54,7 +54,7 @@ class Slots:
 
     def _checkpointed(self, slot: int, header: Json, body: Json) -> list[Entry]:
         """What a checkpoint says of an unclean batch whose chunks are gone."""
-        proven, _, count, root = contents_of(self._cluster, body["log"])
+        proven, _, _, count, root = contents_of(self._cluster, body["log"])
         require(proven == slot, f"the checkpoint's leaf is not that of slot {slot}")
         if body["log"]["leaf"]["contents"] is None:
             return []

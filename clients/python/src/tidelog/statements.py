@@ -15,10 +15,10 @@ from .entries import Counted, counted
 from .handovers import parse_handover
 from .hashing import digest
 from .kinds import COUNTED
-from .minutes import as_minute, minute_in, time_of
-from .order import block_hash, check_order_acks
+from .order import beat_of, block_hash, check_order_acks
 from .proofs import Held
 from .reads import Slots
+from .times import MINUTE_MILLIS, as_millis, as_minute, block_time, time_of
 from .topics import index_root, topic_page
 from .untrusted import (
     Json,
@@ -35,7 +35,7 @@ from .untrusted import (
 MAX_LINE_BYTES = 64 << 20
 # By these first bytes, `tidelog verify` tells a statement from a receipt.
 OPENING, OPENING_BYTES = re.compile(r'\s*\{\s*"statement"'), 64
-MIRRORS = 12
+MIRRORS_AT_MINUTE, MIRRORS = 12, 13
 
 
 @dataclass(frozen=True)
@@ -98,10 +98,9 @@ class _Checker:
     def __init__(
         self, cluster: Cluster, heading: Json, signers: set[int] | None, agree: int | None
     ):
-        as_object(heading, ["cluster", "topic", "since", "until"])
+        self.since, self.until = _period(heading)
         require(as_digest(heading["cluster"]) == cluster.id, "it is about another cluster")
         self.cluster, self.topic = cluster, as_base64(heading["topic"])
-        self.since, self.until = as_minute(heading["since"]), as_minute(heading["until"])
         require(self.since < self.until, "its period does not end after it begins")
         self.oldest_epoch = 1 << 64
         # Without the handovers that the statement brings.
@@ -120,8 +119,9 @@ class _Checker:
             for line in lines:
                 require(not is_complete, "a line follows its end")
                 for slot, held in self._slots(line):
+                    time = held.time.millis
                     if next_slot is None:
-                        is_before = held.minute is not None and held.minute < self.since
+                        is_before = 0 < time < self.since
                         begins_the_log = slot == 0 and self.cluster.has_time_from_start
                         require(is_before or begins_the_log, "it begins after the period does")
                     elif slot < next_slot:
@@ -129,13 +129,13 @@ class _Checker:
                     require(next_slot in (None, slot), f"slot {next_slot} is missing from it")
                     next_slot = slot + 1
                     untimed += [held] if held.kind >= COUNTED and held.entries else []
-                    if held.minute is None:
+                    if not time:
                         require(not has_time, f"slot {slot} has no time")
                         continue
-                    if self.since <= held.minute < self.until:
+                    if self.since <= time < self.until:
                         yield from counted(self.cluster, untimed)
                     untimed, has_time = [], True
-                    is_complete |= held.minute >= self.until
+                    is_complete |= time >= self.until
         require(is_complete, "it ends before the period does")
 
     def _slots(self, line: Json) -> Iterable[tuple[int, Held]]:
@@ -149,7 +149,7 @@ class _Checker:
             first = as_number(as_object(body, ["first", "page", "attestations"])["first"])
             return enumerate(self._attested(first, body["page"], body["attestations"]), first)
         if kind == "mirrors":
-            self._take_mirrors(as_object(body, ["keys", "agree", "minute", "acks"]))
+            self._take_mirrors(body)
         elif kind == "faulty":
             self._convict(as_number(as_object(body, ["slot", "proof"])["slot"]), body["proof"])
         else:
@@ -159,12 +159,21 @@ class _Checker:
         return []
 
     def _take_mirrors(self, listed: Json) -> None:
+        as_object(listed, ["keys", "agree", "minute" if "minute" in listed else "times_ms", "acks"])
         keys = [(as_node(node), as_digest(key)) for node, key in as_list(listed["keys"])]
-        agree, minute = as_number(listed["agree"]), as_minute(listed["minute"])
+        agree, acks = as_number(listed["agree"]), as_list(listed["acks"])
         hashed = digest(b"tidelog/mirror-list/", agree, *(it for pair in keys for it in pair))
-        self.cluster.check_acks(listed["acks"], MIRRORS, hashed, minute)
-        require(self._rely_on(listed["acks"]) == 0, "the founders have not signed its mirrors")
-        require(minute >= self.until, "its list of mirrors is from before the end of its period")
+        if "minute" in listed:
+            self.cluster.check_acks(acks, MIRRORS_AT_MINUTE, hashed, as_minute(listed["minute"]))
+            times = [listed["minute"] * MINUTE_MILLIS]
+        else:
+            times = [*map(as_millis, as_list(listed["times_ms"]))]
+            require(len(times) == len(acks), "its list of mirrors lacks a time for each ack")
+            self.cluster.check_each_ack(acks, [(MIRRORS, hashed, time) for time in times])
+        require(self._rely_on(acks) == 0, "the founders have not signed its mirrors")
+        require(
+            min(times) >= self.until, "its list of mirrors is from before the end of its period"
+        )
         self._mirrors = dict(keys), agree
 
     def _rely_on(self, acks: list[Json]) -> int:
@@ -207,10 +216,21 @@ class _Checker:
         if "checkpoint" in proof["body"]:
             self._rely_on(proof["body"]["checkpoint"]["log"]["acks"])
         payer = proof["header"]["part"]["payer"]
-        is_faulty = held.kind >= COUNTED and index_root(held.entries) != as_digest(payer["topics"])
+        is_faulty = held.kind >= COUNTED and index_root(held) != as_digest(payer["topics"])
         require(is_faulty, f"slot {slot} does not prove a payer's key faulty")
         self._faulty.add((payer["account"], payer["term"]["key"]))
 
 
-def _reach(block: Json) -> tuple[int, int, int]:
-    return block["number"], block["first_slot"] + block["slot_count"], minute_in(block) or 0
+def _period(heading: Json) -> list[int]:
+    """Its bounds in milliseconds. Statements from before protocol 5 have them in minutes."""
+    if "since" in heading:
+        as_object(heading, ["cluster", "topic", "since", "until"])
+        return [as_minute(heading[it]) * MINUTE_MILLIS for it in ("since", "until")]
+    as_object(heading, ["cluster", "topic", "since_ms", "until_ms"])
+    return [as_millis(heading[it]) for it in ("since_ms", "until_ms")]
+
+
+def _reach(block: Json) -> tuple[int, ...]:
+    """All that never falls from a block to its child."""
+    end_slot, time = block["first_slot"] + block["slot_count"], block_time(block)
+    return block["number"], end_slot, time.millis, time.is_exact, beat_of(block)

@@ -15,6 +15,7 @@ from .errors import Refused
 from .kinds import PLAIN, meaning
 from .native import running
 from .proofs import Saved
+from .times import SlotTime
 from .untrusted import Json
 
 if TYPE_CHECKING:
@@ -67,7 +68,10 @@ def stream(client: Client, transactions: Iterable[bytes], compact: bool) -> Iter
 
 def _check(transaction: bytes) -> None:
     check_size(transaction)
-    if transaction.startswith(MAGICS) and meaning(PLAIN, transaction) is None:
+    if (
+        transaction.startswith(MAGICS)
+        and meaning(PLAIN, SlotTime(is_exact=True), transaction) is None
+    ):
         raise Refused(400, "an envelope pays only in its payer's signed batch; use a Gateway")
 
 

@@ -6,8 +6,8 @@ from .cluster import Cluster
 from .envelopes import Envelope
 from .hashing import digest, join, tree_root, whole_branch
 from .kinds import kind_in
-from .minutes import minute_in
-from .proofs import Entry, Held, acked_checkpoint, slot_leaf
+from .proofs import LEAF_OPTIONS, Entry, Held, acked_checkpoint, slot_leaf
+from .times import leaf_time
 from .untrusted import Json, as_base64, as_digest, as_list, as_number, as_object, as_path, require
 
 NO_TOPICS = digest(b"tidelog/topics/", 0, tree_root([]))
@@ -20,25 +20,25 @@ def topic_page(cluster: Cluster, first: int, topic: bytes, page: Json) -> list[H
     for slot, given in enumerate(as_list(page["slots"]), first):
         contents, entries = None, list[Entry]()
         if (
-            fields := as_object(given, ["header", "contents"], ["kind", "minute"])["contents"]
+            fields := as_object(given, ["header", "contents"], LEAF_OPTIONS)["contents"]
         ) is not None:
             as_object(fields, ["count", "root", "topic"])
             topics, entries = topics_root(slot, topic, fields["topic"])
             contents = as_number(fields["count"]), as_digest(fields["root"]), topics
-        kind, minute = kind_in(given), minute_in(given)
-        leaves[slot] = slot_leaf(slot, kind, as_digest(given["header"]), contents, minute)
-        found.append(Held(kind, entries, minute))
-    slots, root = acked_checkpoint(cluster, page, max(it.minute or 0 for it in found))
+        kind, time = kind_in(given), leaf_time(given)
+        leaves[slot] = slot_leaf(slot, kind, as_digest(given["header"]), contents, time)
+        found.append(Held(kind, entries, time))
+    slots, root = acked_checkpoint(cluster, page, [it.time for it in found])
     holds = whole_branch(leaves, slots, as_path(page["path"])).root == root
     require(holds, f"the checkpoint has something else for that topic from slot {first} on")
     return found
 
 
-def index_root(entries: Iterable[Entry]) -> bytes:
-    """The topics root of a signed batch that counts, given all of its `entries`."""
+def index_root(held: Held) -> bytes:
+    """The topics root of a signed batch that counts, given all that its slot holds."""
     lists: dict[bytes, list[Entry]] = {}
-    for entry in entries:
-        if (envelope := Envelope.parse(entry.data)) and not envelope.is_cancellation:
+    for entry in held.entries:
+        if (envelope := Envelope.in_slot(held.time, entry.data)) and not envelope.is_cancellation:
             for topic in envelope.topics or [b""]:
                 lists.setdefault(topic, []).append(entry)
     leaves = [_list_hash(lists[topic]) + topic for topic in sorted(lists)]

@@ -26,6 +26,7 @@ mod sizes;
 mod statements;
 mod time;
 mod timed_log;
+mod timestamps;
 mod topics;
 mod validator_set;
 mod vectors;

@@ -33,7 +33,7 @@ impl Report {
     pub fn lying(mut self, slot: usize, batch: Option<Batch>) -> Self {
         let leaf = &mut self.leaves[slot];
         leaf.kind = SlotKind::Counted(Account(0));
-        leaf.contents = batch.as_ref().map(|it| Contents::of(it, leaf.kind, SlotTime::Unknown));
+        leaf.contents = batch.as_ref().map(|it| Contents::of(it, leaf.kind, leaf.time));
         self.batches[slot] = batch.unwrap_or_default();
         self
     }
@@ -48,7 +48,7 @@ impl Report {
             let own =
                 Vec::from_iter(slots.clone().filter(|it| link.block.contains(Slot(*it as u64))));
             let prove = |at: &usize| {
-                TopicIndex::of(&self.batches[*at], self.leaves[*at].kind, SlotTime::Unknown)
+                TopicIndex::of(&self.batches[*at], self.leaves[*at].kind, self.leaves[*at].time)
                     .prove(topic)
             };
             let first = Slot(*own.first()? as u64);

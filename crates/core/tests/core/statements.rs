@@ -52,7 +52,7 @@ fn a_payment_from_before_the_first_time_has_none() {
 
 /// Each line and cluster file is published once, and the cases name them by number.
 #[derive(Default, serde::Serialize)]
-struct Vectors {
+pub struct Vectors {
     cluster_files: Vec<String>,
     lines: Vec<String>,
     cases: Vec<Value>,
@@ -65,9 +65,12 @@ fn number(known: &mut Vec<String>, text: String) -> usize {
     })
 }
 
-/// The text of `line` as the releases of protocols 3 and 4 wrote it.
-fn in_minutes(line: &StatementLine) -> String {
-    let StatementLine::Statement(heading) = line else { return json!(line).to_string() };
+/// The text of `line`, as the release that founded `cluster` wrote it.
+fn text(cluster: &Cluster, line: &StatementLine) -> String {
+    let protocol = cluster.committee.membership().rules.protocol;
+    let (StatementLine::Statement(heading), false) = (line, protocol.has_timestamps()) else {
+        return json!(line).to_string();
+    };
     let [since, until] = [heading.since, heading.until].map(|it| it.millis() / 60_000);
     let Value::Object(fields) = json!(heading) else { unreachable!() };
     let (cluster, topic) = (&fields["cluster"], &fields["topic"]);
@@ -80,17 +83,24 @@ fn in_minutes(line: &StatementLine) -> String {
 type Verdict<'a> = Result<&'a [&'a str], StatementError>;
 
 impl Vectors {
-    fn case(&mut self, cluster: &Cluster, name: &str, lines: &[&StatementLine], verdict: Verdict) {
+    pub fn case(
+        &mut self,
+        cluster: &Cluster,
+        name: &str,
+        lines: &[&StatementLine],
+        verdict: Verdict,
+    ) {
         let found = keys_in(cluster, &Vec::from_iter(lines.iter().copied().cloned()));
         assert_eq!(found.clone().map(|it| it.join(" ")), verdict.map(|it| it.join(" ")), "{name}");
-        let lines = Vec::from_iter(lines.iter().map(|it| number(&mut self.lines, in_minutes(it))));
+        let lines =
+            Vec::from_iter(lines.iter().map(|it| number(&mut self.lines, text(cluster, it))));
         let file = number(&mut self.cluster_files, cluster.to_toml());
         self.cases
             .push(json!({"name": name, "cluster_file": file, "lines": lines, "keys": found.ok()}));
     }
 }
 
-fn edited(line: &StatementLine, edit: impl FnOnce(&mut TopicPage)) -> StatementLine {
+pub fn edited(line: &StatementLine, edit: impl FnOnce(&mut TopicPage)) -> StatementLine {
     let StatementLine::Checkpointed { first, mut page } = line.clone() else { unreachable!() };
     edit(&mut page);
     StatementLine::Checkpointed { first, page }
@@ -213,7 +223,7 @@ fn with_mirrors(vectors: &mut Vectors) {
 }
 
 /// Has the holders of `secrets` end the newest epoch of `cluster` with the block `last`.
-fn hand_over(
+pub fn hand_over(
     cluster: &mut Cluster,
     secrets: &[SecretKeys],
     last: &FullBlock,
