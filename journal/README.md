@@ -120,6 +120,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [bursts-and-cancels](bursts-and-cancels.md) | A connection that has made no request is cheap, so it may have any free place. |
 | [hung-logs-and-disks](hung-logs-and-disks.md) | A log goes through a queue that drops lines, and a watch on each call shows a disk that hangs. |
 | [exporter-and-postgresql-settings](exporter-and-postgresql-settings.md) | The exporter turns off the server's timeouts for its session, and says where it differs from libpq. |
+| [sealing-the-export](sealing-the-export.md) | Triggers break a seal at any foreign load, and only an operator's command makes one, so the exporter guesses nothing. |
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
 | [gateway-chain](gateway-chain.md) | A gateway signs a chain of batches, and its folder is only a cache of the log, with 104 bytes a key. |
 | [gateway-pacing](gateway-pacing.md) | Gateways that moved whenever a save was late kept the log slow. A late batch now races through a second validator, and uploads go by the link. |

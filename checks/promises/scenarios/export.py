@@ -43,6 +43,8 @@ class Database:
         self.world, self.folder = world, world.root / "database"
         debian = max(Path("/usr/lib/postgresql").glob("*/bin"), default="/usr/bin")
         self.programs = Path(os.environ.get("POSTGRES_BIN", debian))
+        # The program for whose exporters the tables are prepared.
+        self.release = self.release_of_backup = None
         self.folder.mkdir()
         os.chown(self.folder, NOBODY, NOBODY)
         settings = "-U tidelog --no-sync --locale=C".split()
@@ -65,8 +67,23 @@ class Database:
         if (backup := self.folder.with_suffix(".backup")).exists():
             copy(backup, self.folder)
             shutil.rmtree(backup)
+            self.release = self.release_of_backup
         else:
             copy(self.folder, backup)
+            self.release_of_backup = self.release
+
+    def prepare(self, release: Path, table: str, *flags):
+        """Does what an operator does once, before the exporters of `release` write `table`."""
+        if subprocess.run([release, "export-tables", "--help"], capture_output=True).returncode:
+            # An earlier release makes its own tables, and this is the manual's step for a rollback.
+            self.sql(f"DROP FUNCTION {table}_unseal CASCADE")
+            self.sql(f"UPDATE {table}_position SET seal = txid_current()")
+        else:
+            end = self.sql(f"SELECT next_slot FROM {table}_position").strip()
+            step = ["create", "--cluster", self.world.cluster, *flags]
+            step = ["adopt", "--next-slot", end] if end else step
+            run(release, "export-tables", *step, "--database", url(), "--table", table)
+        self.sql("CHECKPOINT")
 
     def note_table(self, table: str, topic: str | None, since=0, current_at=None) -> int:
         """Notes its rows from the slot `since` on, and returns its position."""
@@ -94,9 +111,21 @@ def racing_exporters(world, dice):
                 "--synchronous_commit=off", "--shared_buffers=16MB", "--max_wal_size=64MB"
             )
         else:
-            table = exporters[name]
-            flags = "--follow", "--table", table, *["--topic", TABLES[table]] * bool(TABLES[table])
-            world.spawn(name, world.tidelog, *export, *flags)
+            flags = "--follow", "--table", exporters[name], *topic_flags(exporters[name])
+            world.spawn(name, database.release, *export, *flags)
+
+    def topic_flags(table):
+        return ["--topic", TABLES[table]] * bool(TABLES[table])
+
+    def follow_the_release():
+        """All exporters change their release together, as the manual says."""
+        if (release := world.tidelog) != database.release:
+            world.kill(*(name for name in exporters if name in world.processes))
+            for table in TABLES:
+                database.prepare(release, table, *topic_flags(table))
+            database.release = release
+            for name in exporters:
+                start(name)
 
     def upset(victim):
         if victim == "database":
@@ -115,9 +144,9 @@ def racing_exporters(world, dice):
     def has_reached(table, end):
         return int(database.sql(f"SELECT next_slot FROM {table}_position").strip() or 0) >= end
 
-    for name in "database", *exporters:
-        start(name)
+    start("database")
     for _ in clients.turns(world, 2.5):
+        follow_the_release()
         for table, topic in TABLES.items():
             positions[table] = (
                 database.note_table(table, topic, positions[table]) or positions[table]
@@ -125,8 +154,11 @@ def racing_exporters(world, dice):
         if not world.calm:
             upset(dice.choice(["database", *exporters]))
 
+    follow_the_release()
     sent, end = world.now(), world.status(world.nodes[0]).get("retrieved", 0)
-    done = world.command(*export, "--table", "late", "--from", max(0, end - 2000))
+    late = "late", "--from", max(0, end - 2000)
+    database.prepare(database.release, *late)
+    done = world.command(*export, "--table", *late)
     if world.expect("N32", "an export with no faults", done.returncode, 0):
         database.note_table("late", None, current_at=sent)
     for table, topic in TABLES.items():
@@ -163,6 +195,8 @@ def exporter(world):
         world.expect("N33", f"{what} is refused: {done.stderr[-200:]!r}", says_why, True)
         world.expect("N33", f"{what} shows the password", "secret" in done.stderr, False)
 
+    is_refused("a database without tables", "export-tables create", export(url()))
+    database.prepare(world.tidelog, "tidelog")
     world.expect("N33", "a first export", export(url()).returncode, 0)
     before = tables()
     assert len(before) == 3, before
@@ -182,6 +216,15 @@ def exporter(world):
     world.expect("N33", "the table is as it was", tables() == before, True)
     world.expect("N33", "the control exits with", export(url(host), *true_ca).returncode, 0)
     world.expect("N33", "the control adds its row", len(tables()), 4)
+
+    database.sql("CREATE TABLE old AS TABLE tidelog; TRUNCATE tidelog")
+    database.sql("INSERT INTO tidelog TABLE old")
+    clients.insist(world, 0, "four", 100)
+    is_refused("a table that somebody has loaded", "export-tables adopt", export(url()))
+    world.expect("N33", "the loaded table gets no row", len(tables()), 4)
+    database.prepare(world.tidelog, "tidelog")
+    world.expect("N33", "once it is adopted, the export exits with", export(url()).returncode, 0)
+    world.expect("N33", "the adopted table gets its row", len(tables()), 5)
     clients.finish(world)
 
 

@@ -63,6 +63,9 @@ enum Command {
     Statement(statement::Args),
     /// Copy the log into PostgreSQL, with each payment once
     Export(export::Args),
+    /// Create the tables for `export`, or adopt them after a restore or an upgrade
+    #[command(subcommand)]
+    ExportTables(export::setup::Command),
     /// Show what every validator says about itself, and fail if there is no quorum
     Status(status::Args),
     /// Take part in founding a cluster, with no trusted party, or change its mirrors
@@ -121,6 +124,7 @@ fn run(command: Command) -> Result<()> {
         Command::Statement(args) => unless_output_closed(block_on(statement::run(args))),
         Command::Status(args) => unless_output_closed(block_on(status::run(args))),
         Command::Export(args) => block_on(export::run(args)),
+        Command::ExportTables(command) => block_on(export::setup::run(command)),
         Command::Found(args) => found::run(args),
         Command::Charter(command) => unless_output_closed(block_on(charter::run(command))),
         Command::Token(args) => token::run(args),

@@ -175,6 +175,7 @@ impl Bench {
         }
         if args.export {
             let postgres = Postgres::running(cluster.spare_port() + 1);
+            cluster.ok(&["export-tables", "create", "--database", &postgres.address()]);
             let watch = Stopwatch::start(Spender::Commands);
             cluster.ok(&["export", "--database", &postgres.address()]);
             println!("exported: {}", watch.report(count));

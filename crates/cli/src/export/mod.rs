@@ -2,13 +2,17 @@
 //!
 //! The exporter needs nothing of its own. It takes its position from the database each time that it
 //! connects, and every write is safe by itself (see [`table`]), so it may die at any moment. While one
-//! write is under way it gathers the next. `docs/export.md` is the user's guide.
+//! write is under way it gathers the next. It writes only under a [`seal`], which only [`setup`] makes.
+//! `docs/export.md` is the user's guide.
 
 mod address;
 mod database;
 mod frozen;
 mod hosts;
-mod restores;
+mod names;
+mod position;
+mod seal;
+pub mod setup;
 mod table;
 mod tls;
 mod watch;
@@ -32,15 +36,16 @@ use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
 use crate::state;
 use database::{Database, is_passing, state_of};
-use restores::Restored;
-use table::{Incomplete, Names, Rows, Source, Table, Written};
+use names::Names;
+use seal::Unsealed;
+use table::{Rows, Source, Table, Written};
 use watch::{Patience, Watch};
 
 /// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
 const GATHERING: Duration = Duration::from_millis(100);
 /// It stops gathering at this size. With the write under way, that bounds the memory.
 const WRITE_BYTES: usize = 16 << 20;
-/// With nothing to write, the position is still looked at this often: a restore may have moved it back.
+/// With nothing to write, the position is still looked at this often: a failover may have moved it back.
 const IDLE_CHECK: Duration = Duration::from_secs(2);
 /// With nothing to read, the last slot is proven again this often.
 const FORK_CHECK: Duration = Duration::from_secs(10);
@@ -50,7 +55,7 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
 pub struct Args {
     #[command(flatten)]
     database: Database,
-    /// The table for the rows. It is created, and so is NAME_position
+    /// The table for the rows, which `tidelog export-tables create` has made
     #[arg(long, default_value = "tidelog", value_name = "[SCHEMA.]NAME")]
     table: Names,
     /// Export only the payments with this topic
@@ -61,7 +66,7 @@ pub struct Args {
     // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
     #[arg(long)]
     unsigned: bool,
-    /// Where a new table begins [default: 0]
+    /// Refuse a table that does not begin here
     #[arg(long, value_name = "SLOT")]
     from: Option<u64>,
     /// Go on for ever and outlast failures, instead of ending with all that was saved before now
@@ -94,14 +99,14 @@ async fn connect_and_export(args: Args) -> Result<()> {
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
     let options = Options { failover: access.node.is_none(), memos, proofs, ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
-    let table = Table { names: &names, source: &source, triggers: Default::default() };
+    let table = Table { names: &names, source: &source };
     let mut export = Export {
         client: mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?,
         table,
         unsigned,
         follow,
         rows: 0,
-        tables: Tables::Unseen,
+        has_opened: false,
     };
 
     let (mut has_connected, mut reported) = (false, String::new());
@@ -124,10 +129,11 @@ async fn connect_and_export(args: Args) -> Result<()> {
                     Ok(next) => break next,
                     Err(error) => {
                         given_up.extend((!follow).then_some(session.name));
-                        if export.tables != Tables::Awaited {
+                        let is_awaited = export.awaits_tables(&error);
+                        if !is_awaited {
                             reported.clear();
                         }
-                        (export.awaits_tables(&error) || is_passing(&error), error)
+                        (is_awaited || is_passing(&error), error)
                     }
                 }
             }
@@ -162,29 +168,16 @@ struct Export<'a> {
     follow: bool,
     /// How many this process knows that it has written.
     rows: u64,
-    tables: Tables,
-}
-
-/// What this process knows of its tables. Once it has seen them it never creates them, since a restore may be
-/// about to bring them back without the rows that their owner has dealt with.
-#[derive(Clone, Copy, PartialEq)]
-enum Tables {
-    Unseen,
-    Seen,
-    Awaited,
+    /// Whether the tables have once been fit for a write.
+    has_opened: bool,
 }
 
 impl Export<'_> {
     /// Whether `error` is what a restore looks like: the tables come back first, then their rows, triggers and rights.
-    fn awaits_tables(&mut self, error: &anyhow::Error) -> bool {
+    fn awaits_tables(&self, error: &anyhow::Error) -> bool {
         // The class of errors about missing objects and rights, also those that a trigger needs.
         let is_of_schema = state_of(error).is_some_and(|it| it.code().starts_with("42"));
-        let is_awaited = error.is::<Restored>()
-            || self.tables != Tables::Unseen && (is_of_schema || error.is::<Incomplete>());
-        if is_awaited {
-            self.tables = Tables::Awaited;
-        }
-        is_awaited
+        error.is::<Unsealed>() || self.has_opened && is_of_schema
     }
 
     /// Exports until the log ends or something fails, and returns the table's position.
@@ -193,10 +186,9 @@ impl Export<'_> {
         connection: &mut tokio_postgres::Client,
         watch: Watch<'_>,
     ) -> Result<Slot> {
-        let open = self.table.open(connection, self.tables == Tables::Unseen);
-        let (first, position) = watch.over(open).await?;
+        let (first, position) = watch.over(self.table.open(connection)).await?;
         let from = position.next;
-        self.tables = Tables::Seen;
+        self.has_opened = true;
         // A table that has begun before the cut-over goes on across it.
         self.unsigned |= self.table.source.topic.is_none() || first < from;
         if self.follow {

@@ -40,7 +40,8 @@ enum Target {
 impl Crate {
     pub fn parse(src: &Path) -> Self {
         let mut parsed = Self { src: src.to_owned(), modules: BTreeMap::new() };
-        parsed.add_file(Vec::new(), "lib.rs".into());
+        let root = if src.join("lib.rs").exists() { "lib.rs" } else { "main.rs" };
+        parsed.add_file(Vec::new(), root.into());
         parsed
     }
 

@@ -9,8 +9,8 @@ use petgraph::graphmap::DiGraphMap;
 
 use crate::graph::Crate;
 
-const WITHOUT_CIRCLES: [&str; 7] =
-    ["protocol", "listener", "node", "client", "ceremony", "chain", "gateway"];
+const WITHOUT_CIRCLES: [&str; 8] =
+    ["protocol", "listener", "node", "client", "ceremony", "chain", "gateway", "cli"];
 /// The modules of `protocol` in which a mistake can break a promise.
 const RULES: [&str; 7] =
     ["dispersal", "agreement", "ledger", "recovery", "handover", "retrieval", "mirroring"];

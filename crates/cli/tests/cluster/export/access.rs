@@ -5,6 +5,7 @@ use std::process::Command;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
+use super::database;
 use super::postgres::Postgres;
 use crate::harness::Cluster;
 
@@ -49,6 +50,10 @@ fn it_verifies_the_server_and_takes_no_password_from_the_command_line() {
         ("wrong", "barley\n".into()),
     ];
     files.iter().for_each(|(name, text)| fs::write(cluster.path(name), text).unwrap());
+
+    let as_clerk = format!("--database=postgresql://clerk@localhost:{port}/postgres");
+    let secrets = ["--database-ca=ours.pem", "--database-password-file=right"];
+    cluster.ok(&[&["export-tables", "create", &as_clerk], &secrets[..]].concat());
 
     let run = |who: &str, flags: &str, variables: &[(&str, &str)]| {
         let mut command = cluster.command(&["export"]);
@@ -117,7 +122,7 @@ fn it_verifies_the_server_and_takes_no_password_from_the_command_line() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_server_that_is_not_named_as_local_must_have_tls_unless_the_address_says_otherwise() {
     let cluster = Cluster::running(4);
-    let _postgres = Postgres::running(cluster.spare_port());
+    let _postgres = database(&cluster);
     let address =
         format!("host=db.example hostaddr=127.0.0.1 user=postgres port={}", cluster.spare_port());
     let refusal = cluster.refusal(&["export", "--follow", "--database", &address]);
@@ -187,8 +192,10 @@ fn export_bound(options: &str) -> Result<(), String> {
         "host=localhost port={} user=postgres channel_binding=require",
         cluster.spare_port()
     );
-    let mut export =
-        cluster.command(&["export", "--database", &address, "--database-ca", "ca.pem"]);
-    let output = export.env("PGPASSWORD", "sesame").output().unwrap();
-    output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
+    [&["export-tables", "create"][..], &["export"]].into_iter().try_for_each(|step| {
+        let mut command = cluster.command(step);
+        command.args(["--database", &address, "--database-ca", "ca.pem"]);
+        let output = command.env("PGPASSWORD", "sesame").output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
+    })
 }

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use super::Postgres;
+use super::{Postgres, create};
 use crate::gateway::harness::{App, insist, position};
 use crate::harness::{Cluster, Process, get, until};
 
@@ -113,6 +113,8 @@ async fn each_kind_of_charter_passes_under_load_and_every_program_then_restarts_
             .start(&format!("node-{node}"), format!("{command} --config={}", cluster.config(node)));
     }
     (0..7).for_each(|node| cluster.until_ready(node));
+    create(&cluster, &postgres, &["--table=whole"]);
+    create(&cluster, &postgres, &["--table=bob", "--topic=bob"]);
     let export = format!("export --follow --database={}", postgres.address());
     fleet.start("all", format!("{export} --table=whole"));
     fleet.start("bob", format!("{export} --table=bob --topic=bob --mirror=mirror-6"));

@@ -1,7 +1,6 @@
 //! An exporter whose table holds what the validators now contradict.
 
-use super::postgres::Postgres;
-use super::{Exporter, export, refusal};
+use super::{Exporter, create, database, export, refusal};
 use crate::harness::{Cluster, until};
 use crate::readers::forks::{fork, outgrow, start_with_backups};
 
@@ -10,10 +9,13 @@ use crate::readers::forks::{fork, outgrow, start_with_backups};
 fn an_exporter_ends_rather_than_add_the_rows_of_a_fork() {
     let mut cluster = Cluster::created(4);
     start_with_backups(&mut cluster);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     (0..20).for_each(|number| drop(cluster.submit(0, &format!("lost {number}"))));
     let checkpointed = ["--table", "checkpointed", "--topic", "bob"];
     let attested = ["--table", "attested", "--topic", "bob", "--signers", "0"];
+    for flags in [&checkpointed[..], &attested[..4]] {
+        create(&cluster, &postgres, flags);
+    }
     let tables = [&[][..], &checkpointed, &attested];
     tables.iter().for_each(|flags| drop(export(&cluster, &postgres, flags)));
     let mut follower = Exporter::start(&cluster, &postgres, &[]);

@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::net::sockopt::set_socket_recv_buffer_size;
 
 use super::load::{client, expected, save};
-use super::postgres::Postgres;
-use super::{Exporter, assert_rows, export};
+use super::{Exporter, assert_rows, database, export};
 use crate::harness::{Cluster, TIMEOUT, until};
 use crate::signing::block_on;
 
@@ -87,7 +86,7 @@ impl Proxy {
 
 fn a_follower_outlasts_a_connection_that_hangs_at(word: &'static [u8]) {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     cluster.submit(1, "pay alice 10");
     let proxy = Arc::new(Proxy::losing_at(word));
@@ -116,7 +115,7 @@ fn a_follower_outlasts_a_connection_that_hangs_in_a_copy() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_single_run_tries_again_after_a_write_that_a_full_pooler_let_it_not_ask_after() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     cluster.submit(1, "pay alice 10");
     let proxy = Arc::new(Proxy { has_one_place: true, ..Proxy::losing_at(b"PGCOPY") });
     let port = proxy.clone().start(cluster.spare_port());
@@ -129,7 +128,7 @@ fn a_single_run_tries_again_after_a_write_that_a_full_pooler_let_it_not_ask_afte
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn it_ends_after_two_tries_if_that_pooler_loses_every_write() {
     let cluster = Cluster::running(4);
-    let _postgres = Postgres::running(cluster.spare_port());
+    let _postgres = database(&cluster);
     cluster.submit(1, "pay alice 10");
     let proxy = Proxy { has_one_place: true, loses_all: true, ..Proxy::losing_at(b"PGCOPY") };
     let mut exporter = after_two_tries_behind(proxy, &cluster);
@@ -142,7 +141,7 @@ fn it_ends_after_two_tries_if_that_pooler_loses_every_write() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn but_not_while_the_server_is_still_at_work_on_one() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     cluster.submit(1, "pay alice 10");
     postgres.query(
@@ -173,7 +172,7 @@ fn but_not_while_the_server_is_still_at_work_on_one() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn nor_while_a_thin_link_is_still_taking_its_rows() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     let large = (0..150).map(|number| vec![number; 100_000].into());
     block_on(async { save(&client(&cluster, 1)(), large.collect()).await });
     let per_byte = Duration::from_micros(9);
@@ -199,7 +198,7 @@ fn after_two_tries_behind(proxy: Proxy, cluster: &Cluster) -> Exporter {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_frozen_host_does_not_hide_the_primary_behind_it() {
     let cluster = Cluster::running(4);
-    let _postgres = Postgres::running(cluster.spare_port());
+    let _postgres = database(&cluster);
     cluster.submit(1, "pay alice 10");
     // The kernel accepts connections for it, and nobody reads them.
     let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -212,7 +211,7 @@ fn a_frozen_host_does_not_hide_the_primary_behind_it() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_refusal_names_the_failure_of_each_host() {
     let cluster = Cluster::created(4);
-    let _postgres = Postgres::running(cluster.spare_port());
+    let _postgres = database(&cluster);
     let address = format!("host=127.0.0.1,/nowhere port={} user=nobody", cluster.spare_port());
     let refusal = cluster.refusal(&["export", "--database", &address]);
     assert!(refusal.contains("role \"nobody\" does not exist"), "{refusal}");
@@ -223,7 +222,7 @@ fn a_refusal_names_the_failure_of_each_host() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_write_waits_in_its_session_for_as_long_as_an_index_is_built() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     cluster.submit(1, "pay alice 10");
     let _builder = postgres.begin_index();
@@ -248,7 +247,7 @@ fn a_write_waits_in_its_session_for_as_long_as_an_index_is_built() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn so_does_a_large_one_for_as_long_as_a_trigger_takes() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     let large = (0..150).map(|number| vec![number; 100_000].into());
     block_on(async { save(&client(&cluster, 1)(), large.collect()).await });
@@ -283,7 +282,7 @@ fn refusing_host() -> u16 {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn the_refusal_of_another_host_does_not_keep_it_waiting_for_a_silent_one() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     cluster.submit(1, "pay alice 10");
     let proxy = Arc::new(Proxy { has_one_place: true, ..Proxy::losing_at(b"PGCOPY") });
     let (other, own) = (refusing_host(), proxy.clone().start(cluster.spare_port()));
@@ -299,7 +298,7 @@ fn the_refusal_of_another_host_does_not_keep_it_waiting_for_a_silent_one() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn nor_does_a_password_that_cannot_be_read() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     cluster.submit(1, "pay alice 10");
     let proxy = Arc::new(Proxy::losing_at(b"PGCOPY"));
     let port = proxy.clone().start(cluster.spare_port());
@@ -320,7 +319,7 @@ fn nor_does_a_password_that_cannot_be_read() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn that_of_its_own_host_lets_a_slow_write_go_on() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     cluster.submit(1, "pay alice 10");
     postgres.query(

@@ -5,6 +5,8 @@ mod charters;
 mod forks;
 mod hangs;
 mod load;
+mod migrations;
+mod partitions;
 mod payers;
 mod postgres;
 mod restores;
@@ -60,6 +62,30 @@ impl Exporter {
     }
 }
 
+/// A running server that has the tables for a plain `tidelog export`.
+fn database(cluster: &Cluster) -> Postgres {
+    let postgres = Postgres::running(cluster.spare_port());
+    create(cluster, &postgres, &[]);
+    postgres
+}
+
+fn create(cluster: &Cluster, postgres: &Postgres, args: &[&str]) {
+    cluster.ok(&[&["export-tables", "create", "--database", &postgres.address()], args].concat());
+}
+
+/// Runs `export-tables adopt`, and returns its refusal if there is one.
+fn adopt(cluster: &Cluster, postgres: &Postgres, next: u64, args: &[&str]) -> Result<(), String> {
+    let mut command =
+        cluster.command(&["export-tables", "adopt", "--database", &postgres.address()]);
+    let output = command.arg(format!("--next-slot={next}")).args(args).output().unwrap();
+    output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+}
+
+/// Adopts tables whose position is right.
+fn adopt_as_they_are(cluster: &Cluster, postgres: &Postgres) {
+    adopt(cluster, postgres, postgres.next_slot("tidelog").unwrap(), &[]).unwrap();
+}
+
 fn export(cluster: &Cluster, postgres: &Postgres, args: &[&str]) -> String {
     cluster.ok(&[&["export", "--database", &postgres.address()], args].concat())
 }
@@ -84,6 +110,8 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
     // So a crash also loses writes that were confirmed, as a failover to a standby does.
     postgres.configure("synchronous_commit = off\nwal_writer_delay = 10s");
     postgres.start();
+    create(&cluster, &postgres, &[]);
+    create(&cluster, &postgres, &["--table", "alice", "--topic", "alice", "--from", "20"]);
     export(&cluster, &postgres, &[]);
     // These make most kills fall after the COPY, or into the commit.
     postgres.query(
@@ -147,7 +175,7 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_copy_of_a_payment_that_an_earlier_run_exported_gets_no_row() {
     let cluster = before_the_cut_over();
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     let from_the_start = Validity { expiry: Slot(999), lifetime: 1000 };
     let payment = Payment::new(from_the_start, b"key", ["bob"], b"\0'\\\xff").unwrap();
     let submit = |node| {
@@ -174,6 +202,8 @@ fn it_waits_for_a_database_that_is_not_up_and_refills_one_that_is_restored() {
     let mut exporter = Exporter::start(&cluster, &postgres, &[]);
     until("it has tried", || exporter.logged().contains("waiting for the database"));
     postgres.start();
+    until("it misses its tables", || exporter.logged().contains("export-tables create"));
+    create(&cluster, &postgres, &[]);
     for text in ["first", "second"] {
         cluster.submit(1, text);
     }
@@ -182,6 +212,8 @@ fn it_waits_for_a_database_that_is_not_up_and_refills_one_that_is_restored() {
 
     // The log is idle, and the connection stays.
     postgres.query("UPDATE tidelog_position SET next_slot = 0; DELETE FROM tidelog");
+    until("it has noticed", || exporter.logged().contains("export-tables adopt"));
+    adopt(&cluster, &postgres, 0, &[]).unwrap();
     exporter.until_beyond(&postgres, "tidelog", all.next - 1);
     assert_rows(&postgres, "tidelog", &all.rows);
 }
@@ -190,7 +222,8 @@ fn it_waits_for_a_database_that_is_not_up_and_refills_one_that_is_restored() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn it_leaves_a_frozen_validator_and_waits_for_its_only_one() {
     let mut cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
+    create(&cluster, &postgres, &["--table", "pinned"]);
     let mut pinned = cluster.command(&["export", "--follow", "--node", "0", "--table", "pinned"]);
     let _pinned = Process(pinned.env("TIDELOG_DATABASE", postgres.address()).spawn().unwrap());
     let mut exporter = Exporter::start(&cluster, &postgres, &[]);
@@ -212,7 +245,7 @@ fn it_leaves_a_frozen_validator_and_waits_for_its_only_one() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_table_of_anything_else_is_refused_and_left_alone() {
     let (cluster, other) = (Cluster::running(4), Cluster::created(4));
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     cluster.submit(1, "pay alice 10");
     export(&cluster, &postgres, &[]);
     let contents = || postgres.query("SELECT * FROM tidelog, tidelog_position");
@@ -220,6 +253,8 @@ fn a_table_of_anything_else_is_refused_and_left_alone() {
     assert!(refusal(&other, &postgres, &["--follow"]).contains("a copy of another cluster"));
     assert!(refusal(&cluster, &postgres, &["--topic", "bob"]).contains("holds the whole log"));
     assert!(refusal(&cluster, &postgres, &["--from", "5"]).contains("begins at slot 0"));
+    let again = cluster.refusal(&["export-tables", "create", "--database", &postgres.address()]);
+    assert!(again.contains("exists already"), "{again}");
     assert_eq!(contents(), before);
 
     postgres.query("CREATE SCHEMA bank; CREATE TABLE bank.accounts (); DROP TABLE tidelog");
@@ -228,10 +263,12 @@ fn a_table_of_anything_else_is_refused_and_left_alone() {
             .contains("unknown what it holds")
     );
     assert!(refusal(&cluster, &postgres, &[]).contains("is gone"));
+    create(&cluster, &postgres, &["--table", "bank.order"]);
     assert!(export(&cluster, &postgres, &["--table", "bank.order"]).starts_with("exported 1 rows"));
 
     // "To start over, drop both tables."
     postgres.query("DROP TABLE tidelog_position");
+    create(&cluster, &postgres, &[]);
     assert!(export(&cluster, &postgres, &[]).starts_with("exported 1 rows"));
 }
 
@@ -239,7 +276,7 @@ fn a_table_of_anything_else_is_refused_and_left_alone() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_spare_gets_past_an_exporter_that_is_frozen_in_a_copy() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     let _frozen = postgres
         .silent_session("BEGIN; SELECT FROM tidelog_position FOR UPDATE; COPY tidelog FROM STDIN");

@@ -130,9 +130,11 @@ impl Postgres {
         self.run("pg_restore", &format!("{options} dump"));
     }
 
-    fn run(&self, program: &str, args: &str) {
+    pub fn run(&self, program: &str, args: &str) {
         let mut command = self.program(program);
-        let output = command.args(["-d", &self.address()]).args(args.split(' ')).output().unwrap();
+        // `pg_repack` takes no URL.
+        let server = format!("-h 127.0.0.1 -p {} -U postgres -d postgres", self.port);
+        let output = command.args(server.split(' ')).args(args.split(' ')).output().unwrap();
         assert!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
     }
 

@@ -2,15 +2,16 @@
 
 use std::fs;
 
+use super::migrations::VERSION_3;
 use super::postgres::Postgres;
-use super::{Exporter, export, refusal};
+use super::{Exporter, adopt, adopt_as_they_are, create, database, export, refusal};
 use crate::harness::{Cluster, until};
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn an_exporter_waits_for_its_tables_while_a_dump_is_restored() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     let slot = |line: String| line.split('.').next().unwrap().parse().unwrap();
     let mut exporter = Exporter::start(&cluster, &postgres, &[]);
     exporter.until_beyond(&postgres, "tidelog", slot(cluster.submit(0, "booked")));
@@ -27,38 +28,43 @@ fn an_exporter_waits_for_its_tables_while_a_dump_is_restored() {
             exporter.logged().contains(text)
         });
     };
-    until_logged("have gone");
+    until_logged("do not exist");
     postgres.query(
         "CREATE TABLE tidelog (LIKE dump.tidelog);
          CREATE TABLE tidelog_position (LIKE dump.tidelog_position INCLUDING ALL)",
     );
     until_logged("must have exactly one row");
     postgres.query("INSERT INTO tidelog_position SELECT * FROM dump.tidelog_position");
-    until("it misses the key", || exporter.logged().contains("a primary key is still missing"));
+    until("it has noticed", || exporter.logged().contains(ADOPT));
     postgres.query("ALTER TABLE tidelog ADD PRIMARY KEY (slot, index)");
+    assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT));
+    adopt_as_they_are(&cluster, &postgres);
     exporter.until_beyond(&postgres, "tidelog", unbooked);
     assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM tidelog"), "unbooked");
 }
 
-/// What the manual tells an operator to run once a restore is over.
-const RESTORE_IS_OVER: &str = "UPDATE \"tidelog_position\" SET seal = txid_current()";
+/// What an operator is told to run once a restore is over.
+pub const ADOPT: &str = "export-tables adopt --next-slot SLOT";
 const TRIGGER: &str =
     "CREATE TRIGGER book AFTER INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION book()";
 
 /// A database whose trigger adds each payment to a wallet, at the rate in a materialized view.
 fn bank() -> (Cluster, Postgres) {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
-    export(&cluster, &postgres, &[]);
+    let postgres = database(&cluster);
+    add_books(&postgres);
+    (cluster, postgres)
+}
+
+fn add_books(postgres: &Postgres) {
     postgres.query(&format!(
         "CREATE TABLE wallet AS SELECT 0 AS payments; CREATE MATERIALIZED VIEW rates AS SELECT 1 AS rate;
          CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql
          AS 'BEGIN UPDATE wallet SET payments = payments + (TABLE rates); RETURN NULL; END'; {TRIGGER}"
     ));
-    (cluster, postgres)
 }
 
-fn follower(cluster: &Cluster, postgres: &Postgres) -> Exporter {
+pub fn follower(cluster: &Cluster, postgres: &Postgres) -> Exporter {
     let exporter = Exporter::start(cluster, postgres, &[]);
     until("it follows", || exporter.logged().contains("exporting to"));
     exporter
@@ -78,13 +84,13 @@ fn assert_booked_after(
     until("it has noticed", || {
         exporter.assert_running();
         assert!(!is_exported(postgres), "it has written into a half-restored database");
-        exporter.logged().contains(RESTORE_IS_OVER)
+        exporter.logged().contains(ADOPT)
     });
-    assert!(refusal(cluster, postgres, &[]).contains(RESTORE_IS_OVER), "a new process knows too");
+    assert!(refusal(cluster, postgres, &[]).contains(ADOPT), "a new process knows too");
     finish();
-    assert!(refusal(cluster, postgres, &[]).contains(RESTORE_IS_OVER));
+    assert!(refusal(cluster, postgres, &[]).contains(ADOPT));
     assert!(!is_exported(postgres));
-    postgres.query(RESTORE_IS_OVER);
+    adopt_as_they_are(cluster, postgres);
     until("it goes on", || is_exported(postgres));
     assert_eq!(postgres.query("TABLE wallet"), "1");
 }
@@ -157,12 +163,13 @@ fn an_exporter_waits_for_its_triggers_at_a_new_server() {
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn a_new_trigger_a_full_vacuum_and_a_crash_are_not_taken_for_a_restore() {
+fn a_new_trigger_a_full_vacuum_a_new_column_and_a_crash_are_not_taken_for_a_restore() {
     let (cluster, mut postgres) = bank();
     let mut exporter = follower(&cluster, &postgres);
     let renamed = TRIGGER.replace("TRIGGER book", "TRIGGER renamed");
     postgres.query(&format!("DROP TRIGGER book ON tidelog; {renamed}"));
     postgres.query("VACUUM (FULL, FREEZE) tidelog, tidelog_position");
+    postgres.query("ALTER TABLE tidelog_position ADD noted timestamptz DEFAULT clock_timestamp()");
     postgres.kill();
     postgres.start();
     cluster.submit(0, "pay alice");
@@ -177,40 +184,53 @@ fn a_new_trigger_a_full_vacuum_and_a_crash_are_not_taken_for_a_restore() {
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn tables_are_neither_created_nor_refilled_while_a_restore_is_connected() {
+fn pg_repack_does_not_stop_the_export() {
+    let (cluster, postgres) = bank();
+    postgres.query("CREATE EXTENSION pg_repack");
+    let mut exporter = follower(&cluster, &postgres);
+    let files = "SELECT pg_relation_filenode('tidelog'), pg_relation_filenode('tidelog_position')";
+    for payments in ["1", "2"] {
+        let before = postgres.query(files);
+        postgres.run("pg_repack", "--no-kill-backend");
+        let after = postgres.query(files);
+        assert!(before.split('|').zip(after.split('|')).all(|(old, new)| old != new));
+        cluster.submit(0, &format!("payment {payments}"));
+        until("it goes on", || {
+            exporter.assert_running();
+            assert!(!exporter.logged().contains(ADOPT), "{}", exporter.logged());
+            postgres.query("TABLE wallet") == payments
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_neither_creates_tables_nor_goes_on_in_restored_ones_that_have_no_trigger() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
-    let sleeper = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-    let assert_refused_beside = |program: &str| {
-        let _session = postgres
-            .silent_session(&format!("SET application_name = {program}; SELECT pg_sleep(1000)"));
-        until("it is connected", || postgres.query(&format!("SELECT count(*) {sleeper}")) == "1");
-        let refused = refusal(&cluster, &postgres, &[]);
-        assert!(refused.contains(&format!("{program} is")), "{refused}");
-        postgres.query(&format!("SELECT pg_terminate_backend(pid) {sleeper}"));
-        until("it has gone", || postgres.query(&format!("SELECT count(*) {sleeper}")) == "0");
-    };
-    let until_exported = || {
-        let mut command = cluster.command(&["export", "--database", &postgres.address()]);
-        // The server ends a session a moment after its program has.
-        until("it exports", || command.output().unwrap().status.success());
-    };
-    assert_refused_beside("pg_restore");
-    until_exported();
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it waits", || exporter.logged().contains("export-tables create"));
+    assert!(refusal(&cluster, &postgres, &[]).contains("export-tables create"));
+    assert_eq!(postgres.query("SELECT count(*) FROM pg_class WHERE relname ~ 'tidelog'"), "0");
+
+    create(&cluster, &postgres, &[]);
     postgres.dump();
     postgres.restore("--clean");
     cluster.submit(0, "pay alice");
-    assert_refused_beside("pg_restore");
-    assert_refused_beside("psql");
-    until_exported();
-    assert!(is_exported(&postgres));
+    assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT));
+    assert!(!is_exported(&postgres));
+    adopt_as_they_are(&cluster, &postgres);
+    until("it goes on", || {
+        exporter.assert_running();
+        is_exported(&postgres)
+    });
 }
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn an_exporter_waits_for_another_tables_key_that_its_trigger_needs() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     let mut exporter = Exporter::start(&cluster, &postgres, &[]);
     until("it follows", || exporter.logged().contains("exporting to"));
     postgres.query(
@@ -230,26 +250,9 @@ fn an_exporter_waits_for_another_tables_key_that_its_trigger_needs() {
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn an_exporter_migrates_a_restored_dump_of_the_last_release() {
-    let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
-    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
-    until("it follows", || exporter.logged().contains("exporting to"));
-    postgres.query(
-        "ALTER TABLE tidelog_position DROP landmark, DROP seal, DROP triggers; UPDATE tidelog_position SET version = 3",
-    );
-    cluster.submit(0, "pay alice");
-    until("it goes on", || {
-        exporter.assert_running();
-        postgres.query("SELECT count(*) FROM tidelog") == "1"
-    });
-}
-
-#[test]
-#[ignore = "needs PostgreSQL: run checks/all"]
 fn an_exporter_waits_for_the_rights_that_a_restore_grants_last() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     let grant = "GRANT ALL ON tidelog, tidelog_position TO robot";
     postgres.query(&format!("CREATE ROLE robot LOGIN; {grant}"));
@@ -268,7 +271,7 @@ fn an_exporter_waits_for_the_rights_that_a_restore_grants_last() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_follower_exits_for_a_right_that_it_lacks_at_its_start() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     postgres.query("CREATE ROLE robot LOGIN; GRANT ALL ON tidelog_position TO robot");
     cluster.submit(0, "one");
@@ -279,40 +282,30 @@ fn a_follower_exits_for_a_right_that_it_lacks_at_its_start() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn an_exporter_that_starts_while_psql_loads_a_dump_of_the_last_release_waits() {
-    let (cluster, postgres) = bank();
-    postgres.query(
-        "ALTER TABLE tidelog_position DROP landmark, DROP seal, DROP triggers; UPDATE tidelog_position SET version = 3;
-         DROP TRIGGER book ON tidelog",
-    );
-    let _restore = postgres.silent_session("SELECT pg_sleep(1000)");
-    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-    until("it is connected", || postgres.query(sleepers) == "1");
-    cluster.submit(0, "pay alice");
-    cluster.command(&["export", "--database", &postgres.address()]).output().unwrap();
-    assert!(!is_exported(&postgres), "known issue: the row has passed by the trigger");
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it misses its tables", || exporter.logged().contains("do not exist"));
+    VERSION_3.create(&cluster, &postgres, "NULL");
+    assert_booked_after(|| add_books(&postgres), (&cluster, &postgres), exporter);
 }
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn old_rows_under_a_newer_position_are_refused_until_that_is_restored_too() {
-    let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
-    export(&cluster, &postgres, &[]);
-    postgres.dump();
-    cluster.submit(0, "pay alice");
-    export(&cluster, &postgres, &[]);
+    let (cluster, postgres) = one_row_after_a_dump();
     postgres.query("DROP TABLE tidelog");
     postgres.restore("-t tidelog");
     postgres.query("ALTER TABLE tidelog ADD PRIMARY KEY (slot, index)");
     let mut exporter = Exporter::start(&cluster, &postgres, &[]);
     until("it has noticed", || {
         assert!(!exporter.logged().contains("exporting to"), "it goes on behind a gap");
-        exporter.logged().contains("from the same backup")
+        exporter.logged().contains(ADOPT)
     });
-    postgres.restore("--clean --single-transaction");
+    postgres.restore("--clean --if-exists --single-transaction");
+    adopt_as_they_are(&cluster, &postgres);
     until("the gap is filled", || {
         exporter.assert_running();
         is_exported(&postgres)
@@ -321,79 +314,152 @@ fn old_rows_under_a_newer_position_are_refused_until_that_is_restored_too() {
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn the_operators_word_lets_no_row_pass_by_a_trigger_that_the_restore_has_left_out() {
+fn adopting_lets_no_row_pass_by_a_trigger_that_the_restore_has_left_out() {
     let (cluster, postgres) = bank();
     export(&cluster, &postgres, &[]);
+    let next = postgres.next_slot("tidelog").unwrap();
     postgres.dump();
     postgres.restore("--clean -t tidelog -t tidelog_position -t wallet");
     cluster.submit(0, "pay alice");
-    postgres.query(RESTORE_IS_OVER);
-    let refused = refusal(&cluster, &postgres, &[]);
+    let refused = adopt(&cluster, &postgres, next, &[]).unwrap_err();
     assert!(refused.contains("still lacks the trigger book"), "{refused}");
+    assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT));
 
     postgres.query(&TRIGGER.replace("TRIGGER book", "TRIGGER renamed"));
-    postgres.query(refused.split_once("transaction: ").unwrap().1);
+    adopt(&cluster, &postgres, next, &["--without-trigger=renamed"]).unwrap_err();
+    adopt(&cluster, &postgres, next, &["--without-trigger=book"]).unwrap();
     export(&cluster, &postgres, &[]);
     assert_eq!(postgres.query("TABLE wallet"), "1");
 }
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn a_role_that_may_see_no_sessions_exports_but_takes_no_restore_for_finished() {
+fn a_role_that_may_see_no_sessions_creates_exports_and_adopts() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
     postgres.query(
         "CREATE ROLE robot LOGIN; GRANT CREATE ON SCHEMA public TO robot;
          REVOKE SELECT ON pg_stat_activity FROM PUBLIC",
     );
-    let as_robot = ["export", "--database", &postgres.address().replace("postgres@", "robot@")];
-    assert!(cluster.refusal(&as_robot).contains("may not read pg_stat_activity"));
-    export(&cluster, &postgres, &[]);
-    postgres.query("GRANT ALL ON tidelog, tidelog_position TO robot");
-    cluster.ok(&as_robot);
+    let as_robot = format!("--database={}", postgres.address().replace("postgres@", "robot@"));
+    cluster.ok(&["export-tables", "create", &as_robot]);
     postgres.dump();
-    postgres.restore("--clean");
-    assert!(cluster.refusal(&as_robot).contains(RESTORE_IS_OVER));
-    postgres.query(RESTORE_IS_OVER);
-    cluster.ok(&as_robot);
-}
-
-#[test]
-#[ignore = "needs PostgreSQL: run checks/all"]
-fn a_follower_misses_its_trigger_after_a_restore_from_before_its_upgrade() {
-    let (cluster, postgres) = bank();
-    postgres.query(
-        "ALTER TABLE tidelog_position DROP landmark, DROP seal, DROP triggers;
-         UPDATE tidelog_position SET version = 3",
-    );
-    postgres.dump();
-    let mut exporter = follower(&cluster, &postgres);
-    postgres.restore("--clean -t tidelog -t tidelog_position -t wallet");
-    until("it has migrated them again", || {
-        exporter.assert_running();
-        exporter.logged().contains(RESTORE_IS_OVER)
-    });
-    assert!(exporter.logged().contains("still lacks the trigger book"), "{}", exporter.logged());
-
     cluster.submit(0, "pay alice");
-    postgres.query(TRIGGER);
-    postgres.query(RESTORE_IS_OVER);
-    until("it goes on", || is_exported(&postgres));
-    assert_eq!(postgres.query("TABLE wallet"), "1");
+    cluster.ok(&["export", &as_robot]);
+    postgres.restore("--clean");
+    assert!(cluster.refusal(&["export", &as_robot]).contains(ADOPT));
+    cluster.ok(&["export-tables", "adopt", &as_robot, "--next-slot=0"]);
+    cluster.ok(&["export", &as_robot]);
+    assert!(is_exported(&postgres));
 }
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-#[should_panic(expected = "known issue")]
-fn old_rows_in_a_truncated_table_leave_no_silent_gap() {
+fn a_follower_writes_nothing_after_a_restore_from_before_its_upgrade() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
-    export(&cluster, &postgres, &[]);
+    VERSION_3.create(&cluster, &postgres, "NULL");
+    add_books(&postgres);
+    postgres.dump();
+    adopt_as_they_are(&cluster, &postgres);
+    let exporter = follower(&cluster, &postgres);
+    postgres.restore("--clean -t tidelog -t tidelog_position -t wallet");
+    assert_booked_after(|| drop(postgres.query(TRIGGER)), (&cluster, &postgres), exporter);
+}
+
+/// Tables that were dumped while they were empty, and have one row by now.
+fn one_row_after_a_dump() -> (Cluster, Postgres) {
+    let cluster = Cluster::running(4);
+    let postgres = database(&cluster);
     postgres.dump();
     cluster.submit(0, "pay alice");
     export(&cluster, &postgres, &[]);
-    postgres.query("TRUNCATE tidelog");
-    postgres.restore("--data-only -t tidelog");
-    let run = cluster.run(&["export", "--database", &postgres.address()], b"");
-    assert!(!run.status.success() || is_exported(&postgres), "known issue: it exits with 0");
+    (cluster, postgres)
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn old_rows_in_a_truncated_table_leave_no_silent_gap() {
+    let (cluster, postgres) = one_row_after_a_dump();
+    for how in ["--data-only", "--data-only --disable-triggers"] {
+        postgres.query("TRUNCATE tidelog");
+        export(&cluster, &postgres, &[]);
+        postgres.restore(&format!("{how} -t tidelog"));
+        assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT), "{how}");
+        adopt(&cluster, &postgres, 0, &[]).unwrap();
+        export(&cluster, &postgres, &[]);
+        assert!(is_exported(&postgres));
+    }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_old_position_beside_deleted_rows_books_nothing_twice() {
+    let (cluster, postgres) = bank();
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    let booked = postgres.next_slot("tidelog").unwrap();
+    postgres.query("TRUNCATE tidelog_position");
+    postgres.restore("--data-only -t tidelog_position");
+    assert!(adopt(&cluster, &postgres, 0, &[]).unwrap_err().contains("exported again"));
+    postgres.query("DELETE FROM tidelog");
+    assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT));
+
+    adopt(&cluster, &postgres, booked, &[]).unwrap();
+    cluster.submit(0, "pay bob");
+    export(&cluster, &postgres, &[]);
+    postgres.query("DELETE FROM tidelog");
+    assert!(adopt(&cluster, &postgres, booked, &[]).unwrap_err().contains("is sealed"));
+    export(&cluster, &postgres, &[]);
+    assert_eq!(postgres.query("TABLE wallet"), "2");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn every_load_by_somebody_else_breaks_the_seal_even_before_the_first_run_after_adopting() {
+    let (cluster, postgres) = one_row_after_a_dump();
+    postgres.query("CREATE TABLE old AS TABLE tidelog");
+    let reload = "DELETE FROM tidelog; INSERT INTO tidelog TABLE old";
+    for load in [
+        reload.into(),
+        format!("SET session_replication_role = replica; {reload}"),
+        format!(
+            "ALTER TABLE tidelog DISABLE TRIGGER ALL; {reload};
+             ALTER TABLE tidelog ENABLE ALWAYS TRIGGER tidelog_seal_row,
+                 ENABLE ALWAYS TRIGGER tidelog_seal_statement"
+        ),
+        "MERGE INTO tidelog USING old ON false WHEN NOT MATCHED THEN INSERT (slot, index, data) \
+         VALUES (old.slot, 9, '')"
+            .into(),
+        "UPDATE tidelog_position SET next_slot = next_slot + 1".into(),
+        "DROP TABLE tidelog; CREATE TABLE tidelog AS TABLE old".into(),
+    ] {
+        postgres.query(&load);
+        assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT), "{load}");
+        adopt_as_they_are(&cluster, &postgres);
+    }
+    postgres.query("UPDATE tidelog SET data = ''; DELETE FROM tidelog; TRUNCATE tidelog");
+    export(&cluster, &postgres, &[]);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn no_row_goes_into_a_table_that_is_replaced_while_a_write_waits_for_it() {
+    let (cluster, postgres) = bank();
+    let exporter = follower(&cluster, &postgres);
+    let _restore = postgres.silent_session(
+        "BEGIN; LOCK tidelog;
+         DO $$ BEGIN
+             WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype = 'relation')
+             LOOP PERFORM pg_sleep(0.01); END LOOP;
+         END $$;
+         CREATE SCHEMA old; ALTER TABLE tidelog SET SCHEMA old;
+         CREATE TABLE tidelog (LIKE old.tidelog INCLUDING ALL); COMMIT",
+    );
+    let locks = "SELECT count(*) FROM pg_locks WHERE relation = 'tidelog'::regclass";
+    until("the restore has begun", || postgres.query(locks) == "1");
+    cluster.submit(0, "pay alice");
+    until("it has noticed", || exporter.logged().contains(ADOPT));
+    assert!(!is_exported(&postgres));
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use super::load::expected;
 use super::postgres::Postgres;
-use super::{assert_rows, export};
+use super::{assert_rows, create, database, export};
 use crate::blocked_logs::blocked;
 use crate::harness::{Cluster, until};
 
@@ -12,7 +12,7 @@ use crate::harness::{Cluster, until};
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_write_outlasts_the_servers_limits_on_statements_and_locks() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     cluster.submit(1, "pay alice 10");
     let _builder = postgres.begin_index();
@@ -38,7 +38,7 @@ fn a_write_outlasts_the_servers_limits_on_statements_and_locks() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn the_mode_of_tls_is_ignored_for_a_unix_socket() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     let folder = postgres.query("SHOW unix_socket_directories");
     let address =
         format!("host={folder} port={} user=postgres sslmode=verify-full", cluster.spare_port());
@@ -60,6 +60,9 @@ fn the_root_certificate_may_be_the_systems_and_a_common_name_alone_gets_its_reme
         postgres.write("server.pem", &(certificate.clone() + &key.serialize_pem()));
         fs::write(cluster.path("roots.pem"), certificate).unwrap();
         postgres.start();
+        if postgres.next_slot("tidelog").is_none() {
+            create(&cluster, &postgres, &[]);
+        }
 
         let mut command = cluster.command(&["export", "--database", &address]);
         let output =
@@ -75,7 +78,7 @@ fn the_root_certificate_may_be_the_systems_and_a_common_name_alone_gets_its_reme
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_follower_exports_while_nobody_takes_its_log() {
     let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
+    let postgres = database(&cluster);
     let _exporter = blocked(&cluster, &["export", "--follow", "--database", &postgres.address()]);
     cluster.submit(1, "pay alice 10");
     until("the table grows", || postgres.next_slot("tidelog").is_some_and(|next| next > 0));

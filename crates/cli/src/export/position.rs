@@ -1,0 +1,103 @@
+//! The one row of NAME_position, as any release has written it.
+
+use anyhow::{Result, bail, ensure};
+use tidelog_client::Landmark;
+use tidelog_core::Slot;
+use tokio_postgres::types::{FromSql, Type};
+use tokio_postgres::{GenericClient, Row};
+
+use super::names::Names;
+use super::seal::Unsealed;
+
+/// That of the tables' columns. `setup.rs` lists what each has added.
+pub const VERSION: i32 = 6;
+
+pub struct Position {
+    pub cluster: String,
+    pub topic: Option<String>,
+    pub first: Slot,
+    pub next: Slot,
+    pub version: i32,
+    pub landmark: Option<Landmark>,
+    pub seal: Option<String>,
+    /// The owner's triggers at the last write. Versions before 5 have listed none.
+    pub triggers: Vec<String>,
+}
+
+impl Position {
+    /// Reads it with the clause `lock`.
+    pub async fn read(client: &impl GenericClient, names: &Names, lock: &str) -> Result<Self> {
+        let Names { rows, position, .. } = names;
+        let select = format!("SELECT * FROM {position} {lock}");
+        let [row] = &client.query_typed(&select, &[]).await?[..] else {
+            bail!(Unsealed(format!(
+                "{position} must have exactly one row\n\
+                 remedy: restore it and {rows} from the same backup, or drop both to start over"
+            )));
+        };
+        let has_version = row.columns().iter().any(|it| it.name() == "version");
+        let version = if has_version { row.try_get("version")? } else { 1 };
+        ensure!(
+            version <= VERSION,
+            "the table {rows} is a later release's\nremedy: use that release"
+        );
+        let slot = |column: &str| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));
+        let landmark: Option<&str> = read_if(version >= 4, row, "landmark")?;
+        Ok(Self {
+            cluster: row.try_get("cluster")?,
+            topic: row.try_get("topic")?,
+            first: slot("first_slot")?,
+            next: slot("next_slot")?,
+            version,
+            landmark: landmark.map(serde_json::from_str).transpose()?,
+            seal: read_if(version >= 5, row, "seal")?,
+            triggers: read_if(version >= 5, row, "triggers")?.unwrap_or_default(),
+        })
+    }
+
+    /// Why nothing may be written behind this position, with the remedy.
+    pub fn unsealed(&self, names: &Names) -> Unsealed {
+        let (why, first) = if self.version < VERSION {
+            ("is an earlier release's", "stop the earlier exporters and let any restore finish")
+        } else {
+            ("has been restored, replaced or written by somebody else", "finish the whole restore")
+        };
+        Unsealed(format!(
+            "the table {} {why}\n\
+             remedy: {first}, and then have its owner run {} with the first slot that your books \
+             lack. That is {} only if both tables and the books are from the same moment",
+            names.rows,
+            names.command("adopt --next-slot SLOT"),
+            self.next
+        ))
+    }
+}
+
+/// The value of a column, unless the row's version lacks it. A column of that name is then the owner's.
+fn read_if<'a, T: FromSql<'a>>(is_ours: bool, row: &'a Row, column: &str) -> Result<Option<T>> {
+    Ok(if is_ours { row.try_get(column)? } else { None })
+}
+
+/// Fails unless both tables exist.
+pub async fn require_tables(client: &impl GenericClient, names: &Names) -> Result<()> {
+    let Names { rows, position, .. } = names;
+    let exist = "SELECT to_regclass($1) IS NOT NULL, to_regclass($2) IS NOT NULL";
+    let exist =
+        client.query_typed_one(exist, &[(rows, Type::TEXT), (position, Type::TEXT)]).await?;
+    bail!(Unsealed(match (exist.try_get(0)?, exist.try_get(1)?) {
+        (true, true) => return Ok(()),
+        (false, false) => format!(
+            "the tables {rows} and {position} do not exist\n\
+             remedy: restore them, or for a first export run {}, with any --topic and --from",
+            names.command("create")
+        ),
+        (true, false) => format!(
+            "the table {rows} exists, but {position} does not, so it is unknown what it holds\n\
+             remedy: restore both from the same backup, or name another with --table"
+        ),
+        (false, true) => format!(
+            "the table {rows} is gone, but {position} is still there\n\
+             remedy: restore both from the same backup, or drop that too to start over"
+        ),
+    }))
+}
