@@ -99,7 +99,7 @@ def _stranger() -> Cluster:
 def _claim_ports() -> socket.socket:
     """Holding the first port of a block keeps other tests, those in Rust too, off the rest."""
     while True:
-        first = random.randrange(10_000, 30_000, PORT_BLOCK)
+        first = random.randrange(19_000, 24_000, PORT_BLOCK)
         with suppress(OSError), ExitStack() as held:
             claim = held.enter_context(socket.create_server(("127.0.0.1", first)))
             for port in range(first + 1, first + PORT_BLOCK):

@@ -13,6 +13,8 @@ mod gateway;
 mod harness;
 mod load;
 mod paying;
+#[path = "../../tests/cluster/port_claims.rs"]
+mod port_claims;
 #[path = "../../tests/cluster/export/postgres.rs"]
 mod postgres;
 mod reading;

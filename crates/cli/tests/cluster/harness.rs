@@ -11,12 +11,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::port_claims::claim_ports;
+
 /// Only turns a hang into a failure. No test depends on how fast anything is.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
-/// Below the ports that the kernel hands out by itself, and apart from those that the lab and the node's tests take
-/// without a claim. Their other loopback addresses are no protection, since an enrolled node listens on all addresses.
-const PORTS: std::ops::Range<u16> = 19_000..24_000;
-const PORT_BLOCK: u16 = 50;
 
 pub struct Cluster {
     /// By node id: the validators, and then the mirrors.
@@ -51,7 +49,7 @@ impl Drop for Process {
 impl Cluster {
     /// A folder and ports for `n` validators, and nothing in them.
     pub fn empty(n: usize) -> Self {
-        let (claim, base_port) = std::iter::repeat_with(claim_ports).flatten().next().unwrap();
+        let (claim, base_port) = claim_ports();
         let processes = (0..n).map(|_| None).collect();
         Self { processes, validators: n, folder: TempDir::new().unwrap(), base_port, _claim: claim }
     }
@@ -302,18 +300,4 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(start.elapsed() < TIMEOUT, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
-}
-
-/// Holding the first port of a block keeps other tests, also in other processes, off the rest.
-fn claim_ports() -> Option<(TcpListener, u16)> {
-    let first = rand::random_range(PORTS) / PORT_BLOCK * PORT_BLOCK;
-    let claim = TcpListener::bind(("127.0.0.1", first)).ok()?;
-    (first + 1..first + PORT_BLOCK).all(is_free).then_some((claim, first + 1))
-}
-
-/// The probe never listens, so the copy that another test's child holds until its `exec` blocks nobody.
-fn is_free(port: u16) -> bool {
-    let probe = tokio::net::TcpSocket::new_v4().unwrap();
-    probe.set_reuseaddr(true).unwrap();
-    probe.bind(([0, 0, 0, 0], port).into()).is_ok()
 }

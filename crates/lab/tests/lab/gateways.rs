@@ -13,7 +13,7 @@ use tidelog_lab::scenario::Scenario;
 
 use crate::made_up::MadeUp;
 use crate::placed::Machines;
-use crate::runs::{Bench, assert_passes, free_ports, lab};
+use crate::runs::{Bench, assert_passes, claim_hosts, lab};
 
 /// A gateway in every kind of place. Two are killed, and two others lose their validator.
 const SCENARIO: &str = "nodes = 4
@@ -52,7 +52,7 @@ fn assert_gateways_paid_once(bench: &Bench, outs: &[&str]) {
 fn gateways_pay_once_through_kills_in_the_model_on_two_machines() {
     let bench = Bench::new();
     let file = bench.scenario(SCENARIO);
-    let hosts = [17_000, 18_000].map(|from| format!("localhost:{}", free_ports(from))).join(",");
+    let (_claim, hosts) = claim_hosts(2);
     let machines = ["0", "1"].map(|index| {
         bench.run(&file, index).args(["--hosts", &hosts, "--index", index]).spawn().unwrap()
     });

@@ -9,7 +9,7 @@ use nix::sched::{CloneFlags, setns};
 use tidelog_lab::links::Kind;
 use tidelog_lab::record::Record;
 
-use crate::runs::{Bench, assert_passes, eventually, free_ports, lab};
+use crate::runs::{Bench, assert_passes, claim_hosts, eventually, lab};
 
 /// The gateway's validator is dead from the start. The outside client offers 2 Mbps to its link of
 /// 1 Mbps, which carries at most 500 of its transactions a second.
@@ -71,7 +71,7 @@ fn assert_the_throttle_cost_packets(report: &serde_json::Value) {
 fn placed_clients_cross_their_links_in_the_model_on_two_machines() {
     let bench = Bench::new();
     let file = bench.scenario(SCENARIO);
-    let hosts = [15_000, 16_000].map(|from| format!("localhost:{}", free_ports(from))).join(",");
+    let (_claim, hosts) = claim_hosts(2);
     let machines = ["0", "1"].map(|index| {
         bench.run(&file, index).args(["--hosts", &hosts, "--index", index]).spawn().unwrap()
     });

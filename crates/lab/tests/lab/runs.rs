@@ -14,6 +14,7 @@ use tempfile::TempDir;
 use tidelog_lab::record::{Histogram, Purpose, Record};
 use tokio::sync::RwLockReadGuard;
 
+use crate::port_claims::claim_ports;
 use crate::scenarios::public;
 
 /// A folder for one test's scenario, disks and results.
@@ -82,11 +83,11 @@ pub fn eventually(what: &str, holds: impl Fn() -> bool) {
     }
 }
 
-/// A port that is free, with the next one, and below those that the system hands out.
-pub fn free_ports(from: u16) -> u16 {
-    let is_free = |port| TcpListener::bind(("0.0.0.0", port)).is_ok();
-    let from = from + (std::process::id() % 400) as u16 * 2;
-    (from..).step_by(2).find(|port| is_free(*port) && is_free(port + 1)).unwrap()
+/// A claim on ports, and a value of `--hosts` for so many `machines`, each with ten ports.
+pub fn claim_hosts(machines: u16) -> (TcpListener, String) {
+    let (claim, first) = claim_ports();
+    let hosts = (0..machines).map(|machine| format!("localhost:{}", first + 10 * machine));
+    (claim, Vec::from_iter(hosts).join(","))
 }
 
 #[test]
@@ -138,11 +139,11 @@ fn three_machines_make_one_run_and_clients_fail_over_between_them() {
         event = [{ at = 1, nodes = '1', do = 'kill' }]
         expect = [{ metric = 'saved_tx_per_s', from = 2, min = 100 }]",
     );
-    let hosts = [10_000, 11_000, 12_000].map(|from| format!("localhost:{}", free_ports(from)));
+    let (_claim, hosts) = claim_hosts(3);
     let outs = ["0", "1", "2"];
     let machines = outs.map(|index| {
         let mut command = bench.run(&file, index);
-        command.args(["--hosts", &hosts.join(","), "--index", index]).spawn().unwrap()
+        command.args(["--hosts", &hosts, "--index", index]).spawn().unwrap()
     });
     machines.into_iter().for_each(assert_passes);
     assert_passes(lab().arg("report").args(outs.map(|out| bench.path(out))).spawn().unwrap());

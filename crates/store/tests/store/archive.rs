@@ -133,15 +133,16 @@ fn a_whole_life_is_archived_in_s3_and_a_dead_server_raises_the_alarm() {
 struct Moto {
     process: Child,
     address: String,
+    _claim: TcpListener,
 }
 
 impl Moto {
     fn start() -> Self {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let (claim, port) = crate::port_claims::claim_ports();
         let mut server = Command::new("python3");
         server.args(["-m", "moto.server", "-H", "127.0.0.1", "-p", &port.to_string()]);
         let process = server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        let mut moto = Self { process, address: format!("127.0.0.1:{port}") };
+        let mut moto = Self { process, address: format!("127.0.0.1:{port}"), _claim: claim };
         let mut stream = loop {
             assert_eq!(moto.process.try_wait().unwrap(), None, "moto did not start");
             match TcpStream::connect(&moto.address) {

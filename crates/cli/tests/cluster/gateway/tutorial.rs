@@ -13,8 +13,9 @@ use std::process::{Command, Stdio};
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::harness::{Cluster, Process, until};
+use crate::manual::Page;
 
-const PAGE: &str = include_str!("../../../../../docs/tutorial.md");
+const PAGE: Page = Page("tutorial.md");
 /// The shell prints this after each command.
 const DONE: &str = "\u{1e}";
 
@@ -89,7 +90,8 @@ impl Drop for Terminal<'_> {
 fn the_tutorial_works_as_it_is_written() {
     let cluster = Cluster::empty(4);
     let (base, gateway) = (cluster.client_port(0), cluster.spare_port());
-    let page = PAGE.replace(":7400", &format!(":{base}")).replace(":7408", &format!(":{gateway}"));
+    let page =
+        PAGE.text().replace(":7400", &format!(":{base}")).replace(":7408", &format!(":{gateway}"));
     for program in blocks(&page, "python") {
         let name = program.lines().next().unwrap().strip_prefix("# ").unwrap();
         fs::write(cluster.path(name), program).unwrap();

@@ -7,9 +7,10 @@ use std::process::Command;
 
 use super::{OPERATIONS, assert_all_read, says, until_the_cue, with_a_log};
 use crate::harness::{Cluster, until};
+use crate::manual::Page;
 use crate::storage::{caught_up_log, config, cramped, load};
 
-const STORAGE: &str = include_str!("../../../../../docs/storage.md");
+const STORAGE: Page = Page("storage.md");
 
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
@@ -125,9 +126,9 @@ fn after_the_remedy_that_fsck_prints_there_is_no_cue_until_the_damage_is_repaire
     damage_the_first_payment(&cluster, 3);
 
     let fsck = ["fsck", "--config", &config(3)];
-    says(&cluster.refusal(&fsck), "run this with --rebuild");
+    says(cluster.refusal(&fsck), "run this with --rebuild");
     says(
-        &cluster.refusal(&[&fsck[..], &["--rebuild"]].concat()),
+        cluster.refusal(&[&fsck[..], &["--rebuild"]].concat()),
         "remedy: check the hardware, and start it",
     );
     cluster.start(3);
@@ -175,7 +176,7 @@ fn a_rebuild_by_root_leaves_nothing_that_the_validator_s_user_cannot_write() {
     let rebuilt = cluster.run(&[&fsck[..], &["--rebuild"]].concat(), b"");
     let of_root = Command::new("find").arg(&data).args(["-user", "0"]).output().unwrap().stdout;
     assert_eq!(String::from_utf8_lossy(&of_root), "");
-    says(&String::from_utf8_lossy(&rebuilt.stderr), "remedy: run this as the validator's user");
+    says(String::from_utf8_lossy(&rebuilt.stderr), "remedy: run this as the validator's user");
 }
 
 #[test]

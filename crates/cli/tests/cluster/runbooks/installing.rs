@@ -10,8 +10,9 @@ use std::process::{Command, Stdio};
 use super::{OPERATIONS, says, until_the_cue};
 use crate::gateway::harness::App;
 use crate::harness::{Cluster, Process};
+use crate::manual::Page;
 
-const GATEWAY: &str = include_str!("../../../../../docs/gateway.md");
+const GATEWAY: Page = Page("gateway.md");
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 const FOLDERS: [&str; 4] = ["/etc/", "/mnt/", "/var/lib/", "/usr/local/bin/"];
 const STAND_INS: &str = r#"
@@ -40,8 +41,8 @@ pub fn machine() -> Cluster {
 }
 
 /// The first block of commands after `heading`.
-pub fn commands<'a>(page: &'a str, heading: &str) -> &'a str {
-    let (_, rest) = page.split_once(heading).unwrap().1.split_once("```sh\n").unwrap();
+pub fn commands(page: Page, heading: &str) -> &'static str {
+    let (_, rest) = page.text().split_once(heading).unwrap().1.split_once("```sh\n").unwrap();
     rest.split_once("```").unwrap().0
 }
 

@@ -14,8 +14,9 @@ use super::installing::{commands, machine, run, shell};
 use super::says;
 use crate::gateway::harness as gateway;
 use crate::harness::{Cluster, Process, get, until};
+use crate::manual::Page;
 
-const MEMBERS: &str = include_str!("../../../../../docs/members.md");
+const MEMBERS: Page = Page("members.md");
 
 /// Four firms, with the cluster file of their clients in `.tidelog`.
 struct Firms {

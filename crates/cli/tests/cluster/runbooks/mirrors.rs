@@ -10,8 +10,9 @@ use super::installing::{commands, machine, run, shell, start};
 use super::says;
 use crate::gateway::harness as gateway;
 use crate::harness::{Cluster, Process, get, until};
+use crate::manual::Page;
 
-const MIRRORS: &str = include_str!("../../../../../docs/mirrors.md");
+const MIRRORS: Page = Page("mirrors.md");
 const INSTALL: &str = "install target/release/tidelog /usr/local/bin/";
 
 #[test]

@@ -8,14 +8,18 @@ mod mirrors;
 mod settings;
 
 use crate::harness::{Cluster, until};
+use crate::manual::Page;
 use crate::storage::caught_up_log;
 
-pub const OPERATIONS: &str = include_str!("../../../../../docs/operations.md");
+pub const OPERATIONS: Page = Page("operations.md");
 
 /// Fails if `page` no longer has the `words` that the test is about to follow.
 #[track_caller]
-pub fn says(page: &str, words: &str) {
-    assert!(page.replace('\n', " ").contains(words), "the runbook no longer says: {words}");
+pub fn says(page: impl AsRef<str>, words: &str) {
+    assert!(
+        page.as_ref().replace('\n', " ").contains(words),
+        "the runbook no longer says: {words}"
+    );
 }
 
 /// Waits until `node` votes and notes nothing to restore.

@@ -109,7 +109,7 @@ async fn a_group_with_an_empty_or_oversized_transaction_is_not_sent() {
 
 #[tokio::test]
 async fn the_manuals_example_ends_though_it_sends_more_than_a_pipeline_holds() {
-    let manual = include_str!("../../../../../docs/client-port.md");
+    let manual = std::fs::read_to_string("../../docs/client-port.md").unwrap();
     let example =
         manual.split_once("Options::default())?;\n").unwrap().1.split_once("```").unwrap().0;
     let words = |text: &str| String::from_iter(text.split_whitespace());
