@@ -9,8 +9,8 @@ use petgraph::graphmap::DiGraphMap;
 
 use crate::graph::Crate;
 
-const WITHOUT_CIRCLES: [&str; 8] =
-    ["protocol", "listener", "node", "client", "ceremony", "chain", "gateway", "cli"];
+/// The crates that still have circles. Every other crate is checked, and so is any new one.
+const WITH_CIRCLES: [&str; 5] = ["api", "core", "net", "sim", "store"];
 /// The modules of `protocol` in which a mistake can break a promise.
 const RULES: [&str; 7] =
     ["dispersal", "agreement", "ledger", "recovery", "handover", "retrieval", "mirroring"];
@@ -55,9 +55,15 @@ fn breaches_of_layering(protocol: &Crate) -> Vec<String> {
 fn imports_run_one_way() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
     let mut faults = Vec::new();
-    for name in WITHOUT_CIRCLES {
-        let parsed = Crate::parse(&crates.join(name).join("src"));
-        faults.extend(circles(&parsed).into_iter().map(|circle| format!("{name} has {circle}")));
+    for folder in crates.read_dir().unwrap() {
+        let name = folder.unwrap().file_name().into_string().unwrap();
+        let parsed = Crate::parse(&crates.join(&name).join("src"));
+        let circles = circles(&parsed);
+        if !WITH_CIRCLES.contains(&&*name) {
+            faults.extend(circles.iter().map(|circle| format!("{name} has {circle}")));
+        } else if circles.is_empty() {
+            faults.push(format!("{name} has no circle any more: take it out of WITH_CIRCLES"));
+        }
         if name == "protocol" {
             for layer in RULES.into_iter().chain(["policy", "wire"]) {
                 assert!(parsed.modules.contains_key(&vec![layer.into()]), "no module {layer}");
