@@ -1,5 +1,7 @@
 //! Histories drawn from seeds. `cargo run -p tidelog-sim -- run --seeds N` plays any number more.
 
+mod first_twenty;
+
 use tidelog_core::View;
 use tidelog_sim::{
     Tally, play, play_ailing, play_all, play_all_ailing, play_all_handovers,
