@@ -13,6 +13,8 @@ mod gateway;
 mod harness;
 mod load;
 mod paying;
+#[path = "../../tests/cluster/port_claims.rs"]
+mod port_claims;
 #[path = "../../tests/cluster/export/postgres.rs"]
 mod postgres;
 mod reading;
@@ -175,6 +177,7 @@ impl Bench {
         }
         if args.export {
             let postgres = Postgres::running(cluster.spare_port() + 1);
+            cluster.ok(&["export-tables", "create", "--database", &postgres.address()]);
             let watch = Stopwatch::start(Spender::Commands);
             cluster.ok(&["export", "--database", &postgres.address()]);
             println!("exported: {}", watch.report(count));
