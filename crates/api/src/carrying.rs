@@ -55,19 +55,21 @@ impl From<core::DropReason> for DropReason {
             core::DropReason::Unavailable => Self::Unavailable,
             core::DropReason::Void => Self::Void,
             core::DropReason::Behind => Self::Behind,
+            core::DropReason::Ahead(_) => Self::Ahead,
         }
     }
 }
 
-impl From<DropReason> for core::DropReason {
-    fn from(reason: DropReason) -> Self {
-        match reason {
-            DropReason::Invalid => Self::Invalid,
-            DropReason::TooLarge => Self::TooLarge,
-            DropReason::Unavailable => Self::Unavailable,
-            DropReason::Void => Self::Void,
-            DropReason::Behind => Self::Behind,
-        }
+impl Dropped {
+    fn why(&self) -> Result<core::DropReason, Malformed> {
+        Ok(match self.reason() {
+            DropReason::Invalid => core::DropReason::Invalid,
+            DropReason::TooLarge => core::DropReason::TooLarge,
+            DropReason::Unavailable => core::DropReason::Unavailable,
+            DropReason::Void => core::DropReason::Void,
+            DropReason::Behind => core::DropReason::Behind,
+            DropReason::Ahead => core::DropReason::Ahead(crate::time::timestamp(self.clock_ms)?),
+        })
     }
 }
 
@@ -90,6 +92,7 @@ impl From<CarryEvent> for CarryResponse {
                 batch: bytes(&batch),
                 reason: DropReason::from(reason).into(),
                 detail: reason.to_string(),
+                clock_ms: if let core::DropReason::Ahead(it) = reason { it.millis() } else { 0 },
             }),
         };
         Self { event: Some(event) }
@@ -116,7 +119,7 @@ impl CarryResponse {
                 let batch = present(proof.header.payer(), "payer's part")?.digest(counting);
                 CarryEvent::Ordered(batch, Box::new(proof))
             }
-            Event::Dropped(it) => CarryEvent::Dropped(digest(&it.batch)?, it.reason().into()),
+            Event::Dropped(it) => CarryEvent::Dropped(digest(&it.batch)?, it.why()?),
         })
     }
 }

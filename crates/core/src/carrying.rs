@@ -60,4 +60,7 @@ pub enum DropReason {
     /// It was waiting behind a batch that was dropped, without which it would be stale.
     #[error("an earlier batch of the stream was dropped; send them again in order")]
     Behind,
+    /// Its timestamp is over 5 s ahead of the validator's clock, which shows this time (rule T1).
+    #[error("its timestamp is too far ahead of the validator's clock, which shows {0}")]
+    Ahead(crate::Timestamp),
 }

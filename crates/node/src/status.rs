@@ -31,8 +31,6 @@ const STEADY_SAMPLES: u32 = 4;
 const NO_ROOM: &str = "its download waits until more of its whole log is archived";
 const AWAITS_WITNESS: &str = "it waits for its witness: mend that. If only a bucket beside its folder is \
                               away, and this disk is its newest, start it once with `witness.wait = false`";
-const AWAITS_TIME: &str = "its clients wait for this new cluster to agree on the time: start the \
-                           validators that do not run yet";
 const LACKS_GENESIS: &str = "if this cluster has never run, its data folder lacks the genesis record: \
                              stop it, and replace that folder's content with the founding's `data`";
 const UNVOUCHED: &str = "its folder is a copy, or its witness has lost its note or is not mounted";
@@ -516,7 +514,7 @@ fn describe_ordering(
 ) {
     status.block = summary.block.0;
     status.ordered = summary.ordered.0;
-    status.log_time_s = summary.time.map_or(0, |it| it.start().as_secs());
+    status.log_time_s = summary.time.map_or(0, |it| it.unix_time().as_secs());
     status.lane_height = summary.height.0;
     status.queued_bytes = summary.queued_bytes as u64;
     status.queue_limit_bytes = summary.queue_limit_bytes as u64;
@@ -547,8 +545,6 @@ fn describe_ordering(
         details.push(format!("{UNVOUCHED}: {SAY_MOVED}"));
     } else if summary.state == (VotingState::Recovering { horizon: None }) && status.block == 0 {
         details.push(LACKS_GENESIS.into());
-    } else if summary.awaits_first_time {
-        details.push(AWAITS_TIME.into());
     }
 }
 

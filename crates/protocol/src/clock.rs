@@ -1,16 +1,209 @@
-//! What a driver tells the orderer of its machine's clocks (rule X16).
+//! A validator's clock: when it is believed, and which timestamps and beats it allows (rules T1,
+//! T2, T4 and T5).
+//!
+//! The *count* is the time that was last believed, plus the uptime since. Only the wall clock ever
+//! sets it. The log and the peers can give a reason to believe the wall clock, and nothing more, so
+//! liars cannot move a clock that is right.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::Minute;
+use tidelog_core::{Beat, Block, Timestamp, ValidatorId};
 
-/// One look at the wall clock.
+use crate::env::Env;
+use crate::wire::ClockReport;
+
+/// A vote waits until the timestamp is at most this far ahead of the clock. The rules call it d.
+pub const MOST_AHEAD: Duration = Duration::from_millis(500);
+/// A fresh cut gets no vote once its timestamp is further behind the clock than this.
+pub const MOST_BEHIND: Duration = Duration::from_secs(2);
+/// No lane is held up for a batch whose timestamp is further ahead than this.
+pub const FAR_AHEAD: Duration = Duration::from_secs(5);
+/// Two times agree if they differ by at most this much.
+pub const LARGEST_STEP: Duration = Duration::from_secs(60);
+/// The longest for which a validator can be off or suspended, and still believe its clock unaided.
+pub const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 60);
+/// The least running time from one beat to the next.
+pub const BEAT: Duration = Duration::from_secs(10);
+/// For how long the time that a peer has named counts. Pings are more frequent in any cluster.
+const RECENT: Duration = Duration::from_secs(30);
+
+/// One look at the machine's clocks. Until the next, both run on with the orderer's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClockReading {
-    /// The Unix time that it shows.
-    pub time: Duration,
-    /// That time less the machine's uptime. It changes only when the clock is set, and by as much.
-    pub boot: Duration,
-    /// When the validator was set up, if that is known. It stands in for the log's time until there is one.
-    pub founded: Option<Minute>,
+    /// What the wall clock shows.
+    pub wall: Timestamp,
+    /// A time that nobody can set, and that runs on while the machine is suspended.
+    pub uptime: Duration,
+    /// Whether the operator has confirmed that `wall` is right.
+    pub is_confirmed: bool,
+}
+
+/// Why a validator does not believe its wall clock (rule T4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockDoubt {
+    /// What the wall clock shows.
+    pub wall: Timestamp,
+    /// What it would show if it had not been set. There is none after a start or a long suspension.
+    pub count: Option<Timestamp>,
+    /// Whether f + 1 peers name the count, so that the validator goes on voting by that.
+    pub is_seconded: bool,
+}
+
+/// A time, and the uptime at which it held.
+#[derive(Clone, Copy)]
+struct Anchor {
+    time: Timestamp,
+    uptime: Duration,
+}
+
+impl Anchor {
+    fn at(self, uptime: Duration) -> Timestamp {
+        self.time.plus(uptime.saturating_sub(self.uptime))
+    }
+}
+
+fn agree(a: Timestamp, b: Timestamp) -> bool {
+    a.since(b).max(b.since(a)) <= LARGEST_STEP
+}
+
+/// All its answers are as of the last [look](Self::look).
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// The last reading, and the orderer's time then.
+    reading: Option<(ClockReading, Duration)>,
+    count: Option<Anchor>,
+    named: BTreeMap<ValidatorId, Anchor>,
+    uptime: Duration,
+    wall: Timestamp,
+    is_seconded: bool,
+    head_time: Timestamp,
+    /// The head's beat, and since when this run has had it.
+    beat: Option<(Beat, Duration)>,
+}
+
+impl Clock {
+    pub fn on_reading(&mut self, now: Duration, reading: ClockReading) {
+        self.reading = Some((reading, now));
+    }
+
+    /// Takes what a `peer` says its clock shows. It names nothing while it is in doubt.
+    pub fn on_named(&mut self, peer: ValidatorId, time: Option<Timestamp>) {
+        match time {
+            Some(time) => self.named.insert(peer, Anchor { time, uptime: self.uptime }),
+            None => self.named.remove(&peer),
+        };
+    }
+
+    /// The seats may have other holders from now on.
+    pub fn forget_peers(&mut self) {
+        self.named.clear();
+    }
+
+    /// Applies rule T4 at `env.now`. A `head` vouches for the wall clock only if it `is_known`: the
+    /// genesis on an empty disk must not be taken for a log that has no time yet.
+    pub fn look(&mut self, env: &Env, head: &Block, is_known: bool) {
+        self.head_time = head.time().unwrap_or(Timestamp::NONE);
+        if self.beat.is_none_or(|(beat, _)| beat != head.beat()) {
+            self.beat = Some((head.beat(), env.now));
+        }
+        let Some((reading, read_at)) = &mut self.reading else { return };
+        let is_confirmed = std::mem::take(&mut reading.is_confirmed);
+        let uptime = reading.uptime + env.now.saturating_sub(*read_at);
+        let wall = Anchor { time: reading.wall, uptime: reading.uptime }.at(uptime);
+        if uptime > self.uptime + LONGEST_ABSENCE {
+            self.count = None;
+        }
+        (self.uptime, self.wall) = (uptime, wall);
+
+        let count = self.count();
+        // The log's time is never ahead of a right clock, so such a count began at a wrong one.
+        let has_no_count = count.is_none_or(|it| it.plus(LARGEST_STEP) < self.head_time);
+        let fits_the_log = head.time().is_none_or(|time| wall <= time.plus(LONGEST_ABSENCE));
+        let believes = is_confirmed
+            || count.is_some_and(|count| agree(count, wall))
+            || (has_no_count && is_known && fits_the_log)
+            || self.peers_name(env, wall);
+        if believes {
+            self.count = Some(Anchor { time: wall, uptime });
+        }
+        self.is_seconded = !believes && count.is_some_and(|it| self.peers_name(env, it));
+    }
+
+    fn count(&self) -> Option<Timestamp> {
+        self.count.map(|it| it.at(self.uptime))
+    }
+
+    fn peers_name(&self, env: &Env, time: Timestamp) -> bool {
+        let recent = self.named.values().filter(|it| self.uptime <= it.uptime + RECENT);
+        recent.filter(|it| agree(it.at(self.uptime), time)).count() > env.thresholds.f
+    }
+
+    /// The timestamp to put on a batch or a cut, unless the clock is in doubt.
+    pub fn believed(&self) -> Option<Timestamp> {
+        self.count().filter(|count| *count == self.wall)
+    }
+
+    pub fn doubt(&self) -> Option<ClockDoubt> {
+        let Self { wall, is_seconded, .. } = *self;
+        self.believed().is_none().then(|| ClockDoubt { wall, count: self.count(), is_seconded })
+    }
+
+    /// The one time that it votes by, if it has one.
+    pub fn known(&self) -> Option<Timestamp> {
+        if self.is_seconded { self.count() } else { self.believed() }
+    }
+
+    /// The time that has surely come.
+    fn earliest(&self) -> Option<Timestamp> {
+        self.known().or(self.count().min(Some(self.wall)))
+    }
+
+    /// The time that may have come.
+    fn latest(&self) -> Timestamp {
+        self.known().or(self.count().max(Some(self.wall))).unwrap_or(self.wall)
+    }
+
+    /// Whether `timestamp` is at most `slack` ahead of the clock, or at most the head's time.
+    pub fn is_within(&self, timestamp: Timestamp, slack: Duration) -> bool {
+        timestamp <= self.head_time || self.earliest().is_some_and(|it| timestamp <= it.plus(slack))
+    }
+
+    /// The same, and if not, there will be a poll when it is.
+    pub fn has_reached(&self, env: &mut Env, timestamp: Timestamp, slack: Duration) -> bool {
+        let has_reached = self.is_within(timestamp, slack);
+        if let Some(earliest) = self.earliest().filter(|_| !has_reached) {
+            env.wake_at(env.now + timestamp.since(earliest.plus(slack)));
+        }
+        has_reached
+    }
+
+    /// Whether a fresh cut with this `timestamp` may get a lock vote now (rule T2).
+    pub fn allows_cut(&self, env: &mut Env, timestamp: Timestamp) -> bool {
+        self.reading.is_some()
+            && self.latest() <= timestamp.plus(MOST_BEHIND)
+            && self.has_reached(env, timestamp, MOST_AHEAD)
+    }
+
+    /// The head's beat, and the orderer's time since which it has had that.
+    pub fn beat(&self) -> (Beat, Duration) {
+        self.beat.expect("the orderer looks at the clock when it starts")
+    }
+
+    /// The highest beat that it would vote for (rule T5).
+    fn highest_beat(&self, now: Duration) -> Beat {
+        let (beat, since) = self.beat();
+        if now >= since + BEAT { beat.next() } else { beat }
+    }
+
+    /// Whether a tick of this `beat` may get a vote. If it needs only time, there will be a poll.
+    pub fn allows_tick(&self, env: &mut Env, beat: Beat) -> bool {
+        env.reached(self.beat().1 + BEAT);
+        beat <= self.highest_beat(env.now)
+    }
+
+    /// What it says in answer to a ping.
+    pub fn report(&self, now: Duration) -> ClockReport {
+        ClockReport { time: self.believed(), beat: self.highest_beat(now) }
+    }
 }

@@ -14,6 +14,7 @@ use tidelog_core::{
 
 use crate::answer_budget::AnswerBudget;
 use crate::check_budget::CheckBudget;
+use crate::clock::Clock;
 use crate::env::Env;
 use crate::rate_limiter::RateLimiter;
 use crate::step::{Event, Outgoing, Step, Write};
@@ -27,6 +28,7 @@ const REQUEST_BYTES: usize = 2000;
 
 pub(crate) struct Context {
     pub env: Env,
+    pub clock: Clock,
     pub verifier: Arc<dyn Verifier>,
     pub signer: Arc<dyn Signer>,
     /// The epoch's [origin](Epoch::origin).
@@ -59,6 +61,7 @@ impl Context {
             answer_budget: AnswerBudget::new(env.thresholds),
             check_budget: CheckBudget::new(env.thresholds),
             env,
+            clock: Clock::default(),
             verifier,
             signer,
             origin: Digest::ZERO,
@@ -87,6 +90,7 @@ impl Context {
         self.env.first_block = epoch.first_block.block.number;
         self.env.first_leader = epoch.charter.terms().first_leader;
         self.retain_messages(|_| false);
+        self.clock.forget_peers();
         let thresholds = epoch.verifier.thresholds();
         if thresholds != self.env.thresholds {
             self.env.resize(thresholds);

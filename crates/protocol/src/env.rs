@@ -5,25 +5,13 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{
-    BlockNumber, Clocks, Minute, Quota, Rules, Thresholds, ValidatorId, ValidatorSet,
-};
+use tidelog_core::{BlockNumber, Quota, Rules, Thresholds, ValidatorId, ValidatorSet};
 
 use crate::spare_batches::Loads;
 
 /// How long a peer is ignored after it sent something that no honest validator sends. This bounds
 /// the processor time that false signatures can cost. It ends, because the fault may be repaired.
 const IGNORE_FOR: Duration = Duration::from_secs(20);
-
-/// The minute that the log must reach before it orders another entry (rule X16).
-pub(crate) struct AwaitedTime {
-    pub minute: Minute,
-    /// Whether more than half of the clocks are known to have reached it.
-    pub is_supported: bool,
-    /// The newest block, and the lanes' minutes after it.
-    pub head: BlockNumber,
-    pub clocks: Clocks,
-}
 
 pub(crate) struct Env {
     pub me: ValidatorId,
@@ -33,7 +21,6 @@ pub(crate) struct Env {
     pub first_block: BlockNumber,
     pub first_leader: ValidatorId,
     pub loads: Loads,
-    pub awaited: Option<AwaitedTime>,
     pub now: Duration,
     /// When the orderer must be polled next.
     pub deadline: Duration,
@@ -59,7 +46,6 @@ impl Env {
             first_block,
             first_leader,
             loads: Loads::new(thresholds),
-            awaited: None,
             now,
             deadline: now,
             rng,

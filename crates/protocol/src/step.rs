@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    ApprovedCharter, Batch, BlockNumber, Chunk, Digest, Epoch, FullBlock, Generation, Handover,
-    Header, Height, Minute, NodeId, OrderProof, Pages, Sizes, Slot, ValidatorId, ValidatorSet,
+    ApprovedCharter, Batch, Beat, BlockNumber, Chunk, Digest, Epoch, FullBlock, Generation,
+    Handover, Header, Height, NodeId, OrderProof, Pages, Sizes, Slot, Timestamp, ValidatorId,
+    ValidatorSet,
 };
 
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
+use crate::clock::{ClockDoubt, ClockReading};
 use crate::wire::{
     DispersalMessage, FeedAnswer, FeedRequest, Message, SharedBarrier, WitnessStamp,
 };
@@ -91,8 +93,8 @@ pub enum Input {
     Connected(ValidatorId),
     /// Every orderer waits for this before it takes part (rule X18).
     Witness(Testimony),
-    /// What the validator's clock shows. It runs on from there, and only the policy of ticks uses it (rule X16).
-    Clock(crate::clock::ClockReading),
+    /// What the machine's clocks show. Until the first of these, the clock is in doubt (rule T4).
+    Clock(ClockReading),
     /// The mesh's estimates, in bytes a second. They affect only speed.
     Bandwidth {
         /// What the own uplink carries. It is above zero.
@@ -348,6 +350,9 @@ pub enum Refusal {
     /// It has no seat, or a charter is about to take that away (rule H14).
     #[error("this validator has no seat, or is giving it up: submit to another")]
     Unseated,
+    /// It can put no timestamp on a batch (rule T4).
+    #[error("this validator doubts its clock: submit to another, and see its `tidelog status`")]
+    ClockInDoubt,
     /// It has no lane.
     #[error("this is a mirror, which only serves reads: submit to a validator")]
     Mirror,
@@ -399,10 +404,12 @@ pub struct Summary {
     pub ordered: Slot,
     /// Whether no later block can hold an unsigned payment that counts (rule X17).
     pub is_cut_over: bool,
-    /// The time of its newest block (rule X16).
-    pub time: Option<Minute>,
-    /// Whether some client's batch waits for a new cluster to agree on that.
-    pub awaits_first_time: bool,
+    /// The time of its newest block (rule T3).
+    pub time: Option<Timestamp>,
+    /// The beat of its newest block (rule T5).
+    pub beat: Beat,
+    /// Why it does not believe its wall clock, if it does not (rule T4).
+    pub clock_doubt: Option<ClockDoubt>,
     /// The last block that may order a batch on a vote whose chunk is lost (rule K6), once that is known
     /// and the log has reached it. It is block 0 if no chunk was ever lost.
     pub restore_block: Option<BlockNumber>,

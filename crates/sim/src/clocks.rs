@@ -42,9 +42,9 @@ impl WallClocks {
             if error < 0 { time.saturating_sub(by) } else { time + by }
         };
         ClockReading {
-            time: shift(self.true_time(), &self.errors),
-            boot: shift(FOUNDED, &self.steps),
-            founded: Some(Minute::at(FOUNDED)),
+            wall: tidelog_core::Timestamp::at(shift(self.true_time(), &self.errors)),
+            uptime: self.skipped + self.now,
+            is_confirmed: false,
         }
     }
 

@@ -14,7 +14,6 @@ mod answering;
 mod asking;
 mod calls;
 mod files;
-mod founding;
 mod handing_on;
 mod inheriting;
 mod keys;

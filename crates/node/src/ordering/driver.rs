@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{io, thread};
 
-use tidelog_core::Handover;
-use tidelog_core::Minute;
+use tidelog_core::{Handover, Timestamp};
 use tidelog_net::pacing::Bandwidth;
 use tidelog_net::{Event, Mesh};
 use tidelog_protocol::{Input, Ordering, Testimony, VotingState};
@@ -59,7 +58,6 @@ pub(crate) fn begin(
         epoch: orderer.summary().epoch,
         orderer,
         start: Instant::now(),
-        founded: outlet.epochs.founded(),
         reading: outlet.reading.clone(),
         mesh: outlet.mesh.clone(),
         epochs: outlet.epochs.clone(),
@@ -106,7 +104,6 @@ impl Drop for Incarnation {
 struct Driver {
     orderer: Box<dyn Ordering>,
     start: Instant,
-    founded: Option<Minute>,
     board: Arc<StatusBoard>,
     peers: Inbound,
     clients: mpsc::Receiver<Input>,
@@ -193,7 +190,7 @@ impl Driver {
     }
 
     fn read_clock(&mut self) {
-        self.handle(Input::Clock(read_clock(self.founded)));
+        self.handle(Input::Clock(read_clock()));
     }
 
     fn hear_witness(&mut self) {
@@ -233,16 +230,15 @@ impl Driver {
 }
 
 /// The uptime includes any time for which the machine was suspended, so waking up is no step of its clock.
-fn read_clock(founded: Option<Minute>) -> tidelog_protocol::ClockReading {
+fn read_clock() -> tidelog_protocol::ClockReading {
     use rustix::time::{ClockId, clock_gettime};
     #[cfg(target_os = "linux")]
     let uptime = clock_gettime(ClockId::Boottime);
     #[cfg(not(target_os = "linux"))]
     let uptime = clock_gettime(ClockId::Monotonic);
-    let time = UNIX_EPOCH.elapsed().unwrap_or_default();
     tidelog_protocol::ClockReading {
-        time,
-        boot: time.saturating_sub(uptime.try_into().unwrap_or_default()),
-        founded,
+        wall: Timestamp::at(UNIX_EPOCH.elapsed().unwrap_or_default()),
+        uptime: uptime.try_into().unwrap_or_default(),
+        is_confirmed: false,
     }
 }

@@ -68,24 +68,21 @@ impl Election {
         self.coin == Some(coin)
     }
 
-    /// Returns this validator's share, once, when it may be released. It does not wait for the `stale` proposers.
-    pub fn release_share(&mut self, cx: &mut Context, stale: &ValidatorSet) -> Option<CoinShare> {
+    /// Returns this validator's share, once, when it may be released.
+    pub fn release_share(&mut self, cx: &mut Context) -> Option<CoinShare> {
         if self.share.is_some() {
             return None;
         }
-        // One of f + 1 shares is honest, and so q proposers have a commit certificate or are stale.
-        let due = self.shares.len() > cx.thresholds().f || self.has_quorum_of_commits(cx, stale);
+        // One of f + 1 shares is honest, and so q proposers have a commit certificate.
+        let due = self.shares.len() > cx.thresholds().f || self.has_quorum_of_commits(cx);
         self.share = due.then(|| cx.signer.share(&self.statement)).flatten();
         self.share
     }
 
     /// Verifies the commit certificates all at once, and one by one only if that fails.
-    fn has_quorum_of_commits(&mut self, cx: &mut Context, stale: &ValidatorSet) -> bool {
+    fn has_quorum_of_commits(&mut self, cx: &mut Context) -> bool {
         let q = cx.thresholds().q;
-        let are_enough = |commits: &BTreeMap<_, _>| {
-            commits.len() + stale.iter().filter(|it| !commits.contains_key(it)).count() >= q
-        };
-        if !are_enough(&self.commits) {
+        if self.commits.len() < q {
             return false;
         }
         let unverified = self.commits.values().filter(|(_, verified)| !verified);
@@ -99,7 +96,7 @@ impl Election {
         for proposer in cx.thresholds().validators() {
             self.verified_commit(cx, proposer);
         }
-        are_enough(&self.commits)
+        self.commits.len() >= q
     }
 
     fn verified_commit(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::{Ballot, BlockNumber, Digest, Tip, ValidatorId, ValidatorSet, View};
+use tidelog_core::{Ballot, BlockNumber, Digest, Timestamp, Tip, ValidatorId, ValidatorSet, View};
 
 use super::election::Election;
 use super::proposer::Proposer;
@@ -83,8 +83,8 @@ impl Instance {
                 Record::Proposal(own) if own.ballot.view == view => {
                     current.proposer = Some(Proposer::new(cx, own.clone()))
                 }
-                Record::LockVote(ballot, fresh) if ballot.view == view => {
-                    current.voter.note_lock_vote(ballot, fresh.is_some())
+                Record::LockVote(ballot, _) if ballot.view == view => {
+                    current.voter.note_lock_vote(ballot)
                 }
                 Record::CommitVote(certificate) if certificate.ballot.view == view => {
                     current.voter.note_commit_vote(certificate.clone())
@@ -114,13 +114,9 @@ impl Instance {
         self.current.voter.has_voted()
     }
 
-    pub fn has_released_share(&self) -> bool {
-        self.current.election.share.is_some()
-    }
-
-    /// A fresh cut that this validator voted for.
+    /// A fresh cut that has this validator's vote, or waits for it.
     pub fn cut(&self, digest: &Digest) -> Option<&Cut> {
-        self.records.cut(digest)
+        self.records.cut(digest).or_else(|| self.current.voter.waiting_cut(digest))
     }
 
     /// The tips that this validator has proposed in the current view.
@@ -346,8 +342,7 @@ impl Instance {
         routes: &Routes,
     ) -> Option<ElectedCertificate> {
         self.relay(cx, routes);
-        let stale = self.stale_proposers(cx, lanes);
-        if let Some(share) = self.current.election.release_share(cx, &stale) {
+        if let Some(share) = self.current.election.release_share(cx) {
             cx.broadcast(self.message(ViewMessage::CoinShare(share)));
         }
         self.current.election.make_coin(cx);
@@ -377,17 +372,6 @@ impl Instance {
         None
     }
 
-    /// Whose cuts lack the ticks that entries wait for, although a fresh cut could help. A proposer cannot change its cut, so
-    /// an asynchronous view must be able to end without theirs (rules A5 and X16).
-    fn stale_proposers(&self, cx: &Context, lanes: &Lanes) -> ValidatorSet {
-        if self.leader().is_some() || !lanes.can_bring_time(&cx.env, self.number) {
-            return ValidatorSet::default();
-        }
-        let cuts = self.current.voter.fresh_cuts(&self.records);
-        let stale = cuts.filter(|(_, cut)| !lanes.is_timely(&cx.env, self.number, &cut.tips));
-        stale.map(|(proposer, _)| proposer).collect()
-    }
-
     /// Whether this validator is a proposer of the view, and has yet to propose.
     pub fn may_propose(&self, cx: &Context) -> bool {
         self.current.proposer.is_none()
@@ -411,8 +395,9 @@ impl Instance {
         waiting.for_each(|proposer| proposer.certify_early_tips(cx, lanes));
     }
 
-    /// Proposes the dictated cut, or else all that is orderable and all that it has voted for in
-    /// the `early` lanes, with a `leader` to follow.
+    /// Proposes the dictated cut, or else all that is certified and all that it has voted for in
+    /// the `early` lanes, with a `leader` to follow. A leader that doubts its clock has no fresh
+    /// cut to offer, and leaves its view, which makes everybody leave it (rule T4).
     pub fn propose(
         &mut self,
         cx: &mut Context,
@@ -425,15 +410,16 @@ impl Instance {
         let (cut, fresh) = match self.dictated() {
             Some(cut) => (cut, None),
             None => {
-                let (_, certificates) = lanes.certified(cx, &everyone);
+                let timestamp = match (self.leader(), cx.clock.believed()) {
+                    (None, _) => Timestamp::NONE,
+                    (Some(_), Some(timestamp)) => timestamp,
+                    (Some(_), None) => return self.leave_view(cx, true),
+                };
+                let (certified, certificates) = lanes.certified(cx, &everyone);
                 let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
-                let tips: BTreeMap<_, _> = lanes
-                    .orderable(&cx.env)
-                    .into_iter()
-                    .chain(early)
-                    .map(|tip| (tip.lane, tip))
-                    .collect();
-                let cut = Cut { tips: tips.into_values().collect(), leader };
+                let tips: BTreeMap<_, _> =
+                    certified.into_iter().chain(early).map(|tip| (tip.lane, tip)).collect();
+                let cut = Cut { tips: tips.into_values().collect(), leader, timestamp };
                 (cut.digest(), Some((cut, certificates)))
             }
         };

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::{Ballot, Digest, Minute, Statement, ValidatorId, ValidatorSet, Vote};
+use tidelog_core::{Ballot, Digest, Statement, ValidatorId, ValidatorSet, Vote};
 
 use super::records::Records;
 use crate::context::Context;
@@ -17,16 +17,15 @@ use crate::wire::{
 pub(super) struct Voter {
     /// The cut that each proposer got a lock vote for.
     lock_votes: BTreeMap<ValidatorId, (Digest, Option<Vote>)>,
-    /// Those of these proposers whose cut no lock dictated.
-    fresh: ValidatorSet,
     /// The lock certificate that each proposer got a commit vote for.
     commit_votes: BTreeMap<ValidatorId, (QuorumCertificate, Option<Vote>)>,
     /// The lock certificates that have come since the last poll, and are verified together.
     unverified: BTreeMap<ValidatorId, QuorumCertificate>,
-    /// Fresh proposals with a tip that this validator cannot yet vouch for.
+    /// Fresh proposals with a tip that this validator cannot yet vouch for, or a timestamp that its
+    /// clock does not allow. It keeps even those that are too old, since the others may decide one.
     waiting: BTreeMap<ValidatorId, Waiting>,
-    /// The version of the lanes at which those were last tried, and the minute that entries waited for.
-    tried_at: (u64, Option<Minute>),
+    /// The version of the lanes at which those were last tried.
+    tried_at: u64,
     /// The proposers that have sent a full cut.
     answered: ValidatorSet,
     /// Whether a relay's lock certificate has had the commit vote, and the leader's has yet to come.
@@ -39,6 +38,8 @@ struct Waiting {
     cut: Option<Cut>,
     /// Whether it had no batch at all for some tip, at the last try.
     has_unknown_tip: bool,
+    /// Whether only the clock was against it, at the last try.
+    is_vouched: bool,
 }
 
 fn reply(cx: &mut Context, ballot: &Ballot, body: ViewMessage) {
@@ -51,13 +52,24 @@ fn reply(cx: &mut Context, ballot: &Ballot, body: ViewMessage) {
 /// The cut with this `digest`, if `lanes` knows all the tips of its `compact` form.
 fn expand(compact: &CompactCut, digest: &Digest, lanes: &Lanes) -> Option<Cut> {
     let tips = compact.tips.iter().map(|(lane, id)| lanes.likely_tip(*lane, *id));
-    let cut = Cut { tips: tips.collect::<Option<_>>()?, leader: compact.leader };
+    let CompactCut { leader, timestamp, .. } = *compact;
+    let cut = Cut { tips: tips.collect::<Option<_>>()?, leader, timestamp };
     (cut.digest() == *digest).then_some(cut)
 }
 
+/// Whether a fresh `cut` may get a vote now (rule T2). A leader's must have a timestamp, or a liar
+/// could lead for ever and check no block. Any other must have none, since refusing an old one
+/// could stall an asynchronous view.
+fn is_timely(Context { clock, env, .. }: &mut Context, ballot: &Ballot, cut: &Cut) -> bool {
+    match (env.rules.has_leader(ballot.view), cut.timestamp.known()) {
+        (true, Some(timestamp)) => clock.allows_cut(env, timestamp),
+        (false, None) => true,
+        _ => false,
+    }
+}
+
 impl Voter {
-    pub fn note_lock_vote(&mut self, ballot: &Ballot, is_fresh: bool) {
-        self.fresh.extend(is_fresh.then_some(ballot.proposer));
+    pub fn note_lock_vote(&mut self, ballot: &Ballot) {
         let earlier = self.lock_votes.insert(ballot.proposer, (ballot.cut, None));
         assert!(earlier.is_none(), "a proposer gets one lock vote in a view (rule A2)");
     }
@@ -105,7 +117,7 @@ impl Voter {
     ) {
         debug_assert!(fresh.as_ref().is_none_or(|cut| cut.digest() == ballot.cut));
         self.waiting.remove(&ballot.proposer);
-        self.note_lock_vote(&ballot, fresh.is_some());
+        self.note_lock_vote(&ballot);
         records.add(cx, &Record::LockVote(ballot, fresh));
         self.repeat_lock_vote(cx, &ballot);
     }
@@ -121,21 +133,21 @@ impl Voter {
         compact: CompactCut,
     ) {
         let known = self.waiting.remove(&ballot.proposer).filter(|it| it.ballot == ballot);
-        let proposal =
-            known.unwrap_or(Waiting { ballot, compact, cut: None, has_unknown_tip: false });
+        let proposal = known.unwrap_or(Waiting {
+            ballot,
+            compact,
+            cut: None,
+            has_unknown_tip: false,
+            is_vouched: false,
+        });
         if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal) {
             reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
     }
 
-    /// The fresh cuts that have or wait for its vote, with their proposers.
-    pub fn fresh_cuts<'a>(
-        &'a self,
-        records: &'a Records,
-    ) -> impl Iterator<Item = (ValidatorId, &'a Cut)> {
-        let voted = self.fresh.iter().map(|it| (it, records.cut(&self.lock_votes[&it].0)));
-        let waiting = self.waiting.iter().map(|(proposer, it)| (*proposer, it.cut.as_ref()));
-        voted.chain(waiting).filter_map(|(proposer, cut)| Some((proposer, cut?)))
+    /// The cut with this `digest`, if that waits for its vote.
+    pub fn waiting_cut(&self, digest: &Digest) -> Option<&Cut> {
+        self.waiting.values().filter(|it| it.ballot.cut == *digest).find_map(|it| it.cut.as_ref())
     }
 
     /// Whether a proposal of this proposer waits for its vote.
@@ -143,9 +155,9 @@ impl Voter {
         self.waiting.contains_key(&proposer)
     }
 
-    /// Whether any proposal does.
+    /// Whether any proposal does for lack of a batch.
     pub fn lacks_a_tip(&self) -> bool {
-        !self.waiting.is_empty()
+        self.waiting.values().any(|it| !it.is_vouched)
     }
 
     /// Takes a proposer's answer to `WantCut`. The first is free of charge (rule M5): an honest one
@@ -168,9 +180,10 @@ impl Voter {
         else {
             return cx.env.ignore(proposer, "a false availability certificate");
         };
-        if lacking.is_empty() && lanes.is_timely(&cx.env, ballot.instance, &cut.tips) {
+        if lacking.is_empty() && is_timely(cx, &ballot, &cut) {
             return self.vote(cx, records, ballot, Some(cut));
         }
+        proposal.is_vouched = lacking.is_empty();
         if is_repeat {
             cx.verified_in_vain(proposer, not_kept);
         }
@@ -178,33 +191,38 @@ impl Voter {
         if proposal.cut.is_none()
             && let Some((lacking, _)) = lanes.unvouched(cx, ballot.instance, &cut.tips, &[])
         {
-            proposal.cut = Some(cut);
-            reply(cx, &ballot, ViewMessage::WantCut(lacking));
+            (proposal.cut, proposal.is_vouched) = (Some(cut), lacking.is_empty());
+            if !proposal.is_vouched {
+                reply(cx, &ballot, ViewMessage::WantCut(lacking));
+            }
         }
     }
 
-    /// Tries the waiting proposals again, if the lanes have learned anything since the last try.
+    /// Tries the waiting proposals again, if the lanes have learned anything since the last try,
+    /// or their time has come.
     ///
     /// A leader does not answer a question about early tips alone (rule V5). So if those have come
     /// and something else turns out to be lacking, it asks again.
     pub fn retry(&mut self, cx: &mut Context, lanes: &mut Lanes, records: &mut Records) {
-        let at = (lanes.version(), cx.env.awaited.as_ref().map(|it| it.minute));
-        if std::mem::replace(&mut self.tried_at, at) != at {
-            for proposal in std::mem::take(&mut self.waiting).into_values() {
-                let ballot = proposal.ballot;
-                let had_no_answer = proposal.has_unknown_tip && proposal.cut.is_none();
-                if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal)
-                    && had_no_answer
-                    && !self.waiting[&ballot.proposer].has_unknown_tip
-                {
-                    reply(cx, &ballot, ViewMessage::WantCut(lacking));
-                }
+        let has_news = std::mem::replace(&mut self.tried_at, lanes.version()) != lanes.version();
+        let is_due = |_: &_, it: &mut Waiting| {
+            let vouched = it.cut.as_ref().filter(|_| it.is_vouched);
+            has_news || vouched.is_some_and(|cut| is_timely(cx, &it.ballot, cut))
+        };
+        for (_, proposal) in Vec::from_iter(self.waiting.extract_if(.., is_due)) {
+            let (ballot, was_vouched) = (proposal.ballot, proposal.is_vouched);
+            let had_no_answer = proposal.has_unknown_tip && proposal.cut.is_none();
+            if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal)
+                && (was_vouched
+                    || (had_no_answer && !self.waiting[&ballot.proposer].has_unknown_tip))
+            {
+                reply(cx, &ballot, ViewMessage::WantCut(lacking));
             }
         }
     }
 
     /// Votes, or else keeps the proposal and returns the lanes that it cannot vouch for. It has nothing to ask if the
-    /// cut waits only for the log's time (rule X16).
+    /// cut waits only for the clock.
     fn try_to_vote(
         &mut self,
         cx: &mut Context,
@@ -223,14 +241,15 @@ impl Voter {
             }
         };
         let vouched = cut.as_ref().filter(|_| lacking.is_empty());
-        let is_timely = vouched.map(|it| lanes.is_timely(&cx.env, ballot.instance, &it.tips));
-        if is_timely == Some(true) {
+        let is_vouched = vouched.is_some();
+        if vouched.is_some_and(|it| is_timely(cx, ballot, it)) {
             self.vote(cx, records, proposal.ballot, proposal.cut);
             return None;
         }
         proposal.has_unknown_tip = proposal.cut.is_none() && !lacking.is_empty();
+        proposal.is_vouched = is_vouched;
         self.waiting.insert(proposal.ballot.proposer, proposal);
-        is_timely.is_none().then_some(lacking)
+        (!is_vouched).then_some(lacking)
     }
 
     /// Takes a proposer's lock certificate, for [`Self::cast_commit_votes`].

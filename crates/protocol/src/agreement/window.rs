@@ -54,7 +54,9 @@ impl Agreement {
             let instance = match record {
                 Record::ViewState(instance, _) => *instance,
                 Record::Proposal(own) => own.ballot.instance,
-                Record::LockVote(ballot, _) => ballot.instance,
+                Record::LockVote(ballot, _)
+                | Record::UntimedLockVote(ballot, _)
+                | Record::UntimedProposal(ballot, _) => ballot.instance,
                 Record::CommitVote(certificate) => certificate.ballot.instance,
                 _ => continue,
             };
@@ -268,7 +270,7 @@ impl Agreement {
         cx.rules().has_leader(view) && number <= self.abandoned.0[view.0 as usize]
     }
 
-    /// A fresh cut that this validator voted for.
+    /// A fresh cut that has this validator's vote, or waits for it.
     pub fn cut(&self, number: BlockNumber, digest: &Digest) -> Option<&Cut> {
         self.instances.get(&number)?.cut(digest)
     }
@@ -282,11 +284,6 @@ impl Agreement {
     /// Whether any message of the instance has been sent or handled here.
     pub fn has_begun(&self, number: BlockNumber) -> bool {
         self.instances.contains_key(&number)
-    }
-
-    /// Whether this validator has released its coin share in the instance's current view.
-    pub fn has_released_share(&self, number: BlockNumber) -> bool {
-        self.instances.get(&number).is_some_and(Instance::has_released_share)
     }
 
     /// Whether a later instance is decided or under way. Its block must wait for this one's.

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_core::{DropReason, PayerHeader, Thresholds};
+use tidelog_core::{DropReason, PayerHeader, Thresholds, Timestamp};
 
-use super::voter::largest_carried;
+use super::voter::{largest_carried, may_be_carried};
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
+use crate::clock::{FAR_AHEAD, MOST_AHEAD};
 use crate::context::Context;
 use crate::step::Event;
 
@@ -42,6 +43,32 @@ impl CarriedQueue {
     /// The streams that have a batch waiting.
     pub fn streams(&self) -> impl Iterator<Item = StreamId> {
         self.0.keys().copied()
+    }
+
+    /// Those whose next batch may be sealed now. It is then at most d/2 ahead, so that a voter
+    /// whose clock is a little late does not hold the lane up for one payer (rule T1).
+    pub fn due_streams(&self, Context { clock, env, .. }: &mut Context) -> Vec<StreamId> {
+        let due = self.next_timestamps().filter(|it| clock.has_reached(env, it.1, MOST_AHEAD / 2));
+        due.map(|(stream, _)| stream).collect()
+    }
+
+    fn next_timestamps(&self) -> impl Iterator<Item = (StreamId, Timestamp)> {
+        self.0.iter().filter_map(|(stream, queue)| {
+            Some((*stream, queue.front()?.header.part.context?.timestamp))
+        })
+    }
+
+    /// Drops the streams whose next batch would wait too long for the clock (rule T1). If this
+    /// validator does not know the time, that says nothing against the gateway's clock.
+    pub fn drop_far_ahead(&mut self, cx: &mut Context) {
+        let why = cx.clock.known().map_or(DropReason::Unavailable, DropReason::Ahead);
+        let ahead = self.next_timestamps().filter(|it| !cx.clock.is_within(it.1, FAR_AHEAD));
+        for (stream, _) in Vec::from_iter(ahead) {
+            if let Some(checked) = self.take(stream, usize::MAX) {
+                cx.emit(Event::Carried(stream, CarryNews::Dropped(checked.digest, why)));
+            }
+            self.drop_rest(cx, stream);
+        }
     }
 
     /// Drops what waits for a client that has gone.
@@ -79,10 +106,6 @@ impl CarriedQueue {
 }
 
 /// The port may have checked the batch in the epoch before. Without votes, it would block the lane (rules X1 and H12).
-pub(super) fn can_get_votes(
-    cx: &Context,
-    PayerHeader { part, .. }: &PayerHeader,
-    code: Thresholds,
-) -> bool {
-    code == cx.thresholds() && cx.rules().payers.key(part.account, part.term.key).is_some()
+pub(super) fn can_get_votes(cx: &Context, header: &PayerHeader, code: Thresholds) -> bool {
+    code == cx.thresholds() && may_be_carried(cx, header)
 }

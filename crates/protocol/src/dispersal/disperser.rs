@@ -138,10 +138,6 @@ impl Disperser {
         self.batches.contains_key(&id)
     }
 
-    pub fn is_certified(&self, id: BatchId) -> bool {
-        self.batches.get(&id).is_some_and(|it| it.certificate.is_some())
-    }
-
     /// How many votes a batch has, unless it has a certificate or is no longer dispersed.
     pub fn votes(&self, id: BatchId) -> Option<usize> {
         self.batches.get(&id).filter(|it| it.certificate.is_none()).map(|it| it.rounds.votes())

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{
-    BatchId, BlockNumber, Digest, Fences, FullBlock, Header, Height, Lease, Protocol, Tip,
-    ValidatorId, ValidatorSet,
+    BatchId, BlockNumber, Digest, Fences, FullBlock, Header, Height, Lease, Tip, ValidatorId,
+    ValidatorSet,
 };
 
 use super::certificates::{Certificates, Held};
@@ -238,7 +238,7 @@ impl Lanes {
         };
         let first = child(self.claim(lane).unwrap_or(&voter.ordered));
         let batches = std::iter::successors(first, move |(parent, _)| child(parent));
-        batches.filter(|(_, header)| header.minute().is_none()).map(|(tip, _)| *tip)
+        batches.filter(|(_, header)| header.beat().is_none()).map(|(tip, _)| *tip)
     }
 
     /// Verifies the claims that have come, if they are enough to share the work. A proposer would
@@ -325,10 +325,7 @@ impl Lanes {
         certified: impl Fn(&Tip) -> Option<Header>,
     ) -> (Vec<Tip>, bool) {
         let Lane { voter, certificates, .. } = &self.lanes[tip.lane.index()];
-        // A validator of 0.3.0 does propose an expired piece, and a view that refuses honest proposals may never end.
-        let is_in_time = |it: &Header| {
-            !cx.has_expired(&it.nonce, instance) || cx.rules().protocol < Protocol::EXPELLING
-        };
+        let is_in_time = |it: &Header| !cx.has_expired(&it.nonce, instance);
         let (ordered, mut links) = (voter.ordered.id(), Vec::new());
         let mut next = Some(*tip).filter(|tip| tip.id() > ordered);
         while let Some(tip) = next {

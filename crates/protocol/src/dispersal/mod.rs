@@ -15,7 +15,6 @@ mod owner;
 mod pending;
 mod proofs;
 mod rounds;
-mod time_gate;
 mod vote_limiter;
 mod voter;
 

@@ -15,8 +15,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
-    Batch, BatchId, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock, Generation,
-    Header, HeaderPart, Lease, Minute, Pages, Quota, Slot, Thresholds, Tip, ValidatorId,
+    Batch, BatchId, Beat, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock,
+    Generation, Header, HeaderPart, Lease, Pages, Quota, Slot, Thresholds, Timestamp, Tip,
+    ValidatorId,
 };
 
 use super::carried::{CarriedQueue, can_get_votes};
@@ -24,6 +25,7 @@ use super::disperser::Disperser;
 use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
+use crate::clock::FAR_AHEAD;
 use crate::context::Context;
 use crate::step::{Event, Refusal, Storage, Ticket, Unreadable, Write};
 use crate::wire::{Key, Record, SignedHeader};
@@ -100,6 +102,17 @@ impl Sealed {
     fn is_void(&self) -> bool {
         self.passed.is_some_and(|passed| self.searched >= passed)
     }
+}
+
+/// The header of an owner's own `batch`. An empty one needs no `timestamp` (rule T1).
+fn plain_header(
+    parent: &Tip,
+    (batch, encoding): (&Batch, &Encoding),
+    nonce: Digest,
+    timestamp: Option<Timestamp>,
+) -> Header {
+    let part = timestamp.filter(|_| batch.count() > 0).map(HeaderPart::Plain);
+    Header { part, ..Header::after(parent, batch, encoding.commitment(), nonce) }
 }
 
 /// What the owner did with a turn.
@@ -331,9 +344,24 @@ impl Owner {
         if accepted().count() > quota.unordered_batches() / 2
             || accepted().map(|it| u64::from(it.length)).sum::<u64>() > quota.unordered_bytes / 2
         {
-            for ticket in self.pending.split_off_transactions().tickets() {
-                cx.emit(Event::Refused { ticket, why: Refusal::Overloaded });
-            }
+            self.refuse_transactions(cx, Refusal::Overloaded);
+        }
+    }
+
+    /// Gives back all that waits to be sealed into a batch of its own, except barriers.
+    pub fn refuse_transactions(&mut self, cx: &mut Context, why: Refusal) {
+        for ticket in self.pending.split_off_transactions().tickets() {
+            cx.emit(Event::Refused { ticket, why });
+        }
+    }
+
+    /// Leaves a generation that would wait for a time which the clock has since taken back (rule
+    /// T1).
+    pub fn leave_if_far_ahead(&mut self, cx: &mut Context) {
+        let mut timestamps = self.chain().filter_map(Header::timestamp);
+        if cx.clock.known().is_some() && timestamps.any(|it| !cx.clock.is_within(it, FAR_AHEAD)) {
+            drop(timestamps);
+            self.leave_generation(cx, self.generation);
         }
     }
 
@@ -454,6 +482,12 @@ impl Owner {
         let void = self.first_void().copied();
         let least = void.map_or(self.pending.least_bytes(), |header| header.length as usize);
         let (parent, room) = self.room(cx).filter(|(_, room)| least <= *room)?;
+        // Accepted transactions must not wait for a doubt to end. Their first timestamp is still
+        // true, and a batch from before protocol 5 was promised only the log's minute.
+        let timestamp = cx.clock.believed().or_else(|| void?.timestamp().or(head.block.time()));
+        if timestamp.is_none() && least > 0 {
+            return None;
+        }
         if void.is_none()
             && let Some((batch, Barrier { ticket, nonce })) = self.pending.take_whole()
         {
@@ -462,7 +496,7 @@ impl Owner {
                 return Some(Launch::Dropped);
             }
             let encoding = Encoding::of(cx.thresholds(), batch.bytes());
-            let header = Header::after(&parent, &batch, encoding.commitment(), nonce);
+            let header = plain_header(&parent, (&batch, &encoding), nonce, timestamp);
             self.seal(
                 cx,
                 head,
@@ -485,7 +519,7 @@ impl Owner {
         let Contents { batch, tickets, barrier } = contents;
         let nonce = barrier.map_or_else(|| Digest(cx.env.rng.random()), |it| it.nonce);
         let encoding = Encoding::of(cx.thresholds(), batch.bytes());
-        let header = Header::after(&parent, &batch, encoding.commitment(), nonce);
+        let header = plain_header(&parent, (&batch, &encoding), nonce, timestamp);
         if header.length > 0 {
             cx.write(Write::OwnBatch(header, batch.bytes().clone()));
         }
@@ -539,11 +573,7 @@ impl Owner {
     /// the lane, since all that waits would then be late by as many turns.
     pub fn seal_for_handover(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Launch> {
         if let Some(hash) = self.unsealed_charter() {
-            let ((parent, _), nonce) = (self.room(cx)?, Digest(cx.env.rng.random()));
-            let empty = Header::after(&parent, &Batch::default(), Commitment::EMPTY, nonce);
-            let header = Header { part: Some(HeaderPart::Charter(hash)), ..empty };
-            self.seal_empty(cx, head, header);
-            return Some(Launch::Sealed(header));
+            return self.seal_part(cx, head, HeaderPart::Charter(hash)).map(Launch::Sealed);
         }
         match self.first_void().is_some_and(|it| !it.generation.is_of(cx.epoch())) {
             true => self.seal_own(cx, head, 0),
@@ -551,30 +581,29 @@ impl Owner {
         }
     }
 
-    /// Those of the batches that a later block may still order, lowest first.
-    pub fn headers(&self) -> impl Iterator<Item = &Header> {
-        self.live().map(|it| &it.signed.header)
-    }
-
-    /// Those of them that are not of a generation that it has left.
+    /// The batches that a later block may still order, lowest first, but for those of a generation
+    /// that it has left.
     pub fn chain(&self) -> impl Iterator<Item = &Header> {
-        self.headers().filter(|it| self.tip.is_some_and(|tip| tip.generation == it.generation))
+        let headers = self.live().map(|it| &it.signed.header);
+        headers.filter(|it| self.tip.is_some_and(|tip| tip.generation == it.generation))
     }
 
-    /// A full lane may be waiting for its tick, so that can take the one batch that voters allow beyond the allowance.
-    pub fn has_room_for_tick(&self, cx: &Context) -> bool {
-        self.live().count() <= cx.env.own_quota().unordered_batches()
+    /// Seals a tick that names `beat`, if the quota allows it (rule T5).
+    pub fn seal_tick(&mut self, cx: &mut Context, head: &FullBlock, beat: Beat) -> Option<Header> {
+        let timestamp = cx.clock.believed().unwrap_or(Timestamp::NONE);
+        self.seal_part(cx, head, HeaderPart::Tick { beat, timestamp })
     }
 
-    /// Seals a tick that names `minute` (rule X16).
-    pub fn seal_tick(
+    /// Seals an empty batch for the sake of its `part`, if the quota allows it.
+    fn seal_part(
         &mut self,
         cx: &mut Context,
         head: &FullBlock,
-        minute: Minute,
+        part: HeaderPart,
     ) -> Option<Header> {
-        let has_room = self.has_room_for_tick(cx);
-        let header = Header::tick(&self.tip.filter(|_| has_room)?, minute, cx.env.rng.random());
+        let ((parent, _), nonce) = (self.room(cx)?, Digest(cx.env.rng.random()));
+        let empty = Header::after(&parent, &Batch::default(), Commitment::EMPTY, nonce);
+        let header = Header { part: Some(part), ..empty };
         self.seal_empty(cx, head, header);
         Some(header)
     }

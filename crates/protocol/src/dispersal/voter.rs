@@ -2,16 +2,18 @@
 //!
 //! A vote says only that this validator holds its chunk of that one batch, so a voter may skip
 //! batches. An offer beyond the lane's quota waits in a short queue, for time or for a block to
-//! free some. So does one that wants a vote as of a block which has not arrived here.
+//! free some. So does one that wants a vote as of a block which has not arrived here, and one whose
+//! timestamp or beat is yet to come (rules T1 and T5).
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{
     Batch, BatchId, BlockNumber, Digest, FingerprintedChunk, Header, HeaderPart, Height,
-    MAX_TRANSACTION_BYTES, Quota, Statement, Thresholds, Tip, Vote, chunk_size,
+    MAX_TRANSACTION_BYTES, PayerHeader, Quota, Statement, Thresholds, Tip, Vote, chunk_size,
 };
 
 use super::vote_limiter::{ORDERED_BURST, VoteLimiter};
+use crate::clock::MOST_AHEAD;
 use crate::context::Context;
 use crate::rate_limiter::batches_per_s;
 use crate::step::Write;
@@ -47,6 +49,19 @@ pub(crate) fn largest_carried(quota: Quota) -> (u32, u64) {
     let bytes =
         (seconds * quota.bytes_per_s).max((Batch::LENGTH_BYTES + MAX_TRANSACTION_BYTES) as u64);
     (bytes.min(quota.largest_batch() as u64) as u32, seconds * quota.transactions_per_s)
+}
+
+/// Whether a signed batch has a listed key, format 2 and, unless it is empty, a timestamp (rules X1
+/// and T1).
+pub(super) fn may_be_carried(cx: &Context, PayerHeader { part, length, .. }: &PayerHeader) -> bool {
+    cx.rules().payers.key(part.account, part.term.key).is_some()
+        && part.context.is_some_and(|it| *length == 0 || it.timestamp.known().is_some())
+}
+
+/// Whether the clock has come to what `header` names (rules T1 and T5).
+fn has_come(Context { clock, env, .. }: &mut Context, header: &Header) -> bool {
+    header.timestamp().is_none_or(|it| clock.has_reached(env, it, MOST_AHEAD))
+        && header.beat().is_none_or(|it| clock.allows_tick(env, it))
 }
 
 pub(super) struct Voter {
@@ -169,11 +184,13 @@ impl Voter {
             return cx.env.ignore(lane, "a false offer");
         };
         // The owner may be honest, and have another list of payers. So this earns it no ban.
-        let is_allowed = header.part.is_none_or(|part| match part {
-            HeaderPart::Payer(it) => cx.rules().payers.key(it.account, it.term.key).is_some(),
-            HeaderPart::Charter(hash) => header.length == 0 && has_charter(&hash),
-            HeaderPart::Plain(_) | HeaderPart::Tick { .. } | HeaderPart::Consent(_) => false,
-        });
+        let is_allowed = match header.part {
+            Some(HeaderPart::Payer(_)) => header.payer().is_some_and(|it| may_be_carried(cx, &it)),
+            Some(HeaderPart::Plain(timestamp)) => timestamp.known().is_some(),
+            Some(HeaderPart::Charter(hash)) => header.length == 0 && has_charter(&hash),
+            Some(HeaderPart::Tick { .. }) | None => header.length == 0,
+            Some(HeaderPart::Consent(_)) => false,
+        };
         if !is_allowed {
             return;
         }
@@ -198,7 +215,7 @@ impl Voter {
             {
                 continue;
             }
-            let is_next = is_due && self.has_allowance(cx, header);
+            let is_next = is_due && self.has_allowance(cx, header) && has_come(cx, header);
             // Smaller batches must not overtake one that waits for the rates, since none is ordered before it.
             is_within_rates =
                 is_within_rates && (!is_next || cx.env.reached(self.rates.ready_at(header)));

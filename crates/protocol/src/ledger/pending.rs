@@ -96,7 +96,14 @@ impl Pending {
             tips[tip.lane.index()] = *tip;
         }
         let decision = codec::encode(&Decision { proof: self.proof.clone(), cut: cut.clone() });
-        head.child(counting, self.proof.ballot().cut, None, headers, tips, decision)
+        head.child(
+            counting,
+            self.proof.ballot().cut,
+            cut.timestamp.known(),
+            headers,
+            tips,
+            decision,
+        )
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BlockNumber, DropReason, Epoch, FullBlock, Keychain, Signer, ValidatorId, ValidatorSet,
+    BlockNumber, DropReason, Epoch, FullBlock, Header, Keychain, Signer, ValidatorId, ValidatorSet,
     Verifier, codec,
 };
 
@@ -26,8 +26,7 @@ use crate::step::{
     Event, Input, Ordering, Refusal, Step, Storage, Summary, Ticket, Unreadable, VotingState, Write,
 };
 use crate::wire::{
-    ClockClaim, Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record,
-    RecoveryMessage,
+    Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record, RecoveryMessage,
 };
 
 /// A validator repeats its newest ack after this long without a block, and its certificates after
@@ -120,7 +119,7 @@ impl Orderer {
             ledger.publish_head(&mut cx);
         }
         let (recent, is_copy) = (ledger.recent(), ledger.storage().is_copy());
-        Ok(Self {
+        let mut orderer = Self {
             policy: Policy::new(&cx.env, setup.tuning),
             owner: Owner::new(&mut cx, &records, ledger.head(), ledger.storage())?,
             recovery: Recovery::new(&mut cx, &records, records_intact, lost_head, is_copy),
@@ -134,7 +133,9 @@ impl Orderer {
             resend_certificates: Backoff::new(now, RESEND_AFTER),
             unstalled_at: now,
             cx,
-        })
+        };
+        orderer.look_at_clock();
+        Ok(orderer)
     }
 
     fn head(&self) -> BlockNumber {
@@ -156,35 +157,21 @@ impl Orderer {
         self.resend_ack.attempts > 0 && self.ledger.cluster_block(&self.cx) <= self.head()
     }
 
-    /// Decides whether entries wait for the log's time. No vote may go by an earlier look or head (rule X16).
+    /// No vote and no timestamp may go by an earlier look (rule T4).
     fn look_at_clock(&mut self) {
-        let head = self.ledger.head();
-        let ticks_bring = |env: &_| self.lanes.claimed_time(env, &head.clocks);
-        let awaits_coin = self.agreement.has_released_share(head.block.number.next());
-        let env = &mut self.cx.env;
-        let has_opening = env.awaited.is_some() && self.lanes.has_opening();
-        env.awaited = self.policy.awaited_time(env, head, ticks_bring, awaits_coin, has_opening);
+        let is_known = self.has_seat() && self.recovery.lost_head().is_none() && self.trusts_head();
+        self.cx.clock.look(&self.cx.env, &self.ledger.head().block, is_known);
     }
 
-    /// Answers about clocks show that the order can move. So only a validator that can vote, also on batches, gives
-    /// one, and it waits for the disk like a vote.
-    fn tell_time(&mut self, to: ValidatorId, question: ClockClaim) {
-        if self.recovery.state(self.head()) == VotingState::Voting
-            && self.ledger.storage().has_room_for_chunks()
-        {
-            self.look_at_clock();
-            if let Some(answer) = self.policy.ticker.answer(&self.cx.env, to, question) {
-                self.cx.send(to, LinkMessage::Pong { nonce: answer.nonce() });
-            }
-        }
+    /// Whether it knows the order, or has no sign yet that it does not.
+    fn trusts_head(&self) -> bool {
+        self.recovery.knows_the_order(&self.cx, self.head())
+            || self.recovery.state(self.head()) == VotingState::Checking
     }
 
     fn receive(&mut self, from: ValidatorId, message: Message) {
         if let Some(epochs) = self.epochs.as_mut().filter(|_| !message.spans_epochs()) {
             epochs.on_heard(from);
-        }
-        if matches!(message, Message::Agreement(_)) {
-            self.look_at_clock();
         }
         let has_seat = self.has_seat();
         let Self { cx, policy, recovery, lanes, agreement, ledger, .. } = self;
@@ -236,23 +223,25 @@ impl Orderer {
                 self.on_link_message(from, LinkMessage::Echo(nonce));
             }
             LinkMessage::Padding(_) => {}
-            LinkMessage::Echo(nonce) => match ClockClaim::in_nonce(nonce) {
-                Some(question) => self.tell_time(from, question),
-                None if self.cx.admits(from, 1) => {
-                    self.cx.send_now([from], LinkMessage::Pong { nonce })
+            LinkMessage::Echo(nonce) => {
+                if self.cx.admits(from, 1) {
+                    let clock = self.cx.clock.report(self.cx.now());
+                    self.cx.send_now([from], LinkMessage::Pong { nonce, clock })
                 }
-                None => {}
-            },
-            LinkMessage::Pong { nonce } => match ClockClaim::in_nonce(nonce) {
-                Some(answer) => self.policy.ticker.on_answer(&self.cx.env, from, answer),
-                None => self.policy.on_pong(&self.cx.env, from, nonce),
-            },
+            }
+            LinkMessage::Pong { nonce, clock } => {
+                self.cx.clock.on_named(from, clock.time);
+                self.policy.ticker.on_report(from, clock.beat);
+                self.policy.on_pong(&self.cx.env, from, nonce)
+            }
             LinkMessage::Complaint(it) => self.policy.on_complaint(&self.cx.env, from, it),
         }
     }
 
     fn on_dispersal_message(&mut self, from: ValidatorId, message: DispersalMessage) {
-        let Self { cx, owner, lanes, ledger, epochs, .. } = self;
+        let Self { cx, policy, owner, lanes, ledger, epochs, .. } = self;
+        let header = message.header().filter(|it| it.lane != cx.me());
+        header.and_then(Header::beat).into_iter().for_each(|beat| policy.ticker.on_tick(beat));
         let has_charter = |hash: &_| epochs.as_ref().is_some_and(|it| it.charter(hash).is_some());
         match message {
             DispersalMessage::Offer(offer) => lanes.on_offer(cx, from, *offer, has_charter),
@@ -284,9 +273,7 @@ impl Orderer {
     /// Whether this validator takes anything for its lane.
     fn is_taking(&self) -> bool {
         // Checking usually takes one round trip, and what is queued meanwhile is not lost by it.
-        self.keeps_seat()
-            && (self.recovery.knows_the_order(&self.cx, self.head())
-                || self.recovery.state(self.head()) == VotingState::Checking)
+        self.keeps_seat() && self.trusts_head()
     }
 
     /// Has `queue` take a submission or barrier, if this validator takes any.
@@ -341,6 +328,10 @@ impl Orderer {
         self.end_epoch();
         self.look_at_clock();
         let (head, restoration) = (self.head(), self.recovery.restoration());
+        let is_in_doubt = self.cx.clock.believed().is_none();
+        if is_in_doubt {
+            self.owner.refuse_transactions(&mut self.cx, Refusal::ClockInDoubt);
+        }
         let knows_the_order = self.recovery.knows_the_order(&self.cx, head);
         // The horizon may count from a block that only a liar has, and that takes traffic to make.
         if knows_the_order || self.waits_in_vain_for_blocks() {
@@ -350,15 +341,14 @@ impl Orderer {
             // An idle cluster would leave a recovery or an epoch unfinished for good (rules K4, K6 and H4).
             let is_ending = self.ending.last_block().is_some_and(|last| head < last);
             let stays = self.keeps_seat() && self.ending.last_block().is_none();
-            if knows_the_order && (stays || self.cx.env.awaited.is_some()) {
-                self.own_lane().tick();
-            }
+            self.own_lane().tick(knows_the_order && stays);
             self.own_lane().drive(restoration.last_block(head).is_none() || is_ending);
         }
         if knows_the_order {
             self.lanes.drive(&mut self.cx, || self.ledger.storage().has_room_for_chunks());
         }
-        let fit_to_lead = self.keeps_up(head) && self.recovery.state(head) == VotingState::Voting;
+        let fit_to_lead =
+            !is_in_doubt && self.keeps_up(head) && self.recovery.state(head) == VotingState::Voting;
         let Self { cx, policy, owner, lanes, agreement, ledger, .. } = self;
         ledger.drive(cx);
         catch_up(cx, policy, ledger);
@@ -366,16 +356,12 @@ impl Orderer {
             .drive(horizon);
 
         let busy = owner.has_unordered() || lanes.claimed().next().is_some();
-        if let Some((nonce, report)) = policy.ping(&mut cx.env, busy, fit_to_lead) {
+        if let Some((nonce, report)) = policy.ping(&mut cx.env, busy || is_in_doubt, fit_to_lead) {
             // A complaint that was lost is repeated with the pings.
             let complaint = policy.complaint(&mut cx.env, head, true).map(LinkMessage::Complaint);
             for message in complaint.into_iter().chain([LinkMessage::Ping(nonce, report)]) {
                 cx.send_now(cx.thresholds().validators(), message);
             }
-        }
-        if fit_to_lead && let Some(question) = policy.ticker.question(&mut cx.env) {
-            let peers = cx.thresholds().validators().filter(|it| *it != cx.me()).collect();
-            cx.send_to(peers, LinkMessage::Echo(question.nonce()));
         }
         if let Some(padding) = policy.padding(&mut cx.env) {
             let peers = padding.to.iter().map(|(peer, _)| *peer);
@@ -433,8 +419,12 @@ impl Orderer {
 
 impl Ordering for Orderer {
     fn handle(&mut self, now: Duration, input: Input) {
+        self.cx.env.now = now;
+        if let Input::Clock(reading) = input {
+            self.cx.clock.on_reading(now, reading);
+        }
+        self.look_at_clock();
         let cx = &mut self.cx;
-        cx.env.now = now;
         match input {
             Input::Message { from, message } if from != cx.me() && cx.env.listens_to(from) => {
                 self.policy.on_heard(&cx.env, from);
@@ -445,13 +435,13 @@ impl Ordering for Orderer {
             }
             Input::Connected(peer) if peer != cx.me() && cx.thresholds().contains(peer) => {
                 self.epochs.iter_mut().for_each(|it| it.on_connected(cx, peer));
+                self.policy.ticker.on_connected(peer);
                 self.resend_to(peer)
             }
-            Input::Message { .. } | Input::Connected(_) => {}
+            Input::Message { .. } | Input::Connected(_) | Input::Clock(_) => {}
             Input::Witness(testimony) => {
                 self.recovery.on_witness(cx, self.ledger.head().block.number, testimony)
             }
-            Input::Clock(unix_time) => self.policy.ticker.on_clock(&cx.env, unix_time),
             Input::Bandwidth { uplink, downlink, downlinks } => {
                 self.policy.on_bandwidth(&cx.env, [uplink, downlink], &downlinks)
             }
@@ -484,6 +474,7 @@ impl Ordering for Orderer {
     fn poll(&mut self, now: Duration) -> Step {
         self.cx.env.now = now;
         let entered = self.enter_next_epoch();
+        self.look_at_clock();
         for pass in 1.. {
             debug_assert!(pass <= MOST_PASSES, "the orderer never finishes this poll");
             while let Some(message) = self.cx.next_loopback() {
@@ -530,14 +521,9 @@ impl Ordering for Orderer {
             block: self.head(),
             first_needed_block: self.head().minus(env.window()).max(env.first_block).next(),
             ordered: head.block.end_slot(),
-            time: head.block.slot_time().minute(),
-            awaits_first_time: head.block.slot_time().minute().is_none()
-                && env.rules.protocol.has_time()
-                && !env.rules.protocol.has_timestamps()
-                && self.cx.epoch() == 0
-                && (self.owner.has_own_to_seal(false)
-                    || self.owner.carried.streams().next().is_some()
-                    || self.owner.headers().any(|it| it.length > 0)),
+            time: head.block.time(),
+            beat: head.block.beat(),
+            clock_doubt: self.cx.clock.doubt(),
             is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
             restore_block: self.recovery.restore_block(self.head()),
             restore_to: self.recovery.restore_to(&self.ledger),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Advice, BatchId, BlockNumber, FullBlock, Minute, ValidatorId, Vote};
+use tidelog_core::{Advice, BatchId, BlockNumber, FullBlock, ValidatorId, Vote};
 
 use crate::carry::{CarryNews, StreamId};
 use crate::context::Context;
@@ -30,11 +30,6 @@ impl Votes for Disperser {
     fn has_vote(&self, id: BatchId, voter: ValidatorId) -> bool {
         self.has_vote(id, voter)
     }
-}
-
-/// The ticks that are on their way, lowest first. One of a generation that the lane has left is dispersed no more.
-fn ticks(owner: &Owner) -> impl Iterator<Item = (BatchId, Minute)> {
-    owner.chain().filter_map(|it| Some((it.id(), it.minute()?)))
 }
 
 pub(super) struct OwnLane<'a> {
@@ -71,6 +66,8 @@ impl OwnLane<'_> {
         self.ask_for_slots();
         self.owner.limit_doubt(self.cx);
         self.owner.drop_void_carried(self.cx);
+        self.owner.carried.drop_far_ahead(self.cx);
+        self.owner.leave_if_far_ahead(self.cx);
         self.send_offers();
         while self.policy.has_room(&self.owner.disperser) && self.launch(blocks_wanted) {
             self.send_offers();
@@ -78,44 +75,21 @@ impl OwnLane<'_> {
         self.shed();
     }
 
-    /// Gives up a tick that the clock has since contradicted. Otherwise the false ticks of a stall would be ordered
-    /// together, even if no two clocks were ever wrong at once.
-    fn void_false_tick(&mut self) {
-        let Self { cx, policy, owner, .. } = self;
-        if ticks(owner).any(|(id, minute)| {
-            owner.disperser.contains(id) && policy.ticker.contradicts(&cx.env, minute)
-        }) {
-            owner.leave_generation(cx, owner.generation());
-        }
-    }
-
-    /// Seals a tick if one is due, after whatever must come first. It takes no turn of the lane, so no client waits for it.
-    pub fn tick(&mut self) {
+    /// Seals a tick if one is due and the lane `is_open` to it, after whatever must come first. It
+    /// takes no turn of the lane, so no client waits for it.
+    pub fn tick(&mut self, is_open: bool) {
         let Self { cx, policy, owner, ledger, .. } = self;
         let head = ledger.head();
-        let named = ticks(owner).last().map_or(head.clocks.of(cx.me()), |(_, minute)| minute);
-        let Some(minute) = policy.ticker.due(&mut cx.env, head.block.slot_time().minute(), named)
-        else {
-            return;
-        };
-        // One tick without a certificate is enough, however long a stall lasts.
-        let may_tick =
-            |it: &Owner| ticks(it).last().is_none_or(|(id, _)| it.disperser.is_certified(id));
-        // The batches of a full lane would wait for the tick, and the tick for their room. An opening needs none.
-        if cx.env.awaited.as_ref().is_some_and(|it| named < minute.min(it.minute))
-            && may_tick(owner)
-            && !owner.has_room_for_tick(cx)
-            && owner.chain().any(|it| it.height.0 > 1)
-        {
-            owner.leave_generation(cx, owner.generation());
-        }
-        while may_tick(owner)
-            && policy.has_room(&owner.disperser)
-            && let Some(header) = owner.resume(cx, head, true).or_else(|| {
-                owner.seal_tick(cx, head, minute).inspect(|_| policy.ticker.on_sealed(&cx.env))
-            })
+        let may_tick = is_open && owner.chain().all(|it| it.beat() <= Some(head.block.beat()));
+        let Some(beat) = policy.tick_due(&mut cx.env, cx.clock.beat(), may_tick) else { return };
+        while policy.has_room(&owner.disperser)
+            && let Some(header) =
+                owner.resume(cx, head, true).or_else(|| owner.seal_tick(cx, head, beat))
         {
             policy.on_launched(&mut cx.env, &owner.disperser, &header);
+            if header.beat() == Some(beat) {
+                return policy.ticker.on_sealed(&cx.env);
+            }
         }
     }
 
@@ -129,13 +103,9 @@ impl OwnLane<'_> {
             }
             return true;
         }
-        // Entries that wait for the time must leave room for the ticks that bring it.
-        let most = cx.env.own_quota().unordered_batches() / 2;
-        if cx.env.awaited.is_some() && owner.headers().count() >= most {
-            return false;
-        }
         let own = owner.has_own_to_seal(blocks_wanted).then(|| owner.pending.bytes());
-        let Some(turn) = policy.next_turn(&mut cx.env, own, owner.carried.streams()) else {
+        let streams = owner.carried.due_streams(cx);
+        let Some(turn) = policy.next_turn(&mut cx.env, own, streams.into_iter()) else {
             return false;
         };
         let launch = match turn {
@@ -169,7 +139,6 @@ impl OwnLane<'_> {
     }
 
     fn send_offers(&mut self) {
-        self.void_false_tick();
         let Self { cx, policy, owner, epochs, .. } = self;
         for id in policy.overdue_batches(&mut cx.env, &owner.disperser) {
             let silent = owner.disperser.ask_again(cx, id);

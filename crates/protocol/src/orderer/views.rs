@@ -43,7 +43,7 @@ impl Views<'_> {
     /// Forwards late certificates to the leaders, and gives up on those that have had their time.
     fn watch_leaders(&mut self) {
         let Self { cx, policy, lanes, agreement, ledger, .. } = self;
-        let certified = lanes.orderable(&cx.env);
+        let certified = Vec::from_iter(lanes.claimed().copied());
         let open = |instance| {
             let (view, leaders) = (agreement.view(cx, instance).0, agreement.leaders()[&instance]);
             OpenView { instance, view, leaders, is_dictated: agreement.is_dictated(instance) }
@@ -76,7 +76,7 @@ impl Views<'_> {
     /// anybody may be named leader.
     fn early_lanes(&mut self) -> ValidatorSet {
         let Self { cx, policy, lanes, .. } = self;
-        if !cx.rules().has_leader(View(0)) || cx.env.awaited.is_some() {
+        if !cx.rules().has_leader(View(0)) {
             return ValidatorSet::default();
         }
         let lowest = cx.thresholds().validators().filter_map(|it| lanes.uncertified(it).next());
@@ -105,7 +105,7 @@ impl Views<'_> {
             let early = if view == View(0) { &early } else { &none };
             let has_news = || {
                 let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
-                let mut tips = lanes.orderable(&cx.env).into_iter().chain(early);
+                let mut tips = lanes.claimed().copied().chain(early);
                 begun || !tips.all(|tip| agreement.has_proposed(&tip))
             };
             if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {

@@ -65,11 +65,11 @@ impl BatchTimer {
 
     pub fn on_block(&mut self, env: &Env, block: &FullBlock, has_only_ticks: bool) {
         self.unordered.retain(|(id, _)| *id > block.tip(env.me).id());
-        // Every lane ticks, so ticks say nothing about who is busy, or about to be.
+        // Idle lanes tick too, so ticks say nothing about who is busy, or about to be.
         if has_only_ticks {
             return;
         }
-        for header in block.headers.iter().filter(|it| it.minute().is_none()) {
+        for header in block.headers.iter().filter(|it| it.beat().is_none()) {
             self.busy_until[header.lane.index()] = env.now + BUSY;
         }
         let weight = |lane| env.loads.share(lane).sqrt().max(f64::EPSILON);

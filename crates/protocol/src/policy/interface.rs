@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BatchId, BlockNumber, FullBlock, Header, Minute, Tip, ValidatorId, ValidatorSet, View,
+    BatchId, Beat, BlockNumber, FullBlock, Header, Tip, ValidatorId, ValidatorSet, View,
 };
 
 use super::ack_schedule::AckSchedule;
@@ -25,14 +25,13 @@ use super::parameters::ordering::link_test::LEAST_LOG_RATE;
 use super::parameters::ordering::views::VOTE_DELAY;
 use super::proof_sources::ProofSources;
 use super::ticker::Ticker;
-use super::time_lag::NextBlock;
 use super::tuning::{Tuning, duration};
 use super::turns::Turns;
 use super::unfit::{OpenView, Unfit};
 use super::unordered::Unordered;
 use super::view_timer::ViewTimer;
 use crate::carry::StreamId;
-use crate::env::{AwaitedTime, Env};
+use crate::env::Env;
 use crate::wire::{
     AgreementMessage, Complaint, ComplaintReport, Decision, RoundTrips, ViewMessage,
 };
@@ -97,7 +96,7 @@ impl Policy {
     /// An epoch begins. What has been measured of the links and the load still holds, and nothing else does.
     pub fn on_epoch(&mut self, env: &Env, changed: &ValidatorSet) {
         let old = std::mem::replace(self, Self::new(env, self.tuning));
-        (self.links, self.turns, self.ticker) = (old.links, old.turns, old.ticker);
+        (self.links, self.turns) = (old.links, old.turns);
         (self.batch_timer, self.batch_limit) = (old.batch_timer, old.batch_limit);
         (self.offers.uplink, self.idle_link) = (old.offers.uplink, old.idle_link);
         self.links.on_epoch(env);
@@ -107,7 +106,7 @@ impl Policy {
 
     /// There is a new head.
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
-        let has_only_ticks = block.headers.iter().map(|it| it.minute().is_some()).min();
+        let has_only_ticks = block.headers.iter().map(|it| it.beat().is_some()).min();
         has_only_ticks.inspect(|only| self.links.on_ordered(env, *only));
         self.batch_timer.on_block(env, block, has_only_ticks == Some(true));
         self.offers.peers.on_block(env, block);
@@ -149,7 +148,7 @@ impl Policy {
         busy: bool,
         fit_to_lead: bool,
     ) -> Option<(u64, RoundTrips)> {
-        self.links.ping(env, busy, fit_to_lead)
+        self.links.ping(env, busy || self.ticker.is_asking(), fit_to_lead)
     }
 
     /// Any message has come from a peer.
@@ -201,6 +200,22 @@ impl Policy {
     /// Whether another batch could be dispersed at once.
     pub fn has_room(&self, votes: &impl Votes) -> bool {
         self.offers.has_room(votes)
+    }
+
+    /// The beat to seal a tick for now, if the lane `may_tick`. `held` is the head's beat, with the
+    /// time since which the head has had it.
+    pub fn tick_due(
+        &mut self,
+        env: &mut Env,
+        held: (Beat, Duration),
+        may_tick: bool,
+    ) -> Option<Beat> {
+        let was_asking = self.ticker.is_asking();
+        let due = self.ticker.due(env, held, may_tick);
+        if self.ticker.is_asking() && !was_asking {
+            self.links.hurry(env);
+        }
+        due
     }
 
     /// Whose batch to seal now, if anybody's. `own` has the bytes that wait, if the validator has a batch of its
@@ -330,23 +345,6 @@ impl Policy {
     pub fn vote_delay(&self) -> Duration {
         let longest = duration(self.tuning.vote_delay_ms).unwrap_or(VOTE_DELAY);
         longest.min(self.links.quorum_round_trip() / 8)
-    }
-
-    /// The minute that the log must reach before it orders an entry, if its `head` lacks one (rule X16).
-    pub fn awaited_time(
-        &mut self,
-        env: &mut Env,
-        head: &FullBlock,
-        ticks_bring: impl FnOnce(&Env) -> Option<Minute>,
-        awaits_coin: bool,
-        has_opening: bool,
-    ) -> Option<AwaitedTime> {
-        let leaders_time = self.view_timer.leaders_time(env, &self.links);
-        self.ticker.look(
-            env,
-            head,
-            NextBlock { ticks_bring, leaders_time, awaits_coin, has_opening },
-        )
     }
 
     /// Whether a view that nobody waits for may start now.

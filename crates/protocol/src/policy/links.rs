@@ -164,6 +164,11 @@ impl Links {
         }
     }
 
+    /// Has the next ping leave at once.
+    pub fn hurry(&mut self, env: &Env) {
+        self.next_ping = env.now;
+    }
+
     pub fn on_heard(&mut self, env: &Env, from: ValidatorId) {
         self.roll_call.iter_mut().for_each(|it| it.on_heard(env, from));
     }

@@ -14,7 +14,7 @@
 //! | `idle_link`, `link_test` | what an unused link may be trusted with |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `turns` | whose batch that is |
-//! | `ticker`, `trusted_clock`, `time_lag` | which minute a tick names, and which one entries wait for. A bug here can give an entry a wrong time. |
+//! | `ticker` | when the lane ticks |
 //! | `offers`, `peer_selection`, `bursts`, `crowding` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
 //! | `roll_call`, `unfit` | which leaders not to wait for at all |
@@ -49,8 +49,6 @@ mod relays;
 pub(crate) mod retrieval;
 mod roll_call;
 mod ticker;
-mod time_lag;
-mod trusted_clock;
 mod tuning;
 mod turns;
 mod unfit;

@@ -110,11 +110,6 @@ impl ViewTimer {
         last.map_or(in_debt.into(), |view| usize::from(view) + 1)
     }
 
-    /// The longest from a certificate until it [refuses](Self::refuses). The order is due within two timeouts.
-    pub fn leaders_time(&self, env: &Env, links: &Links) -> Duration {
-        self.timeout(env, links) * (2 + u32::from(env.rules.leader_views))
-    }
-
     /// Whether all leader views have had their time, which is a timeout each.
     pub fn refuses(env: &mut Env, timeout: Duration, due: Option<Duration>) -> bool {
         due.is_some_and(|due| env.reached(due + timeout * env.rules.leader_views.into()))

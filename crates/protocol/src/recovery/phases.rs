@@ -17,9 +17,6 @@ use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp,
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 /// These take nearly 4 s.
 const ASKS_FOR_A_WORD: usize = 4;
-/// A `WantNewest` whose nonce has these bits asks for a stamp from a peer that trusts its own disk (rule X18).
-/// It is no `WantStamp`, which 0.3.0 answers even on an empty disk. That release answers this only while it votes.
-const ONLY_IF_SURE: u64 = u64::MAX << 32;
 
 pub(crate) struct Recovery {
     phase: Phase,
@@ -34,7 +31,7 @@ pub(crate) struct Recovery {
     ask_again: Backoff,
     /// `None` while it waits for its witness.
     testimony: Option<Testimony>,
-    /// The peers that have answered [`ONLY_IF_SURE`] in this incarnation, and itself.
+    /// The peers that have answered `WantSureStamp` in this incarnation, and itself.
     sure: ValidatorSet,
     /// Those to whom it has declined that answer.
     declined: ValidatorSet,
@@ -300,11 +297,7 @@ impl Recovery {
 
     fn ask_the_unsure(&self, cx: &mut Context, whom: &ValidatorSet) {
         let unsure = self.unsure_peers(&cx.env).filter(|it| whom.contains(*it));
-        cx.send_now(unsure, RecoveryMessage::WantNewest(self.nonce_for_the_sure()));
-    }
-
-    fn nonce_for_the_sure(&self) -> u64 {
-        self.counter.incarnation() | ONLY_IF_SURE
+        cx.send_now(unsure, RecoveryMessage::WantSureStamp(self.counter.incarnation()));
     }
 
     /// The answers end the wait, so the question is put only once the witness has been heard, and the peers whose
@@ -359,19 +352,27 @@ impl Recovery {
                 let newest = Newest { decision, header, stamp };
                 cx.send(from, RecoveryMessage::Newest(nonce, Box::new(newest)));
             }
-            RecoveryMessage::WantNewest(nonce @ ONLY_IF_SURE..) => {
+            RecoveryMessage::WantSureStamp(nonce) => {
                 let is_sure = self.horizon().is_some()
                     || (self.stored_horizon().is_some() && self.is_witness_sound());
                 if is_sure {
-                    self.peer_stamps.show(cx, from, nonce);
+                    if cx.admits(from, 1) {
+                        let stamp = self.peer_stamps.of(from);
+                        cx.send_now([from], RecoveryMessage::SureStamp(nonce, stamp));
+                    }
                 } else if !self.awaits_witness() && self.declined.insert(from) {
                     tracing::info!(
                         "cannot vouch for the disk of validator {from} until it has recovered"
                     );
                 }
             }
-            RecoveryMessage::Newest(nonce, newest) if nonce == self.nonce_for_the_sure() => {
-                return self.on_stamp(cx, head.block.number, from, nonce, newest.stamp);
+            RecoveryMessage::SureStamp(nonce, stamp) => {
+                // The stamp is judged first, or the last answer would end the check on an old disk.
+                let change = self.on_stamp(cx, head.block.number, from, nonce, stamp);
+                if nonce == self.counter.incarnation() && self.sure.insert(from) {
+                    self.end_checking(cx);
+                }
+                return change;
             }
             RecoveryMessage::Newest(nonce, newest) => {
                 return self.on_newest(cx, head.block.number, from, nonce, *newest);
@@ -392,9 +393,6 @@ impl Recovery {
     ) -> Option<Change> {
         if let Some(stamp) = stamp.filter(|stamp| self.counter.is_forgotten(cx, stamp)) {
             self.on_forgotten_stamp(cx, head, stamp.into());
-        }
-        if nonce == self.nonce_for_the_sure() && self.sure.insert(from) {
-            self.end_checking(cx);
         }
         if nonce != self.counter.incarnation() || !self.counter.heard.insert(from) {
             return None;

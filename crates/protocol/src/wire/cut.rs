@@ -1,7 +1,9 @@
 //! What is agreed on (rule A1).
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BatchId, Digest, Hasher, Rules, Thresholds, Tip, ValidatorId, codec};
+use tidelog_core::{
+    BatchId, Digest, Hasher, Rules, Thresholds, Timestamp, Tip, ValidatorId, codec,
+};
 
 use super::fits::Fits;
 
@@ -18,6 +20,21 @@ pub struct Cut {
     /// Who leads the first view of the instance W later. It must be in the cut: who *won* is not agreed, since two
     /// validators can decide one cut in different views (rule V1).
     pub leader: ValidatorId,
+    /// Its proposer's clock in a leader view, and [`Timestamp::NONE`] in any other (rule T2).
+    pub timestamp: Timestamp,
+}
+
+/// A cut as protocols 1 to 4 have stored it, in blocks and in safety records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct UntimedCut {
+    tips: Vec<Tip>,
+    leader: ValidatorId,
+}
+
+impl From<UntimedCut> for Cut {
+    fn from(UntimedCut { tips, leader }: UntimedCut) -> Self {
+        Self { tips, leader, timestamp: Timestamp::NONE }
+    }
 }
 
 /// A cut as it travels: about 5 bytes a lane instead of 37, since the receiver has the digests.
@@ -28,20 +45,26 @@ pub struct CompactCut {
     pub tips: Vec<(ValidatorId, BatchId)>,
     /// As in the cut.
     pub leader: ValidatorId,
+    /// As in the cut.
+    pub timestamp: Timestamp,
 }
 
 impl Cut {
     /// What ballots name it by. It covers each tip's digest, so that a forked lane cannot make
     /// one cut mean two things.
     pub fn digest(&self) -> Digest {
-        let hasher = Hasher::new(b"tidelog/cut/").number(self.leader.0);
+        let hasher = match self.timestamp.known() {
+            Some(timestamp) => Hasher::new(b"tidelog/timed-cut/").number(timestamp),
+            None => Hasher::new(b"tidelog/cut/"),
+        };
+        let hasher = hasher.number(self.leader.0);
         self.tips.iter().fold(hasher, |hasher, tip| tip.hash_into(hasher)).finish()
     }
 
     /// Leaves out the digests.
     pub fn compact(&self) -> CompactCut {
         let tips = self.tips.iter().map(|tip| (tip.lane, tip.id())).collect();
-        CompactCut { tips, leader: self.leader }
+        CompactCut { tips, leader: self.leader, timestamp: self.timestamp }
     }
 }
 

@@ -20,6 +20,17 @@ pub enum DispersalMessage {
     Certified(AvailabilityCertificate),
 }
 
+impl DispersalMessage {
+    /// The header that it offers or certifies. Nothing has checked that.
+    pub(crate) fn header(&self) -> Option<&Header> {
+        match self {
+            Self::Offer(offer) => Some(&offer.signed.header),
+            Self::Certified(certificate) => Some(&certificate.header),
+            Self::WantVote(..) | Self::Vote(..) | Self::Conflict(_) => None,
+        }
+    }
+}
+
 /// One validator's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {

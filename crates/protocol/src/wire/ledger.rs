@@ -8,7 +8,7 @@ use tidelog_core::{
 };
 
 use super::agreement::ElectedCertificate;
-use super::cut::Cut;
+use super::cut::{Cut, UntimedCut};
 use super::fits::Fits;
 
 /// An order ack, or a step of catching up.
@@ -65,7 +65,8 @@ pub struct Decision {
 impl Decision {
     /// What a block keeps, unless it is the genesis or was backfilled.
     pub fn of(block: &FullBlock) -> Option<Self> {
-        codec::decode(&block.decision).ok()
+        let untimed = |(proof, cut): (_, UntimedCut)| Self { proof, cut: cut.into() };
+        codec::decode(&block.decision).or_else(|_| codec::decode(&block.decision).map(untimed)).ok()
     }
 
     /// The same, if the block is consistent and this is its decision. No signature is verified.

@@ -1,10 +1,11 @@
-//! What validators tell each other of their links and clocks. No rule believes any of it.
+//! What validators tell each other of their links and clocks. No rule believes any one of
+//! them.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, Minute, Rules, ValidatorId};
+use tidelog_core::{Beat, BlockNumber, Rules, Timestamp, ValidatorId};
 
 /// Measuring links, and giving up on leaders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,47 +16,24 @@ pub enum LinkMessage {
     Pong {
         /// The nonce of a ping or an echo.
         nonce: u64,
+        /// What my clock says.
+        clock: ClockReport,
     },
     /// I want these views left.
     Complaint(ComplaintReport),
     /// These bytes test my uplink, and mean nothing.
     Padding(Bytes),
-    /// Send this nonce back. It comes behind the padding, or asks about your clock.
+    /// Send this nonce back. It comes behind the padding.
     Echo(u64),
 }
 
-/// What a validator says of its clock when it is asked about a minute (rule X16). The question is the nonce of an echo, and
-/// the answer that of its pong. So this needs no version of the wire, and 0.3.0 answers by sending the nonce back.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum ClockClaim {
-    /// It has reached that minute, but may be in doubt. This is also the question.
-    Reached(Minute),
-    /// It has reached that minute, and is believed.
-    Sure(Minute),
-    /// It has only reached this earlier one.
-    Behind(Minute),
-}
-
-impl ClockClaim {
-    pub fn minute(self) -> Minute {
-        let (Self::Reached(minute) | Self::Sure(minute) | Self::Behind(minute)) = self;
-        minute
-    }
-
-    pub fn nonce(self) -> u64 {
-        let tag = match self {
-            Self::Reached(_) => b"time",
-            Self::Sure(_) => b"sure",
-            Self::Behind(_) => b"late",
-        };
-        u64::from(u32::from_be_bytes(*tag)) << 32 | u64::from(self.minute().number())
-    }
-
-    pub fn in_nonce(nonce: u64) -> Option<Self> {
-        let minute = (nonce as u32).try_into().ok()?;
-        let claims = [Self::Reached, Self::Sure, Self::Behind].map(|kind| kind(minute));
-        claims.into_iter().find(|it| it.nonce() == nonce)
-    }
+/// What a validator says of its clock in answer to a ping (rules T4 and T5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReport {
+    /// What its wall clock shows, unless it doubts that.
+    pub time: Option<Timestamp>,
+    /// The highest beat that it would vote for.
+    pub beat: Beat,
 }
 
 /// Where a validator stands on leaving leader views (rule V2).

@@ -24,8 +24,7 @@ pub use dispersal::{AvailabilityCertificate, DispersalMessage, Offer, SignedHead
 pub(crate) use fits::Fits;
 pub use handover::HandoverMessage;
 pub use ledger::{Decision, LedgerMessage};
-pub(crate) use link::ClockClaim;
-pub use link::{Complaint, ComplaintReport, LinkMessage, RoundTrips};
+pub use link::{ClockReport, Complaint, ComplaintReport, LinkMessage, RoundTrips};
 pub use message::{Channel, Message, Unheard};
 pub use mirroring::{FEED_BYTES_PER_S, FeedAnswer, FeedRequest, SharedBarrier};
 pub(crate) use record::{Incarnation, Key, OwnProposal, Record, Restoration, ViewState};

@@ -9,11 +9,12 @@ use tidelog_core::{
 };
 
 use super::agreement::{ElectedCertificate, QuorumCertificate, ViewChangeCertificate};
-use super::cut::Cut;
+use super::cut::{Cut, UntimedCut};
 use super::dispersal::{AvailabilityCertificate, SignedHeader};
 use super::fits::Fits;
 use super::recovery::Stamp;
 
+/// Postcard numbers the variants by their position, so a new one goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
     /// The last instance to abstain from, or `None` while that is unknown. A validator is founded
@@ -33,15 +34,18 @@ pub(crate) enum Record {
     /// Two headers that one owner signed for one height.
     Equivocation(SignedHeader, SignedHeader),
     ViewState(BlockNumber, ViewState),
-    Proposal(OwnProposal),
-    /// A lock vote, with the cut unless a lock dictated it.
-    LockVote(Ballot, Option<Cut>),
+    /// A proposal from before protocol 5. It is only kept until its epoch ends, as is the next.
+    UntimedProposal(Ballot, Option<(UntimedCut, Vec<AvailabilityCertificate>)>),
+    UntimedLockVote(Ballot, Option<UntimedCut>),
     /// A commit vote, and the lock certificate that it answers.
     CommitVote(QuorumCertificate),
     /// A charter that may be ordered in this epoch (rule H3).
     Charter(Arc<ApprovedCharter>),
     /// What has ended this epoch (rule H7).
     Handover(u64, Arc<Handover>),
+    Proposal(OwnProposal),
+    /// A lock vote, with the cut unless a lock dictated it.
+    LockVote(Ballot, Option<Cut>),
 }
 
 /// How far a validator has come in making up for lost chunks (rule K6).
@@ -120,8 +124,12 @@ impl Record {
             Self::LaneVote(signed) => Key::LaneVote(signed.header.lane, signed.header.id()),
             Self::Equivocation(signed, _) => Key::Equivocation(signed.header.lane),
             Self::ViewState(instance, _) => Key::ViewState(*instance),
-            Self::Proposal(own) => Key::Proposal(own.ballot.instance),
-            Self::LockVote(on, _) => Key::LockVote(on.instance, on.view, on.proposer),
+            Self::Proposal(OwnProposal { ballot, .. }) | Self::UntimedProposal(ballot, _) => {
+                Key::Proposal(ballot.instance)
+            }
+            Self::LockVote(on, _) | Self::UntimedLockVote(on, _) => {
+                Key::LockVote(on.instance, on.view, on.proposer)
+            }
             Self::CommitVote(QuorumCertificate { ballot: on, .. }) => {
                 Key::CommitVote(on.instance, on.view, on.proposer)
             }
@@ -150,6 +158,8 @@ impl Fits for Record {
             | Self::ViewState(..)
             | Self::Charter(_)
             | Self::Handover(..)
+            | Self::UntimedProposal(..)
+            | Self::UntimedLockVote(..)
             | Self::Proposal(_) => true,
         }
     }

@@ -27,6 +27,10 @@ pub enum RecoveryMessage {
     Newest(u64, Box<Newest>),
     /// I was not listening until now: send me again what I may lack.
     Resend,
+    /// The same as `WantStamp`, but answer only if you trust your own disk (rule X18).
+    WantSureStamp(u64),
+    /// I do, and this is it.
+    SureStamp(u64, Option<Stamp>),
 }
 
 /// How far a validator's safety records had come when it sent this (rule K2).

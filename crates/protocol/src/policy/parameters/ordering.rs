@@ -73,45 +73,12 @@ pub mod batch_timer {
 pub mod ticker {
     use super::{Duration, ms};
 
-    /// Each lane's tick is this much later than that of the lane before, so 128 of them take a second.
-    pub const TURN: Duration = ms(8);
-    /// However its clock jumps, a lane seals ticks no more often than this.
-    pub const SHORTEST_INTERVAL: Duration = ms(2000);
-    /// Entries wait if the log lacks a minute that began so long ago.
-    pub const LONGEST_LAG: Duration = ms(5000);
-    /// Peers are then asked this often whether their clocks have reached that minute.
-    pub const ASK_EVERY: Duration = ms(500);
-    /// Each peer gets this many answers a second.
-    pub const ANSWERS_PER_S: f64 = 4.0;
-    /// The least time for which entries wait for a peer's answer or tick, while a quorum is answering.
-    pub const PATIENCE: Duration = ms(10_000);
-    /// Ticks may take this much longer once the log has a time.
-    pub const SLOWEST_TICK: Duration = ms(60_000);
-    /// So much of a validator's doubts of its own clock does not count against that.
-    pub const LONGEST_EXCUSE: Duration = ms(80_000);
-    /// Once the ticks have come, entries wait for a cut with them for as long as the leader views can last, and this much more.
-    pub const SLOWEST_CUT: Duration = ms(60_000);
-    /// A view whose coin has not come so long after the validator's share needs its vote on a stale cut.
-    pub const SLOWEST_COIN: Duration = ms(15_000);
-    /// If no peer has seconded a step after so long, entries do not wait for a doubt that takes minutes.
-    pub const HEARING: Duration = ms(3000);
-    /// One round of a quorum's answers counts for no more of that than this.
-    pub const LONGEST_ROUND: Duration = ms(1000);
-    /// After a round of this length, the wait begins anew.
-    pub const STALL: Duration = ms(10_000);
-
-    /// A clock that moves by less than this against the machine's uptime is only being adjusted.
-    pub const SMALLEST_STEP: Duration = ms(2000);
-    /// A leap ahead is believed once it has lasted for this part of its size.
-    pub const LEAP_PER_WAIT: u32 = 20;
-    /// The bounds of that wait while the uptime still tells the time.
-    pub const WAIT_AFTER_STEP: std::ops::RangeInclusive<Duration> = ms(15_000)..=ms(600_000);
-    /// Its bound at a start, when entries wait too.
-    pub const LONGEST_WAIT_AT_START: Duration = ms(40_000);
-    /// That bound also holds for a step this soon after a start, which is most likely the clock being set right.
-    pub const SETTLING: Duration = ms(600_000);
-    /// No entry waits for the doubt of a clock that has failed to keep to more leaps than this in a row.
-    pub const MOST_LEAPS: u32 = 8;
+    /// The first seat ticks this long after a new beat, when the voters' 10 s are over too.
+    pub const FIRST_TURN: Duration = ms(10_500);
+    /// Each further seat has its turn this much later, when a tick before it should have been seen.
+    pub const TURN: Duration = ms(200);
+    /// A lane waits this much longer if another has ticked, and this long after its own tick.
+    pub const PUT_OFF: Duration = ms(10_000);
 }
 
 pub mod batch_limit {
