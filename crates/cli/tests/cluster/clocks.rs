@@ -68,7 +68,8 @@ impl Ordering for OnClock {
     fn handle(&mut self, now: Duration, mut input: Input) {
         if let Input::Clock(reading) = &mut input {
             let time = self.shown.lock().unwrap().start() + Duration::from_secs(1);
-            *reading = ClockReading { time, boot: Duration::ZERO, founded: None };
+            let wall = tidelog_core::Timestamp::at(time);
+            *reading = ClockReading { wall, is_confirmed: true, ..*reading };
         }
         self.orderer.handle(now, input);
     }

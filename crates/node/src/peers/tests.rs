@@ -114,7 +114,11 @@ impl Sizes {
         let votes = Aggregate { signers, signature: AggregateSignature([0; _]) };
         let ballot = Ballot { instance: block, view: View(0), proposer: header.lane, cut: zero };
         let stamp = Stamp { incarnation: u64::MAX, counter: OLD, block, mac: Mac([0; _]) };
-        let cut = Cut { tips: vec![header.tip(); n], leader: header.lane };
+        let cut = Cut {
+            tips: vec![header.tip(); n],
+            leader: header.lane,
+            timestamp: tidelog_core::Timestamp::LAST,
+        };
         let proposal = Proposal { cut: zero, compact: Some(cut.compact()), new_view: None };
         let path = vec![zero; n.next_power_of_two().ilog2() as usize];
         let chunk = Chunk { data: vec![0; 64].into(), path: path.clone(), row_path: path };

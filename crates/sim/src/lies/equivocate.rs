@@ -120,7 +120,10 @@ impl Equivocate {
         let mut tips = stale_tips(cx, own.map_or(Digest::ZERO, |tip| tip.digest));
         tips.extend(own);
         tips.sort_unstable();
-        let (cut, subject) = (Cut { tips, leader: cx.me }, Digest(cx.rng.random()));
+        let (cut, subject) = (
+            Cut { tips, leader: cx.me, timestamp: tidelog_core::Timestamp::NONE },
+            Digest(cx.rng.random()),
+        );
         let rival = self.rivals.entry((ballot.instance, ballot.view)).or_insert_with(|| Rival {
             ballot: Ballot { cut: cut.digest(), ..ballot },
             cut,
