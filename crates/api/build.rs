@@ -29,6 +29,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             "#[serde(serialize_with = \"crate::handovers::named\")]",
         )
         .field_attribute(".tidelog.v1.Status.mirrors_signature", "#[serde(skip)]")
+        .field_attribute(".tidelog.v1.Status.mirrors_time_ms", "#[serde(skip)]")
         .field_attribute(".tidelog.v1.Member.signing_key", "#[serde(skip)]")
         .compile_fds(compiler.file_descriptor_set())?;
     Ok(())

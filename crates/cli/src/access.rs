@@ -559,7 +559,9 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         }
         Error::BeforeCutOver => "add --unsigned to get those too, which name no payer",
         Error::Period(why) => why.remedy(),
-        Error::TimeNotAgreed => "try again once more than half of them vote",
+        Error::TimeNotAgreed => {
+            "try again in a moment; `tidelog status` names the clocks that are in doubt"
+        }
         Error::Size(_) => "send at least one byte, and split what is larger",
         _ => return error.into(),
     };

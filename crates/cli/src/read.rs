@@ -9,7 +9,9 @@ use base64::engine::general_purpose::STANDARD;
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use serde_json::{Value, json};
 use tidelog_client::{Client, Entry, Options, Origin, Page, Read, Right, Select};
-use tidelog_core::{Envelope, Payment, Position, Slot, SlotKind, Timestamp, ValidatorId};
+use tidelog_core::{
+    Account, Envelope, Payers, Payment, Position, Slot, SlotKind, Timestamp, ValidatorId,
+};
 
 use crate::access::{Access, with_remedy};
 use crate::daemon::{WARNINGS, start_log};
@@ -30,7 +32,8 @@ pub struct Args {
     /// Print only those before this time. If it has passed, that is all of them
     #[arg(long, value_name = "TIME", conflicts_with_all = ["copies", "mark_repeats"])]
     until: Option<Timestamp>,
-    /// Begin each line with its entry's time, or with - if it has none. JSON always has the time
+    /// Begin each line with its entry's time, or with - if it has none. A payment that has
+    /// kept a deadline shows TIME<=DEADLINE. JSON always has both
     // Gains the time in plain text. Off because scripts take a line's first word for its position. Turn it on
     // when a person reads the output. See journal/agreed-time.md.
     #[arg(long)]
@@ -109,9 +112,9 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
         && let Some(page) = reader.next().await
     {
         let page = page.map_err(with_remedy)?;
-        let mut out = BufWriter::new(io::stdout().lock());
+        let (mut out, cluster) = (BufWriter::new(io::stdout().lock()), client.cluster());
         for entry in page.entries.iter().filter(|it| it.position >= from).take(left as usize) {
-            print_entry(&mut out, entry, args.access.json, args.times)?;
+            print_entry(&mut out, entry, cluster.payers(), args.access.json, args.times)?;
             left -= 1;
         }
         out.flush()?;
@@ -121,19 +124,28 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
 }
 
 /// Without `json`, the payer and the key are joined to the position, where no data can imitate them.
-pub fn print_entry(out: &mut impl Write, entry: &Entry, json: bool, times: bool) -> io::Result<()> {
+pub fn print_entry(
+    out: &mut impl Write,
+    entry: &Entry,
+    payers: &Payers,
+    json: bool,
+    times: bool,
+) -> io::Result<()> {
     let (position, data) = (entry.position, entry.data());
-    print_time(out, entry.time, times && !json)?;
+    print_time(out, entry.time, entry.not_after(), times && !json)?;
     if json {
         let mut line = in_json(position, entry.time, &data);
         match &entry.origin {
-            Origin::Payer { name, envelope, .. } => describe(name, envelope, &mut line),
+            Origin::Payer { name, account, envelope } => {
+                describe(name, *account, envelope, &mut line)
+            }
             Origin::Unsigned(payment) => describe_unsigned(payment, &mut line),
             Origin::Plain => {}
         }
         writeln!(out, "{line}")
-    } else if let Origin::Payer { name, envelope, .. } = &entry.origin {
-        writeln!(out, "{position}@{name}/{} {}", one_word(envelope.key()), printable(&data))
+    } else if let Origin::Payer { name, account, envelope } = &entry.origin {
+        let (name, key) = (account_name(payers, name, *account), one_word(envelope.key()));
+        writeln!(out, "{position}@{name}/{key} {}", printable(&data))
     } else {
         writeln!(out, "{position} {}", printable(&data))
     }
@@ -156,7 +168,7 @@ fn print(page: &Page, json: bool, times: bool) -> io::Result<()> {
     for content in &page.slots {
         for (position, data) in content.entries() {
             let repeat = content.repeat_of(position.index);
-            print_time(&mut out, content.time.get(), times && !json)?;
+            print_time(&mut out, content.time.get(), None, times && !json)?;
             if json {
                 let mut entry = in_json(position, content.time.get(), data);
                 if matches!(content.kind, SlotKind::Stale | SlotKind::Counted(_)) {
@@ -182,17 +194,34 @@ fn in_json(Position { slot, index }: Position, time: Option<Timestamp>, data: &[
     entry
 }
 
-fn print_time(out: &mut impl Write, time: Option<Timestamp>, is_wanted: bool) -> io::Result<()> {
-    match time {
+fn print_time(
+    out: &mut impl Write,
+    time: Option<Timestamp>,
+    not_after: Option<Timestamp>,
+    is_wanted: bool,
+) -> io::Result<()> {
+    match (time, not_after) {
         _ if !is_wanted => Ok(()),
-        Some(time) => write!(out, "{time} "),
-        None => write!(out, "- "),
+        (Some(time), Some(not_after)) => write!(out, "{time}<={not_after} "),
+        (Some(time), None) => write!(out, "{time} "),
+        (None, _) => write!(out, "- "),
     }
 }
 
-/// Adds a signed payment's payer, key and topics to a JSON object.
-pub fn describe(payer: &str, envelope: &Envelope, object: &mut Value) {
+/// What text calls an account of the payer `name`: that name for its first account, and
+/// `NAME#ACCOUNT` for each further one. No name has a `#`.
+pub fn account_name(payers: &Payers, name: &str, account: Account) -> String {
+    match payers.iter().take_while(|it| it.account < account).any(|it| it.name == name) {
+        true => format!("{name}#{}", account.0),
+        false => name.into(),
+    }
+}
+
+/// Adds a signed payment's payer, account, key, topics and deadline to a JSON object.
+pub fn describe(payer: &str, account: Account, envelope: &Envelope, object: &mut Value) {
     object["payer"] = payer.into();
+    object["account"] = account.0.into();
+    envelope.not_after().inspect(|time| object["not_after"] = time.to_string().into());
     object["key"] = printable(envelope.key()).into();
     object["topics"] = envelope.topics().map(printable).collect();
 }

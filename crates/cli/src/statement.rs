@@ -19,19 +19,20 @@ use crate::present_members::{PresentMembers, unconfirmed};
 use crate::read::{one_word, print_entry, printable};
 use crate::strict_json::parse;
 
-/// How long it waits for the end of the present minute, and how often it asks meanwhile.
+/// How long it waits for the end of a period, and how often it asks meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(90);
-const PAUSE: Duration = Duration::from_secs(1);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The topic whose payments it lists
     #[arg(long, value_name = "T")]
     topic: String,
-    /// The start of the period, as in 2027-01-08T09:00:00Z, or a date in UTC
+    /// The start of the period, as in 2027-01-08T09:00:00.000Z, or a date in UTC
     #[arg(long, value_name = "TIME")]
     since: Timestamp,
-    /// Its end, which is not part of it. The end of the present minute is waited for
+    /// Its end, which is not part of it. An end within the next minute is waited for
     #[arg(long, value_name = "TIME")]
     until: Timestamp,
     #[command(flatten)]
@@ -49,14 +50,14 @@ pub async fn run(Args { topic, since, until, access, mirrors }: Args) -> Result<
     let (deadline, mut has_waited) = (Instant::now() + LONGEST_WAIT, false);
     let mut statement = loop {
         match client.statement(topic.clone().into(), since..until).await {
-            // The log's time can be a moment behind the clock by which the minute was named.
+            // The log's time can be a moment behind the clock by which the period was named.
             Err(Error::Period(PeriodError::Open(now)))
                 if until.since(now) <= Duration::from_mins(2) && Instant::now() < deadline =>
             {
-                if !std::mem::replace(&mut has_waited, true) {
+                if until.since(now) > LONGEST_PAUSE && !std::mem::replace(&mut has_waited, true) {
                     eprintln!("waiting until the log's time is {until}");
                 }
-                sleep(PAUSE).await;
+                sleep(until.since(now).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
             }
             started => break started.map_err(with_remedy)?,
         }
@@ -120,7 +121,7 @@ pub async fn verify(
             let transaction = envelope.bytes().clone();
             let origin = Origin::Payer { name: name.into(), account, envelope };
             let entry = Entry { position, time, transaction, origin };
-            print_entry(&mut out, &entry, json, true)?;
+            print_entry(&mut out, &entry, checker.cluster().payers(), json, true)?;
             stated = add_to_digest(stated, &entry);
             count += 1;
         }
@@ -183,7 +184,7 @@ async fn read_again(
 }
 
 fn add_to_digest(before: Digest, entry: &Entry) -> Digest {
-    let fields = codec::encode(&(entry.position, entry.time, entry.payer()));
+    let fields = codec::encode(&(entry.position, entry.time, entry.account(), entry.payer()));
     Hasher::new(&before.0).bytes(&fields).bytes(&entry.transaction).finish()
 }
 

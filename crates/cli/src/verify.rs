@@ -9,16 +9,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde_json::json;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 use tidelog_client::{Client, Error, Options, Right, text};
-use tidelog_core::{Account, Cluster, Digest, Meaning, Receipt, decode_text};
+use tidelog_core::{Account, Cluster, Digest, Envelope, Meaning, Receipt, Timestamp, decode_text};
 use tidelog_store::durable::replace_file;
 
 use crate::access::with_remedy;
 use crate::mirror_choice::SignerChoice;
 use crate::present_members::{Doubt, PresentMembers, unconfirmed};
-use crate::read::{describe, describe_unsigned, one_word, printable};
+use crate::read::{account_name, describe, describe_unsigned, one_word, printable};
 use crate::statement;
 use crate::strict_json::parse;
 use crate::submit::open;
@@ -183,8 +183,15 @@ impl Judge<'_> {
     fn verdict(&self, receipt: Receipt, meaning: Meaning) -> Result<String> {
         let name = self.args.receipt.display();
         let n = self.cluster.charters()[receipt.epoch() as usize].terms().seats.len();
-        let payer = |account: Account| {
-            self.cluster.payers().name(account).ok_or(Error::UnknownPayer(account))
+        let payers = self.cluster.payers();
+        // It gives the account and the key as text shows them.
+        let describe = |account: Account, envelope: &Envelope, object: &mut Value| {
+            let payer = payers.name(account).ok_or(Error::UnknownPayer(account))?;
+            describe(payer, account, envelope, object);
+            anyhow::Ok((
+                account_name(payers, payer, account),
+                one_word(envelope.key()).into_owned(),
+            ))
         };
         let (position, acks, epoch) = (receipt.position(), receipt.acks().len(), receipt.epoch());
         let time = receipt.time();
@@ -205,24 +212,19 @@ impl Judge<'_> {
         let sentence = match meaning {
             Meaning::Plain => format!("valid: {saved}: {}", start_of(&transaction)),
             Meaning::Payment(account, envelope) => {
-                let (payer, key) = (payer(account)?, one_word(envelope.key()));
-                describe(payer, &envelope, &mut object);
-                let data = start_of(&envelope.data());
-                format!("valid: paid by {payer} under the key {key}, {saved}: {data}")
+                let (payer, key) = describe(account, &envelope, &mut object)?;
+                let (times, data) =
+                    (with_deadline(time, "by", &envelope), start_of(&envelope.data()));
+                format!("valid: paid by {payer} under the key {key}{times}, {saved}: {data}")
             }
-            Meaning::Cancellation(account, envelope) => {
-                let (payer, key) = (payer(account)?, one_word(envelope.key()));
-                describe(payer, &envelope, &mut object);
-                object["cancelled"] = true.into();
-                format!("cancelled: {payer} pays nothing under the key {key}, {saved}")
-            }
-            Meaning::Expired(account, envelope) => {
-                let (payer, key) = (payer(account)?, one_word(envelope.key()));
-                describe(payer, &envelope, &mut object);
-                object["cancelled"] = true.into();
-                format!(
-                    "cancelled: {payer} pays nothing under the key {key}, since its deadline had passed, {saved}"
-                )
+            Meaning::Cancellation(account, envelope) | Meaning::Expired(account, envelope) => {
+                let (payer, key) = describe(account, &envelope, &mut object)?;
+                let reason = if envelope.is_cancellation() { "cancellation" } else { "late" };
+                (object["cancelled"], object["reason"]) = (true.into(), reason.into());
+                // It pays nobody, and a payee's script may only look for its own topic.
+                object["topics"] = json!([]);
+                let times = with_deadline(time, "after", &envelope);
+                format!("cancelled: {payer} pays nothing under the key {key}{times}, {saved}")
             }
             Meaning::Unsigned(payment) => {
                 ensure!(
@@ -238,6 +240,12 @@ impl Judge<'_> {
         };
         Ok(if self.args.members.access.json { object.to_string() } else { sentence })
     }
+}
+
+/// How a payment's `time` stands to its deadline, if it has one.
+fn with_deadline(time: Option<Timestamp>, relation: &str, envelope: &Envelope) -> String {
+    let Some((time, not_after)) = time.zip(envelope.not_after()) else { return String::new() };
+    format!(", ordered at {time}, {relation} its deadline of {not_after}")
 }
 
 fn start_of(data: &[u8]) -> String {

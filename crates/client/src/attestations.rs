@@ -65,7 +65,7 @@ impl Received {
     }
 
     pub fn advance_to(&mut self, next: Slot, floor: Slot) {
-        (self.next, self.floor) = (next, floor.min(next));
+        (self.next, self.floor) = (next, self.floor.max(floor.min(next)));
         for FromSigner { kept, .. } in &mut self.signers {
             kept.drain(..kept.partition_point(|it| it.end <= self.floor));
         }
@@ -132,7 +132,7 @@ impl Subscription {
             received.signers[self.rank]
                 .kept
                 .back()
-                .map_or(received.next, |it| it.end.max(received.next))
+                .map_or(received.floor, |it| it.end.max(received.floor))
         };
         let (from, limit, signer) = (reach.0, blocks as u64, numbered(self.signer));
         let request =

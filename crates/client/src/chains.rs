@@ -126,19 +126,14 @@ impl Chains {
     /// As [`Self::order`], from whichever validator answers first, or else from a mirror.
     pub async fn fetch_order(&self, slot: Slot) -> Result<OrderProof, Error> {
         let ask = |source, stub| order(&self.validators.epochs, numbered(source), stub, slot);
-        let plan = || {
-            let mut plan = self.validators.readers(None);
-            plan.sources.sort_by_key(|(_, role)| *role == Role::Mirror);
-            asking_all(plan)
-        };
-        first_answer(&self.validators, plan, ask).await
+        first_answer(&self.validators, || self.validators_then_mirrors(), ask).await
     }
 
-    /// As [`Self::batch`], from whichever validator answers first.
+    /// As [`Self::batch`], from whichever validator answers first, or else from a mirror.
     pub async fn fetch_batch(&self, slot: Slot) -> Result<JudgedBatch, Error> {
         let epochs = &self.validators.epochs;
         let ask = |source, stub| judged_batch(epochs, numbered(source), stub, slot);
-        first_answer(&self.validators, || asking_all(self.validators.voters()), ask).await
+        first_answer(&self.validators, || self.validators_then_mirrors(), ask).await
     }
 
     /// As [`Self::batch`], for one of many batches. Its order proof is just as true, but has no acks if its block is old:
@@ -191,6 +186,12 @@ impl Chains {
         self.validators.require_member(validator)?;
         let plan = self.only(NodeId::founder(validator));
         first_answer(&self.validators, || plan.clone(), move |_, stub| call(stub)).await
+    }
+
+    fn validators_then_mirrors(&self) -> Plan {
+        let mut plan = self.validators.readers(None);
+        plan.sources.sort_by_key(|(_, role)| *role == Role::Mirror);
+        asking_all(plan)
     }
 
     fn only(&self, source: NodeId) -> Plan {

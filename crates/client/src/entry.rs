@@ -54,6 +54,16 @@ impl Entry {
         if let Origin::Payer { name, .. } = &self.origin { Some(name) } else { None }
     }
 
+    /// The account that has paid. Together with the key, that identifies a payment.
+    pub fn account(&self) -> Option<Account> {
+        if let Origin::Payer { account, .. } = &self.origin { Some(*account) } else { None }
+    }
+
+    /// The deadline that the payment has kept, if it had one (rule T7).
+    pub fn not_after(&self) -> Option<Timestamp> {
+        if let Origin::Payer { envelope, .. } = &self.origin { envelope.not_after() } else { None }
+    }
+
     /// A payment's key.
     pub fn key(&self) -> Option<&[u8]> {
         match &self.origin {

@@ -149,7 +149,9 @@ pub enum Error {
     #[error(transparent)]
     Period(#[from] PeriodError),
     /// The log is about to get its first time.
-    #[error("the log has no time yet, since most validators have yet to name a minute")]
+    #[error(
+        "the log has no time yet, since no validator that believes its clock has dated a block"
+    )]
     TimeNotAgreed,
     /// What the sources have sent would not pass as a statement.
     #[error("the statement would not verify")]
@@ -163,11 +165,9 @@ pub enum Error {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
 pub enum PeriodError {
-    #[error("the period has no minute, since `until` is not later than `since`")]
+    #[error("the period is empty, since `until` is not later than `since`")]
     Empty,
-    #[error("this log has no time, since its cluster runs a protocol before 3")]
-    NoTime,
-    #[error("the log got its time during the minute of {0}, and its earlier entries have none")]
+    #[error("the log has a time only from {0} on, and its earlier entries have none")]
     BeforeTime(Timestamp),
     #[error("the period is not over, since the log's time is only {0}")]
     Open(Timestamp),
@@ -177,12 +177,9 @@ impl PeriodError {
     /// What to do about it.
     pub fn remedy(self) -> &'static str {
         match self {
-            Self::Empty => "give a later `until`; both are rounded up to a whole minute",
-            Self::NoTime => {
-                "read by slot, or upgrade all nodes and adopt the charter of `tidelog charter draft --protocol 3`"
-            }
+            Self::Empty => "give a later `until`",
             Self::BeforeTime(_) => {
-                "give only times after that minute, and read the earlier entries by slot"
+                "give only later times than that, and read the earlier entries by slot"
             }
             Self::Open(_) => "ask again when it is over, or give an earlier `until`",
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidelog_core::{Account, Claim, Culprit, KeyNumber, NodeId, Payee, Signers, Slot, Stance};
+use tidelog_core::{Account, Culprit, KeyNumber, NodeId, Payee, Signers, Slot};
 use tokio::sync::watch;
 
 /// What an operator should know about a client's reads by topic. All of it is forgotten with the client.
@@ -13,7 +13,8 @@ pub struct Alerts {
     pub faulty: Vec<String>,
     /// The keys that have signed a false topics root. What they pay is taken on the signers' word.
     pub lying_keys: Vec<(Account, KeyNumber)>,
-    /// The signers that have attested to another root than an accepted one. Each is faulty, or all who agreed are.
+    /// The signers that contradict each other about a block. Reads wait until its batches show which
+    /// of them are faulty.
     pub dissenting: BTreeSet<String>,
     /// Why a read has been waiting for its signers for some seconds, if one has.
     pub waiting: Option<String>,
@@ -32,12 +33,11 @@ impl SharedFindings {
             .into_iter()
             .chain(signers.iter().map(|it| (it.id, it.name.clone())))
             .collect();
-        let (payee, (dissenting, unattested_reads, waiting, is_fetching, fetch_failure)) =
+        let (payee, (unattested_reads, waiting, is_fetching, fetch_failure)) =
             (Payee::new(signers), Default::default());
         Self(watch::Sender::new(Findings {
             payee,
             names,
-            dissenting,
             unattested_reads,
             waiting,
             is_fetching,
@@ -51,10 +51,6 @@ impl SharedFindings {
         self.0.send_modify(|findings| {
             findings.payee.inherit(&before.payee, &present);
             findings.unattested_reads = before.unattested_reads;
-            let staying = before.names.iter().filter(|(source, _)| present(**source).is_some());
-            findings
-                .dissenting
-                .extend(staying.filter_map(|(_, name)| before.dissenting.get(name)).cloned());
         });
     }
 
@@ -71,10 +67,16 @@ impl SharedFindings {
         let mut outcome = None;
         self.0.send_if_modified(|findings| {
             let (known, was_fetching) = (findings.payee.culprits().len(), findings.is_fetching);
+            let was_contested = findings.is_contested();
             outcome = Some(change(findings));
+            let has_new_contest = findings.is_contested() && !was_contested;
+            if has_new_contest {
+                let signers = Vec::from_iter(findings.contestants()).join(", ");
+                tracing::warn!(%signers, "signers contradict each other about a block, so reads by topic wait until its batches are judged");
+            }
             let new = &findings.payee.culprits()[known..];
             new.iter().for_each(|(culprit, slot)| findings.announce(*culprit, *slot));
-            !new.is_empty() || findings.is_fetching != was_fetching
+            !new.is_empty() || has_new_contest || findings.is_fetching != was_fetching
         });
         outcome.expect("the change is always made")
     }
@@ -84,28 +86,24 @@ pub(crate) struct Findings {
     pub payee: Payee,
     /// Those of the signers and the listed mirrors.
     names: BTreeMap<NodeId, String>,
-    dissenting: BTreeSet<String>,
     pub unattested_reads: u64,
     /// Why each read waits that has waited long. An entry lapses once its read has dropped its own copy.
     waiting: Vec<Arc<str>>,
-    /// Whether a disputed batch is being fetched. One at a time is, so that many reads share one download.
+    /// Whether a disputed batch or block is being fetched. One at a time is, so that many reads
+    /// share one download.
     pub is_fetching: bool,
     /// Why the last such fetch has failed, if it has.
     pub fetch_failure: Option<String>,
 }
 
 impl Findings {
-    /// Notes the signers that contradict an `accepted` claim.
-    pub fn note_dissent(&mut self, accepted: &Claim) {
-        let payee = &self.payee;
-        for signer in
-            payee.signers().iter().filter(|it| payee.stance(it.id, accepted) == Stance::Dissents)
-        {
-            if self.dissenting.insert(signer.name.clone()) {
-                let (signer, block) = (&signer.name, accepted.block().number.0);
-                tracing::warn!(%signer, block, "a signer contradicts the others about a block, so it or they are faulty; tell their operators");
-            }
-        }
+    /// Whether signers contradict each other about a block that is yet to be judged.
+    pub fn is_contested(&self) -> bool {
+        self.payee.contestants().next().is_some()
+    }
+
+    fn contestants(&self) -> BTreeSet<String> {
+        self.payee.contestants().map(|it| self.name(it)).collect()
     }
 
     /// Shows that a read waits, for as long as the result is kept.
@@ -117,7 +115,7 @@ impl Findings {
 
     pub fn alerts(&self) -> Alerts {
         let waiting = self.waiting.iter().find(|it| is_held(it)).map(ToString::to_string);
-        let (dissenting, unattested_reads) = (self.dissenting.clone(), self.unattested_reads);
+        let (dissenting, unattested_reads) = (self.contestants(), self.unattested_reads);
         let mut alerts = Alerts { dissenting, waiting, unattested_reads, ..Alerts::default() };
         for (culprit, _) in self.payee.culprits() {
             match *culprit {
@@ -135,7 +133,7 @@ impl Findings {
     fn announce(&self, culprit: Culprit, slot: Slot) {
         match culprit {
             Culprit::Node(node) => {
-                tracing::warn!(node = %self.name(node), %slot, "a node is proven faulty: it has misreported the batch at this slot, and is not used any more; tell its operator");
+                tracing::warn!(node = %self.name(node), %slot, "a node is proven faulty: it has misreported the block of this slot, and is not used any more; tell its operator");
             }
             Culprit::Key(account, key) => {
                 tracing::warn!(%account, %key, %slot, "a payer's key has signed a false topics root, so its payments now rest on the signers' word; tell the payer, whose key may be stolen");

@@ -35,6 +35,7 @@ mod client;
 mod congestion;
 mod connection;
 mod counting;
+mod cross_check;
 mod dialer;
 mod driver;
 mod entries;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_api::{FoundTime, MAX_SMALL_RESPONSE_BYTES, TimeRequest};
-use tidelog_core::{Block, Cluster, Committee, Slot, TimeProof, Timestamp};
+use tidelog_core::{Block, Committee, Slot, TimeProof, Timestamp};
 use tokio::time::sleep;
 
 use crate::audit::Auditor;
@@ -16,15 +16,15 @@ use crate::error::Lie;
 use crate::members::numbered;
 use crate::race::first_answer;
 use crate::validators::Validators;
-use crate::{Error, PeriodError, charters};
+use crate::{Error, PeriodError};
 
 /// How soon a follower asks again whether a new log has got its time.
 const PAUSE: Duration = Duration::from_millis(500);
 
-/// Where the log's time reaches some minute.
+/// Where the log's time reaches some time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reached {
-    /// With this slot. Those of a new cluster's first moments, which have no time, belong to its first minute.
+    /// With this slot. Those of a new cluster's first moments, which have no time, count as having its first one.
     At(Slot),
     /// Not yet. All that was saved before the question is before the slot `end`, and no later than `time`.
     NotYet {
@@ -67,17 +67,12 @@ pub(crate) async fn first_slot_showing(
     reached.slot().map(|_| earlier.end_slot())
 }
 
-/// Where `time` is reached, and the last block before that.
+/// Where `time` is reached, and the block of the slot before that.
 async fn search(
     validators: &Validators,
     time: Timestamp,
     follows: bool,
 ) -> Result<(Reached, Block), Error> {
-    let has_time = |it: &Cluster| it.charter().terms().protocol.has_time();
-    let cluster = charters::look_for(validators, follows, has_time).await?;
-    if !has_time(&cluster) {
-        return Err(PeriodError::NoTime.into());
-    }
     let ask = |source, stub: Stub| async move {
         let (source, challenge) = (numbered(source), rand::random::<[u8; 32]>());
         let request =
@@ -90,7 +85,8 @@ async fn search(
     };
     let plan = || validators.plan_of_read(None, follows);
     let (earlier, reached) = first_answer(validators, plan, ask).await?;
-    let reached = match (earlier.time(), reached) {
+    let cluster = &validators.epochs.members().cluster;
+    let reached = match (earlier.time().filter(|_| earlier.slot_count > 0), reached) {
         (Some(_), Some(block)) => Ok(Reached::At(block.first_slot)),
         (Some(time), None) => Ok(Reached::NotYet { end: earlier.end_slot(), time }),
         (None, Some(_)) if cluster.has_time_from_start() => Ok(Reached::At(Slot(0))),
@@ -102,7 +98,7 @@ async fn search(
     Ok((reached?, earlier))
 }
 
-/// A block before `time`, and the next one if that has reached it.
+/// The block of a slot before `time`, and that of the next slot if that has reached it.
 fn verify(
     committee: Arc<Committee>,
     time: Timestamp,

@@ -54,7 +54,7 @@ impl Sender {
         if let Some(length) = lengths.find(|length| !(1..=MAX_TRANSACTION_BYTES).contains(length)) {
             return Err(Error::Size(length));
         }
-        if transactions.iter().any(|it| Envelope::parse(it.clone()).is_some()) {
+        if transactions.iter().any(|it| Envelope::is_one(it)) {
             return Err(Error::Envelope);
         }
         let group = Run::new(self.next, transactions);

@@ -78,7 +78,7 @@ pub(crate) struct Scope {
     pub topic: Option<Bytes>,
     /// Whether a topic needs checkpoints even if the client has signers.
     pub needs_checkpoints: bool,
-    /// Whether the pages of a topic keep their proofs.
+    /// Whether the pages of a topic keep their proofs. [`Reader::hear_all`] must then follow each.
     pub keeps_evidence: bool,
     /// The read ends before this slot, and not sooner.
     pub until: Option<Slot>,
@@ -154,6 +154,12 @@ impl Reader {
         page.or(self.doubted.take().map(Ok))
     }
 
+    /// Whether every signer that is not proven faulty attests to the last page within `patience`.
+    pub(crate) async fn hear_all(&self, patience: Duration) -> Result<bool, Error> {
+        let Some(vetting) = &self.vetting else { return Ok(false) };
+        vetting.hear_all(patience).await
+    }
+
     /// Closes the streams, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
         (self.race, self.vetting, self.failure, self.ended) = (None, None, None, false);
@@ -181,7 +187,7 @@ impl Reader {
         let takes_signers =
             self.scope.topic.is_some() && self.read.verify && !self.scope.needs_checkpoints;
         if takes_signers && self.vetting.is_none() {
-            self.vetting = Vetting::start(&self.validators, self.next)?;
+            self.vetting = Vetting::start(&self.validators, self.next, self.scope.keeps_evidence)?;
         }
         let Some(vetting) = self.vetting.clone() else { return self.receive().await };
         let follows = self.read.follow;
@@ -341,7 +347,7 @@ impl Reader {
 }
 
 /// Turns a page of whole slots into one with what they list under `topic` (rule E5).
-fn narrow(page: &mut Page, topic: &[u8]) {
+pub(crate) fn narrow(page: &mut Page, topic: &[u8]) {
     for content in std::mem::take(&mut page.slots) {
         for (position, bytes) in content.entries() {
             let is_listed = match Meaning::of(content.kind, content.time, bytes) {

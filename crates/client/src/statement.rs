@@ -2,19 +2,19 @@
 //!
 //! It is a read by topic that keeps its proofs. Each line passes the offline checker before it is given out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_api::{Member, Overview, ReadRequest, StatusRequest, present};
 use tidelog_core::{
-    Ack, Block, Cluster, Digest, Heading, Minute, MirrorList, Mirrors, NodeId, Position, Signature,
-    Slot, SlotProof, StatementChecker, StatementError, StatementLine, Timestamp, Verifier, codec,
+    Ack, Block, Cluster, Digest, Heading, MirrorList, Mirrors, NodeId, Position, Signature, Slot,
+    SlotProof, StatementChecker, StatementError, StatementLine, Timestamp, Verifier, codec,
 };
 
 use crate::audit::Auditor;
 use crate::connection::Stub;
+use crate::cross_check::CrossCheck;
 use crate::error::Lie;
 use crate::members::numbered;
 use crate::race::first_answer;
@@ -27,6 +27,9 @@ use crate::{Error, PeriodError, Read, Reader, period};
 pub struct StatementWriter {
     validators: Validators,
     reader: Reader,
+    /// The slot after those that it has given.
+    next: Slot,
+    cross_check: CrossCheck,
     checker: StatementChecker,
     unsent: VecDeque<StatementLine>,
     /// How many handovers it has so far. It has them all, so that the founders' cluster file is enough to check it.
@@ -59,7 +62,7 @@ impl StatementWriter {
         let heading =
             Heading { cluster: cluster.committee.id(), topic: topic.clone(), since, until };
         let scope = Scope {
-            topic: Some(topic),
+            topic: Some(topic.clone()),
             keeps_evidence: true,
             until: Some(end),
             ..Scope::default()
@@ -71,6 +74,8 @@ impl StatementWriter {
                 heading.clone(),
             )?,
             reader: Reader::new(validators.clone(), Read { from, ..Read::default() }, scope),
+            next: from.slot,
+            cross_check: CrossCheck::new(&validators, topic, end),
             unsent: [StatementLine::Statement(heading)].into(),
             handovers: 0,
             chain: Default::default(),
@@ -84,6 +89,10 @@ impl StatementWriter {
     pub async fn next(&mut self) -> Result<Option<StatementLine>, Error> {
         while self.unsent.is_empty() && self.checker.finish().is_err() {
             let page = self.reader.next().await.ok_or(StatementError::EarlyEnd)??;
+            let slots = std::mem::replace(&mut self.next, page.next)..page.next;
+            if let Some(StatementLine::Attested { .. }) = page.evidence.as_deref() {
+                self.cross_check.confirm(&self.reader, slots, &page).await?;
+            }
             let cluster = self.validators.epochs.members().cluster.clone();
             for handover in cluster.handovers().iter().skip(self.handovers) {
                 self.add(StatementLine::Handover(codec::encode(&**handover)))?;
@@ -198,18 +207,17 @@ async fn mirror_list(validators: &Validators, until: Timestamp) -> Result<Mirror
         let overview = stub.get_overview(StatusRequest {}).await;
         let overview = overview.map_err(|status| Error::from_status(validator, &status))?;
         signed_mirrors(cluster, overview.get_ref(), until).ok_or_else(|| {
-            let reason = "too few validators confirm who the mirrors are: see that they run, list the same mirrors, and are \
-                          upgraded from 0.3.0";
+            let reason = "too few validators confirm who the mirrors are: see that they run and list the same mirrors";
             Error::Unavailable { validator, reason: reason.into() }
         })
     };
-    // The signatures on a new minute take a few seconds to go round.
+    // The signatures on the present time go round with the next bulletins, within two seconds.
     let deadline = Some(validators.options.timeout);
     first_answer(validators, || Plan { retries: true, deadline, ..validators.readers(None) }, ask)
         .await
 }
 
-/// The mirrors in `overview`, which the cluster file may lack, if f + 1 founders have signed them for one minute from `until` on.
+/// The mirrors in `overview`, which the cluster file may lack, if f + 1 founders have signed them at `until` or later.
 fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Timestamp) -> Option<MirrorList> {
     let key = |it: &Member| {
         Some((NodeId(it.id.try_into().ok()?), Digest(it.signing_key[..].try_into().ok()?)))
@@ -217,21 +225,14 @@ fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Timestamp) -> O
     let listed = overview.mirrors.iter().filter(|_| overview.agree > 0);
     let keys: Vec<_> = listed.take(Mirrors::MAX).map(key).collect::<Option<_>>()?;
     let agree = overview.agree.try_into().ok()?;
-    let (founders, mut lists) = (&cluster.committee, BTreeMap::new());
+    let (founders, mut list) =
+        (&cluster.committee, MirrorList { keys, agree, ..MirrorList::default() });
     founders.thresholds().validators().zip(&overview.members).find_map(|(signer, member)| {
         let status = member.status.as_ref()?;
-        let minute = Minute::at(Duration::from_secs(status.log_time_s));
+        let time = Timestamp::try_from(status.mirrors_time_ms).ok()?;
         let signature = Signature(status.mirrors_signature[..].try_into().ok()?);
-        let list = lists.entry(minute).or_insert(MirrorList {
-            keys: keys.clone(),
-            agree,
-            minute,
-            acks: Vec::new(),
-        });
-        if Timestamp::from(minute) >= until
-            && founders.verify(signer, &list.statement(), &signature)
-        {
-            list.acks.push(Ack { signer, signature, epoch: 0 });
+        if time >= until && founders.verify(signer, &list.statement_at(time), &signature) {
+            list.add(time, Ack { signer, signature, epoch: 0 });
         }
         (list.acks.len() > founders.thresholds().f).then(|| list.clone())
     })

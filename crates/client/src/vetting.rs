@@ -4,13 +4,14 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidelog_core::{
-    Attestation, Block, Charter, Claim, ClaimedSlot, Committee, Culprit, Digest, NodeId, Ruling,
-    Signers, Slot, Stance,
+    Attestation, Block, Charter, Claim, ClaimedSlot, Committee, Culprit, Digest, NodeId, Payee,
+    Ruling, Signers, Slot, Stance,
 };
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::attestations::{FromSigner, Received, Subscription};
-use crate::chains::Chains;
+use crate::chains::{Chains, JudgedBatch};
 use crate::findings::SharedFindings;
 use crate::members::numbered;
 use crate::unserved::cause;
@@ -30,6 +31,11 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const TICK: Duration = Duration::from_millis(250);
 /// For how many accepted claims a slower signer's dissent is still noticed.
 const REVIEWED: usize = 64;
+/// How many batches of a contested block are fetched at once.
+const FETCHED_AT_ONCE: usize = 8;
+
+/// An accepted claim, with the ranks of the signers whose attestations have yet to come.
+type Accepted = (Claim, Vec<usize>);
 
 /// All requests of one read in one epoch share it. Dropping it ends the requests to the signers.
 pub(crate) struct Vetting {
@@ -43,15 +49,24 @@ pub(crate) struct Vetting {
     _subscriptions: JoinSet<Infallible>,
     /// Since when a page has been held, and its last claim, without the payments.
     held: Mutex<Option<(Instant, Claim)>>,
-    /// The last accepted claims on which not every signer was heard.
-    accepted: Mutex<VecDeque<Claim>>,
+    /// The last accepted claims to which not every signer agrees so far.
+    accepted: Mutex<VecDeque<Accepted>>,
+    /// How many of those are kept.
+    reviewed: usize,
+    /// The start of the first block whose accepted claim has been refuted.
+    misled_at: OnceLock<Slot>,
     /// Keeps this read's wait among the findings.
     alert: Mutex<Option<Arc<str>>>,
 }
 
 impl Vetting {
     /// Begins to follow the signers at `from`. It is `None` for a client that relies on checkpoints.
-    pub fn start(validators: &Validators, from: Slot) -> Result<Option<Arc<Self>>, Error> {
+    /// A read that `hears_all` must call [`Self::hear_all`] after each page.
+    pub fn start(
+        validators: &Validators,
+        from: Slot,
+        hears_all: bool,
+    ) -> Result<Option<Arc<Self>>, Error> {
         let (members, validators) = (validators.epochs.members(), validators.beside_pages());
         let Some(findings) = members.findings.clone()? else { return Ok(None) };
         let signers = findings.borrow().payee.signers().clone();
@@ -61,7 +76,7 @@ impl Vetting {
             Subscription { validators, received, signer: signer.id, rank, epoch: members.epoch() }
                 .run()
         });
-        let (_subscriptions, (held, accepted, alert)) =
+        let (_subscriptions, (held, accepted, misled_at, alert)) =
             (subscriptions.collect(), Default::default());
         Ok(Some(Arc::new(Self {
             validators,
@@ -73,6 +88,8 @@ impl Vetting {
             _subscriptions,
             held,
             accepted,
+            reviewed: if hears_all { usize::MAX } else { REVIEWED },
+            misled_at,
             alert,
         })))
     }
@@ -84,11 +101,12 @@ impl Vetting {
         self.received.send_if_modified(|it| it.want(claim.block()));
         self.validators.ranking.on_proven(source, claim.end());
         while claim.end() > self.received.borrow().next() {
-            self.hear(&mut claim);
+            self.review()?;
+            self.hear(&mut claim, 0..self.signers.iter().count());
             match self.findings.update(|it| it.payee.rule(source, &claim)) {
                 Ruling::Accept => {
-                    self.accepted.lock().push_back(claim);
-                    self.review(REVIEWED);
+                    let ranks = (0..self.signers.iter().count()).collect();
+                    self.accepted.lock().push_back((claim, ranks));
                     return Ok(slots);
                 }
                 Ruling::Refuse => {
@@ -96,7 +114,8 @@ impl Vetting {
                     let reason = self.explain(Some(&claim));
                     return Err(Error::FalseAnswer { validator: numbered(source), reason });
                 }
-                Ruling::Judge(slot) => self.fetch(source, &claim, slot),
+                Ruling::Judge(slot) => self.judge_batch(source, &claim, slot),
+                Ruling::JudgeBlock => self.judge_block(),
                 Ruling::Wait => {}
             }
             let since = self.held.lock().as_ref().map_or_else(Instant::now, |(since, _)| *since);
@@ -131,8 +150,34 @@ impl Vetting {
             return;
         }
         (*self.held.lock(), *self.alert.lock()) = (None, None);
-        let oldest = self.review(REVIEWED);
+        let oldest = self.accepted.lock().front().map(|(claim, _)| claim.block().first_slot);
         self.received.send_modify(|it| it.advance_to(next, oldest.unwrap_or(next)));
+    }
+
+    /// Waits for up to `patience` until every signer that is not proven faulty agrees to all
+    /// accepted claims, and returns whether they do. It does not wait for a signer that is down, and
+    /// waits as long as it takes for a dissent to be judged.
+    pub async fn hear_all(&self, patience: Duration) -> Result<bool, Error> {
+        let (mut received, mut findings) = (self.received.subscribe(), self.findings.subscribe());
+        let began = Instant::now();
+        loop {
+            self.review()?;
+            let is_all = self.accepted.lock().is_empty();
+            if !self.findings.borrow().is_contested() {
+                if is_all || began.elapsed() >= patience || !self.may_hear_more() {
+                    self.accepted.lock().clear();
+                    return Ok(is_all);
+                }
+            } else if self.cannot_judge_since(began) {
+                return Err(self.give_up());
+            }
+            self.judge_block();
+            tokio::select! {
+                _ = received.changed() => {}
+                _ = findings.changed() => {}
+                () = sleep(TICK) => {}
+            }
+        }
     }
 
     /// Ends with the error of a read that its signers cannot serve. One that `follows` outlasts signers that are
@@ -140,6 +185,10 @@ impl Vetting {
     pub async fn failure(&self, follows: bool) -> Error {
         let mut findings = self.findings.subscribe();
         loop {
+            if let Err(misled) = self.review() {
+                return misled;
+            }
+            self.judge_block();
             let are_down = self.are_too_many_down();
             let is_hopeless = !follows && (are_down || self.are_overdue());
             if is_hopeless || self.findings.borrow().payee.has_too_few_signers() {
@@ -161,55 +210,113 @@ impl Vetting {
 
     /// What to say of a read that has ended with `error`. Its sources are not to blame for a page that was held.
     pub fn blame(&self, error: Error) -> Error {
+        if let Err(misled) = self.review() {
+            return misled;
+        }
         let is_cause =
             self.is_held_for(PATIENCE) || self.findings.borrow().payee.has_too_few_signers();
         if is_cause { self.give_up() } else { error }
     }
 
-    /// Gives `claim` the attestations that have come, and returns whether every signer's has.
-    fn hear(&self, claim: &mut Claim) -> bool {
-        let words =
-            Vec::from_iter(self.received.borrow().signers.iter().map(|it| it.on(claim.block())));
-        for (signer, word) in self.signers.iter().zip(&words) {
-            word.inspect(|word| _ = claim.hear(&*self.committee, signer, word));
-        }
-        words.iter().all(Option::is_some)
-    }
-
-    /// Notes who dissents from the accepted claims. At most `kept` of them go on waiting for a signer, and this
-    /// returns where the oldest of those begins.
-    fn review(&self, kept: usize) -> Option<Slot> {
-        let mut accepted = self.accepted.lock();
-        while let Some(mut claim) = accepted.pop_front() {
-            if !self.hear(&mut claim) && accepted.len() < kept {
-                accepted.push_front(claim);
-                break;
+    /// Gives `claim` the attestations that have come from the signers with these `ranks`, and
+    /// returns the ranks of the others.
+    fn hear(&self, claim: &mut Claim, ranks: impl IntoIterator<Item = usize>) -> Vec<usize> {
+        let mut unheard = Vec::new();
+        for rank in ranks {
+            let word = self.received.borrow().signers[rank].on(claim.block());
+            match self.signers.iter().nth(rank).zip(word) {
+                Some((signer, word)) => _ = claim.hear(&*self.committee, signer, &word),
+                None => unheard.push(rank),
             }
-            self.findings.update(|it| it.note_dissent(&claim));
         }
-        accepted.front().map(|it| it.block().first_slot)
+        unheard
     }
 
-    /// Has the batch at `slot` judged, unless one is on its way. That goes on though the read is paused or dropped.
-    fn fetch(&self, source: NodeId, claim: &Claim, slot: Slot) {
-        if self.findings.update(|it| std::mem::replace(&mut it.is_fetching, true)) {
+    /// Gives the accepted claims the attestations that have come since. It fails for good once one
+    /// of those claims is refuted.
+    fn review(&self) -> Result<(), Error> {
+        let mut accepted = self.accepted.lock();
+        let mut surplus = accepted.len().saturating_sub(self.reviewed);
+        accepted.retain_mut(|(claim, unheard)| {
+            let awaited = std::mem::take(unheard);
+            *unheard = self.hear(claim, awaited.iter().copied());
+            if *unheard != awaited {
+                self.findings.update(|it| it.payee.review(claim));
+            }
+            let payee = &self.findings.borrow().payee;
+            if payee.refutes(claim) {
+                self.misled_at.get_or_init(|| claim.block().first_slot);
+            }
+            let has = |stance| self.signers.iter().any(|it| payee.stance(it.id, claim) == stance);
+            let is_old = surplus > 0;
+            surplus = surplus.saturating_sub(1);
+            has(Stance::Dissents) || (has(Stance::Silent) && !is_old)
+        });
+        self.misled_at.get().map_or(Ok(()), |slot| {
+            let faulty = self.findings.borrow().alerts().faulty.join(", ");
+            Err(Error::Unattested(format!(
+                "discard what this read has given from slot {slot} on: it rested on signers that \
+                 have since been proven faulty ({faulty})"
+            )))
+        })
+    }
+
+    /// Whether an accepted claim lacks the attestation of a signer that is neither down nor faulty.
+    fn may_hear_more(&self) -> bool {
+        let accepted = self.accepted.lock();
+        let (findings, received) = (self.findings.borrow(), self.received.borrow());
+        self.signers.iter().zip(&received.signers).enumerate().any(|(rank, (signer, from))| {
+            from.failure().is_none()
+                && !findings.payee.is_proven(Culprit::Node(signer.id))
+                && accepted.iter().any(|(_, unheard)| unheard.contains(&rank))
+        })
+    }
+
+    /// Has the batch at the disputed `slot` of `claim` judged.
+    fn judge_batch(&self, source: NodeId, claim: &Claim, slot: Slot) {
+        let claim = claim.clone();
+        self.fetch(vec![slot], move |payee, it| {
+            payee.judge(source, &claim, slot, it.batch.as_ref())
+        });
+    }
+
+    /// Has the batches of a block judged on which signers contradict each other, if there is one.
+    fn judge_block(&self) {
+        let slots = self.findings.borrow().payee.contested_slots();
+        self.fetch(slots, |payee, JudgedBatch { order, batch, .. }| {
+            payee.judge_contested(order.slot, order.kind(), batch.as_ref());
+        });
+    }
+
+    /// Gives `judge` the batch at each of `slots`, unless others are on their way. That goes on
+    /// though the read is paused or dropped.
+    fn fetch(
+        &self,
+        slots: Vec<Slot>,
+        judge: impl Fn(&mut Payee, JudgedBatch) + Send + Sync + 'static,
+    ) {
+        if slots.is_empty()
+            || self.findings.update(|it| std::mem::replace(&mut it.is_fetching, true))
+        {
             return;
         }
-        let (chains, findings, claim) =
-            (Chains::new(self.validators.clone()), self.findings.clone(), claim.clone());
+        let (chains, findings) = (Chains::new(self.validators.clone()), self.findings.clone());
         tokio::spawn(async move {
-            let fetched = chains.fetch_batch(slot).await;
-            if fetched.is_err() {
+            let (chains, findings, judge) = (&chains, &findings, &judge);
+            let fetch = |slot| async move {
+                let fetched = chains.fetch_batch(slot).await.map_err(|error| {
+                    format!("slot {slot} is disputed, and its batch cannot be fetched ({error})")
+                })?;
+                findings.update(|it| judge(&mut it.payee, fetched));
+                Ok(())
+            };
+            let fetches =
+                stream::iter(slots).map(Ok).try_for_each_concurrent(FETCHED_AT_ONCE, fetch);
+            let failure = fetches.await.err();
+            if failure.is_some() {
                 sleep(TICK).await;
             }
-            findings.update(|findings| {
-                let judged =
-                    fetched.map(|it| findings.payee.judge(source, &claim, slot, it.batch.as_ref()));
-                let why = |error| {
-                    format!("slot {slot} is disputed, and its batch cannot be fetched ({error})")
-                };
-                (findings.is_fetching, findings.fetch_failure) = (false, judged.err().map(why));
-            });
+            findings.update(|it| (it.is_fetching, it.fetch_failure) = (false, failure));
         });
     }
 
@@ -222,9 +329,20 @@ impl Vetting {
         self.held.lock().as_ref().is_some_and(|(since, _)| since.elapsed() >= time)
     }
 
-    /// Whether a page has waited a whole timeout for enough signers to say anything. Other sources may go on
-    /// sending that page, so the read does not run out of patience by itself.
+    /// Whether a disputed batch cannot be fetched, and a whole timeout has passed since `began`.
+    fn cannot_judge_since(&self, began: Instant) -> bool {
+        began.elapsed() >= self.validators.options.timeout
+            && self.findings.borrow().fetch_failure.is_some()
+    }
+
+    /// Whether a page has waited a whole timeout for enough signers to say anything, or for a batch
+    /// that nobody serves. Other sources may go on sending that page, so the read does not run out
+    /// of patience by itself.
     fn are_overdue(&self) -> bool {
+        let since = self.held.lock().as_ref().map(|(since, _)| *since);
+        if since.is_some_and(|it| self.cannot_judge_since(it)) {
+            return true;
+        }
         let block = self.held.lock().as_ref().map(|(_, claim)| *claim.block());
         let heard =
             |block| self.received.borrow().signers.iter().filter_map(|it| it.on(&block)).count();
@@ -249,7 +367,7 @@ impl Vetting {
 
     fn explain_wait(&self) -> String {
         let mut held = self.held.lock().clone().map(|(_, claim)| claim);
-        held.iter_mut().for_each(|claim| _ = self.hear(claim));
+        held.iter_mut().for_each(|claim| _ = self.hear(claim, 0..self.signers.iter().count()));
         self.explain(held.as_ref())
     }
 
@@ -278,6 +396,6 @@ impl Vetting {
 
 impl Drop for Vetting {
     fn drop(&mut self) {
-        self.review(0);
+        drop(self.review());
     }
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::merkle::{self, Tree};
 use crate::signing::parse_key;
 use crate::{
-    Ack, Block, Charter, Cluster, Digest, Hasher, Leaf, Minute, Mirrors, NodeId, Signature, Slot,
-    Statement, TopicIndex, Verifier,
+    Block, Charter, Cluster, Digest, Leaf, Mirrors, NodeId, Signature, Slot, Statement, TopicIndex,
+    Verifier,
 };
 
 /// One signer's word on what a block's batches list under every topic.
@@ -30,7 +30,12 @@ impl Attestation {
     pub fn tree(leaves: &[Leaf]) -> Tree {
         let topics =
             |leaf: &Leaf| leaf.contents.map_or_else(TopicIndex::empty_root, |it| it.topics);
-        Tree::new(leaves.iter().map(|leaf| merkle::leaf(&topics(leaf).0)).collect())
+        Self::tree_of(leaves.iter().map(topics))
+    }
+
+    /// The same, given the topics root of each slot.
+    pub fn tree_of(roots: impl Iterator<Item = Digest>) -> Tree {
+        Tree::new(roots.map(|root| merkle::leaf(&root.0)).collect())
     }
 
     /// Attests that the tree of `block` has the root `topics`.
@@ -222,47 +227,4 @@ fn attesters(mirrors: &Mirrors) -> impl Iterator<Item = Attester> {
         name: it.node.operator.name.clone(),
         key: it.signing_key,
     })
-}
-
-/// The founders' word on who the mirrors of epoch 0 were, once the log had reached a minute (rule X20).
-///
-/// No charter lists those, and the cluster's id does not cover them. So a statement that rests on their attestations
-/// carries this, and verifies whatever later becomes of the `[[mirror]]` tables.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct MirrorList {
-    /// The id and the Ed25519 key of each.
-    pub keys: Vec<(NodeId, Digest)>,
-    /// How many of them must attest.
-    pub agree: u8,
-    /// They count only for periods that have ended by this minute, since they may have been removed after it.
-    pub minute: Minute,
-    /// f + 1 founders' signatures on [`Self::statement`].
-    pub acks: Vec<Ack>,
-}
-
-impl Mirrors {
-    /// Their list as of `minute`, without acks, if readers rely on them.
-    pub fn list_at(&self, minute: Minute) -> Option<MirrorList> {
-        let keys = self.iter().map(|it| (it.node.id, Digest(it.signing_key))).collect();
-        Some(MirrorList { keys, agree: self.agree()? as u8, minute, acks: Vec::new() })
-    }
-}
-
-impl MirrorList {
-    /// What its acks sign.
-    pub fn statement(&self) -> Statement {
-        let add = |hasher: Hasher, (id, key): &(NodeId, Digest)| hasher.number(id.0).digest(key);
-        let hasher = Hasher::new(b"tidelog/mirror-list/").number(self.agree);
-        Statement::Mirrors {
-            list: self.keys.iter().fold(hasher, add).finish(),
-            minute: self.minute,
-        }
-    }
-
-    pub(crate) fn signers(&self) -> Result<Signers, SignersError> {
-        let attester =
-            |&(id, Digest(key)): &(NodeId, Digest)| Attester { id, name: id.to_string(), key };
-        Signers::new(self.keys.iter().map(attester).collect(), self.agree.into())
-    }
 }

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Batch, Block, Commitment, Digest, Header, Minute, ProofError, TimeError, Timestamp, Tip,
-    ValidatorId, Verifier, verify_acks,
+    Ack, Batch, Block, Commitment, Digest, Header, Minute, ProofError, Slot, TimeError, Timestamp,
+    Tip, ValidatorId, Verifier, verify_acks,
 };
 
 /// What a tick's nonce begins with. Its minute follows, and then random bytes.
@@ -84,25 +84,33 @@ impl Clocks {
     }
 }
 
-/// That a block is the first with some time or a later one. Time never falls, so its parent stands for all before it.
+/// That a block has the first slot of some time or a later one. Time never falls, so the slot
+/// before that stands for all earlier ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TimeProof {
-    /// The last block of an earlier time, or of none.
+    /// The block of the slot before. If there is none, it is any earlier block of an earlier time.
     pub parent: Block,
-    /// The block after that.
+    /// The blocks between the two, which have no slot. Their times are those of no entry.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub empty: Vec<Block>,
+    /// The block of that first slot.
     pub block: Block,
     /// f + 1 order acks on `block`.
     pub acks: Vec<Ack>,
 }
 
 impl TimeProof {
-    /// Checks that the log's time reaches `time` with its block.
+    /// Checks that the first slot of its block is the first with `time` or a later one.
     pub fn verify(&self, verifier: &dyn Verifier, time: Timestamp) -> Result<(), ProofError> {
-        if self.parent.time() >= Some(time) || self.block.time() < Some(time) {
+        let Self { parent, empty, block, acks } = self;
+        let are_neighbours = (parent.slot_count > 0 || parent.first_slot == Slot(0))
+            && parent.end_slot() == block.first_slot
+            && block.slot_count > 0;
+        if !are_neighbours || parent.time() >= Some(time) || block.time() < Some(time) {
             return Err(ProofError::Elsewhere);
         }
-        let statement = Block::last_of_chain(&[self.parent, self.block])?.statement();
-        verify_acks(verifier, &statement, &self.acks)
+        let chain = [&[*parent], &empty[..], &[*block]].concat();
+        verify_acks(verifier, &Block::last_of_chain(&chain)?.statement(), acks)
     }
 }

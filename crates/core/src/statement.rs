@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockNumber, Checkpoint, Digest, Hasher, Minute, Tip, ValidatorId, View};
+use crate::{BlockNumber, Checkpoint, Digest, Hasher, Minute, Timestamp, Tip, ValidatorId, View};
 
 /// One proposer's proposal in one view, as its votes name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,12 +75,19 @@ pub enum Statement {
         /// The charter's hash.
         charter: Digest,
     },
-    /// My cluster file lists these mirrors, and the log has reached this minute (rule X20).
+    /// What [`Self::MirrorsAt`] said before protocol 5. Nobody signs it any more.
     Mirrors {
         /// The hash of their ids and keys, and of `agree`.
         list: Digest,
         /// The time of my newest block.
         minute: Minute,
+    },
+    /// My cluster file lists these mirrors, and the log has reached this time (rule X20).
+    MirrorsAt {
+        /// The hash of their ids and keys, and of `agree`.
+        list: Digest,
+        /// The time of my newest block.
+        time: Timestamp,
     },
 }
 
@@ -110,6 +117,7 @@ impl Statement {
             Self::Approve { charter } => kind(10).digest(charter),
             Self::Handover { block, charter } => kind(11).digest(block).digest(charter),
             Self::Mirrors { list, minute } => kind(12).digest(list).number(minute.number()),
+            Self::MirrorsAt { list, time } => kind(13).digest(list).number(*time),
         }
         .finish()
     }

@@ -89,7 +89,7 @@ pub enum StatementError {
     EarlyEnd,
     #[error("it rests on attestations, and the cluster does not say how many mirrors must agree")]
     NoSigners,
-    #[error("its list of mirrors is from before the end of its period")]
+    #[error("its list of mirrors is not shown to be from the end of its period or later")]
     EarlyMirrors,
     #[error("too few of the signers attest to slot {0}")]
     Unattested(Slot),
@@ -267,8 +267,7 @@ impl StatementChecker {
     }
 
     fn take_mirrors(&mut self, list: &MirrorList) -> Result<(), StatementError> {
-        verify_acks(&**self.rely_on(0)?.0.signers(), &list.statement(), &list.acks)?;
-        if Timestamp::from(list.minute) < self.heading.until {
+        if list.verify(&**self.rely_on(0)?.0.signers())? < Some(self.heading.until) {
             return Err(StatementError::EarlyMirrors);
         }
         self.proven_mirrors = Some(list.signers()?);

@@ -28,9 +28,15 @@ const PAGE_BYTES: usize = 8 << 20;
 /// What an entry can take in protobuf beyond the bytes of its transaction: its position, tags and lengths.
 const ENTRY_FRAME_BYTES: usize = 24;
 /// What its time adds to that.
-const TIME_BYTES: usize = 22;
+const TIME_BYTES: usize = 26;
+/// What its account adds, and its deadline beyond the 8 bytes that the envelope has for that.
+const ACCOUNT_BYTES: usize = 4;
+const DEADLINE_BYTES: usize = TIME_BYTES - 8;
 // A payer's name has up to 40 bytes.
-const _: () = assert!(ENTRY_FRAME_BYTES + TIME_BYTES + 40 <= tidelog_chain::GRPC_ENTRY_BYTES);
+const _: () = assert!(
+    ENTRY_FRAME_BYTES + TIME_BYTES + ACCOUNT_BYTES + DEADLINE_BYTES + 40
+        <= tidelog_chain::GRPC_ENTRY_BYTES
+);
 /// For how long a validator's word on its prefix is passed on with entries that were read ahead.
 const PREFIX_AGE: Duration = Duration::from_secs(1);
 /// A read from here has one empty page, which names the validator's prefix.
@@ -315,7 +321,9 @@ impl Cursor {
 fn framed_bytes(entry: &Entry) -> usize {
     let beyond = match &entry.origin {
         Origin::Payer { name, envelope, .. } => {
-            name.len() + envelope.key_as_text().len() - envelope.key().len()
+            let deadline = envelope.not_after().map_or(0, |_| DEADLINE_BYTES);
+            let key = envelope.key_as_text().len() - envelope.key().len();
+            name.len() + ACCOUNT_BYTES + deadline + key
         }
         _ => 0,
     };

@@ -63,7 +63,7 @@ pub(crate) fn bulletin(status: Status) -> Bytes {
             Default::default();
     }
     if status.encoded_len() > MAX_BULLETIN_BYTES {
-        status.mirrors_signature.clear();
+        (status.mirrors_time_ms, status.mirrors_signature) = Default::default();
     }
     status.encode_to_vec().into()
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidelog_api::{ChannelTraffic, Member, Membership, Overview, State, Status};
-use tidelog_core::{BlockNumber, Header, Node, NodeId, Slot, Thresholds, ValidatorId};
+use tidelog_core::{BlockNumber, Header, Node, NodeId, Slot, Thresholds, Timestamp, ValidatorId};
 use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
@@ -298,10 +298,11 @@ impl StatusBoard {
     /// Tells its peers how it is doing, for ever.
     pub async fn publish(self: Arc<Self>) {
         loop {
-            let status = self.status();
-            let signature = self.epochs.sign_mirrors(&status).unwrap_or_default();
-            self.notes.lock().mirrors_signature = (status.log_time_s, signature.clone());
-            self.mesh.post(overview::bulletin(Status { mirrors_signature: signature, ..status }));
+            let time = self.notes.lock().summary.as_ref().and_then(|(it, _)| it.time);
+            let sign = |time: Timestamp| Some((time.millis(), self.epochs.sign_mirrors(time)?));
+            let signed = time.map(Timestamp::from).and_then(sign).unwrap_or_default();
+            self.notes.lock().mirrors_signature = signed;
+            self.mesh.post(overview::bulletin(self.status()));
             tokio::time::sleep(overview::POST_EVERY).await;
         }
     }
@@ -458,9 +459,7 @@ impl StatusBoard {
             status.unrestored_slots = unrestored.max(is_in_first_pass.into());
             status.first_pass = is_in_first_pass && unrestored == 0;
         }
-        if notes.mirrors_signature.0 == status.log_time_s {
-            status.mirrors_signature = notes.mirrors_signature.1.clone();
-        }
+        (status.mirrors_time_ms, status.mirrors_signature) = notes.mirrors_signature.clone();
         if halted.is_some() {
             status.set_state(State::Halted);
         }

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use tidelog_client::{Entry, Read, Select};
+use tidelog_client::{Entry, Origin, Read, Select};
 use tidelog_core::Position;
 
 use crate::patience::Patience;
@@ -35,18 +35,23 @@ pub async fn entries(patience: Patience, select: Select, outlet: Outlet) -> PyRe
     }
 }
 
-/// A slot, an index and a time in milliseconds. Then a signed payment's data with its payer, key and topics, or any other transaction whole.
-type Row = (u64, u32, Option<u64>, Data, Option<(String, Data, Vec<Data>)>);
+/// A slot, an index and a time in milliseconds. Then a signed payment's data with what else it
+/// has, or any other transaction whole.
+type Row = (u64, u32, Option<u64>, Data, Option<Signed>);
+/// A payer's name, the account, the key, the topics, and a deadline in milliseconds.
+type Signed = (String, u16, Data, Vec<Data>, Option<u64>);
 
 fn row(entry: Entry) -> Row {
     let (slot, index) = (entry.position.slot.0, entry.position.index);
     let millis = entry.time.map(Into::into);
-    let Some((payer, key)) = entry.payer().zip(entry.key()) else {
+    let Origin::Payer { name, account, envelope } = &entry.origin else {
         return (slot, index, millis, Data(entry.transaction), None);
     };
     let copy = |bytes| Data(Bytes::copy_from_slice(bytes));
-    let topics = entry.topics().into_iter().map(copy).collect();
-    (slot, index, millis, Data(entry.data()), Some((payer.into(), copy(key), topics)))
+    let topics = envelope.topics().map(copy).collect();
+    let not_after = envelope.not_after().map(Into::into);
+    let signed = (name.to_string(), account.0, copy(envelope.key()), topics, not_after);
+    (slot, index, millis, Data(envelope.data()), Some(signed))
 }
 
 async fn give_in_parts<T>(mut rows: impl ExactSizeIterator<Item = T>, outlet: &Outlet)

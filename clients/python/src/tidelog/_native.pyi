@@ -7,7 +7,7 @@ from typing import Any, Generic, Literal, Self, TypedDict, TypeVar, final
 __all__ = ["Client", "Failure", "Intake", "Results", "Run", "TlsJob", "TlsJobs"]
 
 _T = TypeVar("_T")
-_Signed = tuple[str, bytes, list[bytes]]
+_Signed = tuple[str, int, bytes, list[bytes], int | None]
 
 class _Settings(TypedDict):
     cluster_file: str

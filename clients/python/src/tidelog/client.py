@@ -218,7 +218,7 @@ class Client:
         unsigned: bool = False,
         memos: str | os.PathLike[str] | None = None,
     ) -> Iterator[Counted]:
-        """Yields each payment once, with its `payer` and its `key`, and waits for more at the end.
+        """Yields each payment once, with its `payer`, `account` and `key`, and waits for more at the end.
 
         With a `topic` it yields only the payments of that, and downloads little else. That none is left
         out is proven too, which waits for the signers, or without any until f + 1 validators have the slots.
@@ -257,8 +257,11 @@ class Client:
                 for slot, index, millis, data, signed in page:
                     time = time_of(millis) if millis else None
                     if signed:
-                        payer, key, topics = signed
-                        paid = SignedPayment(payer, key, tuple(topics), data, account=0)
+                        payer, account, key, topics, deadline = signed
+                        not_after = None if deadline is None else time_of(deadline)
+                        paid = SignedPayment(
+                            payer, key, tuple(topics), data, account=account, not_after=not_after
+                        )
                         yield Counted(slot, index, data, paid, time)
                     else:
                         earlier = UnsignedPayment.parse(data)

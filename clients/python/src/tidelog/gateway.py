@@ -223,12 +223,13 @@ class Gateway:
 
         def entry(it: Json) -> Counted:
             data, payment = b64decode(it["data"]), None
+            agreed, not_after = (
+                datetime.fromisoformat(it[name]) if name in it else None
+                for name in ["time", "not_after"]
+            )
             if "payer" in it:
-                topics = tuple(map(str.encode, it["topics"]))
-                payment = SignedPayment(
-                    it["payer"], it["key"].encode(), topics, data, account=it["account"]
-                )
-            agreed = datetime.fromisoformat(it["time"]) if "time" in it else None
+                fields = it["payer"], it["key"].encode(), tuple(map(str.encode, it["topics"])), data
+                payment = SignedPayment(*fields, account=it["account"], not_after=not_after)
             return Counted(it["slot"], it["index"], data, payment, agreed)
 
         def page(answer: Any) -> tuple[list[Counted], int, int]:

@@ -29,7 +29,7 @@ use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip};
 /// batch in one page, so none is made larger.
 pub const GRPC_PAGE_BYTES: usize = (4 << 20) - 1024;
 /// The most that a payment takes in such a page beside its envelope.
-pub const GRPC_ENTRY_BYTES: usize = 86;
+pub const GRPC_ENTRY_BYTES: usize = 112;
 
 /// A writer takes over once its clock is this far behind a batch that it has signed, since no
 /// carrier would keep that batch until its time (rule T1).

@@ -5,12 +5,12 @@
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
 use std::pin::pin;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 use bytes::{BufMut, BytesMut};
 use futures::SinkExt;
-use tidelog_client::{Entry, Landmark, Origin};
+use tidelog_client::{Entry, Landmark};
 use tidelog_core::{Digest, Slot};
 use tokio_postgres::types::{IsNull, ToSql, Type};
 use tokio_postgres::{Client, Transaction};
@@ -193,13 +193,9 @@ impl Table<'_> {
                 .unsigned_payment()
                 .map(|it| i64::try_from(it.validity().expiry.0))
                 .transpose()?;
-            let time = entry.time.map(|it| UNIX_EPOCH + it.unix_time());
-            let account = match entry.origin {
-                Origin::Payer { account, .. } => Some(i32::from(account.0)),
-                Origin::Unsigned(_) | Origin::Plain => None,
-            };
-            // No payment of this protocol states a deadline.
-            let not_after: Option<SystemTime> = None;
+            let [time, not_after] =
+                [entry.time, entry.not_after()].map(|it| Some(UNIX_EPOCH + it?.unix_time()));
+            let account = entry.account().map(|it| i32::from(it.0));
             let data = &entry.data()[..];
             put_row(
                 &mut piece,

@@ -109,7 +109,7 @@ impl Payer {
             if let Some(Meaning::Payment(account, paid)) = receipt.meaning().ok()
                 && let Some(payer) = cluster.payers().name(account)
             {
-                describe(payer, &paid, line);
+                describe(payer, account, &paid, line);
             }
         })
     }

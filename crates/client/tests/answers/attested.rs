@@ -10,7 +10,7 @@ use tidelog_client::{Alerts, Client, Error, Options, Select};
 use tidelog_core::{Batch, KeyNumber, Signers, Slot};
 
 use crate::mirrors::*;
-use crate::report::attester;
+use crate::report::{Report, attester};
 use crate::signed_log::{REPLAYED, SignedLog, TOPIC, envelope};
 
 /// The data of a read's entries, up to its end or its error.
@@ -129,17 +129,15 @@ async fn one_mirror_that_is_missing_or_sends_nonsense_stops_nobody() {
 }
 
 #[tokio::test]
-async fn a_false_attestation_raises_an_alert_and_gets_no_honest_mirror_dropped() {
+async fn a_false_attestation_costs_one_block_and_gets_no_honest_mirror_dropped() {
     let log = honest_log(2);
     let honest = || reporting(&truth(&log));
-    let liar = two_faced(honest(), reporting(&truth(&log).lying(1, None)));
+    let liar = two_faced(honest(), reporting(&truth(&log).lying(1, None).lying(2, None)));
     let (client, fetched) = client(&log, [honest(), liar, honest()], Options::default());
-    read_until(&client, |it| !it.dissenting.is_empty()).await;
-    assert_eq!(
-        client.alerts(),
-        Alerts { dissenting: ["mirror-5".into()].into(), ..Alerts::default() }
-    );
-    assert_eq!(fetched.load(Relaxed), 0);
+    read_until(&client, |it| !it.faulty.is_empty()).await;
+    assert_eq!(read(&client).await, ["1", "2"]);
+    assert_eq!(client.alerts(), Alerts { faulty: vec!["mirror-5".into()], ..Alerts::default() });
+    assert_eq!(fetched.load(Relaxed), 1);
 }
 
 #[tokio::test]
@@ -178,15 +176,55 @@ async fn all_mirrors_together_cannot_hide_an_unsigned_payment() {
     assert_eq!(data, ["old", "1000", "1000"]);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_lying_payer_and_all_mirrors_together_cannot_hide_a_payment() {
+/// Acme pays the payee and signs as if it paid Carol. The report hides that payment too.
+fn hidden_payment() -> (Arc<SignedLog>, Report) {
     let shown = batch("key", "carol", "1");
     let log = log_of([(batch("key", TOPIC, "1"), shown.clone())]);
     let hiding = truth(&log).lying(1, Some(shown));
-    let (client, _) = client(&log, [&hiding; 3].map(reporting), Options::default());
-    let (data, error) = read_with(&client, Select::default()).await;
-    assert!(data == ["1"] || error.is_some(), "known issue: the read lacks the payment");
+    (log, hiding)
+}
+
+/// This is the assumption of G14: no answer in this history differs from one in which Acme has
+/// honestly paid Carol.
+#[tokio::test]
+async fn a_lying_payer_hides_a_payment_from_a_read_that_hears_no_honest_mirror() {
+    let (log, hiding) = hidden_payment();
+    let (client, fetched) = client(&log, [&hiding; 3].map(reporting), Options::default());
+    assert!(read(&client).await.is_empty());
+    assert_eq!((client.alerts(), fetched.load(Relaxed)), (Alerts::default(), 0));
+}
+
+#[tokio::test]
+async fn a_read_that_has_heard_an_honest_mirror_takes_nothing_from_two_that_lie_with_a_payer() {
+    let (log, hiding) = hidden_payment();
+    let (gate, second_liar) = gated(reporting(&hiding));
+    let honest = two_faced(dead(), reporting(&truth(&log)));
+    let (client, fetched) =
+        client(&log, [reporting(&hiding), second_liar, honest], Options::default());
+    let open_once_heard = async {
+        while client.alerts() == Alerts::default() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        gate.send_replace(true);
+    };
+    let (why, ()) = tokio::join!(unattested(&client, false), open_once_heard);
+    assert!(why.contains("mirror-4 is proven faulty"), "{why}");
+    assert_eq!(fetched.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_follower_that_hears_an_honest_mirror_late_says_what_to_discard() {
+    let (log, hiding) = hidden_payment();
+    let (gate, honest) = gated(two_faced(dead(), reporting(&truth(&log))));
+    let mirrors = [reporting(&hiding), reporting(&hiding), honest];
+    let (client, _) = client(&log, mirrors, Options::default());
+    let mut reader =
+        client.entries(Select { topic: Some(TOPIC.into()), follow: true, ..Select::default() });
+    assert_eq!(reader.next().await.unwrap().unwrap().next, Slot(2));
+    gate.send_replace(true);
+    let error = reader.next().await.unwrap().unwrap_err().to_string();
+    assert!(error.contains("discard what this read has given from slot 1 on"), "{error}");
+    assert_eq!(client.alerts().faulty, ["mirror-4", "mirror-5"]);
 }
 
 #[tokio::test]
@@ -210,16 +248,14 @@ async fn a_lying_payer_needs_as_many_mirrors_as_must_agree() {
     let (with_one, _) = client(&log, [&lying, &honest, &honest].map(reporting), Options::default());
     assert!(read(&with_one).await.is_empty());
 
-    // This is the condition of G14, which a payee can tighten by needing all three.
-    let mirrors = || [reporting(&lying), reporting(&lying), two_faced(dead(), reporting(&honest))];
-    assert_eq!(read(&client(&log, mirrors(), Options::default()).0).await, ["1000"]);
+    // This is the assumption of G14, which a payee can tighten by needing all three.
+    let unheard = [reporting(&lying), reporting(&lying), dead()];
+    assert_eq!(read(&client(&log, unheard, Options::default()).0).await, ["1000"]);
+    let mirrors = [reporting(&lying), reporting(&lying), two_faced(dead(), reporting(&honest))];
     let signers = Signers::new([4, 5, 6].map(attester).into(), 3).ok();
-    let (strict, _) = client(&log, mirrors(), Options { signers, ..Options::default() });
-    let (data, error) = read_with(&strict, Select::default()).await;
-    assert!(
-        data.is_empty()
-            && error.is_some_and(|it| it.to_string().contains("mirror-6 attests to other"))
-    );
+    let (strict, _) = client(&log, mirrors, Options { signers, ..Options::default() });
+    let why = unattested(&strict, false).await;
+    assert!(why.contains("mirror-4 is proven faulty") && !why.contains("6 is proven"), "{why}");
 }
 
 #[tokio::test]

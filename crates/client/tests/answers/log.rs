@@ -56,7 +56,7 @@ pub fn batch(slot: usize) -> Batch {
 pub fn end_of_long_log() -> api::TopicPage {
     let leaf = |slot| {
         Leaf {
-            minute: None,
+            time: SlotTime::Unknown,
             slot: Slot(slot),
             header: Digest::ZERO,
             contents: None,
@@ -67,7 +67,7 @@ pub fn end_of_long_log() -> api::TopicPage {
     let tree = Tree::new((0..LONG).map(leaf).collect());
     let checkpoint = Checkpoint { slots: Slot(LONG), root: tree.root() };
     let slots = vec![TopicSlot {
-        minute: None,
+        time: SlotTime::Unknown,
         header: Digest::ZERO,
         contents: None,
         kind: SlotKind::Legacy,

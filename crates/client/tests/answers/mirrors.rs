@@ -1,7 +1,7 @@
-//! Three scripted mirrors of which two must agree, and validators that only hand out single batches.
+//! Three scripted mirrors of which two must agree, and a validator that serves no topic.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use tidelog_api as api;
 use tidelog_client::{Client, Options};
 use tidelog_core::*;
+use tokio::sync::watch;
 
 use crate::report::{Report, attester};
 use crate::signed_log::{self, SignedLog, TOPIC, committee, envelope};
@@ -24,43 +25,43 @@ pub fn batch(key: &str, topic: &str, data: &str) -> Batch {
     Batch::of([envelope(key, topic, data)]).unwrap()
 }
 
+/// The time of the block that has `slot`, in a log of [`log_of`].
+pub fn time_of(slot: u64) -> Timestamp {
+    (1000 * (slot + 1)).try_into().unwrap()
+}
+
 /// Acme's takeover, and then a block for each of `batches`. Beside each is the batch whose topics root Acme signs.
 pub fn log_of(batches: impl IntoIterator<Item = (Batch, Batch)>) -> Arc<SignedLog> {
+    partly_checked_log(batches, |_| true)
+}
+
+/// The same, where only the blocks of some slots have a checked time.
+pub fn partly_checked_log(
+    batches: impl IntoIterator<Item = (Batch, Batch)>,
+    is_checked: fn(u64) -> bool,
+) -> Arc<SignedLog> {
     let committee = committee(2);
-    let counting = Counting::of(&*committee);
+    let counting = Counting { protocol: Protocol::CURRENT, ..Counting::of(&*committee) };
     let signer = PayerSigner::new(&counting, &signed_log::key(ACME.0)).unwrap();
     let mut head = FullBlock::genesis(counting.thresholds);
-    let order = |(batch, signed_for): (Batch, Batch)| {
-        let previous = head.accounts.get(ACME).map_or(Digest::ZERO, |it| it.chain);
-        let mut header = signer
-            .sign(
-                &counting,
-                tidelog_core::Placement {
-                    counter: 1,
-                    previous,
-                    elapsed: 0,
-                    timestamp: tidelog_core::Timestamp::NONE,
-                    height: 0,
-                },
-                &batch,
-            )
-            .header;
-        header.part.topics =
-            TopicIndex::of(&signed_for, SlotKind::Counted(ACME), tidelog_core::SlotTime::Unknown)
-                .root();
+    let order = |(height, (batch, signed_for)): (u64, (Batch, Batch))| {
+        let timestamp = time_of(height);
+        let placement = match head.accounts.get(ACME) {
+            Some(tip) => {
+                Placement { counter: 1, previous: tip.chain, elapsed: 0, timestamp, height }
+            }
+            None => Placement::takeover(1, Digest::ZERO),
+        };
+        let mut header = signer.sign(&counting, placement, &batch).header;
+        header.part.topics = TopicIndex::signed(&signed_for).root();
         let header = signer.sign_header(&counting, header);
         let header = Header::carrying(&Tip::none(ValidatorId(0)), &header, Digest::ZERO);
-        head = head.child(
-            &counting,
-            Digest::ZERO,
-            None,
-            vec![header],
-            head.tips.clone(),
-            Bytes::new(),
-        );
+        let (checked, tips) = (is_checked(height).then_some(timestamp), head.tips.clone());
+        head = head.child(&counting, Digest::ZERO, checked, vec![header], tips, Bytes::new());
         (head.clone(), batch)
     };
-    let (blocks, batches) = [Default::default()].into_iter().chain(batches).map(order).unzip();
+    let slots = (0..).zip([Default::default()].into_iter().chain(batches));
+    let (blocks, batches) = slots.map(order).unzip();
     Arc::new(SignedLog { blocks, batches })
 }
 
@@ -84,8 +85,9 @@ pub fn reporting(report: &Report) -> Conduct {
         if request.attestations {
             let attest = |block| report.attestation(id, &block).into();
             page.attestations = blocks.take(request.limit as usize).map(attest).collect();
+        } else if !request.attested {
+            return dead()(id, request);
         } else if from < end {
-            assert!(request.attested);
             page.attested = Some(report.page(TOPIC, from..end).into());
         }
         let is_full = request.limit > 0 && page.attestations.len() as u64 == request.limit;
@@ -102,6 +104,18 @@ pub fn silent() -> Conduct {
     Box::new(|_, _| stream::pending().boxed())
 }
 
+/// Answers nothing until the gate is set to true.
+pub fn gated(conduct: Conduct) -> (watch::Sender<bool>, Conduct) {
+    let (gate, is_open) = watch::channel(false);
+    let gated = move |id, request| {
+        let (mut is_open, pages) = (is_open.clone(), conduct(id, request));
+        stream::once(async move { (is_open.wait_for(|it| *it).await.is_ok(), pages).1 })
+            .flatten()
+            .boxed()
+    };
+    (gate, Box::new(gated))
+}
+
 /// Serves pages in one way, and attests in another.
 pub fn two_faced(serves: Conduct, attests: Conduct) -> Conduct {
     Box::new(
@@ -111,7 +125,7 @@ pub fn two_faced(serves: Conduct, attests: Conduct) -> Conduct {
     )
 }
 
-/// A client that asks the first of `mirrors` first, with the number of batches that it has fetched.
+/// A client that asks the first of `mirrors` first, with the number of whole batches that it has fetched.
 pub fn client(
     log: &Arc<SignedLog>,
     mirrors: [Conduct; 3],
@@ -136,23 +150,8 @@ pub fn client_with_timeout(
         }
     };
     let mirrors = Mirrors::new((4..).zip(mirrors).map(serve).collect(), 2).unwrap();
-    let (log, fetched) = (log.clone(), Arc::<AtomicUsize>::default());
-    let counter = fetched.clone();
-    let home = Script::Batch(Box::new(move |request| {
-        counter.fetch_add(1, Relaxed);
-        let (order, batch) =
-            (log.order(request.slot as usize), &log.batches[request.slot as usize]);
-        let body = SlotProof {
-            chain: None,
-            header: order.header,
-            body: Body::Batch(batch.bytes().clone()),
-        };
-        api::OrderedBatch {
-            order: Some((&order).into()),
-            body: Some((&body).into()),
-            ..Default::default()
-        }
-    }));
+    let fetched = Arc::<AtomicUsize>::default();
+    let home = Script::Whole(log.clone(), fetched.clone());
     let mut addresses = vec![Script::NoReceipt(tonic::Code::Unavailable).serve(); 4];
     addresses[0] = home.serve();
     let options = Options { mirrors, mirror: Some("mirror-4".into()), ..options };

@@ -125,9 +125,26 @@ impl SignedLog {
             order.slot,
             &order.header,
             order.kind(),
-            tidelog_core::SlotTime::Unknown,
+            order.block.slot_time(),
             &Ok(self.batches[slot].clone()),
         )
+    }
+
+    /// Where the log reaches `time`, which is after its first block's and no later than its last.
+    pub fn time_proof(&self, time: Timestamp) -> TimeProof {
+        let at = self.blocks.partition_point(|it| it.block.time() < Some(time));
+        let (parent, block) = (self.blocks[at - 1].block, self.blocks[at].block);
+        TimeProof { parent, empty: Vec::new(), block, acks: acks(block.statement()) }
+    }
+
+    pub fn ordered_batch(&self, slot: usize) -> api::OrderedBatch {
+        let (order, body) = (self.order(slot), Body::Batch(self.batches[slot].bytes().clone()));
+        let body = SlotProof { chain: None, header: order.header, body };
+        api::OrderedBatch {
+            order: Some((&order).into()),
+            body: Some((&body).into()),
+            ..Default::default()
+        }
     }
 
     fn tree(&self) -> (Tree, Checkpoint) {
@@ -154,11 +171,7 @@ impl SignedLog {
                 let leaf = self.leaf(slot);
                 TopicSlot::new(
                     &leaf,
-                    &TopicIndex::of(
-                        &self.batches[slot],
-                        leaf.kind,
-                        tidelog_core::SlotTime::Unknown,
-                    ),
+                    &TopicIndex::of(&self.batches[slot], leaf.kind, leaf.time),
                     topic,
                 )
             };

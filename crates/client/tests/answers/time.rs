@@ -11,11 +11,11 @@ use crate::assert_false;
 use crate::log::{COMMITTEE, key};
 use crate::validator::Script;
 
-fn minute(number: u32) -> Minute {
-    number.try_into().unwrap()
+fn at(millis: u64) -> Timestamp {
+    millis.try_into().unwrap()
 }
 
-/// Each block after the first has three ticks, and the minute of ten times its number.
+/// The time of each block is ten times its number. All but the third have three slots.
 struct Log {
     committee: Arc<Committee>,
     blocks: Vec<FullBlock>,
@@ -24,39 +24,34 @@ struct Log {
 impl Log {
     fn new() -> Self {
         let mut membership = COMMITTEE.membership().clone();
-        membership.rules.protocol = Protocol::TIMED;
+        membership.rules.protocol = Protocol::CURRENT;
         let committee = Arc::new(Committee::new(membership).unwrap());
         let mut blocks = vec![FullBlock::genesis(committee.thresholds())];
-        for number in 1..=3 {
+        for (number, slots) in [(1, 3), (2, 3), (3, 0), (4, 3)] {
             let head = blocks.last().unwrap();
-            let ticks =
-                head.tips[..3].iter().map(|tip| Header::tick(tip, minute(10 * number), [0; 16]));
+            let opening = |tip: &Tip| Header::opening(tip.lane, Generation(1));
+            let headers = head.tips[..slots].iter().map(opening).collect();
             let (counting, tips) = (Counting::of(&*committee), head.tips.clone());
-            blocks.push(head.child(
-                &counting,
-                Digest::ZERO,
-                None,
-                ticks.collect(),
-                tips,
-                Default::default(),
-            ));
+            let (cut, time) = (Digest::ZERO, Some(at(10 * number)));
+            blocks.push(head.child(&counting, cut, time, headers, tips, Default::default()));
         }
         Self { committee, blocks }
     }
 
     fn proof(&self, parent: usize, block: usize) -> TimeProof {
+        let empty = self.blocks[parent + 1..block].iter().map(|it| it.block).collect();
         let (parent, block) = (self.blocks[parent].block, self.blocks[block].block);
         let sign =
             |id| Signature(key(id).sign(&self.committee.message(&block.statement())).to_bytes());
         let acks =
             [1, 2].map(|id| Ack { signer: ValidatorId(id.into()), signature: sign(id), epoch: 0 });
-        TimeProof { parent, block, acks: acks.into() }
+        TimeProof { parent, empty, block, acks: acks.into() }
     }
 
-    async fn find_minute_15(&self, answer: impl Into<FoundTime>) -> Result<Reached, Error> {
+    async fn find(&self, millis: u64, answer: impl Into<FoundTime>) -> Result<Reached, Error> {
         let addresses = vec![Script::Time(Box::new(answer.into())).serve(); 4];
         let options = Options { failover: false, ..Options::default() };
-        Client::new(self.committee.clone(), addresses, options).unwrap().find_time(minute(15)).await
+        Client::new(self.committee.clone(), addresses, options).unwrap().find_time(at(millis)).await
     }
 }
 
@@ -64,7 +59,7 @@ impl Log {
 async fn a_follower_with_a_period_fails_once_every_source_has_lied() {
     let addresses = vec![Script::Time(Box::default()).serve(); 4];
     let client = Client::new(Log::new().committee, addresses, Options::default()).unwrap();
-    let select = Select { since: Some(minute(15)), follow: true, ..Select::default() };
+    let select = Select { since: Some(at(15)), follow: true, ..Select::default() };
     let (mut reader, hang) = (client.entries(select), std::time::Duration::from_secs(60));
     assert_false(tokio::time::timeout(hang, reader.next()).await.unwrap().unwrap(), "missing");
 }
@@ -78,7 +73,7 @@ async fn a_follower_with_a_period_waits_for_the_only_validator_that_admits_it() 
     let mut addresses = vec![refusing(tonic::Code::Unauthenticated, i32::MAX); 4];
     addresses[2] = refusing(tonic::Code::Unavailable, 3);
     let client = Client::new(log.committee.clone(), addresses, Options::default()).unwrap();
-    let (from, until) = (Slot(3), Some(minute(15)));
+    let (from, until) = (Slot(3), Some(at(15)));
     let mut reader = client.entries(Select { from, until, follow: true, ..Select::default() });
     assert_eq!(reader.next().await.unwrap().unwrap().retrieved, from);
 }
@@ -86,21 +81,33 @@ async fn a_follower_with_a_period_waits_for_the_only_validator_that_admits_it() 
 #[tokio::test]
 async fn a_source_cannot_move_the_start_of_a_period_or_deny_that_it_has_come() {
     let log = Log::new();
-    assert_eq!(log.find_minute_15(log.proof(1, 2)).await.unwrap(), Reached::At(Slot(3)));
+    assert_eq!(log.find(15, log.proof(1, 2)).await.unwrap(), Reached::At(Slot(3)));
 
-    assert_false(log.find_minute_15(log.proof(0, 1)).await, "another position");
-    assert_false(log.find_minute_15(log.proof(2, 3)).await, "another position");
-    assert_false(log.find_minute_15(log.proof(1, 3)).await, "chain");
+    assert_false(log.find(15, log.proof(0, 1)).await, "another position");
+    assert_false(log.find(15, log.proof(2, 4)).await, "another position");
+    assert_false(log.find(15, log.proof(1, 4)).await, "another position");
+    let mut unlinked = log.proof(1, 2);
+    unlinked.parent.cut = Digest::of(b"another");
+    assert_false(log.find(15, unlinked).await, "chain");
     let mut dated_ahead = log.proof(0, 1);
-    dated_ahead.block.minute = Some(minute(15));
-    assert_false(log.find_minute_15(dated_ahead).await, "ack");
-    assert_false(log.find_minute_15(FoundTime::default()).await, "missing");
+    dated_ahead.block.timing.as_mut().unwrap().time = at(15);
+    assert_false(log.find(15, dated_ahead).await, "ack");
+    assert_false(log.find(15, FoundTime::default()).await, "missing");
 
     let old = log.blocks[1].prove(Slot(0), log.proof(0, 1).acks).unwrap();
     let barrier =
         Some(BarrierProof { order: Some((&old).into()), count: 1, ..BarrierProof::default() });
-    assert_false(
-        log.find_minute_15(FoundTime { barrier, ..FoundTime::default() }).await,
-        "old log",
-    );
+    assert_false(log.find(15, FoundTime { barrier, ..FoundTime::default() }).await, "old log");
+}
+
+#[tokio::test]
+async fn a_time_is_reached_to_the_millisecond_and_a_block_without_slots_reaches_none() {
+    let log = Log::new();
+    assert_eq!(log.find(20, log.proof(1, 2)).await.unwrap(), Reached::At(Slot(3)));
+    assert_false(log.find(21, log.proof(1, 2)).await, "another position");
+    for millis in [21, 30, 31, 40] {
+        assert_eq!(log.find(millis, log.proof(2, 4)).await.unwrap(), Reached::At(Slot(6)));
+    }
+    assert_false(log.find(30, log.proof(2, 3)).await, "another position");
+    assert_false(log.find(40, log.proof(3, 4)).await, "another position");
 }

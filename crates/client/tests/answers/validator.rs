@@ -1,6 +1,7 @@
 //! A client port that says what it is told to.
 
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
@@ -17,6 +18,7 @@ use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Result, Streaming};
 
 use crate::log::{COMMITTEE, LONG, Log};
+use crate::signed_log::SignedLog;
 
 pub enum Script {
     /// Says all this once it has been sent that many transactions.
@@ -32,6 +34,8 @@ pub enum Script {
     Head(Box<BarrierProof>),
     /// Answers `GetBatch` in this way.
     Batch(Box<dyn Fn(BatchRequest) -> OrderedBatch + Send + Sync>),
+    /// Serves the times and the whole batches of this log, and counts the latter.
+    Whole(Arc<SignedLog>, Arc<AtomicUsize>),
     /// Answers `FindTime` in this way.
     Time(Box<tidelog_api::FoundTime>),
     /// The same, after it has refused so many times with this code.
@@ -97,6 +101,11 @@ impl Tidelog for Script {
         let pages = match self {
             Self::Read(pages) => stream::iter(pages(request.into_inner())).boxed(),
             Self::Stream(pages) => pages(request.into_inner()),
+            Self::Whole(log, fetched) if request.get_ref().topic.is_none() => {
+                let page = log.page(request.get_ref());
+                fetched.fetch_add(page.slots.len(), Relaxed);
+                stream::iter([Ok(page)]).boxed()
+            }
             Self::Headless(script, _) => return script.read(request).await,
             _ => return Err(unscripted()),
         };
@@ -117,6 +126,10 @@ impl Tidelog for Script {
     }
 
     async fn get_batch(&self, request: Request<BatchRequest>) -> Result<Response<OrderedBatch>> {
+        if let Self::Whole(log, fetched) = self {
+            fetched.fetch_add(1, Relaxed);
+            return Ok(Response::new(log.ordered_batch(request.get_ref().slot as usize)));
+        }
         let Self::Batch(answer) = self else { return Err(unscripted()) };
         Ok(Response::new(answer(request.into_inner())))
     }
@@ -152,9 +165,12 @@ impl Tidelog for Script {
 
     async fn find_time(
         &self,
-        _: Request<tidelog_api::TimeRequest>,
+        request: Request<tidelog_api::TimeRequest>,
     ) -> Result<Response<tidelog_api::FoundTime>> {
         match self {
+            Self::Whole(log, _) => {
+                Ok(Response::new(log.time_proof(request.get_ref().time.try_into().unwrap()).into()))
+            }
             Self::LateTime(code, refusals, _) if refusals.fetch_sub(1, Relaxed) > 0 => {
                 Err(tonic::Status::new(*code, "not now"))
             }

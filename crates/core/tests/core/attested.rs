@@ -47,17 +47,29 @@ fn payee() -> Payee {
     Payee::new(Signers::listed(&Mirrors::new(MIRRORS.map(mirror).into(), 2).unwrap()).unwrap())
 }
 
-/// The ruling after all disputes, and how many batches had to be fetched for it.
+/// The ruling after all disputes, and how many batches or blocks had to be fetched for it.
 fn settle(payee: &mut Payee, log: &SignedLog, source: NodeId, claim: &Claim) -> (Ruling, usize) {
     for fetched in 0..5 {
         match payee.rule(source, claim) {
             Ruling::Judge(slot) => {
                 payee.judge(source, claim, slot, log.batches.get(slot.0 as usize))
             }
+            Ruling::JudgeBlock => judge_block(payee, log),
             ruling => return (ruling, fetched),
         }
     }
     panic!("the same dispute comes up again and again");
+}
+
+fn judge_block(payee: &mut Payee, log: &SignedLog) {
+    for slot in payee.contested_slots() {
+        let at = slot.0 as usize;
+        payee.judge_contested(slot, log.leaves()[at].kind, log.batches.get(at));
+    }
+}
+
+fn nodes<const N: usize>(ids: [u16; N]) -> [Culprit; N] {
+    ids.map(|it| Culprit::Node(NodeId(it)))
 }
 
 fn culprits(payee: &Payee) -> Vec<Culprit> {
@@ -154,12 +166,67 @@ fn a_claim_needs_as_many_different_signers_as_must_agree() {
     let rule = |agreeing: &[u8], dissenting: &[u8]| {
         let mut claim = honest.claim(PAID, agreeing);
         lying.attest_to(&mut claim, dissenting);
-        payee().rule(SOURCE, &claim)
+        settle(&mut payee(), &log, SOURCE, &claim)
     };
-    assert_eq!(rule(&[4, 4, 7], &[]), Ruling::Wait);
-    assert_eq!(rule(&[4], &[5]), Ruling::Wait);
-    assert_eq!(rule(&[4, 6], &[5]), Ruling::Accept);
-    assert_eq!(rule(&[4], &[5, 6]), Ruling::Refuse);
+    assert_eq!(rule(&[4, 4, 7], &[]), (Ruling::Wait, 0));
+    assert_eq!(rule(&[4, 6], &[7]), (Ruling::Accept, 0));
+    assert_eq!(rule(&[], &[5, 6]), (Ruling::Refuse, 0));
+    assert_eq!(rule(&[4], &[5]), (Ruling::Wait, 1));
+    assert_eq!(rule(&[4, 6], &[5]), (Ruling::Accept, 1));
+    assert_eq!(rule(&[4], &[5, 6]), (Ruling::Refuse, 1));
+}
+
+#[test]
+fn a_dissent_stops_every_claim_until_the_whole_block_is_judged_and_costs_one_block() {
+    let (log, mut payee) = (SignedLog::of_every_kind(), payee());
+    let (honest, lying) = (Report::honest(&log), Report::honest(&log).lying(PAID, None));
+    let contradicted = |slot| {
+        let mut claim = honest.claim(slot, &[4, 6]);
+        lying.attest_to(&mut claim, &[5]);
+        claim
+    };
+    assert_eq!(payee.rule(SOURCE, &contradicted(STALE)), Ruling::JudgeBlock);
+    let slots = payee.contested_slots();
+    assert_eq!(slots.len(), contradicted(STALE).block().slot_count as usize);
+    for slot in slots {
+        // Another read of the same payee has not heard the dissent.
+        assert_eq!(payee.rule(SOURCE, &honest.claim(PAID, &[4, 6])), Ruling::JudgeBlock);
+        let at = slot.0 as usize;
+        payee.judge_contested(slot, log.leaves()[at].kind, log.batches.get(at));
+    }
+    assert_eq!(culprits(&payee), nodes([5]));
+    assert_eq!(payee.rule(SOURCE, &contradicted(PAID)), Ruling::Accept);
+}
+
+#[test]
+fn one_honest_mirror_that_is_heard_convicts_all_that_lie_with_a_payer() {
+    let mut log = SignedLog::of_every_kind();
+    let (shown, slot) = (cheat(&mut log), log.batches.len() - 1);
+    let lying = Report::honest(&log).lying(slot, Some(shown));
+    for is_late in [false, true] {
+        let (mut payee, mut claim) = (payee(), lying.claim(slot, &[4, 5]));
+        if is_late {
+            assert_eq!(payee.rule(SOURCE, &claim), Ruling::Accept);
+        }
+        Report::honest(&log).attest_to(&mut claim, &[6]);
+        payee.review(&claim);
+        assert!(!payee.refutes(&claim), "it is not judged yet");
+        assert_eq!(settle(&mut payee, &log, SOURCE, &claim), (Ruling::Refuse, 1));
+        assert!(payee.refutes(&claim));
+        assert_eq!(culprits(&payee), nodes([4, 5]));
+    }
+}
+
+#[test]
+fn a_dissent_that_is_not_judged_yet_outlasts_a_handover() {
+    let (log, mut before, mut after) = (SignedLog::of_every_kind(), payee(), payee());
+    let mut claim = Report::honest(&log).claim(PAID, &[4]);
+    Report::honest(&log).lying(PAID, None).attest_to(&mut claim, &[5]);
+    before.review(&claim);
+    after.inherit(&before, Some);
+    let unaware = Report::honest(&log).claim(PAID, &[4, 6]);
+    assert_eq!(settle(&mut after, &log, SOURCE, &unaware), (Ruling::Accept, 1));
+    assert_eq!(culprits(&after), nodes([5]));
 }
 
 #[test]
@@ -225,7 +292,7 @@ fn a_lying_payer_with_one_mirror_cannot_show_what_its_batch_lacks() {
     let mut claim = Report::honest(&log).lying(slot, Some(shown)).claim(slot, &[4]);
     assert_eq!(payee().rule(SOURCE, &claim), Ruling::Wait);
     Report::honest(&log).attest_to(&mut claim, &[5, 6]);
-    assert_eq!(payee().rule(SOURCE, &claim), Ruling::Refuse);
+    assert_eq!(settle(&mut payee(), &log, SOURCE, &claim), (Ruling::Refuse, 1));
 }
 
 #[test]

@@ -8,9 +8,10 @@ use rand_chacha::ChaCha20Rng;
 use serde_json::{Value, json};
 use tidelog_core::StatementError::*;
 use tidelog_core::{
-    Ack, Batch, Body, ChainProof, Charter, Cluster, Digest, FullBlock, HandoverProof, Mirrors,
-    ProofError, Protocol, Rules, Seat, SecretKeys, Slot, SlotKind, SlotProof, SlotTime, Statement,
-    StatementError, StatementLine, Terms, TopicIndex, TopicPage, codec, deal,
+    Ack, Batch, Body, ChainProof, Charter, Cluster, Digest, FullBlock, HandoverProof, MirrorList,
+    Mirrors, ProofError, Protocol, Rules, Seat, SecretKeys, Slot, SlotKind, SlotProof, SlotTime,
+    Statement, StatementError, StatementLine, Terms, Timestamp, TopicIndex, TopicPage, ValidatorId,
+    codec, deal,
 };
 
 use crate::epochs::{node, sign};
@@ -207,8 +208,9 @@ fn with_mirrors(vectors: &mut Vectors) {
     case("a payer has signed a false root", &[&late, &cheated], Err(Disputed(Slot(18))));
     case("its batch proves that", &[&late, &whole(18), &cheated], Ok(&["at-5", "hidden"]));
     let signed = |minute, signers| {
-        let mut list = log.cluster().mirrors.list_at(at(minute)).unwrap();
-        list.acks = log.acks(list.statement());
+        let (mut list, minute) = (log.cluster().mirrors.list(), at(minute));
+        list.minute = Some(minute);
+        list.acks = log.acks(Statement::Mirrors { list: list.digest(), minute });
         list.acks.truncate(signers);
         StatementLine::Mirrors(list)
     };
@@ -219,7 +221,29 @@ fn with_mirrors(vectors: &mut Vectors) {
     case("mirrors that the founders have signed", signed(4, 2), BOTH);
     case("mirrors that may have been removed since", signed(3, 2), Err(EarlyMirrors));
     let too_few = ProofError::TooFewAcks { held: 1, needed: 2 };
-    case("mirrors that one founder has signed", signed(4, 1), Err(Proof(too_few)));
+    case("mirrors that one founder has signed", signed(4, 1), Err(Proof(too_few.clone())));
+
+    // Each of `signed` is a founder, and how many milliseconds after the period it signs.
+    let timed = |signed: &[(usize, i64)], edit: fn(&mut MirrorList)| {
+        let (mut list, until) = (log.cluster().mirrors.list(), Timestamp::from(at(4)).millis());
+        for (founder, delay) in signed {
+            let time = until.saturating_add_signed(*delay).try_into().unwrap();
+            list.add(time, log.acks(list.statement_at(time))[*founder]);
+        }
+        edit(&mut list);
+        StatementLine::Mirrors(list)
+    };
+    let (both, false_ack) = ([(0, 0), (1, 7)], || Err(Proof(ProofError::FalseAck(ValidatorId(0)))));
+    case("founders that sign different times", timed(&both, |_| ()), BOTH);
+    case("a founder that signs too early", timed(&[(0, 0), (1, -1)], |_| ()), Err(EarlyMirrors));
+    case("one founder that signs a time", timed(&both[..1], |_| ()), Err(Proof(too_few)));
+    case("one founder that signs two times", timed(&[(0, 0), (0, 7)], |_| ()), false_ack());
+    let swapped = timed(&both, |it| it.times_ms.as_mut().unwrap().reverse());
+    case("times that other founders have signed", swapped, false_ack());
+    case("another `agree` than they have signed", timed(&both, |it| it.agree = 1), false_ack());
+    let short = timed(&both, |it| it.times_ms.as_mut().unwrap().truncate(1));
+    case("an ack without a time", short, Err(EarlyMirrors));
+    case("times beside a minute", timed(&both, |it| it.minute = Some(at(4))), Err(EarlyMirrors));
 }
 
 /// Has the holders of `secrets` end the newest epoch of `cluster` with the block `last`.

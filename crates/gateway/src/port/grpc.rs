@@ -251,6 +251,8 @@ impl Read {
                 payer,
                 key,
                 time: time.unwrap_or_default(),
+                account: entry.account().map(|it| it.0.into()),
+                not_after: entry.not_after().map(|it| it.to_string()).unwrap_or_default(),
             }
         });
         api::Page {

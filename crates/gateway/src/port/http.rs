@@ -93,7 +93,11 @@ struct Entry {
     #[serde(skip_serializing_if = "Option::is_none")]
     payer: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    account: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    not_after: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -252,7 +256,9 @@ async fn read(
             data,
             topics,
             payer,
+            account: entry.account().map(|it| it.0),
             key,
+            not_after: entry.not_after().map(|it| it.to_string()),
         }
     });
     Ok(Json(Entries { entries: entries.collect(), next: next.slot, retrieved, current }))

@@ -3,15 +3,14 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use ed25519_dalek::VerifyingKey;
 use parking_lot::Mutex;
 use tidelog_api::{Membership, Status};
 use tidelog_core::{
-    Cluster, Epoch, FileError, Handover, HandoverError, Keychain, Keyring, Minute, MirrorList,
-    Protocol, Signer,
+    Cluster, Epoch, FileError, Handover, HandoverError, Keychain, Keyring, Protocol, Signer,
+    Timestamp,
 };
 use tidelog_net::{Inboxes, Mesh, UnusableKey};
 use tidelog_protocol::Summary;
@@ -89,18 +88,16 @@ impl Epochs {
         })
     }
 
-    /// Before the first charter, a validator's signature on its mirrors and the log's time in `status` (rule X20).
-    pub fn sign_mirrors(&self, status: &Status) -> Option<Bytes> {
-        let known = Some(self.known()).filter(|it| it.epoch() == 0 && status.log_time_s > 0)?;
+    /// Before the first charter, a validator's signature on its mirrors and the log's `time` (rule X20).
+    pub fn sign_mirrors(&self, time: Timestamp) -> Option<Bytes> {
+        let known = Some(self.known()).filter(|it| it.epoch() == 0)?;
         if known.mirrors.iter().next().is_none() && known.cluster.former_mirrors.is_empty() {
             return None;
         }
         // A payee's file may still have an `agree`, so it needs their word that there is none.
-        let minute = Minute::at(Duration::from_secs(status.log_time_s));
-        let none = MirrorList { keys: Vec::new(), agree: 0, minute, acks: Vec::new() };
-        let list = known.mirrors.list_at(minute).unwrap_or(none);
+        let statement = known.mirrors.list().statement_at(time);
         let signer = self.durable.borrow().signer.clone()?;
-        Some(Bytes::copy_from_slice(&signer.sign(&list.statement()).0))
+        Some(Bytes::copy_from_slice(&signer.sign(&statement).0))
     }
 
     /// Waits until some charter is known to have listed this node's keys.

@@ -1,9 +1,11 @@
-//! Finding where the log's time reaches a minute (rule X16). It takes only blocks, so a validator that only votes can answer.
+//! Finding the first slot of some time (rule X16). It takes only blocks, so a validator that only
+//! votes can answer.
 
 use std::time::Duration;
 
 use tidelog_api::{FoundTime, TimeRequest};
-use tidelog_core::{TimeProof, Timestamp};
+use tidelog_core::{Block, BlockNumber, Slot, TimeProof, Timestamp};
+use tidelog_store::Store;
 use tokio::time::timeout;
 
 use super::head::head;
@@ -13,6 +15,8 @@ use super::shared::Services;
 use super::storage::off_runtime;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// The most blocks without a slot in one proof. Hardly ever do two follow each other.
+const MOST_EMPTY: usize = 128;
 
 pub async fn find_time(
     services: &Services,
@@ -24,34 +28,55 @@ pub async fn find_time(
     if let Some(proof) = prove(services, permit, time).await? {
         return Ok(proof.into());
     }
-    // Only a barrier shows that this node does not just lag. The time may have come by then.
+    // Only a barrier shows that this node does not just lag. Its block also brings the time of an
+    // idle log up to date.
     let barrier = Some(head(services, permit, &request.challenge).await?);
     let proof = prove(services, permit, time).await?;
     Ok(proof.map_or(FoundTime { barrier, ..FoundTime::default() }, Into::into))
 }
 
-/// `None` if the newest block here is earlier than `time`.
+/// `None` if the newest slot here is earlier than `time`.
 async fn prove(
     services: &Services,
     permit: &Permit,
     time: Timestamp,
 ) -> Result<Option<TimeProof>, Rejection> {
     let store = services.order.store.clone();
-    let search = move || {
-        let (blocks, newest) = (store.blocks(), store.blocks().newest().ok()?);
-        let Some(newest) = newest.filter(|it| it.block.time() >= Some(time)) else {
-            return Some(None);
-        };
-        Some(Some((blocks.around(time).ok()??, newest.block.number)))
-    };
+    let search = move || search(&store, time);
     let lacking =
         || Rejection::Unavailable(format!("this {} lacks the blocks of {time}", services.role()));
-    let Some(([parent, block], newest)) = off_runtime(search).await?.ok_or_else(lacking)? else {
+    let Some((proof, newest)) = off_runtime(search).await?.ok_or_else(lacking)? else {
         return Ok(None);
     };
     let late =
         |_| Rejection::Unavailable(format!("too few validators answer this one to prove {time}"));
-    let acks =
-        timeout(TIMEOUT, services.order.acks.on(&block, newest, permit)).await.map_err(late)??;
-    Ok(Some(TimeProof { parent, block, acks }))
+    let acks = timeout(TIMEOUT, services.order.acks.on(&proof.block, newest, permit))
+        .await
+        .map_err(late)??;
+    Ok(Some(TimeProof { acks, ..proof }))
+}
+
+/// The proof without its acks, and the number of the newest block. The outer `None` says that a
+/// block is missing.
+fn search(store: &Store, time: Timestamp) -> Option<Option<(TimeProof, BlockNumber)>> {
+    let (blocks, newest) = (store.blocks(), store.blocks().newest().ok()?);
+    let Some(newest) = newest.map(|it| it.block).filter(|it| it.time() >= Some(time)) else {
+        return Some(None);
+    };
+    let get = |number: BlockNumber| Some(blocks.get(number).ok()??.block);
+    let is_empty = |block: &Block| block.slot_count == 0;
+    let ([mut parent, mut block], mut empty) = (blocks.around(time).ok()??, Vec::new());
+    while is_empty(&parent) && parent.first_slot > Slot(0) && empty.len() <= MOST_EMPTY {
+        empty.insert(0, parent);
+        parent = get(BlockNumber(parent.number.0 - 1))?;
+    }
+    while is_empty(&block) && empty.len() <= MOST_EMPTY {
+        if block.number == newest.number {
+            return Some(None);
+        }
+        empty.push(block);
+        block = get(block.number.next())?;
+    }
+    let is_short = empty.len() <= MOST_EMPTY;
+    is_short.then_some(Some((TimeProof { parent, empty, block, acks: Vec::new() }, newest.number)))
 }

@@ -57,9 +57,7 @@ impl Rejection {
     /// Whether `transaction` is no payment that only a signed batch could make (rule X17).
     pub fn check_unsigned(transaction: &Bytes, is_cut_over: bool) -> Result<(), Self> {
         let what = match transaction.clone() {
-            it if Envelope::parse(it.clone()).is_some() => {
-                "an envelope pays only in a signed batch"
-            }
+            it if Envelope::is_one(&it) => "an envelope pays only in a signed batch",
             it if is_cut_over && Payment::parse(it.clone()).is_some() => {
                 "unsigned payments no longer count in this log"
             }

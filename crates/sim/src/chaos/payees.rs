@@ -3,9 +3,10 @@
 //! | promise | is broken if |
 //! | --- | --- |
 //! | true payments | it accepts a false list of an honest key, or any false list from fewer than `agree` liars |
+//! | no dissent | it accepts what a mirror that it has heard contradicts, unless that is proven faulty |
 //! | no false blame | it takes an honest mirror or key for faulty |
 //! | served | it accepts nothing for a block that `agree` honest mirrors have |
-//! | bounded | it fetches more batches than it finds culprits |
+//! | bounded | it fetches more batches and blocks than it finds culprits |
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -13,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_core::merkle::{self, Tree};
 use tidelog_core::{
     Ack, AttestedPage, AttestedStream, Attester, Batch, BlockPart, ChainLink, ClaimedSlot, Culprit,
-    FullBlock, Mark, NodeId, Payee, Ruling, Signers, Slot, SlotKind, TopicIndex,
+    FullBlock, Mark, NodeId, Payee, Ruling, Signers, Slot, SlotKind, Stance, TopicIndex,
 };
 use tidelog_node::port;
 use tidelog_protocol::retrieval::Storage;
@@ -165,7 +166,16 @@ impl Reader {
         let mut unheard = reports.iter();
         loop {
             match self.payee.rule(*source, &claim) {
-                Ruling::Accept => return Some(claim.take_slots()),
+                Ruling::Accept => {
+                    let mut signers = self.payee.signers().iter();
+                    let dissenter =
+                        signers.find(|it| self.payee.stance(it.id, &claim) == Stance::Dissents);
+                    assert!(
+                        dissenter.is_none(),
+                        "no dissent: {dissenter:?} contradicts slot {first}"
+                    );
+                    return Some(claim.take_slots());
+                }
                 Ruling::Refuse => return None,
                 Ruling::Judge(slot) => {
                     self.payee.judge(
@@ -178,6 +188,17 @@ impl Reader {
                     assert!(
                         self.fetched <= self.payee.culprits().len(),
                         "bounded: slot {slot} is fetched in vain"
+                    );
+                }
+                Ruling::JudgeBlock => {
+                    for slot in self.payee.contested_slots() {
+                        let batch = truth[(slot.0 - first.0) as usize].as_ref();
+                        self.payee.judge_contested(slot, full.kind(slot)?, batch);
+                    }
+                    self.fetched += 1;
+                    assert!(
+                        self.fetched <= self.payee.culprits().len(),
+                        "bounded: the block of slot {first} is fetched in vain"
                     );
                 }
                 Ruling::Wait => {

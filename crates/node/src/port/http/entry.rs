@@ -16,7 +16,7 @@ pub struct Entry {
     slot: u64,
     /// Its place in that batch.
     index: u32,
-    /// The agreed time of its block in RFC 3339, if the log had one by then.
+    /// The agreed time of its block in RFC 3339 with milliseconds, if the log had one by then.
     #[serde(skip_serializing_if = "Option::is_none", serialize_with = "in_rfc_3339")]
     #[schema(value_type = String, format = DateTime, required = false)]
     time: Option<Timestamp>,
@@ -34,9 +34,16 @@ struct Signed {
     /// The name of its payer.
     #[schema(required = false)]
     payer: String,
-    /// That payer's key for it.
+    /// Which of that payer's accounts has paid.
+    #[schema(required = false)]
+    account: u16,
+    /// That account's key for it. The two together identify a payment.
     #[schema(required = false)]
     key: String,
+    /// The deadline that it has kept, in RFC 3339, if it had one.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "in_rfc_3339")]
+    #[schema(value_type = String, format = DateTime, required = false)]
+    not_after: Option<Timestamp>,
     /// Its topics, as far as they are text.
     #[schema(required = false)]
     topics: Vec<String>,
@@ -63,7 +70,9 @@ impl Entry {
                 let topics = envelope.topics().filter_map(|it| str::from_utf8(it).ok());
                 let signed = Signed {
                     payer: payers.name(account).ok_or_else(unlisted)?.into(),
+                    account: account.0,
                     key: envelope.key_as_text().into(),
+                    not_after: envelope.not_after(),
                     topics: topics.map(String::from).collect(),
                 };
                 (envelope.data(), Some(Box::new(signed)))

@@ -76,7 +76,8 @@ pub struct Range {
 /// Whole batches, in order.
 #[derive(Serialize, ToSchema)]
 pub struct Entries {
-    /// Their transactions, unless they are in `proofs`. Cancellations and stale batches are left out.
+    /// Their transactions, unless they are in `proofs`. Cancellations, expired payments and stale
+    /// batches are left out.
     entries: Vec<Entry>,
     /// The next `from`. It equals `retrieved` at the end of this validator's prefix.
     next: u64,
