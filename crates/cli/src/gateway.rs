@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{Options, Right};
-use tidelog_core::{Slot, Verifier};
+use tidelog_core::{Protocol, Slot, Verifier};
 use tidelog_daemon::log::STDOUT;
 use tidelog_gateway::folder::Retention;
 use tidelog_gateway::{Config, Gateway, Listen, Paying};
@@ -16,6 +16,7 @@ use tidelog_node::config::read_secret;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::access::Access;
+use crate::charter::wait::until_protocol;
 use crate::daemon::Daemon;
 use crate::mirror_choice::MirrorChoice;
 use crate::state;
@@ -131,6 +132,13 @@ pub async fn run(args: Args) -> Result<()> {
         () = &mut stop => return Ok(()),
         client = args.mirrors.client(&args.access, &cluster, options, needs, true) => client?,
     };
+    // The folder must stay as the earlier release has left it, for as long as that may be needed again.
+    if key.is_some() {
+        tokio::select! {
+            () = &mut stop => return Ok(()),
+            _ = until_protocol(&client, Protocol::CURRENT) => {}
+        }
+    }
     let listen = Listen {
         address: args.listen,
         identity: args.listen_identity,

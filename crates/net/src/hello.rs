@@ -25,8 +25,9 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::Channel;
 
 /// The wire versions that this release speaks (rule J3). A change to the framing or to a message raises
-/// the end. The start may rise only to the end of the release before, so that upgrades can roll.
-pub const WIRE_VERSIONS: RangeInclusive<u16> = 6..=6;
+/// the end. The start may rise only to the end of the release before, so that upgrades can roll, unless
+/// the two releases share no protocol and so never run one epoch together.
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 7..=7;
 
 const MAGIC: &[u8; 4] = b"TLOG";
 const TAIL_BYTES: RangeInclusive<u16> = 75..=1024;

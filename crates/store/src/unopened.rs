@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::{
-    Disk, Result, Store, blocks,
-    disk::Files,
+    Archive, Disk, Found, Opening, Result, Store, blocks,
+    disk::{Files, ScratchDisk},
     format::{Draft, segment_path},
     owner,
     safety::journal::{self, Loss, State},
@@ -17,6 +17,15 @@ impl Store {
     pub fn peek_records(disk: Arc<dyn Disk>) -> Result<Vec<Bytes>> {
         let state = State::read(&Files::new(disk))?;
         Ok(state.map(|it| it.records.into_values().collect()).unwrap_or_default())
+    }
+
+    /// The stores as a start would find them. Whatever that would write goes to memory, so `disk` stays as it is.
+    pub fn peek(
+        disk: Arc<dyn Disk>,
+        archive: Arc<dyn Archive>,
+        opening: Opening,
+    ) -> Result<(Self, Found)> {
+        Self::open(Arc::new(ScratchDisk::over(disk)), archive, opening)
     }
 
     /// The whole file at `path` in the data folder, if there is one.

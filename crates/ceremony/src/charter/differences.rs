@@ -226,13 +226,16 @@ pub fn cautions(proposal: &Proposal) -> Vec<String> {
     if terms.mirrors.agree() > Some(kept.count()) {
         lines.push("Reads by topic will wait until the new mirrors have caught up.".into());
     }
-    if terms.protocol > proposal.present.terms().protocol {
+    if terms.protocol > proposal.present.terms().protocol.max(Protocol::EXPELLING) {
         let version = terms.protocol.0;
-        lines.push(match Protocol::KNOWN.contains(&terms.protocol) {
-            true => format!("Nobody can then go back to a release without protocol {version}. Mirrors, gateways and other clients that lack it stop, so upgrade them first."),
-            false => {
-                format!("This release does not speak protocol {version}, and cannot approve it.")
-            }
+        lines.push(match proposal.is_cut_over() {
+            true => format!(
+                "This is a cut-over: every program of the earlier release stops at this charter, and nobody can go \
+                 back. Saving pauses until {} validators and a gateway run this release. Approve only once every \
+                 operator has armed `tidelog charter wait --protocol {version}`, since anybody with enough approvals can begin.",
+                proposal.thresholds().q
+            ),
+            false => format!("This release does not speak protocol {version}, and cannot approve it."),
         });
     }
     lines

@@ -4,20 +4,22 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use tidelog_core::{
-    Charter, Cluster, FileError, KeyNumber, Mirror, Mirrors, Node, NodeId, Payer, Payers, Protocol,
-    Seat, Terms, ValidatorId, deal_coin,
+    Charter, Cluster, FileError, Mirror, Mirrors, Node, NodeId, Protocol, Seat, Terms, ValidatorId,
+    deal_coin,
 };
 
 use super::candidates::Candidate;
 use super::payer_changes::PayerChange;
-use super::proposal::Proposal;
+use super::proposal::{Proposal, only_cut_over};
 use super::retention::RetentionChange;
 use crate::mirrors::HIGHEST_CHOSEN_ID;
 
+const CUT_OVER_FIRST: &str = "draft with `--protocol 5` and at most `--key-retention`, as docs/upgrading.md says. \
+                              Make other changes afterwards, or first with the release that the validators run";
 const CORRECT: &str = "correct the options of `tidelog charter draft`";
 
 /// What the next charter is to change. All else stays.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Change {
     /// Seats, each with the `.member` file of its new holder or its holder's new keys.
     pub seats: Vec<(ValidatorId, PathBuf)>,
@@ -50,6 +52,14 @@ pub struct Change {
     pub protocol: Option<Protocol>,
 }
 
+impl Change {
+    /// Whether it goes to the protocol of this release, and changes nothing else but the retention of keys.
+    pub fn is_cut_over(&self) -> bool {
+        let (protocol, key_retention) = (Some(Protocol::CURRENT), self.key_retention.clone());
+        *self == Self { protocol, key_retention, ..Self::default() }
+    }
+}
+
 /// The charter that follows the newest of `cluster`, which was read from `cluster_file`, with `change` made.
 /// New nodes get the next ids: validators by their seats, and then mirrors in the order given.
 pub fn draft(
@@ -58,6 +68,9 @@ pub fn draft(
     change: &Change,
 ) -> Result<Proposal, FileError> {
     let present = cluster.charter();
+    if present.terms().protocol < Protocol::CURRENT && !change.is_cut_over() {
+        return Err(FileError::new(cluster_file, only_cut_over(present.terms()), CUT_OVER_FIRST));
+    }
     let mut terms = present.draft_next();
     if cluster.epoch() == 0 {
         terms.mirrors = cluster.mirrors.clone();
@@ -98,9 +111,6 @@ pub fn draft(
     terms.mirrors = Mirrors::new(mirrors, agree).map_err(|error| refuse(&error))?;
     terms.payers = change.payers.apply(cluster, cluster_file)?;
     terms.expel(&expelled(cluster, &terms, &change.expel, cluster_file)?);
-    if terms.payers.iter().any(|it| strikes_last_number(it, &present.terms().payers)) {
-        terms.protocol = terms.protocol.max(Protocol::EXPELLING);
-    }
     let present_retention = terms.settings().key_retention;
     let retention = change.key_retention.apply(present_retention, &terms.payers, cluster_file)?;
     terms.amend(change.protocol.unwrap_or(terms.protocol), |it| it.key_retention = retention);
@@ -133,11 +143,6 @@ fn expelled(
             "check the name, and take its seat away with --seat or --remove-seat",
         )),
     }
-}
-
-fn strikes_last_number(payer: &Payer, before: &Payers) -> bool {
-    let last = before.key(payer.account, KeyNumber(u16::MAX));
-    last.is_some_and(|last| payer.keys.iter().all(|key| key.public != last))
 }
 
 struct Draft<'a> {
@@ -269,8 +274,7 @@ impl Draft<'_> {
         let used_up =
             || FileError::new(self.cluster_file, "no node id is left", "found a new cluster");
         if self.last_id == NodeId(u16::MAX) {
-            (self.last_id, self.terms.protocol) =
-                (NodeId(0), self.terms.protocol.max(Protocol::EXPELLING));
+            self.last_id = NodeId(0);
         }
         let mut later = (self.last_id.0 + 1..=u16::MAX).map(NodeId);
         self.last_id = later.find(|id| !self.used_ids.contains(id)).ok_or_else(used_up)?;

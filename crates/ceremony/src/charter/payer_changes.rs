@@ -11,7 +11,7 @@ use crate::payers::load;
 
 /// Changes to the list of payers, which are made in the order of these fields. An account is given by its
 /// number, or by the name of a payer that has only one.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct PayerChange {
     /// The `.payer` files whose accounts are added.
     pub add: Vec<PathBuf>,
@@ -51,13 +51,17 @@ impl PayerChange {
     }
 }
 
+/// Whether `given` is the number of the account of `payer`, or its name.
+pub(super) fn fits(payer: &Payer, given: &str) -> bool {
+    payer.name == given || payer.account.0.to_string() == given
+}
+
 pub(super) fn find<'a>(
     list: &'a mut [Payer],
     given: &str,
     file: &Path,
 ) -> Result<&'a mut Payer, FileError> {
-    let fits = |it: &&mut Payer| it.name == given || it.account.0.to_string() == given;
-    match <[_; 1]>::try_from(Vec::from_iter(list.iter_mut().filter(fits))) {
+    match <[_; 1]>::try_from(Vec::from_iter(list.iter_mut().filter(|it| fits(it, given)))) {
         Ok([only]) => Ok(only),
         Err(all) => {
             let numbers = Vec::from_iter(all.iter().map(|it| it.account.0));

@@ -7,14 +7,25 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Charter, Cluster, FileError, KeyNumber, Mirrors, Node, Payers, Seat, Thresholds, ValidatorId,
-    Verifier,
+    Charter, Cluster, FileError, KeyNumber, Mirrors, Node, Payers, Protocol, Seat, Terms,
+    Thresholds, ValidatorId, Verifier,
 };
 use tidelog_node::found::{Armored, CharterFile};
 
 use super::payer_changes::{free_numbers, used_keys};
 use crate::mirrors::HIGHEST_CHOSEN_ID;
 use crate::roster::Application;
+
+/// Why no other charter can follow the `present` one.
+pub(super) fn only_cut_over(present: &Terms) -> String {
+    format!(
+        "epoch {} has protocol {}, which this release can end only by the cut-over to protocol {}, \
+         with no change of seats",
+        present.epoch,
+        present.protocol.0,
+        Protocol::CURRENT.0
+    )
+}
 
 /// A charter that may follow, or has followed, an epoch of a cluster.
 pub struct Proposal {
@@ -51,7 +62,7 @@ impl Proposal {
         let refused = |why| format!("the charter is refused: {why}");
         proposal.check(&earlier).map_err(refused)?;
         if !is_in_force {
-            proposal.check_numbers().map_err(refused)?;
+            proposal.check_cut_over().and(proposal.check_numbers()).map_err(refused)?;
         }
         Ok(proposal)
     }
@@ -110,6 +121,11 @@ impl Proposal {
             && !replaced.contains(&seat)
     }
 
+    /// Whether it ends the epochs that only an earlier release can run (rule H16).
+    pub fn is_cut_over(&self) -> bool {
+        self.present.terms().protocol < Protocol::CURRENT
+    }
+
     /// Whether it brings a new key for the coin.
     pub fn has_new_coin(&self) -> bool {
         self.next.terms().coin_key != self.present.terms().coin_key
@@ -139,6 +155,19 @@ impl Proposal {
             }
         }
         Ok(())
+    }
+
+    /// Every validator restarts at a cut-over, so no seat may count as faulty for being new as well.
+    fn check_cut_over(&self) -> Result<(), String> {
+        let keeps_seats = self.thresholds() == self.next_thresholds()
+            && self.seats().all(|(_, old, new)| old.keys == new.keys)
+            && !self.has_new_coin();
+        match !self.is_cut_over()
+            || (self.next.terms().protocol == Protocol::CURRENT && keeps_seats)
+        {
+            true => Ok(()),
+            false => Err(only_cut_over(self.present.terms())),
+        }
     }
 
     /// Node ids and key numbers never fall, so a leap in either could leave none for later charters.

@@ -4,12 +4,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use humantime::format_duration;
-use tidelog_core::{FileError, KeyRetention, Payer, Payers, Terms};
+use tidelog_core::{Account, FileError, KeyRetention, Payer, Payers, Terms};
 
-use super::payer_changes::find;
+use super::payer_changes::{find, fits};
 
 /// Changes to the retention of keys, in seconds.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct RetentionChange {
     /// That of every account which has none of its own.
     pub default: Option<u32>,
@@ -19,6 +19,17 @@ pub struct RetentionChange {
 }
 
 impl RetentionChange {
+    /// Whether it gives the account of `payer` a retention of its own.
+    pub fn names(&self, payer: &Payer) -> bool {
+        self.accounts.iter().any(|(given, _)| fits(payer, given))
+    }
+
+    /// Gives `account` the retention that its gateways have `stated`, unless it sets a longer default.
+    pub fn keep_at_least(&mut self, account: Account, stated: Duration) {
+        let seconds = u32::try_from(stated.as_secs()).unwrap_or(u32::MAX);
+        self.accounts.push((account.0.to_string(), seconds.max(self.default.unwrap_or(1))));
+    }
+
     /// What it makes of `present`, for the `payers` of a charter drafted from `cluster_file`.
     pub(super) fn apply(
         &self,

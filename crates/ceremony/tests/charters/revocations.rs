@@ -20,7 +20,6 @@ fn a_charter_says_whether_a_leaver_is_expelled_and_can_expel_it_later() {
     let replacement = firms.newcomer(3, "bank");
     let expulsion = firms.draft(&expel("node-3", replacement.clone())).unwrap();
     assert!(differences(&expulsion).concat().contains("node-3 (node 3) is expelled"));
-    assert_eq!(expulsion.next.terms().protocol, Protocol::EXPELLING);
     assert_refused(firms.bend(|it| it.protocol = Protocol::TIMED), "`extension`");
     assert_refused(firms.bend(|it| it.expel(&[NodeId(0)].into())), "`extension`");
 
@@ -118,12 +117,12 @@ fn a_node_can_join_after_a_charter_with_the_last_id() {
 
     let second = firms.draft(&firms.newcomer(2, "other")).unwrap();
     let terms = second.next.terms();
-    assert_eq!((terms.seats[2].node.id, terms.protocol), (NodeId(6), Protocol::EXPELLING));
-    for (id, protocol, cause) in
-        [(3, Protocol::EXPELLING, "has left"), (6, Protocol::TIMED, "must")]
+    assert_eq!((terms.seats[2].node.id, terms.protocol), (NodeId(6), Protocol::CURRENT));
+    for (id, protocol, cause) in [(3, Protocol::CURRENT, "has left"), (6, Protocol::TIMED, "must")]
     {
         let mut terms = terms.clone();
-        (terms.seats[2].node.id, terms.protocol) = (NodeId(id), protocol);
+        terms.seats[2].node.id = NodeId(id);
+        terms.amend(protocol, |_| ());
         let next = Charter::new(terms).unwrap();
         let retired = second.present.check_retired(second.cluster.charters()[0].terms(), &next);
         let refusal = second.present.check_successor(&next).and(retired).unwrap_err();

@@ -21,7 +21,7 @@ pub struct Args {
     /// Remove this seat, which must be among the last. That takes a new coin
     #[arg(long, value_name = "SEAT")]
     remove_seat: Vec<u16>,
-    /// Take nothing more from this validator, which leaves or has left: not even what it has accepted. That takes protocol 4
+    /// Take nothing more from this validator, which leaves or has left: not even what it has accepted
     #[arg(long, value_name = "NAME")]
     expel: Vec<String>,
     /// Add the mirror of this .member file
@@ -54,14 +54,14 @@ pub struct Args {
     /// How long gateways must remember an idempotency key, such as 72h: by default, or for one account
     #[arg(long, value_name = "[ACCOUNT=]TIME", value_parser = retention)]
     key_retention: Vec<(Option<String>, u32)>,
-    /// Raise the version of the protocol
+    /// Raise the version of the protocol. In a cluster of an earlier release, 5 drafts the cut-over
     #[arg(long, value_name = "N")]
     protocol: Option<u16>,
     #[command(flatten)]
     pub access: Access,
 }
 
-impl From<Args> for Change {
+impl From<Args> for (Access, Change) {
     fn from(args: Args) -> Self {
         let mut key_retention = RetentionChange::default();
         for (account, seconds) in args.key_retention {
@@ -70,7 +70,7 @@ impl From<Args> for Change {
                 None => key_retention.default = Some(seconds),
             }
         }
-        Self {
+        let change = Change {
             seats: args.seat.into_iter().map(|(seat, file)| (ValidatorId(seat), file)).collect(),
             add_seats: args.add_seat,
             remove_seats: args.remove_seat.into_iter().map(ValidatorId).collect(),
@@ -89,7 +89,8 @@ impl From<Args> for Change {
             },
             key_retention,
             protocol: args.protocol.map(Protocol),
-        }
+        };
+        (args.access, change)
     }
 }
 

@@ -90,10 +90,6 @@ fn trouble(status: &Status, proposal: &Proposal) -> Option<&'static str> {
         (!status.can_vote() || status.is_cut_off(), "does not vote"),
         (status.unrestored_slots > 0, "has not yet restored or checked its chunks"),
         (status.lacks_coin_share && !proposal.has_new_coin(), "has no share of the coin"),
-        (
-            status.newest_protocol < proposal.next.terms().protocol.0.into(),
-            "runs a release that does not speak the charter's protocol",
-        ),
     ];
     troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble))
 }
@@ -128,7 +124,7 @@ mod tests {
     }
 
     fn well() -> Option<Status> {
-        Some(Status { state: State::Voting.into(), newest_protocol: u32::MAX, ..Status::default() })
+        Some(Status { state: State::Voting.into(), ..Status::default() })
     }
 
     #[test]

@@ -2,7 +2,9 @@
 
 mod draft;
 mod health;
+mod stated_retention;
 mod submit;
+pub mod wait;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -11,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tidelog_ceremony::charter::{self, Enrolment, NodeFiles, Proposal, cautions, differences};
 use tidelog_client::{Client, Options, Right};
-use tidelog_core::{Addresses, Cluster, Operator};
+use tidelog_core::{Addresses, Cluster, Operator, Protocol};
 
 use crate::access::{Access, DEFAULT_CLUSTER_FILE, with_remedy};
 use crate::state;
@@ -71,6 +73,9 @@ pub enum Command {
     /// Have an approved charter ordered, and wait until its epoch has begun
     #[command(mut_arg("json", |it| it.hide(true)))]
     Submit(submit::Args),
+    /// Wait for the proof that a protocol is in force, and append it to the cluster file
+    #[command(mut_arg("json", |it| it.hide(true)))]
+    Wait(wait::Args),
     /// Append the proofs of all later handovers to a cluster file
     #[command(mut_arg("json", |it| it.hide(true)), mut_arg("cluster", |it| it.hide(true)))]
     Update {
@@ -118,8 +123,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Enrol(args) => enrol(args)?,
         Command::Draft(args) => {
-            let mut cluster = args.access.load()?;
-            match newest(&args.access, &cluster).await {
+            let (access, mut change) = args.into();
+            let mut cluster = access.load()?;
+            match newest(&access, &cluster).await {
                 Ok(newest) => cluster.catch_up_with(&newest),
                 Err(error) => eprintln!(
                     "warning: this draft is of no use if epoch {} is over, and no validator could \
@@ -127,7 +133,11 @@ pub async fn run(command: Command) -> Result<()> {
                     cluster.epoch()
                 ),
             }
-            let proposal = charter::draft(&cluster, &args.access.cluster.clone(), &args.into())?;
+            if cluster.charter().terms().protocol < Protocol::CURRENT && change.is_cut_over() {
+                let client = access.client(&cluster, options(), &[], true).await?;
+                stated_retention::propose(&client, &mut change.key_retention).await?;
+            }
+            let proposal = charter::draft(&cluster, &access.cluster, &change)?;
             io::stdout().write_all(proposal.text().as_bytes())?;
             eprint!("{}", summary(&proposal));
         }
@@ -157,6 +167,7 @@ pub async fn run(command: Command) -> Result<()> {
             eprintln!("The charter is in force. Its epoch is:");
             println!("{}", proposal.next.terms().epoch);
         }
+        Command::Wait(args) => wait::run(args).await?,
         Command::Update { file, mut access } => {
             let cluster = Cluster::load(&file)?;
             access.cluster.clone_from(&file);
@@ -248,7 +259,11 @@ fn summary(proposal: &Proposal) -> String {
 }
 
 async fn connect(access: &Access, cluster: &Cluster, needs: &'static [Right]) -> Result<Client> {
-    access.client(cluster, Options { timeout: PATIENCE, ..Options::default() }, needs, false).await
+    access.client(cluster, options(), needs, false).await
+}
+
+fn options() -> Options {
+    Options { timeout: PATIENCE, ..Options::default() }
 }
 
 async fn newest(access: &Access, cluster: &Cluster) -> Result<std::sync::Arc<Cluster>> {

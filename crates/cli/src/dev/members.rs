@@ -16,6 +16,7 @@ use super::children::Child;
 pub struct Member {
     /// Its seat, or a mirror's node id.
     pub number: ValidatorId,
+    pub folder: PathBuf,
     pub child: Child,
 }
 
@@ -84,7 +85,7 @@ pub fn find(dir: &Path, cluster: &Cluster) -> Result<Vec<Member>> {
         let is_founder = id < NodeId(cluster.addresses.len() as u16);
         let usual = Some(role.folder(dir, id)).filter(|it| is_founder || it.exists());
         let folder = usual.or_else(|| enrolled.get(&id).cloned())?;
-        Some(Member { number: ValidatorId(number), child: role.child(id, &folder) })
+        Some(Member { number: ValidatorId(number), child: role.child(id, &folder), folder })
     };
     Ok(listed.into_iter().filter_map(member).collect())
 }

@@ -5,6 +5,7 @@
 //! dead, so that the user can watch the others carry on. SIGHUP is passed on to them all.
 
 mod children;
+mod cut_over;
 mod members;
 
 use std::net::SocketAddr;
@@ -14,7 +15,9 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use tidelog_ceremony::charter::append_handovers;
 use tidelog_client::{Client, Options, State};
-use tidelog_core::{Addresses, Cluster, Mirrors, NodeId, Payers, Rules, ValidatorId, Verifier};
+use tidelog_core::{
+    Addresses, Cluster, Mirrors, NodeId, Payers, Protocol, Rules, ValidatorId, Verifier,
+};
 use tidelog_daemon::log::{STDERR, STDOUT};
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::{Dealt, DealtPayers, add_payers};
@@ -201,6 +204,9 @@ fn reopen(args: &Args) -> Result<Cluster> {
          remedy: leave out --nodes, --mirrors, --payers and --base-port to reopen it, or choose another --dir",
         args.dir.display()
     );
+    if cluster.charter().terms().protocol < Protocol::CURRENT {
+        cut_over::run(&args.dir, &args.cluster_file(), &mut cluster, args.key_retention)?;
+    }
     let kept = cluster.charter().terms().settings().key_retention.seconds;
     ensure!(
         args.key_retention.is_none_or(|wanted| wanted == kept),
@@ -221,7 +227,7 @@ async fn supervise(
     mut hangups: unix::Signal,
 ) -> Result<()> {
     let mut numbers = Vec::new();
-    for Member { number, child } in members::find(&args.dir, cluster)? {
+    for Member { number, child, .. } in members::find(&args.dir, cluster)? {
         children.start(child)?;
         numbers.push(number);
     }

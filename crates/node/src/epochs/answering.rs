@@ -4,7 +4,7 @@
 //! were ordered, the number of blocks, and the slots of the pieces that it has handed on. It learns nothing else.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{Batch, BlockNumber, Chunk, Digest, FullBlock, Slot, Tip, ValidatorId, codec};
@@ -142,15 +142,7 @@ fn decide(
             };
             batches.into_iter().map(was_ordered).collect::<Option<_>>().map(Answer::Ordered)
         }
-        Request::Save(_) => {
-            static SAID: Once = Once::new();
-            let name = &caller.node.operator.name;
-            SAID.call_once(|| {
-                tracing::warn!("{name} must be upgraded from 0.3.0 to hand on what it has accepted")
-            });
-            None
-        }
-        Request::SaveBy(..) | Request::Head | Request::Confirm(..) => None,
+        Request::Retired | Request::SaveBy(..) | Request::Head | Request::Confirm(..) => None,
         Request::Shares(slots, bytes) => {
             let own = known.listing_of(known.own_key.verifying_key().as_bytes())?;
             let is_successor = known.role == Role::Leaver

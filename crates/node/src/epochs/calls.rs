@@ -1,6 +1,7 @@
 //! What nodes ask each other beside the mesh, since they may be in different epochs (rule M9).
 //!
-//! Postcard numbers variants by position, so a release may only append them.
+//! Postcard numbers variants by position, so a release may only append them. Calls have no wire version:
+//! by [`Request::News`] a node gets the proof of a cut-over from a peer of any release (rule H16).
 
 use std::io;
 use std::sync::Arc;
@@ -33,8 +34,8 @@ pub(super) enum Request {
     /// I hold the seat that you held, or that is removed. Give me your chunks of the first of these slots, up to about so many bytes.
     /// Each comes with the digest of its header, in case you lack its block.
     Shares(Vec<(Slot, Digest)>, u32),
-    /// What 0.3.0 asks in place of [`Self::SaveBy`], even for ordered batches. So it gets no answer.
-    Save(Bytes),
+    /// Keeps the numbers of the later variants. It gets no answer.
+    Retired,
     /// Is that piece of mine in this slot?
     Confirm(Slot, Contents),
     /// Were these batches of my lane ordered before I left? Each is in no block up to the one that comes with it.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tidelog_core::{Charter, Keychain, OwnKeys, SecretKeys, Signer, Verifier};
+use tidelog_core::{Charter, Keychain, OwnKeys, Protocol, SecretKeys, Signer, Verifier};
 use tokio::sync::watch;
 
 use crate::config::{Config, Holder, KeyFile, Secrets};
@@ -148,6 +148,8 @@ impl Keychain for HeldKeys {
 
     fn signer(&self, charter: &Charter) -> Option<Arc<dyn Signer>> {
         self.take_up(charter);
-        self.own(self.secrets_in(charter)).signer(charter)
+        // It passes through the epochs of earlier protocols by their proofs alone (rule H16).
+        let secrets = self.secrets_in(charter);
+        self.own(secrets.filter(|_| charter.terms().protocol == Protocol::CURRENT)).signer(charter)
     }
 }

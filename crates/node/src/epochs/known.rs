@@ -20,6 +20,9 @@ pub(crate) enum Role {
     Member,
     /// A member whose release does not speak the protocol.
     Outdated,
+    /// The protocol is one under which this release does not order. The node was switched before the
+    /// cut-over, or has missed that (rule H16).
+    Early,
     /// No charter so far lists any of its keys. It is a newcomer, or has lost the proofs with its disk.
     Waiting,
     /// The charter lists the node, with keys that it does not have.
@@ -68,6 +71,7 @@ impl Known {
             {
                 Role::Waiting
             }
+            Some(_) if charter.terms().protocol < Protocol::CURRENT => Role::Early,
             Some(own) if is_present(own) => {
                 match Protocol::KNOWN.contains(&charter.terms().protocol) {
                     true => Role::Member,

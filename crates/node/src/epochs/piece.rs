@@ -44,7 +44,7 @@ pub(super) fn split(batch: &Batch) -> Vec<Batch> {
     pieces.into_iter().filter_map(Batch::of).collect()
 }
 
-/// The nonce in the header of a piece of `leaver` that 0.3.0 has sealed. Members tell it of no other batch, or it could read by guessing.
+/// Names `leaver` in the [`Contents`] of its pieces. Members tell it of no other batch, or it could read by guessing.
 pub(super) fn nonce(leaver: NodeId) -> Digest {
     Hasher::new(b"tidelog/leaver/").number(leaver.0).finish()
 }

@@ -100,14 +100,15 @@ impl Epochs {
         Some(Bytes::copy_from_slice(&signer.sign(&statement).0))
     }
 
-    /// Waits until some charter is known to have listed this node's keys.
+    /// Waits until some charter is known to have listed this node's keys, and the cut-over is proven. No
+    /// store is opened before that, so the earlier release can still run on its folder (rule H16).
     pub async fn listed(&self) -> Result<(), FileError> {
         let mut known = self.watch_known();
         _ = known.wait_for(|it| it.role != Role::Waiting || self.is_overtaken(it)).await;
         if self.known().role == Role::Waiting {
             tracing::warn!("{OVERTAKEN}");
         }
-        _ = known.wait_for(|known| known.role != Role::Waiting).await;
+        _ = known.wait_for(|known| !matches!(known.role, Role::Waiting | Role::Early)).await;
         let (known, me) = (self.known(), &self.config.me);
         let listed = known.listing_of(known.own_key.verifying_key().as_bytes());
         if listed.is_none_or(|it| (it.node.id, it.seat) == (me.node, me.seat())) {
@@ -238,7 +239,7 @@ impl Epochs {
         let charter = &known.charters[status.epoch as usize];
         status.charter = charter.hash().to_string();
         status.protocol = charter.terms().protocol.0.into();
-        status.oldest_protocol = Protocol::KNOWN.start().0.into();
+        status.oldest_protocol = Protocol::CURRENT.0.into();
         status.newest_protocol = Protocol::KNOWN.end().0.into();
         status.release = env!("CARGO_PKG_VERSION").into();
         status.lacks_coin_share = known.lacks_coin_share;
@@ -273,6 +274,16 @@ impl Epochs {
                      upgrade it",
                     known.cluster.charter().terms().protocol.0,
                     Protocol::KNOWN.end().0
+                ),
+            ),
+            Role::Early => (
+                Membership::Outdated,
+                format!(
+                    "epoch {epoch} has protocol {}, and this release runs only protocol {}: it asks its peers for \
+                     the proof of the cut-over. If the members have not passed that charter yet, switch back to \
+                     the earlier release, for which its folder is unchanged, and see docs/upgrading.md",
+                    known.cluster.charter().terms().protocol.0,
+                    Protocol::CURRENT.0
                 ),
             ),
             Role::Waiting if self.config.coming.is_none() => (

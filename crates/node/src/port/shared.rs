@@ -72,7 +72,9 @@ pub struct Shared {
 impl Shared {
     pub fn services(&self) -> Result<Arc<Services>, Rejection> {
         let why_not = || match (self.status)() {
-            it if it.membership() == Membership::Newcomer => Rejection::Unavailable(it.detail),
+            it if matches!(it.membership(), Membership::Newcomer | Membership::Outdated) => {
+                Rejection::Unavailable(it.detail)
+            }
             _ => Rejection::away(),
         };
         let services = self.services.read().clone();

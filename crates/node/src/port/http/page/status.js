@@ -33,7 +33,7 @@ function condition({ connected, age_ms, status }, id, here) {
   if (!status) return ["connecting", "wary"];
   if (age_ms >= SILENT_MS) return ["silent", "bad"];
   if (status.state === "halted") return ["halted", "bad"];
-  if (status.membership === "outdated") return ["release too old", "bad"];
+  if (status.membership === "outdated") return ["wrong release", "bad"];
   if (!["voting", "mirroring"].includes(status.state)) return [status.state, "wary"];
   if (status.chunk_store_full) return ["full", "bad"];
   if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
