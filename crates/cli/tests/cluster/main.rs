@@ -6,6 +6,7 @@ mod clocks;
 mod commands;
 mod crashes;
 mod credentials;
+mod earlier_log;
 mod exhaustion;
 mod export;
 mod failing_reads;

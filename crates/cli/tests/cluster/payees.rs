@@ -10,9 +10,10 @@ use tidelog_core::{Position, Slot};
 use tidelog_gateway::api;
 use tidelog_node::port::Tamper;
 
+use crate::earlier_log::EarlierLog;
 use crate::gateway::harness::{App, direct, insist, start, tampered};
 use crate::harness::{Cluster, until};
-use crate::signing::{Writer, before_the_cut_over, block_on, cancellation, payment, unsigned};
+use crate::signing::{Writer, block_on, cancellation, payment, unsigned};
 
 const KEY: &str = "invoice 1/é";
 
@@ -162,10 +163,11 @@ fn a_reader_with_another_list_of_payers_names_nobody_and_is_told_why() {
 
 #[test]
 fn a_read_that_begins_before_the_cut_over_is_refused_unless_it_takes_unsigned_entries() {
-    let cluster = before_the_cut_over();
-    for node in ["1", "2"] {
-        cluster.piped(&["submit", "-", "--node", node], &unsigned("old", "bravo", "1"));
+    let mut log = EarlierLog::new();
+    for _copy in 0..2 {
+        log.save([unsigned("old", "bravo", "1")]);
     }
+    let cluster = log.running();
     let story = Story::told(&cluster);
     cluster.submit(1, "plain");
     let (_gateway, app) = start(&cluster, &[]);

@@ -1,51 +1,13 @@
-//! Logs that no gateway would write: signed batches made by hand, and history from before the cut-over.
-
-use std::net::SocketAddr;
+//! Logs that no gateway would write: signed batches made by hand, and unsigned payments.
 
 use bytes::Bytes;
 use tidelog_client::{Client, Options};
 use tidelog_core::{
-    Account, Addresses, Batch, CarryEvent, Counting, Digest, Envelope, OrderProof, PayerSigner,
-    Payment, Placement, Protocol, Rules, Slot, Timestamp, ValidatorId, Validity, read_toml,
+    Batch, CarryEvent, Counting, Digest, Envelope, OrderProof, PayerSigner, Payment, Placement,
+    Slot, Timestamp, ValidatorId, Validity, read_toml,
 };
-use tidelog_node::config::{Listen, NodeFile};
-use tidelog_node::found::{Dealt, DealtPayers};
 
 use crate::harness::{Cluster, TIMEOUT};
-
-/// Four running validators that are before their cut-over, like those that an earlier release has founded.
-pub fn before_the_cut_over() -> Cluster {
-    let mut cluster = created_unsigned();
-    cluster.start_all();
-    cluster
-}
-
-/// The files of such validators.
-pub fn created_unsigned() -> Cluster {
-    let cluster = Cluster::empty(4);
-    let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
-    let listen =
-        |id| Listen { clients: at(cluster.client_port(id)), peers: at(cluster.peer_port(id)) };
-    let addresses = (0..4).map(listen).map(|Listen { clients, peers }| Addresses {
-        peer: peers.to_string(),
-        client: format!("http://{clients}"),
-    });
-    let payers = DealtPayers::new(2, rand::random()).unwrap();
-    let rules = Rules { protocol: Protocol::UNSIGNED, payers: payers.list(), ..Rules::for_size(4) };
-    let dealt = Dealt::new(addresses.collect(), rules, rand::random()).unwrap();
-    for id in 0..4 {
-        let (folder, file) =
-            (cluster.path(&format!(".tidelog/node-{id}")), NodeFile::new(listen(id)));
-        dealt.create_node(ValidatorId(id as u16), &folder, &file).unwrap();
-    }
-    for account in 0..2 {
-        payers
-            .write(Account(account), &cluster.path(&format!(".tidelog/payer-{account}")))
-            .unwrap();
-    }
-    dealt.write_cluster_file(&cluster.path(".tidelog/cluster.toml")).unwrap();
-    cluster
-}
 
 /// An unsigned payment that is valid in the first thousand slots.
 pub fn unsigned(key: &str, topic: &str, data: &str) -> Bytes {
@@ -75,7 +37,8 @@ impl Writer {
     pub fn new(cluster: &Cluster, number: u16) -> Self {
         let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
         let key = read_toml(&cluster.path(&format!(".tidelog/payer-{number}/payer.key")), "");
-        let signer = PayerSigner::new(&Counting::of(&*file.committee), &key.unwrap()).unwrap();
+        let signer =
+            PayerSigner::new(&Counting::of(&**file.charter().signers()), &key.unwrap()).unwrap();
         let mut writer = Self { file, signer, chain: Digest::ZERO, elapsed: 0 };
         writer.extend(&[]);
         writer
@@ -89,7 +52,8 @@ impl Writer {
     /// The same, but it signs the topics root of a batch of `shown`.
     pub fn cheat(&mut self, transactions: &[Bytes], shown: &[Bytes]) -> Slot {
         let OrderProof { header, before, slot, .. } = self.order(self.chain, transactions, shown);
-        let counting = Counting::of(&*self.file.committee);
+        let charter = self.file.charter();
+        let counting = Counting::of(&**charter.signers());
         self.chain = header.payer().unwrap().chain_after(&counting, &before.expect("it counts"));
         slot
     }
@@ -102,8 +66,8 @@ impl Writer {
     }
 
     fn order(&self, previous: Digest, transactions: &[Bytes], shown: &[Bytes]) -> OrderProof {
-        let (committee, batch) = (&self.file.committee, Batch::of(transactions).unwrap());
-        let counting = Counting::of(&**committee);
+        let (charter, batch) = (self.file.charter(), Batch::of(transactions).unwrap());
+        let counting = Counting::of(&**charter.signers());
         let sign = |batch: &Batch| {
             self.signer.sign(
                 &counting,
@@ -120,9 +84,8 @@ impl Writer {
         let mut signed = sign(&batch);
         signed.header.part.topics = sign(&Batch::of(shown).unwrap()).header.part.topics;
         signed.header = self.signer.sign_header(&counting, signed.header);
-        let addresses = self.file.addresses.iter().map(|it| it.client.clone()).collect();
         let carry = async {
-            let client = Client::new(committee.clone(), addresses, Options::default()).unwrap();
+            let client = Client::of(self.file.clone(), Options::default()).unwrap();
             let mut carrier = client.chains().carry(ValidatorId(1)).unwrap();
             carrier.send(signed.clone());
             loop {

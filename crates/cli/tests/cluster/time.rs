@@ -6,9 +6,10 @@ use serde_json::Value;
 use tidelog_gateway::api::ReadRequest;
 
 use crate::clocks::{Clocked, at};
+use crate::earlier_log::EarlierLog;
 use crate::gateway::harness::{insist, send, start_with};
 use crate::harness::Cluster;
-use crate::signing::{Writer, block_on, created_unsigned, payment};
+use crate::signing::{Writer, block_on, payment};
 
 /// Pays Bob under the keys `0900`, `0901`, `1200` and `1700` at those times, and Carol beside him. `at_noon` comes
 /// after the third.
@@ -227,7 +228,7 @@ fn a_payee_whose_file_has_another_agree_than_the_founders_gets_its_statement() {
 
 #[test]
 fn a_log_without_time_is_refused_with_a_remedy_that_works() {
-    let cluster = created_unsigned();
+    let cluster = EarlierLog::new().cut_over();
     let clocks = Clocked::start(&cluster);
     let mut acme = Writer::new(&cluster, 0);
     let from = acme.extend(&[payment("before", "bob", "10")]).to_string();

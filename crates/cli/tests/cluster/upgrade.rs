@@ -1,6 +1,7 @@
 //! Clusters, outboxes, receipts and state files that earlier releases really wrote open whole.
 
 mod earlier_keys;
+mod unsigned_payments;
 
 use std::fs;
 use std::process::Command;
@@ -23,8 +24,15 @@ fn unpack(cluster: &Cluster, archive: &str) {
     assert!(tar.status().unwrap().success());
 }
 
-/// The files of `release`, on this test's ports and with the payers that `dev` gives such a cluster.
+/// The files of `release`, once `dev` has given them payers and cut them over.
 pub fn unpacked(release: &str) -> Cluster {
+    let cluster = as_stored(release);
+    cluster.ok(&["dev", "--no-run"]);
+    cluster
+}
+
+/// The files of `release` as it has left them, but on this test's ports.
+pub fn as_stored(release: &str) -> Cluster {
     let cluster = Cluster::empty(4);
     unpack(&cluster, release);
     let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
@@ -42,7 +50,6 @@ pub fn unpacked(release: &str) -> Cluster {
         }
     }
     names.iter().for_each(|name| cluster.edit(name, "HOST:", "127.0.0.1:"));
-    cluster.ok(&["dev", "--no-run"]);
     cluster
 }
 

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use tempfile::TempDir;
 use tidelog_api::{Member, Overview};
 use tidelog_client::{Client, Error, Options, Read, Saved, State, Status};
-use tidelog_core::{Addresses, Committee, Position, Protocol, Rules, ValidatorId};
+use tidelog_core::{Addresses, Committee, Position, Rules, ValidatorId};
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::Dealt;
 use tidelog_node::port::{PortConfig, Tamper};
@@ -46,18 +46,6 @@ impl Cluster {
 
     pub fn start_at(ip: Ipv4Addr, port: PortConfig, tamper: Option<Arc<dyn Tamper>>) -> Self {
         Self::start_with(Rules::for_size(4), ip, port, tamper)
-    }
-
-    /// A cluster whose lanes hold only what a test puts there.
-    pub fn without_ticks() -> Self {
-        let rules = Rules { protocol: Protocol::SIGNED, ..Rules::for_size(4) };
-        Self::start_with(rules, own_address(), PortConfig::default(), None)
-    }
-
-    /// A cluster that takes unsigned payments, as one does that an earlier release has founded.
-    pub fn before_cut_over(tamper: Option<Arc<dyn Tamper>>) -> Self {
-        let rules = Rules { protocol: Protocol::UNSIGNED, ..Rules::for_size(4) };
-        Self::start_with(rules, own_address(), PortConfig::default(), tamper)
     }
 
     /// A cluster in which these validators have never downloaded anything, not even a tick.

@@ -9,11 +9,14 @@ use bytes::Bytes;
 use tidelog_client::{Client, Options, Read};
 use tidelog_core::{Envelope, Payment, Slot, ValidatorId, Validity};
 
+use crate::earlier_log::EarlierLog;
 use crate::harness::Cluster;
 use crate::signing::{Writer, block_on};
 
 /// Only turns a test that hangs into one that ends.
 const MOST_ROUNDS: u32 = 20_000;
+/// So many that exporters are killed again and again before they have reached the cut-over.
+const UNSIGNED_ROUNDS: u32 = 2000;
 
 /// Pays through validator 1 and submits at validator 2, on a thread of its own.
 pub struct Load {
@@ -33,28 +36,6 @@ impl Load {
                 let plain = [key(round, 0), any_data()].concat();
                 block_on(async { save(&client(), vec![plain.into()]).await });
             }
-        });
-        Self { stop, thread: Some(thread) }
-    }
-
-    /// Pays as an earlier release did, before the cut-over.
-    pub fn start_unsigned(cluster: &Cluster) -> Self {
-        let stop = Arc::new(AtomicBool::new(false));
-        let (stopped, clients) = (stop.clone(), [1, 2].map(|it| client(cluster, it)));
-        let thread = std::thread::spawn(move || {
-            block_on(async {
-                let [one, other] = clients.map(|client| client());
-                let (mut head, mut earlier) = (Slot(0), Vec::new());
-                for round in (0..MOST_ROUNDS).take_while(|_| !stopped.load(Ordering::Relaxed)) {
-                    let group = unsigned_group(round, head);
-                    // A copy comes some slots after the original, and so often after a restart.
-                    earlier.push(group[..10].to_vec());
-                    head = save(&one, group).await;
-                    if earlier.len() > 10 {
-                        save(&other, earlier.swap_remove(rand::random_range(0..10))).await;
-                    }
-                }
-            });
         });
         Self { stop, thread: Some(thread) }
     }
@@ -89,6 +70,21 @@ fn envelope(round: u32, index: u32) -> Bytes {
         _ => Envelope::payment(&key(round, index), any_topics(), &any_data()),
     };
     envelope.unwrap().bytes().clone()
+}
+
+/// A log of an earlier release, in which a copy of a payment comes some slots after the original.
+pub fn unsigned_history() -> EarlierLog {
+    let (mut log, mut earlier) = (EarlierLog::new(), Vec::new());
+    let mut head = log.save(["first"]);
+    for round in 0..UNSIGNED_ROUNDS {
+        let group = unsigned_group(round, head);
+        earlier.push(group[..10].to_vec());
+        head = log.save(group);
+        if earlier.len() > 10 {
+            log.save(earlier.swap_remove(rand::random_range(0..10)));
+        }
+    }
+    log
 }
 
 /// Unsigned payments that live long, and some that have expired.
@@ -185,7 +181,6 @@ pub fn expected(cluster: &Cluster, from: u64, topic: Option<&str>) -> Expected {
 /// What makes a client of `node`, on the runtime that calls it.
 pub fn client(cluster: &Cluster, node: u16) -> impl Fn() -> Client + use<> {
     let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
-    let addresses: Vec<_> = file.addresses.iter().map(|it| it.client.clone()).collect();
     let options = Options { home: ValidatorId(node), failover: false, ..Options::default() };
-    move || Client::new(file.committee.clone(), addresses.clone(), options.clone()).unwrap()
+    move || Client::of(file.clone(), options.clone()).unwrap()
 }

@@ -3,8 +3,9 @@
 use super::payers::rows;
 use super::postgres::Postgres;
 use super::{Exporter, adopt, adopt_as_they_are, database, export, refusal};
+use crate::earlier_log::EarlierLog;
 use crate::harness::{Cluster, until};
-use crate::signing::{Writer, before_the_cut_over, payment, unsigned};
+use crate::signing::{Writer, payment, unsigned};
 
 /// The columns that a release's two tables have beyond those of the first release.
 pub struct Release {
@@ -42,16 +43,21 @@ impl Release {
         ));
     }
 
-    /// Makes the tables as it leaves them once it has exported the payment `old` of the topic `bravo`.
+    /// Makes the tables as it leaves them once it has exported the first slot of [`with_old_payments`].
     fn export(&self, cluster: &Cluster, postgres: &Postgres) {
-        let said = cluster.piped(&["submit", "-", "--json"], &unsigned("old", "bravo", "1"));
-        let slot = &serde_json::from_str::<serde_json::Value>(&said).unwrap()["slot"];
         self.create(cluster, postgres, "'bravo'");
-        postgres.query(&format!(
-            "INSERT INTO tidelog VALUES ({slot}, 0, 'old', '{{bravo}}', 999, '1');
-             UPDATE tidelog_position SET next_slot = {slot} + 1"
-        ));
+        postgres.query(
+            "INSERT INTO tidelog VALUES (0, 0, 'old', '{bravo}', 999, '1');
+             UPDATE tidelog_position SET next_slot = 1",
+        );
     }
+}
+
+/// A cluster whose first slots have an unsigned payment with each of these `keys`, and the topic `bravo`.
+pub fn with_old_payments(keys: &[&str]) -> Cluster {
+    let mut log = EarlierLog::new();
+    keys.iter().for_each(|key| _ = log.save([unsigned(key, "bravo", "1")]));
+    log.running()
 }
 
 const BRAVO: &[&str] = &["--topic", "bravo"];
@@ -61,13 +67,10 @@ fn contents(postgres: &Postgres) -> String {
 }
 
 fn assert_migrates(release: &Release) {
-    let cluster = before_the_cut_over();
+    let cluster = with_old_payments(&["old", "old", "unexported"]);
     let postgres = Postgres::running(cluster.spare_port());
     release.export(&cluster, &postgres);
     postgres.query("ALTER TABLE tidelog ADD handled boolean DEFAULT false");
-    for key in ["old", "unexported"] {
-        cluster.piped(&["submit", "-", "--node", "2"], &unsigned(key, "bravo", "1"));
-    }
     Writer::new(&cluster, 0).extend(&[payment("new", "bravo", "2")]);
     let before = contents(&postgres);
     assert!(refusal(&cluster, &postgres, BRAVO).contains("export-tables adopt"));
@@ -105,7 +108,7 @@ fn the_tables_of_version_5_keep_their_rows_and_go_on_across_the_cut_over() {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_table_that_cannot_be_migrated_is_left_alone_and_the_remedy_works() {
-    let cluster = before_the_cut_over();
+    let cluster = with_old_payments(&["old"]);
     let postgres = Postgres::running(cluster.spare_port());
     VERSION_1.export(&cluster, &postgres);
     Writer::new(&cluster, 0).extend(&[payment("new", "bravo", "2")]);
@@ -140,7 +143,7 @@ fn a_table_that_cannot_be_migrated_is_left_alone_and_the_remedy_works() {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn the_rows_of_an_earlier_release_can_be_loaded_into_new_tables_and_adopted() {
-    let cluster = before_the_cut_over();
+    let cluster = with_old_payments(&["old"]);
     let postgres = Postgres::running(cluster.spare_port());
     VERSION_3.export(&cluster, &postgres);
     postgres.dump();

@@ -19,9 +19,9 @@ use std::time::Duration;
 use rustix::process::Signal;
 use tidelog_core::{Payment, Slot, Validity};
 
+use crate::earlier_log::EarlierLog;
 use crate::harness::{Cluster, Process, until};
-use crate::signing::{before_the_cut_over, block_on};
-use load::{Load, ROWS, client, expected, save};
+use load::{Load, ROWS, expected};
 use postgres::Postgres;
 
 /// An exporter in the background. Unless it is made [`with`](Self::with) other arguments, it follows.
@@ -105,14 +105,13 @@ fn assert_rows(postgres: &Postgres, table: &str, expected: &[String]) {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_killed() {
-    let mut cluster = before_the_cut_over();
+    let mut cluster = load::unsigned_history().running();
     let mut postgres = Postgres::created(cluster.spare_port());
     // So a crash also loses writes that were confirmed, as a failover to a standby does.
     postgres.configure("synchronous_commit = off\nwal_writer_delay = 10s");
     postgres.start();
     create(&cluster, &postgres, &[]);
     create(&cluster, &postgres, &["--table", "alice", "--topic", "alice", "--from", "20"]);
-    export(&cluster, &postgres, &[]);
     // These make most kills fall after the COPY, or into the commit.
     postgres.query(
         "CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.03); RETURN NULL; END';
@@ -127,34 +126,32 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
         ("alice", &["--table", "alice", "--topic", "alice", "--from", "20", "--unsigned"]),
     ];
     let mut exporters = roles.map(|(_, args)| Exporter::start(&cluster, &postgres, args));
-    for start in [Load::start_unsigned, Load::start] {
-        let load = start(&cluster);
-        for round in 0..40 {
-            let victim = round % 4;
-            let table = roles[victim % 3].0;
-            exporters[victim % 3].until_beyond(
-                &postgres,
-                table,
-                postgres.next_slot(table).unwrap_or(0),
-            );
-            std::thread::sleep(Duration::from_millis(rand::random_range(0..200)));
-            if let Some(exporter) = exporters.get_mut(victim) {
-                exporter.assert_running();
-                exporter.process.signal(Signal::KILL);
-                *exporter = Exporter::start(&cluster, &postgres, roles[victim].1);
-            } else {
-                postgres.kill();
-                postgres.start();
-            }
-            // The exporters read from validator 3, and from 0 unless that fails.
-            if round % 5 == 4 {
-                let node = [0, 3][round % 2];
-                cluster.kill(node);
-                cluster.start(node);
-            }
+    let load = Load::start(&cluster);
+    for round in 0..80 {
+        let victim = round % 4;
+        let table = roles[victim % 3].0;
+        exporters[victim % 3].until_beyond(
+            &postgres,
+            table,
+            postgres.next_slot(table).unwrap_or(0),
+        );
+        std::thread::sleep(Duration::from_millis(rand::random_range(0..200)));
+        if let Some(exporter) = exporters.get_mut(victim) {
+            exporter.assert_running();
+            exporter.process.signal(Signal::KILL);
+            *exporter = Exporter::start(&cluster, &postgres, roles[victim].1);
+        } else {
+            postgres.kill();
+            postgres.start();
         }
-        load.finish();
+        // The exporters read from validator 3, and from 0 unless that fails.
+        if round % 5 == 4 {
+            let node = [0, 3][round % 2];
+            cluster.kill(node);
+            cluster.start(node);
+        }
     }
+    load.finish();
 
     let (all, alice) = (expected(&cluster, 0, None), expected(&cluster, 20, Some("alice")));
     println!(
@@ -174,18 +171,19 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_copy_of_a_payment_that_an_earlier_run_exported_gets_no_row() {
-    let cluster = before_the_cut_over();
-    let postgres = database(&cluster);
     let from_the_start = Validity { expiry: Slot(999), lifetime: 1000 };
     let payment = Payment::new(from_the_start, b"key", ["bob"], b"\0'\\\xff").unwrap();
-    let submit = |node| {
-        block_on(async {
-            save(&client(&cluster, node)(), vec![payment.bytes().clone(), "plain".into()]).await
-        })
-    };
-    submit(1);
-    assert!(export(&cluster, &postgres, &[]).starts_with("exported 2 rows"));
-    submit(2);
+    let mut log = EarlierLog::new();
+    let [_, copy] = [(); 2].map(|()| log.save([payment.bytes().clone(), "plain".into()]));
+    let cluster = log.running();
+    let postgres = database(&cluster);
+    assert!(export(&cluster, &postgres, &[]).starts_with("exported 3 rows"));
+    // This is how a run leaves the tables that has ended before the copy.
+    postgres.query(&format!(
+        "DELETE FROM tidelog WHERE slot >= {copy};
+         UPDATE tidelog_position SET next_slot = {copy}, landmark = NULL"
+    ));
+    adopt_as_they_are(&cluster, &postgres);
     assert!(export(&cluster, &postgres, &["--json"]).contains(r#""rows":1"#));
     assert_eq!(
         postgres.query("SELECT key, topics[1], data FROM tidelog ORDER BY slot, index"),

@@ -1,12 +1,11 @@
 //! The columns `payer`, `account` and `time`.
 
+use super::migrations::with_old_payments;
 use super::postgres::Postgres;
 use super::{Exporter, adopt_as_they_are, create, database, export, refusal};
-use crate::clocks::{Clocked, at};
+use crate::earlier_log::EarlierLog;
 use crate::harness::{Cluster, until};
-use crate::signing::{
-    Writer, before_the_cut_over, cancellation, created_unsigned, payment, unsigned,
-};
+use crate::signing::{Writer, cancellation, payment};
 
 pub fn rows(postgres: &Postgres, table: &str) -> Vec<String> {
     let columns = "payer, encode(key, 'escape'), expiry, encode(data, 'escape')";
@@ -40,10 +39,9 @@ fn each_signed_payment_has_one_row_with_its_payer_its_account_and_its_key() {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_new_table_of_a_topic_begins_before_the_cut_over_only_if_that_is_asked_for() {
-    let cluster = before_the_cut_over();
+    let cluster = with_old_payments(&["old"]);
     let postgres = Postgres::running(cluster.spare_port());
     create(&cluster, &postgres, &["--topic", "bravo"]);
-    cluster.piped(&["submit", "-"], &unsigned("old", "bravo", "1"));
     Writer::new(&cluster, 0).extend(&[payment("new", "bravo", "2")]);
     assert!(refusal(&cluster, &postgres, &["--topic", "bravo"]).contains("--unsigned"));
     export(&cluster, &postgres, &["--topic", "bravo", "--unsigned"]);
@@ -69,19 +67,19 @@ fn an_exporter_goes_on_when_its_validator_is_replaced() {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_table_without_the_column_time_gets_it_and_each_later_row_has_its_time() {
-    let cluster = created_unsigned();
-    let (clocks, postgres) = (Clocked::start(&cluster), database(&cluster));
-    cluster.submit(0, "before");
+    let mut log = EarlierLog::new();
+    log.save(["before"]);
+    let cluster = log.running();
+    let postgres = database(&cluster);
     export(&cluster, &postgres, &[]);
     postgres.query("ALTER TABLE tidelog DROP time; UPDATE tidelog_position SET version = 2");
     adopt_as_they_are(&cluster, &postgres);
-    cluster.change_charter(&["--protocol", "3"]);
-    clocks.reach(&cluster, "09:00");
     cluster.submit(0, "after");
     export(&cluster, &postgres, &[]);
-    let query = format!(
-        "SELECT encode(data, 'escape'), time = '{}' FROM tidelog ORDER BY slot",
-        at("09:00")
-    );
+    let read = cluster.ok(&["read", "--current", "--json"]);
+    let after: serde_json::Value = serde_json::from_str(read.lines().last().unwrap()).unwrap();
+    let time = after["time"].as_str().unwrap();
+    let query =
+        format!("SELECT encode(data, 'escape'), time = '{time}' FROM tidelog ORDER BY slot");
     assert_eq!(Vec::from_iter(postgres.query(&query).lines()), ["before|", "after|t"]);
 }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::{Payment, Slot, Validity};
+use tidelog_core::{Payment, Position, Validity};
 use tidelog_node::port::Tamper;
 use tokio::sync::watch;
 
 use super::harness::*;
-use crate::signing::created_unsigned;
+use crate::earlier_log::EarlierLog;
 
 /// Each of these is too large to share a page.
 const PAGES: u8 = 16;
@@ -36,19 +36,15 @@ impl Tamper for Slow {
 #[tokio::test(flavor = "multi_thread")]
 async fn each_retry_of_a_read_goes_on_where_the_last_was_left() {
     let (pages, mut served) = watch::channel(0);
-    let (cluster, _stop) = tampered_in(created_unsigned(), Slow(pages));
-
-    let payer = direct(&cluster, 1);
-    let validity = Validity::after(payer.head().await.unwrap(), Validity::LONGEST);
+    let mut log = EarlierLog::new();
+    let validity = Validity::after(log.save(["first"]), Validity::LONGEST);
     let [repeated, new] =
         [b"1", b"2"].map(|key| Payment::new(validity, key, ["bob"], key).unwrap());
-    payer.submit(repeated.bytes().clone()).await.unwrap();
-    let mut from = Slot(0);
-    for filler in 0..PAGES {
-        from = payer.submit(vec![filler; 600_000].into()).await.unwrap().position.slot.next();
-    }
-    direct(&cluster, 2).submit(repeated.bytes().clone()).await.unwrap();
-    let paid = payer.submit(new.bytes().clone()).await.unwrap().position;
+    log.save([repeated.bytes()]);
+    (0..PAGES).for_each(|filler| _ = log.save([vec![filler; 600_000]]));
+    let from = log.save([repeated.bytes()]);
+    let paid = Position { slot: log.save([new.bytes()]), index: 0 };
+    let (cluster, _stop) = tampered_in(log.cut_over(), Slow(pages));
 
     let (_gateway, app) = start_with(&cluster, 0, &["--via", "0", "--dir", "memos"]);
     for _ in 0..RETRIES {

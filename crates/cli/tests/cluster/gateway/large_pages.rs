@@ -15,7 +15,6 @@ use tokio::sync::{oneshot, watch};
 
 use super::harness::{direct, insist, peak_mb, position, start_with};
 use crate::harness::Cluster;
-use crate::signing::created_unsigned;
 
 /// With their lengths, this many transactions of one byte make the largest submission.
 const TINY: usize = 400_000;
@@ -46,7 +45,7 @@ impl Ordering for Crowding {
 
 /// A cluster whose validator 0 crowds its batches, and runs until the sender is dropped.
 fn with_crowding(port: Option<Arc<dyn Tamper>>) -> (Cluster, oneshot::Sender<()>) {
-    let mut cluster = created_unsigned();
+    let mut cluster = Cluster::created(4);
     let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
     let crowding = |honest, _: &Setup| -> Box<dyn Ordering> { Box::new(Crowding(honest)) };
     let hooks = Hooks { ordering: Some(Box::new(crowding)), port, ..Hooks::default() };

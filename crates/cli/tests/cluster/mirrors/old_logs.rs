@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::harness::{Cluster, Process, TIMEOUT, get};
 use crate::runbooks::until_the_cue;
-use crate::upgrade::unpacked;
+use crate::upgrade::as_stored;
 
 /// Lists a mirror on which readers rely, so that validators only vote.
 fn list_mirror(cluster: &Cluster) {
@@ -48,12 +48,13 @@ fn assert_mirrored(cluster: &Cluster, log: &str) {
 }
 
 fn outlives_every_disk_and_every_founder(release: &str) {
-    let mut cluster = unpacked(&format!("{release}-with-liar"));
+    let mut cluster = as_stored(&format!("{release}-with-liar"));
     let mut log = fs::read_to_string(cluster.path("log.txt")).unwrap();
     for node in 0..4 {
         cluster.edit(&cluster.config(node), "chunk_store_mb = 16", "chunk_store_mb = 18");
     }
     list_mirror(&cluster);
+    cluster.ok(&["dev", "--no-run"]);
     cluster.start_all();
     assert_mirrored(&cluster, &log);
 

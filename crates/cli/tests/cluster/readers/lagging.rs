@@ -6,9 +6,10 @@ use rustix::process::Signal;
 use tidelog_client::{Client, Error, Options, Reached};
 
 use crate::clocks::{Clocked, at};
+use crate::earlier_log::EarlierLog;
 use crate::gateway::harness::{cluster_file, direct, insist, start_with};
 use crate::harness::{Cluster, until};
-use crate::signing::{Writer, before_the_cut_over, block_on, payment};
+use crate::signing::{Writer, block_on, payment};
 
 /// Passes a charter while validator 3 is down, and then leaves only that one running.
 fn strand_validator_3(cluster: &mut Cluster, charter: &[&str]) {
@@ -22,8 +23,12 @@ fn strand_validator_3(cluster: &mut Cluster, charter: &[&str]) {
 
 #[test]
 fn a_validator_that_missed_a_charter_cannot_deny_that_the_log_has_time() {
-    let mut cluster = before_the_cut_over();
-    strand_validator_3(&mut cluster, &["--protocol", "3"]);
+    let log = EarlierLog::new();
+    let founders = std::fs::read(log.cluster.path(".tidelog/cluster.toml")).unwrap();
+    let mut cluster = log.cut_over();
+    std::fs::write(cluster.path(".tidelog/cluster.toml"), founders).unwrap();
+    cluster.start(3);
+    until("it answers", || cluster.get(3, "/v1/status").0 == 200);
     let options = Options { timeout: std::time::Duration::from_secs(2), ..Options::default() };
     let client = Client::of(cluster_file(&cluster), options).unwrap();
     let found = block_on(client.find_time(at("09:00").parse().unwrap()));

@@ -10,7 +10,7 @@ use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Membership, SubmitRequest};
 use tidelog_client::Read;
 use tidelog_core::{
-    Batch, BlockNumber, Digest, Header, Lease, NodeId, Protocol, Quota, Slot, ValidatorId, codec,
+    Batch, BlockNumber, Digest, Header, Lease, NodeId, Quota, Slot, ValidatorId, codec,
 };
 use tidelog_net::Mesh;
 
@@ -34,7 +34,6 @@ pub async fn have_accepted(address: &str, transactions: Vec<Bytes>) -> Option<()
 }
 
 /// The numbers of the questions of a call, and of their answers.
-const SAVE: u8 = 2;
 const CONFIRM: u8 = 3;
 const ORDERED: u8 = 4;
 const HEAD: u8 = 5;
@@ -46,14 +45,8 @@ const BLOCK: u8 = 6;
 
 /// Validator 3 accepts `sent` while it is alone, and is down while it is replaced.
 pub async fn leave_with(sent: &[Bytes]) -> Consortium {
-    leave_under(Protocol::TIMED, sent).await
-}
-
-/// The charter that replaces it has at least this `protocol`.
-async fn leave_under(protocol: Protocol, sent: &[Bytes]) -> Consortium {
     let mut cluster = Consortium::start().await;
-    let (newcomer, mut terms) = cluster.enrol(3);
-    terms.protocol = terms.protocol.max(protocol);
+    let (newcomer, terms) = cluster.enrol(3);
     cluster.save_at(3).await;
     (0..3).for_each(|node| cluster.nodes.stop(node));
     eventually(async || have_accepted(&cluster.nodes.addresses[3], sent.to_vec()).await).await;
@@ -115,17 +108,8 @@ async fn a_leaver_keeps_what_only_a_liar_calls_saved() {
 
 #[tokio::test]
 async fn a_restarted_leaver_turns_to_another_member_only_once_the_first_lease_has_expired() {
-    restart_a_leaver_within_a_lease(Protocol::TIMED).await;
-}
-
-#[tokio::test]
-async fn a_restarted_leaver_waits_out_the_first_lease_under_protocol_4_too() {
-    restart_a_leaver_within_a_lease(Protocol::EXPELLING).await;
-}
-
-async fn restart_a_leaver_within_a_lease(protocol: Protocol) {
     let sent = payments(1000..1001);
-    let mut cluster = leave_under(protocol, &sent).await;
+    let mut cluster = leave_with(&sent).await;
     let head = cluster.wait_until_sound(4).await.block;
     cluster.nodes.stop(4);
     let stalled = cluster.stand_in(4, 3).await;
@@ -180,7 +164,6 @@ async fn ask(
 /// Validator 0 hangs up on each question with which `key` could hand on.
 async fn assert_unheard(cluster: &Consortium, mesh: &Mesh, key: &SigningKey) {
     let piece = Batch::of(["forbidden"]).unwrap();
-    assert_eq!(ask(cluster, mesh, key, (SAVE, piece.bytes())).await, None);
     assert_eq!(ask(cluster, mesh, key, (SAVE_BY, u64::MAX, piece.bytes())).await, None);
     assert_eq!(ask(cluster, mesh, key, HEAD).await, None);
 }
@@ -209,9 +192,6 @@ async fn only_a_leavers_last_key_hands_on_within_a_lasting_limit_and_it_learns_o
     for key in [&replaced, &present] {
         assert_unheard(&cluster, mesh, key).await;
     }
-    // A leaver of 0.3.0 would hand on what was ordered too.
-    let old = Batch::of(["from 0.3.0"]).unwrap();
-    assert_eq!(ask(&cluster, mesh, &last, (SAVE, old.bytes())).await, None);
     eventually(async || save(&cluster, &last, "second").await).await;
     cluster.nodes.stop(0);
     cluster.nodes.run(0);

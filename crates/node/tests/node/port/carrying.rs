@@ -10,8 +10,8 @@ use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_client::{Carrier, Chains, Credentials, Error, Options, State};
 use tidelog_core::{
     Account, Batch, CarryEvent, ChainQuery, CountedBatch, Counting, Digest, DropReason, Envelope,
-    OrderProof, PayerSigner, Payers, Payment, Placement, Protocol, Rules, SignedBatch, Slot,
-    SlotKind, Timestamp, ValidatorId, Validity,
+    OrderProof, PayerSigner, Payers, Payment, Placement, Rules, SignedBatch, Slot, SlotKind,
+    Timestamp, ValidatorId, Validity,
 };
 use tidelog_node::Hooks;
 use tidelog_node::found::AccountKeys;
@@ -32,6 +32,7 @@ struct Paying {
     signer: PayerSigner,
     counter: u64,
     chain: Digest,
+    height: u64,
 }
 
 impl Paying {
@@ -39,13 +40,12 @@ impl Paying {
         Self::behind(PortConfig::default()).await
     }
 
-    /// Validator 0 has this `port`. Nothing is cut over until the first signed batch counts.
+    /// Validator 0 has this `port`.
     async fn behind(port: PortConfig) -> Self {
         let keys = AccountKeys::new(0, &mut rand::rng());
         let payer =
             tidelog_core::Payer { account: ACCOUNT, name: "acme".into(), keys: keys.public() };
-        let (payers, protocol) = (Payers::new([payer]).unwrap(), Protocol::UNSIGNED);
-        let rules = Rules { payers, protocol, ..Rules::for_size(4) };
+        let rules = Rules { payers: Payers::new([payer]).unwrap(), ..Rules::for_size(4) };
         let first_client = port.clients.iter().flatten().next().map(|it| it.name.clone());
         let cluster = Cluster::start_with(rules, own_address(), port, None);
         let credentials = Credentials { token: first_client, ..Credentials::default() };
@@ -57,7 +57,7 @@ impl Paying {
             .await;
         }
         let signer = PayerSigner::new(&Counting::of(&*cluster.committee), keys.first()).unwrap();
-        Self { cluster, signer, counter: 0, chain: Digest::ZERO }
+        Self { cluster, signer, counter: 0, chain: Digest::ZERO, height: 0 }
     }
 
     fn counting(&self) -> Counting<'_> {
@@ -73,23 +73,25 @@ impl Paying {
     }
 
     fn sign(&mut self, previous: Digest, batch: &Batch) -> SignedBatch {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap();
         let signed = self.signer.sign(
             &self.counting(),
             Placement {
                 counter: self.counter,
                 previous,
                 elapsed: 0,
-                timestamp: Timestamp::NONE,
-                height: 0,
+                timestamp: if self.height == 0 { Timestamp::NONE } else { Timestamp::at(now) },
+                height: self.height,
             },
             batch,
         );
         self.chain = signed.header.chain_after(&self.counting(), &self.chain);
+        self.height += 1;
         signed
     }
 
     fn takeover(&mut self) -> SignedBatch {
-        self.counter += 1;
+        (self.counter, self.height) = (self.counter + 1, 0);
         self.sign(Digest(rand::random()), &Batch::default())
     }
 
@@ -360,8 +362,7 @@ async fn carrying_needs_the_right_to_submit_and_a_body_the_right_to_read() {
 }
 
 #[tokio::test]
-async fn an_envelope_is_never_taken_as_plain_bytes_and_an_unsigned_payment_only_before_the_cut_over()
- {
+async fn neither_an_envelope_nor_an_unsigned_payment_is_taken_as_plain_bytes() {
     let mut it = Paying::start().await;
     let url = format!("http://{}/v1/transactions", it.cluster.addresses[1]);
     let post = async |bytes: &Bytes| {
@@ -376,7 +377,7 @@ async fn an_envelope_is_never_taken_as_plain_bytes_and_an_unsigned_payment_only_
     let envelope = Envelope::payment(b"key", ["alice"], b"10").unwrap().bytes().clone();
     assert_eq!(
         [post(&envelope).await, post(&unsigned(b"before")).await],
-        [(400, true), (200, false)]
+        [(400, true), (400, true)]
     );
 
     carry(&mut it.carrier(1), &it.chain(0)).await;

@@ -110,7 +110,7 @@ impl Ordering for Owner {
 
 /// A cluster whose log has the liar's batch, with the slot and the validity that a verified read shows.
 async fn with_miscoded(false_chunk: bool, false_row: bool) -> (Cluster, Slot, bool) {
-    add_miscoded(Cluster::without_ticks(), false_chunk, false_row).await
+    add_miscoded(Cluster::start(), false_chunk, false_row).await
 }
 
 async fn add_miscoded(
@@ -176,7 +176,7 @@ async fn a_valid_batch_that_has_no_page_proof_has_a_compact_receipt_once_there_i
 #[tokio::test]
 async fn a_batch_without_page_proofs_has_a_receipt_though_validators_only_vote() {
     for is_mended in [false, true] {
-        let mut cluster = Cluster::without_ticks();
+        let mut cluster = Cluster::start();
         (1..4).for_each(|id| cluster.restart_as(id, true));
         let (mut cluster, slot, _) = add_miscoded(cluster, is_mended, !is_mended).await;
         cluster.stop(LIAR.index());
@@ -207,7 +207,7 @@ async fn an_invalid_batch_is_read_as_that_and_has_no_receipt() {
 
 /// Only validator 0 downloads, and it has archived `count` unclean batches, the last at this slot. It now runs with `hooks`.
 async fn with_archived_unclean(count: usize, false_row: bool, hooks: Hooks) -> (Cluster, Slot) {
-    let mut cluster = Cluster::without_ticks();
+    let mut cluster = Cluster::start();
     (1..4).for_each(|id| cluster.restart_as(id, true));
     cluster.restart_with_log_budget(0, 16);
     let (mut cluster, slot, is_valid) = add_copies(cluster, count, miscoded(true, false_row)).await;
@@ -334,7 +334,7 @@ impl Ordering for Copied {
 
 #[tokio::test]
 async fn the_proof_of_another_lane_s_batch_with_the_same_root_is_sent_to_no_client() {
-    let mut cluster = Cluster::without_ticks();
+    let mut cluster = Cluster::start();
     cluster.stop(0);
     let copied = |honest, _: &Setup| -> Box<dyn Ordering> { Box::new(Copied(honest)) };
     cluster.run_with(0, Hooks { ordering: Some(Box::new(copied)), ..Hooks::default() });

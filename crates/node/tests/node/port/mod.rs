@@ -16,7 +16,6 @@ mod metrics;
 mod old_retries;
 mod page_receipts;
 mod paying;
-mod payments;
 mod rates;
 pub mod raw;
 mod reads;

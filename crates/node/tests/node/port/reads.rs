@@ -107,3 +107,12 @@ async fn a_repeat_is_marked_within_the_lookback_wherever_the_read_begins() {
     assert_eq!(mark_of_second(distance).await, Some(first));
     assert_eq!(mark_of_second(distance - 1).await, None);
 }
+
+#[tokio::test]
+async fn a_head_needs_no_download_and_no_particular_validator() {
+    let mut cluster = Cluster::start();
+    (1..4).for_each(|id| cluster.restart_as(id, true));
+    let saved = cluster.pinned(1).submit("before".into()).await.unwrap().position;
+    cluster.stop(0);
+    assert!(cluster.roaming().head().await.unwrap() > saved.slot);
+}

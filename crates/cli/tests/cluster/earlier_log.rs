@@ -1,0 +1,98 @@
+//! A log of protocol 1, in which unsigned payments count. No validator of this release orders under
+//! that protocol, so a test writes the history into the stores, and `dev` then cuts the folder over.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelog_core::{
+    Addresses, Batch, Counting, Digest, Encoding, FullBlock, Generation, Header, Protocol, Rules,
+    Slot, ValidatorId, Verifier,
+};
+use tidelog_node::Config;
+use tidelog_node::config::{Listen, NodeFile};
+use tidelog_node::found::{Dealt, DealtPayers};
+use tidelog_store::{Commit, FolderDisk, Store};
+
+use crate::harness::Cluster;
+
+/// Four stopped validators and two payers, as an earlier release has founded them.
+pub struct EarlierLog {
+    pub cluster: Cluster,
+    dealt: Dealt,
+    head: Arc<FullBlock>,
+    /// What each validator is to store.
+    commits: [Commit; 4],
+}
+
+impl EarlierLog {
+    pub fn new() -> Self {
+        let cluster = Cluster::empty(4);
+        let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let listen =
+            |id| Listen { clients: at(cluster.client_port(id)), peers: at(cluster.peer_port(id)) };
+        let addresses = (0..4).map(listen).map(|Listen { clients, peers }| Addresses {
+            peer: peers.to_string(),
+            client: format!("http://{clients}"),
+        });
+        let payers = DealtPayers::new(2, rand::random()).unwrap();
+        let rules =
+            Rules { protocol: Protocol::UNSIGNED, payers: payers.list(), ..Rules::for_size(4) };
+        let dealt = Dealt::new(addresses.collect(), rules, rand::random()).unwrap();
+        for id in 0..4 {
+            let folder = cluster.path(&format!(".tidelog/node-{id}"));
+            dealt.create_node(ValidatorId(id as u16), &folder, &NodeFile::new(listen(id))).unwrap();
+        }
+        for payer in payers.list().iter() {
+            payers
+                .write(payer.account, &cluster.path(&format!(".tidelog/{}", payer.name)))
+                .unwrap();
+        }
+        dealt.write_cluster_file(&cluster.path(".tidelog/cluster.toml")).unwrap();
+        let head = Arc::new(FullBlock::genesis(dealt.cluster.thresholds()));
+        Self { cluster, dealt, head, commits: Default::default() }
+    }
+
+    /// The slot that the next batch gets.
+    pub fn end(&self) -> Slot {
+        self.head.block.end_slot()
+    }
+
+    /// Adds a block with one batch of `transactions`, and returns its slot.
+    pub fn save<T: AsRef<[u8]>>(&mut self, transactions: impl IntoIterator<Item = T>) -> Slot {
+        let (committee, slot) = (&*self.dealt.cluster.committee, self.end());
+        let batch = Batch::of(transactions).unwrap();
+        let encoding = Encoding::of(committee.thresholds(), batch.bytes());
+        let opening = Header::opening(ValidatorId(0), Generation(1)).tip();
+        let mut tips = self.head.tips.clone();
+        let parent = if slot == Slot(0) { opening } else { tips[0] };
+        let header = Header::after(&parent, &batch, encoding.commitment(), Digest(rand::random()));
+        tips[0] = header.tip();
+        let (counting, cut) = (Counting::of(committee), Digest(rand::random()));
+        self.head = self.head.child(&counting, cut, None, vec![header], tips, Bytes::new()).into();
+        for (seat, commit) in committee.thresholds().validators().zip(&mut self.commits) {
+            commit.put_chunk(header, encoding.chunk(seat));
+            commit.put_block(self.head.clone());
+        }
+        slot
+    }
+
+    /// The stopped cluster, whose next block is the first of protocol 5.
+    pub fn cut_over(self) -> Cluster {
+        for (node, commit) in self.commits.iter().enumerate() {
+            let config = Config::load(&self.cluster.path(&self.cluster.config(node))).unwrap();
+            let disk = Arc::new(FolderDisk::open(config.data()).unwrap());
+            let archive = config.archive(disk.clone()).unwrap();
+            Store::open(disk, archive, config.store_opening()).unwrap().0.commit(commit).unwrap();
+        }
+        self.cluster.ok(&["dev", "--no-run"]);
+        self.cluster
+    }
+
+    /// The same, once all four vote.
+    pub fn running(self) -> Cluster {
+        let mut cluster = self.cut_over();
+        cluster.start_all();
+        cluster
+    }
+}
