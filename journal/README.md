@@ -27,6 +27,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [agreed-time](agreed-time.md) | Each lane names its minute in an empty batch, and a block has their median. Leaves repeat it, so a statement is a read by topic with one slot on either side. |
 | [formats-of-protocol-5](formats-of-protocol-5.md) | One change of formats serves time, deadlines, parking, sealing and a floor. What only validators need stays under `tips_root`. |
 | [deadlines-in-unchecked-blocks](deadlines-in-unchecked-blocks.md) | A payment whose deadline an unchecked block cannot judge means nothing there, and is signed again. |
+| [exact-periods](exact-periods.md) | A time is reached by a slot and not by a block, and each founder signs the list of mirrors with its own time, so a statement waits for no minute. |
+| [a-payer-that-lies-with-mirrors](a-payer-that-lies-with-mirrors.md) | Signers that contradict each other cost one block, and a statement hears all of them or reads whole slots. No rule catches a lie that nobody contradicts. |
 | [attacking-agreed-time](attacking-agreed-time.md) | An independent review forged no statement. But a gateway did not learn that a period had ended. |
 | [reading-signed-payments](reading-signed-payments.md) | One function says what a transaction means in its slot. Payees' reads give only signed payments, and the whole log on the command line gives all. |
 | [hedged-reads](hedged-reads.md) | No timer tells a thin link from a liar, so a reader asks a second source and compares. One machine does that for every read. |

@@ -32,7 +32,7 @@ pub const CROWDED_ENTRIES: usize = 50_000;
 pub struct Select {
     /// The first slot. It need not exist yet.
     pub from: Slot,
-    /// Only the entries of this time or a later one (rule X16).
+    /// Only the entries of this time or a later one (rule T8).
     pub since: Option<Timestamp>,
     /// Only those of an earlier time. If the log has reached it, the read has all of them or fails. A follower ends there.
     pub until: Option<Timestamp>,

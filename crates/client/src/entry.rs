@@ -10,7 +10,7 @@ use tidelog_core::{Account, Envelope, Payment, Position, Timestamp};
 pub struct Entry {
     /// Where it is.
     pub position: Position,
-    /// The agreed time of its block, unless that is from before the log had one (rule X16).
+    /// The agreed time of its block, unless that is from before the log had one (rule T3).
     pub time: Option<Timestamp>,
     /// Its bytes in the log.
     pub transaction: Bytes,

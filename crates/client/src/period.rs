@@ -1,4 +1,4 @@
-//! Finding the slots of a period, with proof (rule X16).
+//! Finding the slots of a period, with proof (rule T8).
 //!
 //! A source shows the two blocks between which the time comes. Or it orders a barrier, which shows that the time has not come.
 

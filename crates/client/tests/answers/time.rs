@@ -1,4 +1,4 @@
-//! Where a source says that the log reaches a time (rule X16).
+//! Where a source says that the log reaches a time (rule T8).
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Finding the first slot of some time (rule X16). It takes only blocks, so a validator that only
+//! Finding the first slot of some time (rule T8). It takes only blocks, so a validator that only
 //! votes can answer.
 
 use std::time::Duration;
