@@ -320,6 +320,34 @@ tests:
               summary: "The certificate of bad expires within two weeks"
               description: "Renew it, and reload."
 
+  - name: a clock that stays in doubt, but not one that its peers soon second
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_clock_in_doubt{instance="bad"}', values: 1x3 }
+      - { series: 'tidelog_clock_in_doubt{instance="good"}', values: 0 0 1 0 }
+    alert_rule_test:
+      - alertname: TidelogClockInDoubt
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "bad doubts its clock"
+              description: "Correct that machine's clock. If it is right, run `tidelog clock confirm` there."
+
+  - name: a clock that is a second late, but not one that is a little fast
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_clock_ahead_seconds{instance="bad"}', values: -1x7 }
+      - { series: 'tidelog_clock_ahead_seconds{instance="good"}', values: 0.05x7 }
+    alert_rule_test:
+      - alertname: TidelogClockIsOff
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "The clock of bad differs from those of its peers"
+              description: "Check NTP there. From half a second on, its votes wait or its batches do."
+
   - name: a log whose time stands still, but not one that keeps time or has none
     interval: 1m
     input_series:

@@ -168,6 +168,22 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks"
           description: Renew it, and reload.
 
+      - alert: TidelogClockInDoubt
+        expr: tidelog_clock_in_doubt == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} doubts its clock"
+          description: Correct that machine's clock. If it is right, run `tidelog clock confirm` there.
+
+      - alert: TidelogClockIsOff
+        expr: abs(tidelog_clock_ahead_seconds) > 0.25
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from those of its peers"
+          description: Check NTP there. From half a second on, its votes wait or its batches do.
+
       - alert: TidelogTimeIsOff
         expr: abs((tidelog_log_timestamp_seconds > 0) - time()) > 180
         for: 5m

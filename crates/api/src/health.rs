@@ -24,7 +24,7 @@ impl Status {
 
     /// Whether it votes, also for new batches.
     pub fn can_vote(&self) -> bool {
-        self.state() == State::Voting && !self.chunk_store_full
+        self.state() == State::Voting && !self.chunk_store_full && !self.lacks_time
     }
 
     /// Whether the log should have moved at this validator, and has not.

@@ -5,6 +5,7 @@
 
 mod access;
 mod charter;
+mod clock;
 mod daemon;
 mod dev;
 mod export;
@@ -74,6 +75,9 @@ enum Command {
     /// Change the members, keys, payers, mirrors or protocol of a running cluster
     #[command(subcommand)]
     Charter(charter::Command),
+    /// Confirm a validator's clock, which it doubts after a leap or a long outage
+    #[command(subcommand)]
+    Clock(clock::Command),
     /// Print a new token for the client port of one validator or mirror
     Token(token::Args),
     /// Verify a stopped validator's or mirror's data and archive
@@ -128,6 +132,7 @@ fn run(command: Command) -> Result<()> {
         Command::ExportTables(command) => block_on(export::setup::run(command)),
         Command::Found(args) => found::run(args),
         Command::Charter(command) => unless_output_closed(block_on(charter::run(command))),
+        Command::Clock(command) => clock::run(command),
         Command::Token(args) => token::run(args),
         Command::Fsck(args) => fsck::run(args),
         Command::Completions { shell } => {

@@ -5,6 +5,7 @@
 //! whose files were written by [`found`].
 
 mod archive_size;
+mod clock;
 pub mod config;
 mod epochs;
 mod error;
@@ -27,6 +28,7 @@ mod vote_only;
 mod warnings;
 mod witnessing;
 
+pub use clock::confirm_clock;
 pub use config::Config;
 pub use error::Error;
 pub use hooks::Hooks;

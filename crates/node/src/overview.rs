@@ -61,6 +61,7 @@ pub(crate) fn bulletin(status: Status) -> Bytes {
         ) = Default::default();
         (status.queue_limit_bytes, status.link_bytes_per_s, status.lane_height) =
             Default::default();
+        status.clock_ahead_ms = 0;
     }
     if status.encoded_len() > MAX_BULLETIN_BYTES {
         (status.mirrors_time_ms, status.mirrors_signature) = Default::default();

@@ -193,6 +193,8 @@ async fn serve(
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().watch_room());
     tokio::spawn(board.clone().publish());
+    tokio::spawn(crate::clock::take_confirmations(config.clone(), board.clone()));
+    tokio::spawn(crate::clock::log_troubles(board.clone()));
     tokio::spawn(observer::run(board.clone()));
     let (changes, proven) = (epochs.watch_known(), epochs.keys.watch_proven());
     let port = Arc::new(open_port(config, &epochs.known(), &board, hooks.port, clients).await?);

@@ -13,8 +13,9 @@ use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::{Accused, Store};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
+use crate::clock::{self, Confirmation};
 use crate::epochs::{Epochs, Known, Role};
 use crate::halts::Halts;
 use crate::quota_use::QuotaUse;
@@ -55,6 +56,9 @@ pub(crate) struct StatusBoard {
     mesh: Mesh,
     pub quota_use: Arc<QuotaUse>,
     pub disk: DiskWatch,
+    pub always_believes_clock: bool,
+    /// The operator's last word on the clock, for ordering to go by.
+    pub confirmation: watch::Sender<Option<Confirmation>>,
     stores: OnceLock<(Arc<Store>, Reader)>,
     epochs: Arc<Epochs>,
     notes: Mutex<Notes>,
@@ -125,6 +129,8 @@ impl StatusBoard {
             mesh: epochs.mesh.clone(),
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
             disk: DiskWatch::start(),
+            always_believes_clock: config.always_believes_clock(),
+            confirmation: watch::Sender::new(None),
             stores: OnceLock::new(),
             epochs,
             notes: Mutex::new(notes),
@@ -142,6 +148,11 @@ impl StatusBoard {
             (notes.voters_heard, notes.last_block) = (now, now);
         }
         notes.summary = Some((summary, now));
+    }
+
+    /// The last that was posted.
+    pub fn summary(&self) -> Option<Summary> {
+        self.notes.lock().summary.as_ref().map(|(it, _)| it.clone())
     }
 
     /// How long it has had no new block, if it is voting or mirroring.
@@ -514,6 +525,7 @@ fn describe_ordering(
     status.block = summary.block.0;
     status.ordered = summary.ordered.0;
     status.log_time_s = summary.time.map_or(0, |it| it.unix_time().as_secs());
+    clock::describe(summary, status, details);
     status.lane_height = summary.height.0;
     status.queued_bytes = summary.queued_bytes as u64;
     status.queue_limit_bytes = summary.queue_limit_bytes as u64;

@@ -63,7 +63,8 @@ mod tests {
         let signer = Arc::new(Keyring::new(committee.clone(), &secrets[0]).unwrap());
         let mut cx = Context::new(committee, signer, Duration::ZERO, 0);
         let tips = FullBlock::genesis(cx.env.thresholds).tips.repeat(10);
-        let answer = LedgerMessage::Cut(BlockNumber(1), Cut { tips, leader: liar });
+        let answer =
+            LedgerMessage::Cut(BlockNumber(1), Cut { tips, leader: liar, ..Cut::default() });
 
         let mut bytes = 0;
         for tick in 0..6000 {

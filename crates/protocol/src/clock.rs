@@ -73,7 +73,8 @@ pub(crate) struct Clock {
     /// The last reading, and the orderer's time then.
     reading: Option<(ClockReading, Duration)>,
     count: Option<Anchor>,
-    named: BTreeMap<ValidatorId, Anchor>,
+    /// What each peer has last named, and how old that was at most when it came.
+    named: BTreeMap<ValidatorId, (Anchor, Option<Duration>)>,
     uptime: Duration,
     wall: Timestamp,
     is_seconded: bool,
@@ -87,10 +88,17 @@ impl Clock {
         self.reading = Some((reading, now));
     }
 
-    /// Takes what a `peer` says its clock shows. It names nothing while it is in doubt.
-    pub fn on_named(&mut self, peer: ValidatorId, time: Option<Timestamp>) {
+    /// Takes what a `peer` says its clock shows, in an answer that took this `round_trip`. A peer
+    /// names nothing while it is in doubt.
+    pub fn on_named(
+        &mut self,
+        peer: ValidatorId,
+        time: Option<Timestamp>,
+        round_trip: Option<Duration>,
+    ) {
+        let uptime = self.uptime;
         match time {
-            Some(time) => self.named.insert(peer, Anchor { time, uptime: self.uptime }),
+            Some(time) => self.named.insert(peer, (Anchor { time, uptime }, round_trip)),
             None => self.named.remove(&peer),
         };
     }
@@ -134,9 +142,27 @@ impl Clock {
         self.count.map(|it| it.at(self.uptime))
     }
 
+    /// What the peers' clocks show at least, going by their recent answers, with the round trips.
+    fn peers(&self) -> impl Iterator<Item = (Timestamp, Option<Duration>)> {
+        let recent = self.named.values().filter(|(it, _)| self.uptime <= it.uptime + RECENT);
+        recent.map(|(it, round_trip)| (it.at(self.uptime), *round_trip))
+    }
+
     fn peers_name(&self, env: &Env, time: Timestamp) -> bool {
-        let recent = self.named.values().filter(|it| self.uptime <= it.uptime + RECENT);
-        recent.filter(|it| agree(it.at(self.uptime), time)).count() > env.thresholds.f
+        self.peers().filter(|(named, _)| agree(*named, time)).count() > env.thresholds.f
+    }
+
+    /// How far the wall clock is ahead of f + 1 peers, or if negative behind them, however the
+    /// delays were split. It is only for operators.
+    pub fn ahead_ms(&self, env: &Env) -> i64 {
+        let by_f_plus_1 = |gaps: &mut dyn Iterator<Item = Duration>| {
+            let mut gaps = Vec::from_iter(gaps);
+            gaps.sort_unstable();
+            gaps.into_iter().nth_back(env.thresholds.f).map_or(0, |it| it.as_millis() as i64)
+        };
+        let latest = self.peers().filter_map(|(named, round_trip)| Some(named.plus(round_trip?)));
+        by_f_plus_1(&mut latest.map(|it| self.wall.since(it)))
+            - by_f_plus_1(&mut self.peers().map(|(named, _)| named.since(self.wall)))
     }
 
     /// The timestamp to put on a batch or a cut, unless the clock is in doubt.

@@ -410,6 +410,8 @@ pub struct Summary {
     pub beat: Beat,
     /// Why it does not believe its wall clock, if it does not (rule T4).
     pub clock_doubt: Option<ClockDoubt>,
+    /// By how much its wall clock is surely ahead of those of f + 1 peers, or if negative, behind.
+    pub clock_ahead_ms: i64,
     /// The last block that may order a batch on a vote whose chunk is lost (rule K6), once that is known
     /// and the log has reached it. It is block 0 if no chunk was ever lost.
     pub restore_block: Option<BlockNumber>,

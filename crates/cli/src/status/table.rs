@@ -119,6 +119,7 @@ fn notes(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Vec<String> {
     let is_troubled = |it: &Status| {
         !it.state().is_at_work()
             || it.chunk_store_full
+            || it.clock_in_doubt
             || it.is_lagging_mirror()
             || it.keys_used_twice.contains(&row.id.0.into())
     };
@@ -145,6 +146,9 @@ fn own_notes(status: &Status, charters: &[Arc<Charter>], epoch: u64) -> Vec<Stri
         status.lacks_coin_share.then(|| {
             "it has no share of the coin, so it counts among the f when leaders fail".into()
         }),
+        // Only a node's own status has a `detail`, which then says this at length.
+        (status.clock_in_doubt && detail.is_empty())
+            .then(|| "it doubts its clock: see `tidelog clock confirm`".into()),
         status.catching_up.then(|| "catching up".into()),
         (status.first_slot > 0).then(|| format!("its log begins at slot {}", status.first_slot)),
         (!keys_used_twice.is_empty())

@@ -46,6 +46,9 @@ pub struct NodeFile {
     /// Who may use the client port.
     #[serde(default, skip_serializing_if = "is_default")]
     pub port: PortConfig,
+    /// When it believes its clock.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub clock: Clock,
     /// Pacing, which affects only speed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ordering: Tuning,
@@ -65,6 +68,7 @@ impl NodeFile {
             archive: Archive::default(),
             witness: Witness::default(),
             port: PortConfig::default(),
+            clock: Clock::default(),
             ordering: Tuning::default(),
         }
     }
@@ -83,6 +87,17 @@ pub struct Listen {
     pub peers: SocketAddr,
     /// For clients, probes and metrics.
     pub clients: SocketAddr,
+}
+
+/// The `[clock]` table (rule T4).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Clock {
+    /// Whether a validator of a cluster on loopback doubts a clock that has leapt, as any other does.
+    // Gains a rehearsal of `tidelog clock confirm` on one machine. Off because a laptop's cluster is
+    // often stopped overnight, and all its validators have the same clock. Turn it on to practise a
+    // long outage, or for a log on loopback that somebody relies on. See journal/the-clock-rules.md.
+    pub doubt_on_loopback: bool,
 }
 
 /// The `[limits]` table. A megabyte is 10^6 bytes.

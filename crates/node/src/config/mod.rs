@@ -212,6 +212,11 @@ impl Config {
         self.file.witness.same_disk.unwrap_or(self.is_on_loopback)
     }
 
+    /// Whether it takes its wall clock as confirmed, since it is part of a rehearsal (rule T4).
+    pub(crate) fn always_believes_clock(&self) -> bool {
+        self.is_on_loopback && !self.file.clock.doubt_on_loopback
+    }
+
     /// The path of `name` in the folder that holds `node.toml`.
     pub(crate) fn beside(&self, name: &str) -> PathBuf {
         self.path.with_file_name(name)

@@ -5,13 +5,13 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidelog_core::{Handover, Timestamp};
+use tidelog_core::Handover;
 use tidelog_net::pacing::Bandwidth;
 use tidelog_net::{Event, Mesh};
-use tidelog_protocol::{Input, Ordering, Testimony, VotingState};
+use tidelog_protocol::{ClockReading, Input, Ordering, Testimony, VotingState};
 use tidelog_store::{Error, Store};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -19,6 +19,7 @@ use super::Outlet;
 use super::commit::{Committer, Failed};
 use super::inbound::{self, Inbound};
 use super::trace;
+use crate::clock::{self, Confirmation};
 use crate::epochs::{Epochs, Known};
 use crate::reading::Inlet;
 use crate::status::StatusBoard;
@@ -58,6 +59,7 @@ pub(crate) fn begin(
         epoch: orderer.summary().epoch,
         orderer,
         start: Instant::now(),
+        confirmation: board.confirmation.subscribe(),
         reading: outlet.reading.clone(),
         mesh: outlet.mesh.clone(),
         epochs: outlet.epochs.clone(),
@@ -104,6 +106,7 @@ impl Drop for Incarnation {
 struct Driver {
     orderer: Box<dyn Ordering>,
     start: Instant,
+    confirmation: watch::Receiver<Option<Confirmation>>,
     board: Arc<StatusBoard>,
     peers: Inbound,
     clients: mpsc::Receiver<Input>,
@@ -150,6 +153,7 @@ impl Driver {
                 Err(failed) = self.committer.failed() => return Err(failed),
                 Ok(()) = self.testimony.changed() => self.hear_witness(),
                 Ok(()) = self.known.changed() => {}
+                Ok(()) = self.confirmation.changed() => {}
                 event = self.peers.recv_urgent(can_wait) => {
                     // This may be a proposal, and the machine may have been suspended since the last reading.
                     self.read_clock();
@@ -190,7 +194,10 @@ impl Driver {
     }
 
     fn read_clock(&mut self) {
-        self.handle(Input::Clock(read_clock()));
+        let reading = clock::read();
+        let is_confirmed = self.board.always_believes_clock
+            || self.confirmation.borrow().is_some_and(|it| it.covers(&reading));
+        self.handle(Input::Clock(ClockReading { is_confirmed, ..reading }));
     }
 
     fn hear_witness(&mut self) {
@@ -226,19 +233,5 @@ impl Driver {
         self.reading.summary(&summary);
         self.board.post(summary);
         Duration::MAX
-    }
-}
-
-/// The uptime includes any time for which the machine was suspended, so waking up is no step of its clock.
-fn read_clock() -> tidelog_protocol::ClockReading {
-    use rustix::time::{ClockId, clock_gettime};
-    #[cfg(target_os = "linux")]
-    let uptime = clock_gettime(ClockId::Boottime);
-    #[cfg(not(target_os = "linux"))]
-    let uptime = clock_gettime(ClockId::Monotonic);
-    tidelog_protocol::ClockReading {
-        wall: Timestamp::at(UNIX_EPOCH.elapsed().unwrap_or_default()),
-        uptime: uptime.try_into().unwrap_or_default(),
-        is_confirmed: false,
     }
 }

@@ -18,7 +18,7 @@ pub fn encode(encoder: &mut DescriptorEncoder, status: &Status) -> fmt::Result {
 }
 
 /// Each with its name and its help.
-pub fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 5] {
+pub fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 7] {
     [
         ("epoch", "The epoch that it is in.", status.epoch as f64),
         ("protocol", "The protocol of that epoch.", status.protocol.into()),
@@ -31,6 +31,16 @@ pub fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 5] {
             "log_timestamp_seconds",
             "The agreed time of its newest block, or 0 if that has none.",
             status.log_time_s as f64,
+        ),
+        (
+            "clock_in_doubt",
+            "1 if it does not believe its clock, which its operator must correct or confirm.",
+            status.clock_in_doubt.into(),
+        ),
+        (
+            "clock_ahead_seconds",
+            "By how much its clock is ahead of its peers' clocks, or if negative, behind them.",
+            status.clock_ahead_ms as f64 / 1000.0,
         ),
         (
             "lacks_coin_share",

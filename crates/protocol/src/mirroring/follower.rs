@@ -308,6 +308,7 @@ impl Ordering for Follower {
             time: head.time(),
             beat: head.beat(),
             clock_doubt: None,
+            clock_ahead_ms: 0,
             is_cut_over: head.accounts_root.is_some(),
             restore_block: Some(BlockNumber(0)),
             ordered: head.end_slot(),

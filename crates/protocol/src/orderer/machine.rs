@@ -230,9 +230,9 @@ impl Orderer {
                 }
             }
             LinkMessage::Pong { nonce, clock } => {
-                self.cx.clock.on_named(from, clock.time);
+                let round_trip = self.policy.on_pong(&self.cx.env, from, nonce);
+                self.cx.clock.on_named(from, clock.time, round_trip);
                 self.policy.ticker.on_report(from, clock.beat);
-                self.policy.on_pong(&self.cx.env, from, nonce)
             }
             LinkMessage::Complaint(it) => self.policy.on_complaint(&self.cx.env, from, it),
         }
@@ -524,6 +524,7 @@ impl Ordering for Orderer {
             time: head.block.time(),
             beat: head.block.beat(),
             clock_doubt: self.cx.clock.doubt(),
+            clock_ahead_ms: self.cx.clock.ahead_ms(env),
             is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
             restore_block: self.recovery.restore_block(self.head()),
             restore_to: self.recovery.restore_to(&self.ledger),

@@ -160,9 +160,10 @@ impl Policy {
         self.links.on_report(from, report);
     }
 
-    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) {
-        self.links.on_pong(env, from, nonce);
+    /// Returns how long the answer has taken, if it is one to a recent ping.
+    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
         self.link_test.on_pong(env.now, from, nonce);
+        self.links.on_pong(env, from, nonce)
     }
 
     /// The padding to send now, if the uplink is due for a test. Batches and proposals do not wait behind one.

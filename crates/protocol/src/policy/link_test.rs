@@ -112,7 +112,7 @@ mod tests {
             (Links::new(env).with_roll_calls(false), LinkTest::default(), 25e6);
         let (nonce, _) = links.ping(env, true, true).unwrap();
         env.now += ROUND_TRIP;
-        env.thresholds.validators().for_each(|id| links.on_pong(env, id, nonce));
+        env.thresholds.validators().for_each(|id| _ = links.on_pong(env, id, nonce));
         links.neighbours = env.thresholds.validators().take(32).collect();
         for _ in 0..tests {
             let Padding { bytes, to } = (0..20).find_map(|_| {

@@ -177,8 +177,8 @@ impl Links {
         self.links[from.index()].report = report;
     }
 
-    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) {
-        let Some(&(_, sent)) = self.pings.iter().find(|ping| ping.0 == nonce) else { return };
+    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
+        let &(_, sent) = self.pings.iter().find(|ping| ping.0 == nonce)?;
         let sample = env.now.saturating_sub(sent).min(LONGEST_DELAY);
         self.least_round_trip = self.least_round_trip.min(sample);
         let link = &mut self.links[from.index()];
@@ -193,6 +193,7 @@ impl Links {
         if let Some(round_trip) = nth(self.measured(env), env.thresholds.q) {
             self.quorum_round_trip = round_trip;
         }
+        Some(env.now.saturating_sub(sent))
     }
 
     fn measured(&self, env: &Env) -> impl Iterator<Item = Option<Duration>> {

@@ -219,7 +219,7 @@ mod tests {
     fn a_peer_that_delays_its_pongs_does_not_put_off_the_offers_to_others() {
         let ((mut env, mut links, peers), liar) = (owner(), ValidatorId(1));
         let (nonce, _) = links.ping(&mut env, true, true).unwrap();
-        (2..10).for_each(|peer| links.on_pong(&env, ValidatorId(peer), nonce));
+        (2..10).for_each(|peer| _ = links.on_pong(&env, ValidatorId(peer), nonce));
         env.now += LOST;
         links.on_pong(&env, liar, nonce);
         assert_eq!(peers.expected_delay(&links, liar), OVERDUE);

@@ -56,7 +56,8 @@ fn a_fence_spoils_certificates_from_w_blocks_later() {
     let header = child(&opening(2, 1));
     let mut votes_in = |instance, as_of| {
         solo.propose_in(instance, 1, &cut_at(&[header]));
-        let shown = ViewMessage::Cut(cut_at(&[header]), vec![certificate_as_of(header, as_of)]);
+        let shown =
+            ViewMessage::Cut(led(cut_at(&[header])), vec![certificate_as_of(header, as_of)]);
         let answers = solo.say_in(instance, 1, shown);
         solo.restart();
         OTHERS.into_iter().for_each(|id| _ = solo.ack(id, 2));

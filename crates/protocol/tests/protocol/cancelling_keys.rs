@@ -15,9 +15,11 @@ use tidelog_protocol::wire::{
     AgreementMessage, Cut, ElectedCertificate, LinkMessage, Message, Proposal, QuorumCertificate,
     RecoveryMessage, ViewChange, ViewMessage,
 };
-use tidelog_protocol::{Event, Input, Orderer, Ordering, Setup, Testimony, Ticket, Tuning};
+use tidelog_protocol::{
+    ClockReading, Event, Input, Orderer, Ordering, Setup, Testimony, Ticket, Tuning,
+};
 
-use crate::harness::{Disk, FIRST, SECOND};
+use crate::harness::{Disk, FIRST, SECOND, noon, pong};
 
 /// Validator 0 leads view 0 of the first instance.
 const LIARS: [u16; 2] = [0, 2];
@@ -37,6 +39,8 @@ fn start(setup: &Setup, disk: &Disk, now: Duration) -> Orderer {
     let records = disk.contents().records.clone().into_values();
     let mut orderer = Orderer::new(setup, now, records, Box::new(disk.clone())).unwrap();
     orderer.handle(now, Input::Witness(Testimony::default()));
+    let wall = noon().plus(now);
+    orderer.handle(now, Input::Clock(ClockReading { wall, uptime: now, is_confirmed: false }));
     orderer
 }
 
@@ -105,7 +109,7 @@ impl Cluster {
             Message::Recovery(RecoveryMessage::WantStamp(nonce)) => {
                 RecoveryMessage::YourStamp(nonce, None).into()
             }
-            Message::Link(LinkMessage::Ping(nonce, _)) => LinkMessage::Pong { nonce }.into(),
+            Message::Link(LinkMessage::Ping(nonce, _)) => pong(nonce).into(),
             _ => return,
         };
         self.under_way.push((liar, from, answer));
@@ -142,7 +146,7 @@ fn story(n: usize, liars: [SecretKey; 2], patience: Duration) {
     cluster.run_for(3 * SECOND);
 
     // The leader gets a lock certificate, and keeps it to itself.
-    let cut = Cut::default();
+    let cut = Cut { timestamp: noon().plus(cluster.now), ..Cut::default() };
     let ballot =
         Ballot { instance: FIRST, view: View(0), proposer: ValidatorId(0), cut: cut.digest() };
     let proposal = Proposal { cut: ballot.cut, compact: Some(cut.compact()), new_view: None };

@@ -14,9 +14,9 @@ use crate::harness::*;
 use crate::{any, find};
 
 const KEY: PayerKey = PayerKey { secret: [1; 32] };
-const STREAM: StreamId = StreamId { client: 1, number: 0 };
+pub const STREAM: StreamId = StreamId { client: 1, number: 0 };
 
-fn rules() -> Rules {
+pub fn rules() -> Rules {
     let keys = vec![NumberedKey { number: KeyNumber(0), public: KEY.public() }];
     let payers = Payers::new([Payer { account: Account(0), name: "acme".into(), keys }]).unwrap();
     Rules { payers, ..with_leaders() }
@@ -24,30 +24,28 @@ fn rules() -> Rules {
 
 /// A batch of `transactions` that `label` tells from others. Without any, it is a takeover.
 fn signed(label: u64, transactions: &[&[u8]]) -> SignedBatch {
+    signed_at(if transactions.is_empty() { Timestamp::NONE } else { noon() }, label, transactions)
+}
+
+pub fn signed_at(timestamp: Timestamp, label: u64, transactions: &[&[u8]]) -> SignedBatch {
     let (verifier, batch) = (verifier(rules()), Batch::of(transactions).unwrap());
     let counting = Counting::of(&*verifier);
     PayerSigner::new(&counting, &KEY).unwrap().sign(
         &counting,
-        Placement {
-            counter: 1,
-            previous: Digest::ZERO,
-            elapsed: label,
-            timestamp: Timestamp::NONE,
-            height: 0,
-        },
+        Placement { counter: 1, previous: Digest::ZERO, elapsed: label, timestamp, height: 0 },
         &batch,
     )
 }
 
 /// Hands over `batch` without a poll, and returns its digest.
-fn hand(solo: &mut Solo, stream: StreamId, batch: &SignedBatch) -> Digest {
+pub fn hand(solo: &mut Solo, stream: StreamId, batch: &SignedBatch) -> Digest {
     let verifier = verifier(rules());
     let counting = Counting::of(&*verifier);
     solo.input(Input::Carry(stream, Box::new(CheckedBatch::new(&counting, batch).unwrap())));
     batch.header.digest(&counting)
 }
 
-fn news(answers: &Answers) -> Vec<CarryNews> {
+pub fn news(answers: &Answers) -> Vec<CarryNews> {
     answers.0.events.iter().filter_map(|it| find!([it], Event::Carried(_, news) => *news)).collect()
 }
 
@@ -140,7 +138,7 @@ fn a_restart_ends_the_generation_of_an_unordered_signed_batch_and_never_seals_it
     let offered = solo.restart().offered();
     assert!(offered.contains(&opening(0, 2)) && !offered.contains(&header), "{offered:?}");
     let again = solo.order(&[opening(0, 2)]).offered();
-    assert_eq!(Vec::from_iter(again.iter().map(|it| (it.root, it.part))), [(own.root, None)]);
+    assert_eq!(Vec::from_iter(again.iter().map(|it| (it.root, it.payer()))), [(own.root, None)]);
 }
 
 #[test]

@@ -31,14 +31,10 @@ fn follower_of(leader: u16) -> Solo {
     solo
 }
 
-fn link(answers: &Answers) -> impl Iterator<Item = &LinkMessage> {
-    answers.sent().filter_map(|it| find!([&it.message], Message::Link(it) => it))
-}
-
 /// Waits for its next ping, and returns the nonce.
-fn next_ping(solo: &mut Solo) -> u64 {
+pub fn next_ping(solo: &mut Solo) -> u64 {
     loop {
-        if let Some(nonce) = find!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(it, _) => *it) {
+        if let Some(nonce) = find!(solo.wait(MOMENT / 10).link(), LinkMessage::Ping(it, _) => *it) {
             return nonce;
         }
     }
@@ -46,7 +42,7 @@ fn next_ping(solo: &mut Solo) -> u64 {
 
 /// The last instances of its newest complaint.
 fn complaint(answers: &Answers) -> Option<[u64; 3]> {
-    let complaints = link(answers).filter_map(|it| find!([it], LinkMessage::Complaint(it) => it));
+    let complaints = answers.link().filter_map(|it| find!([it], LinkMessage::Complaint(it) => it));
     complaints.last().map(|it| it.made.0.map(|last| last.0))
 }
 
@@ -60,7 +56,7 @@ fn complain_of(solo: &mut Solo, from: u16, last: [u64; 3]) -> Answers {
 }
 
 /// Who is sent its view changes.
-fn told(answers: &Answers) -> ValidatorSet {
+pub fn told(answers: &Answers) -> ValidatorSet {
     let is_view_change = |message: &Message| matches!(message, Message::Agreement(it) if matches!(it.body, ViewMessage::ViewChange(_)));
     answers.sent().filter(|it| is_view_change(&it.message)).flat_map(|it| it.to.iter()).collect()
 }
@@ -142,9 +138,9 @@ fn a_leader_that_says_its_link_is_thin_is_complained_of_by_those_with_better_one
 #[test]
 fn a_validator_whose_uplink_collapses_says_so_before_its_next_ping_is_due() {
     let mut solo = follower();
-    while !any!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(..)) {}
+    while !any!(solo.wait(MOMENT / 10).link(), LinkMessage::Ping(..)) {}
     solo.input(Input::Bandwidth { uplink: 2e4, downlink: 2e4, downlinks: Vec::new() });
-    let report = find!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(_, it) => it.clone());
+    let report = find!(solo.wait(MOMENT / 10).link(), LinkMessage::Ping(_, it) => it.clone());
     assert_eq!(report.unwrap().get(ValidatorId(0)), Some(8 * MOMENT));
 }
 
@@ -364,7 +360,7 @@ fn named_after(proposer: u16, voters: [u16; 3], reports: [[u64; 4]; 3]) -> u16 {
         for (from, report) in OTHERS.into_iter().zip(reports) {
             let report = RoundTrips::from_iter(report.map(|ms| Some(Duration::from_millis(ms))));
             solo.send(from, LinkMessage::Ping(0, report));
-            solo.send(from, LinkMessage::Pong { nonce });
+            solo.send(from, pong(nonce));
         }
     }
     let answers = solo.announce(1, certificate(opening(1, 1)));
@@ -397,7 +393,7 @@ fn a_distant_voter_holds_its_votes_on_batches_but_nothing_that_a_block_waits_for
 
     let nonce = next_ping(&mut solo);
     solo.wait(2 * MOMENT);
-    OTHERS.into_iter().for_each(|from| solo.send(from, LinkMessage::Pong { nonce }));
+    OTHERS.into_iter().for_each(|from| solo.send(from, pong(nonce)));
     let (second, answers) = solo.offer(&first.tip(), b"this vote can wait");
     assert!(answers.has_lane_vote());
     assert_eq!(answers.0.allowed_delay(), Duration::from_millis(20));
@@ -412,15 +408,15 @@ fn a_distant_voter_holds_its_votes_on_batches_but_nothing_that_a_block_waits_for
 #[test]
 fn a_pong_without_the_nonce_measures_nothing() {
     let mut solo = Solo::with(with_leaders());
-    OTHERS.into_iter().for_each(|id| solo.send(id, LinkMessage::Pong { nonce: u64::MAX }));
-    let report = find!(link(&solo.wait(3 * MOMENT)), LinkMessage::Ping(_, it) => it.clone());
+    OTHERS.into_iter().for_each(|id| solo.send(id, pong(u64::MAX)));
+    let report = find!(solo.wait(3 * MOMENT).link(), LinkMessage::Ping(_, it) => it.clone());
     assert_eq!(report.unwrap().get(ValidatorId(1)), None);
 }
 
 /// Waits for its next ping, and has `peers` answer it.
 pub fn answer_ping(solo: &mut Solo, peers: &[u16]) {
     let nonce = next_ping(solo);
-    peers.iter().for_each(|from| solo.send(*from, LinkMessage::Pong { nonce }));
+    peers.iter().for_each(|from| solo.send(*from, pong(nonce)));
 }
 
 /// Without a quorum's answers, the fault may be at this end.

@@ -3,12 +3,14 @@
 //! Most tests run validator 0 of four, and speak for the other three with their real keys. There is
 //! no simulator, store or node. `docs/testing.md` says which test fails when which rule is taken out.
 
+mod beats;
 mod blocks;
 mod bounds;
 mod cancelling_keys;
 mod carrying;
 mod certificates;
 mod checkpoints;
+mod doubted_clocks;
 mod durability;
 mod early_tips;
 mod false_proofs;
@@ -28,6 +30,7 @@ mod relays;
 mod repairs;
 mod shapes;
 mod signature_checks;
+mod timestamps;
 mod unclean;
 mod view_changes;
 mod views;

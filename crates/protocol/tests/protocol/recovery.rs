@@ -318,9 +318,9 @@ fn a_validator_that_has_lost_nothing_has_nothing_to_restore() {
     assert_eq!(solo.summary().restore_to, Slot(0));
 }
 
-/// Validator 0 at its first start with a witness, after peers that run 0.3.0 have answered all that they would.
-/// That release shows a stamp in any phase, and its newest block only while it is among the `voters`.
-fn upgraded_among_0_3_0(voters: &[u16]) -> Solo {
+/// Validator 0 at its first start with a witness, after its peers have answered all that they would.
+/// Each shows a stamp, but only the `voters` trust their own disks and name their newest block.
+fn first_start_among(voters: &[u16]) -> Solo {
     let (mut solo, _) = checking();
     solo.input(Input::Witness(Testimony { needs_all_peers: true, ..Testimony::default() }));
     for _ in 0..3 {
@@ -329,6 +329,9 @@ fn upgraded_among_0_3_0(voters: &[u16]) -> Solo {
             match *question {
                 RecoveryMessage::WantStamp(nonce) => {
                     solo.send(id, RecoveryMessage::YourStamp(nonce, None))
+                }
+                RecoveryMessage::WantSureStamp(nonce) if voters.contains(&id) => {
+                    solo.send(id, RecoveryMessage::SureStamp(nonce, None))
                 }
                 RecoveryMessage::WantNewest(nonce) if voters.contains(&id) => {
                     solo.send(id, RecoveryMessage::Newest(nonce, Box::new(at_block(1))))
@@ -341,13 +344,13 @@ fn upgraded_among_0_3_0(voters: &[u16]) -> Solo {
 }
 
 #[test]
-fn a_peer_of_0_3_0_that_has_lost_its_journal_does_not_vouch_for_a_first_start() {
-    assert_eq!(upgraded_among_0_3_0(&[1, 2]).summary().state, ASKING);
+fn a_peer_that_has_lost_its_journal_does_not_vouch_for_a_first_start() {
+    assert_eq!(first_start_among(&[1, 2]).summary().state, ASKING);
 }
 
 #[test]
-fn peers_of_0_3_0_that_all_vote_spare_a_first_start_its_recovery() {
-    assert_eq!(upgraded_among_0_3_0(&OTHERS).summary().state, VotingState::Voting);
+fn peers_that_all_vote_spare_a_first_start_its_recovery() {
+    assert_eq!(first_start_among(&OTHERS).summary().state, VotingState::Voting);
 }
 
 /// Validator 0 at its first start with a witness. For so `long`, validator 3 withholds its word on the disk, and
@@ -357,18 +360,19 @@ fn first_start_beside_a_word_that_takes(long: Duration) -> VotingState {
     let no_block = || Newest { decision: None, header: None, stamp: None };
     solo.input(Input::Witness(Testimony { needs_all_peers: true, ..Testimony::default() }));
     let mut asked = solo.wait(SECOND);
-    let word = find!(asked.recovery(), RecoveryMessage::WantNewest(it) => *it).unwrap();
+    let word = find!(asked.recovery(), RecoveryMessage::WantSureStamp(it) => *it).unwrap();
     OTHERS.into_iter().for_each(|id| solo.send(id, RecoveryMessage::YourStamp(incarnation, None)));
+    [1, 2].into_iter().for_each(|id| solo.send(id, RecoveryMessage::SureStamp(word, None)));
     for _ in 0..long.as_millis() / 250 {
         for question in asked.recovery() {
             let RecoveryMessage::WantNewest(nonce) = *question else { continue };
-            for id in OTHERS.into_iter().filter(|id| (*id, nonce) != (3, word)) {
+            for id in OTHERS {
                 solo.send(id, RecoveryMessage::Newest(nonce, Box::new(no_block())));
             }
         }
         asked = solo.wait(Duration::from_millis(250));
     }
-    answer(&mut solo, 3, word, no_block());
+    solo.tell(3, RecoveryMessage::SureStamp(word, None));
     solo.summary().state
 }
 

@@ -13,7 +13,7 @@ use crate::{any, find};
 const INSTANCE: u64 = 5;
 
 fn ballot_of(proposer: u16, named: u16) -> Ballot {
-    Ballot { instance: BlockNumber(INSTANCE), ..ballot(0, proposer, &cut(named)) }
+    Ballot { instance: BlockNumber(INSTANCE), ..ballot(0, proposer, &led(cut(named))) }
 }
 
 fn copy(solo: &mut Solo, from: u16, round: Round, ballot: Ballot) -> Answers {

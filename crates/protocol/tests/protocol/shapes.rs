@@ -3,8 +3,8 @@
 use tidelog_core::{Ballot, BlockNumber, FullBlock, Header, Tip, ValidatorId, View};
 use tidelog_protocol::wire::{
     AgreementMessage, AvailabilityCertificate, Cut, Decision, DispersalMessage, ElectedCertificate,
-    LedgerMessage, LinkMessage, Message, Newest, Proposal, QuorumCertificate, RecoveryMessage,
-    Unheard, ViewChange, ViewChangeCertificate, ViewMessage,
+    LedgerMessage, Message, Newest, Proposal, QuorumCertificate, RecoveryMessage, Unheard,
+    ViewChange, ViewChangeCertificate, ViewMessage,
 };
 
 use crate::harness::*;
@@ -145,8 +145,8 @@ fn messages_in_its_own_name_or_from_a_stranger_are_dropped() {
 
 #[test]
 fn a_message_is_heard_only_in_its_own_epoch_and_of_any_other_only_the_epoch_is_read() {
-    let pong = Message::from(LinkMessage::Pong { nonce: 9 });
-    assert_eq!(pong.to_wire(3), [3, 4, 1, 9][..]);
+    let pong = Message::from(pong(9));
+    assert_eq!(pong.to_wire(3), [3, 4, 1, 9, 0, 0][..]);
     assert_eq!(Message::from_wire(&pong.to_wire(3), 3).unwrap(), pong);
     assert!(matches!(Message::from_wire(&pong.to_wire(3), 2), Err(Unheard::OtherEpoch(3))));
     let of_a_later_release = [4, 99, 99];

@@ -49,7 +49,7 @@ fn certificates_that_are_shown_with_a_cut_and_not_kept_are_charged_unless_it_get
     (1..=2).for_each(|generation| _ = solo.order(&[opening(3, generation)]));
     let (fifth, tips) = (BlockNumber(5), [opening(1, 1), opening(2, 1)]);
     let show = |tips: &[Header], certified: &[Header]| {
-        ViewMessage::Cut(cut_at(tips), certified.iter().copied().map(certificate).collect())
+        ViewMessage::Cut(led(cut_at(tips)), certified.iter().copied().map(certificate).collect())
     };
     solo.propose_in(fifth.0, 1, &cut_at(&tips));
 
@@ -129,7 +129,7 @@ fn an_honest_proposer_whose_certificates_a_later_fence_has_spoilt_still_gets_its
     let mut solo = Solo::with(with_leaders());
     (1..=2).for_each(|generation| _ = solo.order(&[opening(3, generation)]));
     let (spoilt, other) = (chain(1, 1, 2 * BURST), opening(2, 1));
-    let cut = cut_at(&[spoilt[spoilt.len() - 1], other]);
+    let cut = led(cut_at(&[spoilt[spoilt.len() - 1], other]));
     let mut certificates = Vec::from_iter(spoilt.iter().copied().map(certificate));
     solo.propose_in(5, 1, &cut);
     let answers = solo.say_in(5, 1, ViewMessage::Cut(cut.clone(), certificates.clone()));

@@ -28,7 +28,7 @@ fn a_clean_batch_with_false_prints_is_clean_in_the_second_pass_too() {
     });
     let gathered = Gathered {
         code: thresholds,
-        minute: None,
+        time: Default::default(),
         slot: Slot(0),
         header,
         kind: Default::default(),

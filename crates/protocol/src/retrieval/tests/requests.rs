@@ -81,7 +81,13 @@ fn an_answer_is_taken_only_if_its_kind_and_its_count_fit_the_question() {
     let holdings = |count| Answer::Holdings(vec![Holding::Missing; count]);
     let blocks = |count| Answer::Blocks(vec![FullBlock::genesis(Thresholds::of(4)); count]);
     let leaf = Answer::Leaf(
-        Leaf { minute: None, slot, header: Digest::ZERO, contents: None, kind: Default::default() },
+        Leaf {
+            time: Default::default(),
+            slot,
+            header: Digest::ZERO,
+            contents: None,
+            kind: Default::default(),
+        },
         Vec::new(),
     );
     let fitting = [

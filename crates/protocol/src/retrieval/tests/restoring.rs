@@ -36,7 +36,7 @@ fn rebuilt(header: Header, material: Material) -> Option<Vec<(ValidatorId, Chunk
         header,
         code: thresholds(),
         kind: Default::default(),
-        minute: None,
+        time: Default::default(),
         material,
     };
     let mut restoring = wanting(header);

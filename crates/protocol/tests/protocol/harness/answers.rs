@@ -2,7 +2,7 @@
 
 use tidelog_core::{Digest, Header};
 use tidelog_protocol::wire::{
-    AgreementMessage, DispersalMessage, ElectedCertificate, LedgerMessage, Message,
+    AgreementMessage, DispersalMessage, ElectedCertificate, LedgerMessage, LinkMessage, Message,
     RecoveryMessage, ViewChangeCertificate, ViewMessage,
 };
 use tidelog_protocol::{Event, Outgoing, Refusal, Step};
@@ -57,6 +57,10 @@ impl Answers {
 
     pub fn recovery(&self) -> impl Iterator<Item = &RecoveryMessage> {
         self.sent().filter_map(|it| find!([&it.message], Message::Recovery(it) => it))
+    }
+
+    pub fn link(&self) -> impl Iterator<Item = &LinkMessage> {
+        self.sent().filter_map(|it| find!([&it.message], Message::Link(it) => it))
     }
 
     pub fn said(&self) -> impl Iterator<Item = &ViewMessage> {

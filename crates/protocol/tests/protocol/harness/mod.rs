@@ -9,7 +9,7 @@ mod solo;
 
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Rules};
+use tidelog_core::{BlockNumber, Rules, Timestamp};
 
 pub use answers::Answers;
 pub use disk::Disk;
@@ -24,6 +24,11 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub const FIRST: BlockNumber = BlockNumber(1);
 /// The validators that a test speaks for. They are a quorum.
 pub const OTHERS: [u16; 3] = [1, 2, 3];
+
+/// What validator 0's clock shows all the time, unless a test sets it.
+pub fn noon() -> Timestamp {
+    "2027-01-08T12:00:00Z".parse().unwrap()
+}
 
 /// Asynchronous views only, and one instance at a time.
 pub fn asynchronous() -> Rules {

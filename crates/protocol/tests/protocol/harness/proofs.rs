@@ -1,16 +1,16 @@
 //! Batches, cuts and certificates, as validators 1 to 3 can make them together.
 
 use tidelog_core::{
-    Ballot, Batch, BlockNumber, Digest, Encoding, Generation, Header, Statement, Tip, ValidatorId,
-    ValidatorSet, View,
+    Ballot, Batch, BlockNumber, Digest, Encoding, Generation, Header, HeaderPart, Statement,
+    Timestamp, Tip, ValidatorId, ValidatorSet, View,
 };
 use tidelog_protocol::wire::{
-    AvailabilityCertificate, Cut, Decision, ElectedCertificate, Offer, QuorumCertificate,
-    SignedHeader, ViewChange, ViewChangeCertificate,
+    AvailabilityCertificate, Cut, Decision, ElectedCertificate, LinkMessage, Offer,
+    QuorumCertificate, SignedHeader, ViewChange, ViewChangeCertificate,
 };
 
 pub use super::keys::{coin, votes};
-use super::{FIRST, OTHERS, THRESHOLDS, signer};
+use super::{FIRST, OTHERS, THRESHOLDS, noon, signer};
 
 pub fn set(ids: &[u16]) -> ValidatorSet {
     ids.iter().copied().map(ValidatorId).collect()
@@ -27,9 +27,15 @@ pub fn signed(header: Header) -> SignedHeader {
 
 /// Validator 0's part of a batch of one transaction after `parent`, as of the genesis.
 pub fn offer_after(parent: &Tip, transaction: &[u8]) -> Offer {
+    offer_with(parent, transaction, Some(HeaderPart::Plain(noon())))
+}
+
+/// The same with another `part` than a timestamp of noon.
+pub fn offer_with(parent: &Tip, transaction: &[u8], part: Option<HeaderPart>) -> Offer {
     let batch = Batch::of([transaction]).unwrap();
     let encoding = Encoding::of(THRESHOLDS, batch.bytes());
     let header = Header::after(parent, &batch, encoding.commitment(), Digest::ZERO);
+    let header = Header { part, ..header };
     Offer { signed: signed(header), chunk: encoding.chunk(ValidatorId(0)), as_of: BlockNumber(0) }
 }
 
@@ -65,7 +71,17 @@ pub fn certificate_as_of(header: Header, block: u64) -> AvailabilityCertificate 
 
 /// One of four different cuts that need no certificate.
 pub fn cut(name: u16) -> Cut {
-    Cut { tips: Vec::new(), leader: ValidatorId(name) }
+    Cut { tips: Vec::new(), leader: ValidatorId(name), timestamp: Timestamp::NONE }
+}
+
+/// That cut as a leader would propose it, at noon.
+pub fn led(cut: Cut) -> Cut {
+    Cut { timestamp: noon(), ..cut }
+}
+
+/// The answer to a ping, from a peer that says nothing of its clock.
+pub fn pong(nonce: u64) -> LinkMessage {
+    LinkMessage::Pong { nonce, clock: Default::default() }
 }
 
 pub fn cut_at(tips: &[Header]) -> Cut {

@@ -3,18 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, FullBlock, Header, Rules, Tip, ValidatorId, View};
+use tidelog_core::{BlockNumber, FullBlock, Header, Rules, Timestamp, Tip, ValidatorId, View};
 use tidelog_protocol::wire::{
-    AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, LedgerMessage, Message,
-    Offer, Proposal, RecoveryMessage, ViewChangeCertificate, ViewMessage,
+    AgreementMessage, AvailabilityCertificate, ClockReport, Cut, DispersalMessage, LedgerMessage,
+    LinkMessage, Message, Offer, Proposal, RecoveryMessage, ViewChangeCertificate, ViewMessage,
 };
 use tidelog_protocol::{
-    Input, Orderer, Ordering, Setup, Summary, Testimony, Ticket, Tuning, Unreadable, VotingState,
+    ClockReading, Input, Orderer, Ordering, Setup, Summary, Testimony, Ticket, Tuning, Unreadable,
+    VotingState,
 };
 
 use super::disk::Disk;
-use super::proofs::{ballot, cut_at, decision, lock_certificate, offer_after, view_change};
-use super::{Answers, FIRST, MOMENT, OTHERS, asynchronous, signer, verifier};
+use super::proofs::{ballot, cut_at, decision, led, lock_certificate, offer_after, view_change};
+use super::{Answers, FIRST, MOMENT, OTHERS, asynchronous, noon, signer, verifier};
 use crate::find;
 
 pub struct Solo {
@@ -22,6 +23,8 @@ pub struct Solo {
     setup: Setup,
     pub disk: Disk,
     now: Duration,
+    /// The reading with which a test has last set its clock, and when. Until then it stands still.
+    clock: Option<(ClockReading, Duration)>,
 }
 
 fn start(setup: &Setup, now: Duration, disk: &Disk) -> Result<Orderer, Unreadable> {
@@ -44,7 +47,8 @@ impl Solo {
         let setup =
             Setup { verifier: verifier(rules), signer: signer(0), keychain: None, tuning, seed: 0 };
         disk.write(&Orderer::genesis());
-        let mut solo = Self { orderer: start(&setup, now, &disk).unwrap(), setup, disk, now };
+        let mut solo =
+            Self { orderer: start(&setup, now, &disk).unwrap(), setup, disk, now, clock: None };
         solo.restart();
         solo
     }
@@ -75,6 +79,7 @@ impl Solo {
     pub fn wait(&mut self, time: Duration) -> Answers {
         let (end, mut answers) = (self.now + time, Answers::default());
         loop {
+            self.read_clock();
             let step = self.orderer.poll(self.now);
             self.disk.write(&step.writes);
             answers.add(step);
@@ -83,6 +88,40 @@ impl Solo {
                 return answers;
             }
         }
+    }
+
+    fn read_clock(&mut self) {
+        let standing = ClockReading { wall: noon(), uptime: self.now, is_confirmed: false };
+        let (ClockReading { wall, uptime, .. }, at) = self.clock.unwrap_or((standing, self.now));
+        let (wall, uptime) = (wall.plus(self.now - at), uptime + (self.now - at));
+        self.input(Input::Clock(ClockReading { wall, uptime, is_confirmed: false }));
+    }
+
+    /// What its wall clock shows.
+    pub fn wall(&self) -> Timestamp {
+        self.clock.map_or(noon(), |(reading, at)| reading.wall.plus(self.now - at))
+    }
+
+    /// Sets its wall clock, which runs from then on.
+    pub fn set_clock(&mut self, wall: Timestamp) {
+        self.move_clocks(wall, Duration::ZERO, false);
+    }
+
+    /// Its operator confirms what its clock shows.
+    pub fn confirm_clock(&mut self) {
+        self.move_clocks(self.wall(), Duration::ZERO, true);
+    }
+
+    /// Its machine sleeps for a `time`, of which only its wall clock and its uptime know.
+    pub fn suspend(&mut self, time: Duration) {
+        self.move_clocks(self.wall().plus(time), time, false);
+    }
+
+    fn move_clocks(&mut self, wall: Timestamp, slept: Duration, is_confirmed: bool) {
+        let uptime = self.clock.map_or(self.now, |(it, at)| it.uptime + (self.now - at)) + slept;
+        let reading = ClockReading { wall, uptime, is_confirmed };
+        self.clock = Some((reading, self.now));
+        self.input(Input::Clock(reading));
     }
 
     pub fn summary(&self) -> Summary {
@@ -121,6 +160,18 @@ impl Solo {
         self.wait(MOMENT)
     }
 
+    /// Each of `peers` says this of its clock, in answer to some ping.
+    pub fn report_clocks(&mut self, peers: &[u16], clock: ClockReport) -> Answers {
+        peers.iter().for_each(|id| self.send(*id, LinkMessage::Pong { nonce: 0, clock }));
+        self.wait(Duration::ZERO)
+    }
+
+    /// What it says of its own clock.
+    pub fn clock_report(&mut self) -> ClockReport {
+        self.send(3, LinkMessage::Echo(0));
+        find!(self.wait(Duration::ZERO).link(), LinkMessage::Pong { clock, .. } => *clock).unwrap()
+    }
+
     pub fn say(&mut self, from: u16, view: u32, body: ViewMessage) -> Answers {
         self.tell(from, AgreementMessage { instance: FIRST, view: View(view), body })
     }
@@ -142,6 +193,13 @@ impl Solo {
         self.say(from, view, ViewMessage::NewView(Box::new(new_view)))
     }
 
+    /// A leader's cut gets a timestamp unless it has one, or it would be refused for that alone.
+    fn stamped(&self, view: u32, cut: &Cut) -> Cut {
+        let lacks_one =
+            self.setup.verifier.rules().has_leader(View(view)) && cut.timestamp.known().is_none();
+        if lacks_one { led(cut.clone()) } else { cut.clone() }
+    }
+
     pub fn propose(
         &mut self,
         proposer: u16,
@@ -149,12 +207,15 @@ impl Solo {
         cut: &Cut,
         new_view: Option<ViewChangeCertificate>,
     ) -> Answers {
+        let is_fresh = new_view.as_ref().is_none_or(|it| it.lock.is_none());
+        let cut = if is_fresh { self.stamped(view, cut) } else { cut.clone() };
         let proposal = Proposal { cut: cut.digest(), compact: Some(cut.compact()), new_view };
         self.say(proposer, view, ViewMessage::Propose(Box::new(proposal)))
     }
 
     /// Proposes a cut in the first view of any instance.
     pub fn propose_in(&mut self, instance: u64, proposer: u16, cut: &Cut) -> Answers {
+        let cut = self.stamped(0, cut);
         let proposal = Proposal { cut: cut.digest(), compact: Some(cut.compact()), new_view: None };
         self.say_in(instance, proposer, ViewMessage::Propose(Box::new(proposal)))
     }

@@ -36,6 +36,7 @@ function condition({ connected, age_ms, status }, id, here) {
   if (status.membership === "outdated") return ["wrong release", "bad"];
   if (!["voting", "mirroring"].includes(status.state)) return [status.state, "wary"];
   if (status.chunk_store_full) return ["full", "bad"];
+  if (status.clock_in_doubt) return ["doubts its clock", "bad"];
   if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
   if (here.quota_used_percent[id] >= AT_QUOTA_PERCENT) return ["at its quota", "wary"];
   if (status.vote_only) return ["vote-only", "good"];
@@ -138,7 +139,7 @@ function show({ validator, quorum, members, mirrors, agree }) {
   members.forEach((member, seat) => showRow(seat, member, "validator", here));
   mirrors.forEach((mirror) => showRow(mirror.id, mirror, "mirror", here));
   showCalls([...rows.values()].map((row) => row.call).filter(Boolean));
-  const canVote = (status) => status.state === "voting" && !status.chunk_store_full;
+  const canVote = (status) => status.state === "voting" && !status.chunk_store_full && !status.lacks_time;
   const voting = members.filter((member) => isHeard(member) && canVote(member.status));
   const own = rows.get(ownId);
   const ready = mirrors.filter((mirror) => condition(mirror, mirror.id, here)[1] === "good").length;

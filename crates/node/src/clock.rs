@@ -1,0 +1,177 @@
+//! The machine's clocks, the operator's confirmation of them, and what the status says while they
+//! are doubted or off (rule T4).
+//!
+//! `tidelog clock confirm` puts a note with its own reading of both clocks into the data folder,
+//! which only the operator can write to. The note covers the readings of the next few seconds, and
+//! only while the wall clock is not set again. So one that a backup brings back confirms nothing.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::{fs, io, thread};
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tidelog_api::Status;
+use tidelog_core::Timestamp;
+use tidelog_protocol::{ClockDoubt, ClockReading, Summary, VotingState};
+use tokio::task::spawn_blocking;
+
+use crate::Config;
+use crate::status::StatusBoard;
+
+const NOTE: &str = "clock-confirmed";
+/// For how long a note covers the clock, and so for how long the command waits for the validator.
+const VALID_FOR: Duration = Duration::from_secs(20);
+/// The wall clock may be adjusted by this much meanwhile.
+const TOLERANCE: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A doubt that the peers end within a few round trips is not logged.
+const LOG_AFTER: Duration = Duration::from_secs(3);
+/// A clock that is this far from its peers' makes votes wait, and is close to making them fail.
+const OFF_MS: u64 = 1000;
+
+/// One look at both clocks, at which the operator has found the wall clock right.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Confirmation {
+    wall: Timestamp,
+    uptime: Duration,
+}
+
+impl Confirmation {
+    pub fn covers(&self, reading: &ClockReading) -> bool {
+        reading.uptime.checked_sub(self.uptime).is_some_and(|age| {
+            let expected = self.wall.plus(age);
+            age <= VALID_FOR && expected.unix_time().abs_diff(reading.wall.unix_time()) <= TOLERANCE
+        })
+    }
+}
+
+/// The uptime includes any time for which the machine was suspended, so waking up is no step of
+/// its clock.
+pub(crate) fn read() -> ClockReading {
+    #[cfg(target_os = "linux")]
+    let uptime = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let uptime = clock_gettime(ClockId::Monotonic);
+    ClockReading {
+        wall: Timestamp::at(UNIX_EPOCH.elapsed().unwrap_or_default()),
+        uptime: uptime.try_into().unwrap_or_default(),
+        is_confirmed: false,
+    }
+}
+
+/// Tells the validator that runs with `config` that this machine's wall clock is right. Returns the
+/// time that was confirmed, or `None` if no validator has taken the confirmation.
+pub fn confirm_clock(config: &Config) -> io::Result<Option<Timestamp>> {
+    let (path, ClockReading { wall, uptime, .. }) = (config.data().join(NOTE), read());
+    fs::write(&path, serde_json::to_vec(&Confirmation { wall, uptime })?)?;
+    // The validator's user must be able to read what root has written, whatever root's umask is.
+    let readable = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+    _ = fs::set_permissions(&path, readable);
+    while path.try_exists()? {
+        if read().uptime > uptime + VALID_FOR {
+            return fs::remove_file(&path).map(|()| None);
+        }
+        thread::sleep(LOOK_EVERY / 5);
+    }
+    Ok(Some(wall))
+}
+
+fn read_note(path: &Path) -> Option<Confirmation> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
+/// Passes the operator's notes on to ordering, and deletes each once the clock is believed.
+pub(crate) async fn take_confirmations(config: Arc<Config>, board: Arc<StatusBoard>) {
+    loop {
+        let path = config.data().join(NOTE);
+        let (note, path) = match spawn_blocking(move || (read_note(&path), path)).await {
+            Ok((note, path)) => (note.filter(|it| it.covers(&read())), path),
+            Err(_) => return,
+        };
+        if note.is_some() {
+            board.confirmation.send_replace(note);
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+        if let Some(note) = note
+            && board.summary().is_some_and(|it| it.clock_doubt.is_none())
+        {
+            tracing::info!("its operator has confirmed its clock, which showed {}", note.wall);
+            _ = spawn_blocking(move || fs::remove_file(path)).await;
+        }
+    }
+}
+
+/// Logs when the clock begins and ceases to be doubted or off.
+pub(crate) async fn log_troubles(board: Arc<StatusBoard>) {
+    let (mut was_well_at, mut is_logged) = (Instant::now(), false);
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let Some(trouble) = board.summary().as_ref().and_then(trouble) else {
+            if std::mem::take(&mut is_logged) {
+                tracing::info!("its clock is in order again");
+            }
+            was_well_at = Instant::now();
+            continue;
+        };
+        if was_well_at.elapsed() >= LOG_AFTER && !std::mem::replace(&mut is_logged, true) {
+            tracing::warn!("{trouble}");
+        }
+    }
+}
+
+/// Until a validator votes, it may only be waiting for the blocks that vouch for its clock.
+fn doubt(summary: &Summary) -> Option<ClockDoubt> {
+    summary.clock_doubt.filter(|_| summary.state == VotingState::Voting)
+}
+
+/// What is wrong with the clock, and what to do about it.
+fn trouble(summary: &Summary) -> Option<String> {
+    let Some(ClockDoubt { wall, count, .. }) = doubt(summary) else {
+        let (ms, side) = match summary.clock_ahead_ms {
+            ms @ 0.. => (ms.unsigned_abs(), "ahead of"),
+            ms => (ms.unsigned_abs(), "behind"),
+        };
+        let seconds = ms as f64 / 1000.0;
+        return (ms >= OFF_MS)
+            .then(|| format!("its clock is {seconds:.1} s {side} its peers' clocks: check NTP"));
+    };
+    let against = match (count, summary.time) {
+        (Some(count), _) => format!("it has counted to {count}"),
+        (None, Some(time)) => format!("the log has reached {time}"),
+        (None, None) => "nothing vouches for that".into(),
+    };
+    Some(format!(
+        "it doubts its clock, which shows {wall} though {against}: correct the clock, or if it is \
+         right, run `tidelog clock confirm --config FILE`"
+    ))
+}
+
+pub(crate) fn describe(summary: &Summary, status: &mut Status, details: &mut Vec<String>) {
+    status.clock_in_doubt = doubt(summary).is_some();
+    status.lacks_time = doubt(summary).is_some_and(|it| it.count.is_none());
+    status.clock_ahead_ms = summary.clock_ahead_ms;
+    details.extend(trouble(summary));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_confirmation_covers_no_other_boot_no_later_setting_and_no_later_minute() {
+        let (wall, uptime) =
+            (Timestamp::at(Duration::from_secs(1 << 30)), Duration::from_secs(500));
+        let covers = |wall_s, uptime_s| {
+            let [later, uptime_now] = [wall_s, uptime_s].map(Duration::from_secs);
+            let reading =
+                ClockReading { wall: wall.plus(later), uptime: uptime_now, is_confirmed: false };
+            Confirmation { wall, uptime }.covers(&reading)
+        };
+        assert!(covers(0, 500) && covers(10, 510));
+        assert!(!covers(0, 20), "the machine has booted, with its clock where it was");
+        assert!(!covers(3600, 501), "the clock has been set since");
+        assert!(!covers(60, 560), "the note is old");
+    }
+}
