@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Args, Command, FromArgMatches};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tidelog_core::{Cluster, read_text};
@@ -24,12 +26,11 @@ const SILENCE: Duration = Duration::from_secs(5);
 const PROBES: u32 = 3;
 /// A receipt holds its transaction and the pages around it, in base64.
 const MOST_ANSWER_BYTES: usize = 64 << 20;
-const VARIABLE: &str = "TIDELOG_GATEWAY";
 
 #[derive(clap::Args)]
-pub(super) struct Address {
+struct Flags {
     /// The gateway through which to pay [default: the one that `tidelog dev` starts]
-    #[arg(long, env = VARIABLE, value_name = "URL")]
+    #[arg(long, env = "TIDELOG_GATEWAY", value_name = "URL")]
     gateway: Option<String>,
     /// A file that holds the token which that gateway asks for
     #[arg(long, env = "TIDELOG_GATEWAY_TOKEN_FILE", value_name = "FILE")]
@@ -39,10 +40,33 @@ pub(super) struct Address {
     gateway_ca: Option<PathBuf>,
 }
 
-impl Address {
-    /// Whether this command names a gateway, beyond what the shell names for all commands.
-    pub fn is_named(&self) -> bool {
-        self.gateway.is_some() && self.gateway != std::env::var(VARIABLE).ok()
+/// How to reach a gateway.
+pub(super) struct Address {
+    flags: Flags,
+    /// Whether the command line names a gateway, beyond what the shell names for all commands.
+    pub is_named: bool,
+}
+
+impl FromArgMatches for Address {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let own = Flags::augment_args(Command::new(""));
+        let mut sources = own.get_arguments().map(|it| matches.value_source(it.get_id().as_str()));
+        let is_named = sources.any(|it| it == Some(ValueSource::CommandLine));
+        Ok(Self { flags: Flags::from_arg_matches(matches)?, is_named })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|new| *self = new)
+    }
+}
+
+impl Args for Address {
+    fn augment_args(command: Command) -> Command {
+        Flags::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Flags::augment_args_for_update(command)
     }
 }
 
@@ -66,6 +90,7 @@ struct Attempts {
 impl Gateway {
     /// It gives up on a call after `patience`.
     pub fn new(address: Address, cluster: &Cluster, patience: Duration) -> Result<Self> {
+        let address = address.flags;
         let read = |path: &PathBuf| {
             read_text(path).with_context(|| format!("cannot read {}", path.display()))
         };

@@ -49,9 +49,9 @@ impl Terms {
     pub(super) fn are_given(&self) -> Result<bool> {
         let are_given = self.key.is_some() || !self.topics.is_empty();
         ensure!(
-            are_given || !self.address.is_named(),
+            are_given || !self.address.is_named,
             "without --key or --topic this is no payment, and would not go through the gateway\n\
-             remedy: add --key, or leave out --gateway to send plain bytes to a validator"
+             remedy: add --key, or leave out the --gateway flags to send plain bytes to a validator"
         );
         Ok(are_given)
     }

@@ -141,19 +141,28 @@ fn a_gateway_that_is_named_for_plain_bytes_is_not_passed_over_in_silence() {
     let refusal = cluster.refusal(&["submit", "pay bob 10", "--gateway", url]);
     assert!(refusal.contains("add --key"), "{refusal}");
 
-    // The variable also stands in the shells of those who send plain bytes.
+    // The variables also stand in the shells of those who send plain bytes.
     let mut plain = cluster.command(&["submit", "note", "--timeout", "120"]);
+    plain.env("TIDELOG_GATEWAY_TOKEN_FILE", "token").env("TIDELOG_GATEWAY_CA", "ca.pem");
     assert!(plain.env("TIDELOG_GATEWAY", url).output().unwrap().status.success());
     assert_eq!(cluster.log(0).len(), 1);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_flag_that_repeats_the_variable_names_a_gateway_too() {
-    let (cluster, url) = (Cluster::created(4), "http://127.0.0.1:1");
-    let mut submit = cluster.command(&["submit", "pay bob 10", "--gateway", url, "--timeout", "1"]);
-    let said = submit.env("TIDELOG_GATEWAY", url).output().unwrap().stderr;
-    assert!(String::from_utf8(said).unwrap().contains("add --key"), "known issue: it sends them");
+    let cluster = Cluster::created(4);
+    for (flag, variable, value) in [
+        ("--gateway", "TIDELOG_GATEWAY", "http://127.0.0.1:1"),
+        ("--gateway-token-file", "TIDELOG_GATEWAY_TOKEN_FILE", "token"),
+        ("--gateway-ca", "TIDELOG_GATEWAY_CA", "ca.pem"),
+    ] {
+        let mut submit = cluster.command(&["submit", "pay bob 10", flag, value, "--timeout", "1"]);
+        let alone = submit.output().unwrap().stderr;
+        let beside_the_variable = submit.env(variable, value).output().unwrap().stderr;
+        for said in [alone, beside_the_variable].map(|it| String::from_utf8(it).unwrap()) {
+            assert!(said.contains("add --key"), "{flag}: {said}");
+        }
+    }
 }
 
 #[test]
