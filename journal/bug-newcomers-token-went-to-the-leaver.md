@@ -58,11 +58,21 @@ A port hashes the whole text, so nodes and clients of 0.3.0 take such a token as
 | Check a URL in `--via` too. | A newcomer may have its leaver's address, and `charter update` could then reach no locked port. A URL is not looked up in the file. |
 | Have a newcomer's port refuse other tokens, which would make a leaked one worthless. | Clients of newcomers under 0.3.0 would be locked out at the upgrade. |
 
-## What is left
+## The second fix
 
-A token that was made in another way names no node, and behaves as before. So does every token in a client of 0.3.0.
+That left the tokens that were made in another way. They name no node, so no client can know where they may go. We took up the last option above after all: every node but a founding validator admits only tokens that name one of its own keys.
+A stale cluster file then leaks only a token that opens nothing. The earlier release's changelog has already told operators to replace such tokens, which answers the objection.
+
+| option | why not |
+| --- | --- |
+| Have clients refuse every token without a key. | Founders' tokens have never leaked this way, since nobody held their seats before them, and a client of an earlier release would still show it. |
+| Have founders refuse them too. | The same: it would lock clients out for no gain. |
+| Spare the mirrors of the founding file. | Before the first charter, members add and remove mirrors by editing that file, so a name can pass from one to another. |
+| Refuse such an entry when the configuration is loaded. | The entry has only the token's hash. So the port looks at each request's token, and its 401 names `tidelog token`. |
+
+A client of 0.3.0 does not look at a token's key, and can still show a newcomer's token to the leaver.
 
 ## Tests
 
 `a_seats_former_holder_is_not_shown_a_newcomers_token`, `a_newcomer_is_not_shown_its_leavers_token` and `a_new_token_opens_its_own_node_and_is_refused_for_any_other`.
-`a_seats_former_holder_is_not_shown_a_token_that_names_no_node` is expected to fail.
+`a_newcomer_and_a_mirror_refuse_a_listed_token_that_another_node_can_have_been_shown` has replaced an expected failure which asked the client to know the unknowable.

@@ -32,6 +32,11 @@ def enrol(world, *flags) -> tuple[int, str]:
     file = operate(world, "charter", "enrol", name, "--cluster", world.cluster, *words, *flags)
     mount(world.data(node))
     world.configure(node, None, "--mirror" in flags)
+    if world.token_holders:
+        # Its port admits only tokens that begin with its key.
+        made = operate(world, "token", "--config", world.config(node))
+        world.token_prefixes[node] = made.partition(".")[0] + "."
+        world.configure(node, None, "--mirror" in flags)
     return node, file
 
 
@@ -107,7 +112,7 @@ class Charter:
         def is_noted():
             path = f"/v1/handovers?from_epoch={self.epoch - 1}"
             for node in world.honest:
-                page = get(PORT + node, path, headers=world.auth, timeout=2)
+                page = get(PORT + node, path, headers=world.auth(node), timeout=2)
                 if page and page["handovers"]:
                     world.note("handover", proof=page["handovers"][0]["proof"])
                     return True

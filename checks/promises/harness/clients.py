@@ -47,7 +47,7 @@ def sample_receipt(world, name: str, answer: dict, account=None):
 def submit(world, node, name, size, compact=False, timeout=20) -> dict:
     """The answer, which is empty unless the transaction was saved."""
     sent, path = world.now(), "/v1/transactions" + "?receipt=compact" * compact
-    status, text = call(PORT + node, path, body(name, size), world.auth, timeout)
+    status, text = call(PORT + node, path, body(name, size), world.auth(node), timeout)
     answer = json.loads(text) if status == 200 else {}
     if size < 1000:
         sample_receipt(world, name, answer)
@@ -107,7 +107,7 @@ def streamer(world, dice, node, prefix, each=4, size=2000, pause=0.1, token=None
     for turn in turns(world, pause):
         with suppress(OSError):
             if not stream or not stream.is_open:
-                stream = Stream(PORT + node, SUBMIT, token or world.token)
+                stream = Stream(PORT + node, SUBMIT, world.token_at(node, token))
                 threading.Thread(target=listen, args=[stream], daemon=True).start()
             first = turn * each
             world.note("streamed", node=node, prefix=prefix, first=first, count=each, size=size)
@@ -161,7 +161,7 @@ def read(
     if is_gateway and unsigned:
         path, view = f"{path}&unsigned=true", "gateway, unsigned"
     current_at = world.now() if current else None
-    if page := get(port, path, headers={} if is_gateway else world.auth, timeout=timeout):
+    if page := get(port, path, headers={} if is_gateway else world.auth(source), timeout=timeout):
         slots, ends = checksums(page["entries"]), (page["next"], page["retrieved"])
         note_read(world, view, source, start, slots, topic, current_at, *ends)
         note_times(world, source, page["entries"])
@@ -171,7 +171,7 @@ def read(
 def read_batches(world, node, start, limit, log: Log | None = None) -> dict | None:
     """One page of the log as it is, with its headers and marks, which it adds to `log`."""
     path = f"/v1/log?from={start}&limit={limit}&proofs=true"
-    if not (page := get(PORT + node, path, headers=world.auth, timeout=15)):
+    if not (page := get(PORT + node, path, headers=world.auth(node), timeout=15)):
         return None
     rows, headers, marks, blocks, unclean = [], {}, {}, {}, set()
     for slot, it in enumerate(page.get("proofs", []), start):
@@ -315,7 +315,7 @@ def verify(world, receipt: dict) -> dict | None:
 
 def try_receipt(world, node, slot, index) -> dict | None:
     """Returns it if it verifies. The judge knows whether that position must have one, or none."""
-    receipt = get(PORT + node, f"/v1/receipts/{slot}/{index}", headers=world.auth)
+    receipt = get(PORT + node, f"/v1/receipts/{slot}/{index}", headers=world.auth(node))
     said = receipt and verify(world, receipt)
     where = {"slot": slot, "index": index}
     world.note("verified", passes=bool(said), payer=said and said.get("payer"), **where)

@@ -11,10 +11,14 @@ def bearer(token: str | None) -> dict:
     return {"Authorization": f"Bearer {token}"} if token else {}
 
 
-def listed_client(name: str, rights=("submit", "read"), certificate: Path | None = None) -> str:
-    """Settings that admit a client with this certificate, or else one whose token is its name."""
+def listed_client(
+    name: str, rights=("submit", "read"), certificate: Path | None = None, token: str | None = None
+) -> str:
+    """Settings that admit a client with this certificate or token. By default its token is its name."""
     kind = "certificate" if certificate else "token"
-    secret = ssl.PEM_cert_to_DER_cert(certificate.read_text()) if certificate else name.encode()
+    secret = (token or name).encode()
+    if certificate:
+        secret = ssl.PEM_cert_to_DER_cert(certificate.read_text())
     proof = f'{kind}_sha256 = "{hashlib.sha256(secret).hexdigest()}"'
     return f'[[port.clients]]\nname = "{name}"\nrights = {list(rights)}\n{proof}\n'
 

@@ -15,7 +15,9 @@ def forger(world, dice, nodes):
     for number in clients.turns(world, 0.3):
         node = dice.choice(world.mirrors or nodes)
         start = max(0, world.status(node).get("retrieved", 0) - dice.choice([20, 500]))
-        page = get(PORT + node, f"/v1/log?from={start}&limit=200", headers=world.auth, timeout=2)
+        page = get(
+            PORT + node, f"/v1/log?from={start}&limit=200", headers=world.auth(node), timeout=2
+        )
         if not page or not (seen := [it for it in page["entries"] if it.get("payer")]):
             continue
         it = dice.choice(seen)
@@ -23,7 +25,8 @@ def forger(world, dice, nodes):
         victim = Envelope(it["key"].encode(), topics, b64decode(it["data"]))
         forged = dice.choice(list(_forgeries(victim, number, dice)))
         world.note("forged", whole=crc32(forged))
-        call(PORT + dice.choice(nodes), "/v1/transactions", forged, world.auth, timeout=2)
+        node = dice.choice(nodes)
+        call(PORT + node, "/v1/transactions", forged, world.auth(node), timeout=2)
 
 
 def _forgeries(victim: Envelope, number: int, dice):

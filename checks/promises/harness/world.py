@@ -68,6 +68,8 @@ class World(Processes):
         self.ports, self.accounts = {}, {}
         # The token that validators want, and the words that come before their command.
         self.token, self.launcher = None, []
+        # The clients of `use_tls` that have a token, and how those begin at each node that is no founder.
+        self.token_holders, self.token_prefixes = [], {}
         # The line that gives validators a witness, and the nodes and gateways that run another release.
         self.witness, self.program_of = "witness.same_disk = true\n", {}
         # `nodes` has the validators by seat.
@@ -85,9 +87,13 @@ class World(Processes):
         os.environ["XDG_STATE_HOME"] = str(root / "state")
         threading.Thread(target=self._measure, daemon=True).start()
 
-    @property
-    def auth(self) -> dict:
-        return bearer(self.token)
+    def token_at(self, node: int, name: str | None = None) -> str | None:
+        """The token that the client of this name, or else the check itself, has at that node."""
+        name = name or self.token
+        return name and self.token_prefixes.get(node, "") + name
+
+    def auth(self, node: int) -> dict:
+        return bearer(self.token_at(node))
 
     @property
     def honest(self) -> list[int]:
@@ -134,8 +140,8 @@ class World(Processes):
         CERTIFICATES.update({PORT + node: port for node in self.everybody})
         self.token = "check"
         settings = f'[port]\ncertificate = "{port}"\nkey = "{port.with_suffix(".key")}"\n'
-        settings += listed_client("firm", certificate=firm)
-        return settings + "".join(map(listed_client, [self.token, *tokens]))
+        self.token_holders = [self.token, *tokens]
+        return settings + listed_client("firm", certificate=firm)
 
     def found(self, settings="", quota=(), vote_only=(), port_mb=OPEN_PORT_MB, before_start=None):
         """Starts a new cluster's validators. `settings` go into each configuration."""
@@ -179,6 +185,8 @@ class World(Processes):
         for peer in [it for it in self.everybody if it != node]:
             text += f'{peer} = "{_address(node, peer)}:{PEER_PORT + peer}"\n'
         text += self.settings
+        for name in self.token_holders:
+            text += listed_client(name, token=self.token_at(node, name))
         # Those addresses are this machine's, but a validator cannot tell.
         if "[witness]" in text:
             text = text.replace("[witness]\n", "[witness]\nsame_disk = true\n")
@@ -258,7 +266,7 @@ class World(Processes):
         self.note("spoilt", node=node)
 
     def status(self, node: int) -> dict:
-        return get(PORT + node, "/v1/status", headers=self.auth, timeout=2) or {}
+        return get(PORT + node, "/v1/status", headers=self.auth(node), timeout=2) or {}
 
     def watch(self, node: int):
         """From now on this validator's status goes into the record."""

@@ -210,11 +210,11 @@ def one_reader(world):
         world.restart(*others)
 
     def refuses_reads(node):
-        return call(PORT + node, "/v1/log", None, world.auth)[0] == 421
+        return call(PORT + node, "/v1/log", None, world.auth(node))[0] == 421
 
     def proves(slot, index):
         page = clients.read_batches(world, reader, slot, 1)
-        receipt = get(PORT + reader, f"/v1/receipts/{slot}/{index}", headers=world.auth)
+        receipt = get(PORT + reader, f"/v1/receipts/{slot}/{index}", headers=world.auth(reader))
         if receipt:
             world.note("receipt", receipt=receipt, slot=slot, index=index)
         words = "read", "--cluster", world.cluster, "--via", reader, "--from", slot, "--limit", 1
@@ -264,7 +264,7 @@ def no_descriptors(world):
             return probe.connect_ex(("127.0.0.1", PORT + node)) == 0
 
     def says_so(connection):
-        connection.request("GET", "/v1/status", headers=world.auth)
+        connection.request("GET", "/v1/status", headers=world.auth(connection.port - PORT))
         return b"Too many open files" in connection.getresponse().read()
 
     # They can take no new connection below.

@@ -321,8 +321,8 @@ def expulsion(world):
     start_load(world)
 
     def answers() -> set[int]:
-        token = bearer(f"node-{liar}")
-        return {call(PORT + it, "/v1/log?from=0&limit=1", headers=token)[0] for it in world.honest}
+        tokens = {it: bearer(world.token_at(it, f"node-{liar}")) for it in world.honest}
+        return {call(PORT + it, "/v1/log?from=0&limit=1", None, tokens[it])[0] for it in tokens}
 
     assert answers() == {200}
     lies = "Equivocate", "Withhold", "BadChunks", "Stall", "Replay", "HideDecision"

@@ -75,7 +75,7 @@ def reload(world):
 
 def _use_a_key_twice(world):
     def reports():
-        metrics = [call(PORT + node, "/metrics", None, world.auth)[1] for node in NODES]
+        metrics = [call(PORT + node, "/metrics", None, world.auth(node))[1] for node in NODES]
         return [re.search(rb"(?m)^tidelog_member_key_used_twice\S* 1", it) for it in metrics]
 
     twin = world.config(0).with_name("twin.toml")

@@ -9,6 +9,7 @@ mod handovers;
 mod health;
 mod receipts;
 mod time;
+mod token;
 mod topics;
 
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated")]
@@ -20,6 +21,7 @@ pub use convert::{Malformed, account, digest, digests, kind, path, present};
 pub use footprint::{Footprint, decode_bounded, footprint_limit};
 pub use generated::*;
 pub use time::minute;
+pub use token::{key_in_token, token_for};
 
 /// The schema in protobuf's own encoding, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

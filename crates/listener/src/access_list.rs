@@ -52,6 +52,8 @@ struct State<R> {
     limit: usize,
     shares: Shares,
     clients: HashMap<Credential, Arc<Client<R>>>,
+    /// A token that fails this counts as not shown, even if it is listed.
+    token_filter: Box<dyn Fn(&str) -> bool + Send>,
     newcomers: Unrecognised,
     strangers: Unrecognised,
     /// By their numbers.
@@ -77,6 +79,7 @@ impl<R: Role> AccessList<R> {
             limit: connections,
             shares: Shares::default(),
             clients,
+            token_filter: Box::new(|_| true),
             newcomers,
             strangers,
             recognised,
@@ -108,6 +111,11 @@ impl<R: Role> AccessList<R> {
     /// Changes the clients alone. If they are too many, each has fewer connections.
     pub fn set_clients(&self, clients: Vec<Entry<R>>) {
         self.apply(Access { tls: self.tls(), clients });
+    }
+
+    /// From the next request on, admits only those of the listed tokens that pass `filter`.
+    pub fn set_token_filter(&self, filter: impl Fn(&str) -> bool + Send + 'static) {
+        self.state.lock().token_filter = Box::new(filter);
     }
 
     /// Holds no more than so many `connections` from now on, nor more than it was made with. If that fails, nothing changes.
@@ -193,10 +201,10 @@ impl<R: Role> AccessList<R> {
         certificate: Option<Digest>,
         request: &Request<impl Sized>,
     ) -> Result<Arc<Client<R>>, Denial> {
-        let token =
-            bearer(request.headers()).map(|token| Credential::Token(Digest::of(token.as_bytes())));
-        let shown = [token, certificate.map(Credential::Certificate), Some(Credential::None)];
+        let token = bearer(request.headers()).map(|token| (token, Digest::of(token.as_bytes())));
         let mut state = self.state.lock();
+        let token = token.filter(|it| (state.token_filter)(it.0)).map(|it| Credential::Token(it.1));
+        let shown = [token, certificate.map(Credential::Certificate), Some(Credential::None)];
         let listed = |credential| Some((credential, state.clients.get(&credential)?.clone()));
         let (credential, client) =
             shown.into_iter().flatten().find_map(listed).ok_or(Denial::Unknown)?;

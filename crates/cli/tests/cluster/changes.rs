@@ -59,9 +59,14 @@ impl Cluster {
         Process(command.spawn().unwrap())
     }
 
+    /// The client port of the newcomer with this `rank`, which is its seat if it replaces a founder.
+    pub fn newcomer_port(&self, rank: u16) -> u16 {
+        self.spare_port() + 10 + 2 * rank
+    }
+
     /// Makes the folder of the newcomer with this `rank`, and returns its client port.
     fn enrol(&self, name: &str, rank: u16, flags: &[&str]) -> u16 {
-        let port = self.spare_port() + 10 + 2 * rank;
+        let port = self.newcomer_port(rank);
         let (client, peer) =
             (format!("http://127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1));
         self.charter(&[&["enrol", name, "--peer", &peer, "--client", &client], flags].concat());

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use tidelog_core::Digest;
 use tidelog_node::config::KeyFile;
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, get, until};
 
 /// A validator and a mirror.
 const LOCKED: [usize; 2] = [2, 4];
@@ -36,9 +36,16 @@ fn assert_out(cluster: &Cluster, node: usize, token: &str) {
     assert!(by_grpc.contains("Bearer TOKEN"), "{by_grpc}");
 }
 
-fn assert_out_also_after_a_restart(cluster: &mut Cluster, tokens: &[&str]) {
+/// A token for `node` that stays the same for each client's `name`.
+fn token_at(cluster: &Cluster, node: usize, name: &str) -> String {
+    let made = cluster.ok(&["token", "--config", &cluster.config(node)]);
+    format!("{}.{name}", made.split_once('.').unwrap().0)
+}
+
+fn assert_out_also_after_a_restart(cluster: &mut Cluster, names: &[&str]) {
     for node in LOCKED {
-        for token in tokens {
+        let tokens = Vec::from_iter(names.iter().map(|name| token_at(cluster, node, name)));
+        for token in &tokens {
             until("it is out", || ask(cluster.client_port(node), token, "GET /v1/status") == 401);
             assert_out(cluster, node, token);
         }
@@ -53,10 +60,10 @@ fn assert_out_also_after_a_restart(cluster: &mut Cluster, tokens: &[&str]) {
 #[test]
 fn whoever_is_revoked_is_out_at_validators_and_mirrors_and_after_restarts() {
     let mut cluster = Cluster::created_with_mirrors(4, 2);
-    let entry = |name: &str| {
+    let entry = |cluster: &Cluster, node, name: &str| {
         let member =
             name.strip_prefix("of-").map(|it| format!("member = '{it}'")).unwrap_or_default();
-        let hash = Digest::of(name.as_bytes());
+        let hash = Digest::of(token_at(cluster, node, name).as_bytes());
         format!(
             "\n[[port.clients]]\nname = '{name}'\n{member}\ntoken_sha256 = '{hash}'\nrights = ['submit', 'read']\n"
         )
@@ -65,7 +72,7 @@ fn whoever_is_revoked_is_out_at_validators_and_mirrors_and_after_restarts() {
     let all = [&by_charter[..], &["auditor", "last"]].concat();
     for node in LOCKED {
         let path = cluster.path(&cluster.config(node));
-        let list = String::from_iter(all.iter().map(|it| entry(it)));
+        let list = String::from_iter(all.iter().map(|it| entry(&cluster, node, it)));
         fs::write(&path, fs::read_to_string(&path).unwrap() + &list).unwrap();
     }
     cluster.start(2);
@@ -73,8 +80,9 @@ fn whoever_is_revoked_is_out_at_validators_and_mirrors_and_after_restarts() {
     assert!(cluster.get(2, "/readyz").1.contains("tells its clients why"));
     [0, 1, 3, 4].into_iter().for_each(|node| cluster.start(node));
     (0..5).for_each(|node| cluster.until_ready(node));
-    for (node, token) in LOCKED.into_iter().flat_map(|node| all.iter().map(move |it| (node, it))) {
-        assert_eq!(ask(cluster.client_port(node), token, "GET /v1/status"), 200, "{token}");
+    for (node, name) in LOCKED.into_iter().flat_map(|node| all.iter().map(move |it| (node, it))) {
+        let token = token_at(&cluster, node, name);
+        assert_eq!(ask(cluster.client_port(node), &token, "GET /v1/status"), 200, "{token}");
     }
 
     let port = cluster.spare_port();
@@ -91,7 +99,9 @@ fn whoever_is_revoked_is_out_at_validators_and_mirrors_and_after_restarts() {
 
     for revoked in [&all[..7], &all[7..]] {
         for node in LOCKED {
-            revoked.iter().for_each(|name| cluster.edit(&cluster.config(node), &entry(name), ""));
+            revoked.iter().for_each(|name| {
+                cluster.edit(&cluster.config(node), &entry(&cluster, node, name), "")
+            });
             cluster.signal(node, Signal::HUP);
         }
         assert_out_also_after_a_restart(&mut cluster, &revoked[revoked.len() - 1..]);
@@ -100,7 +110,7 @@ fn whoever_is_revoked_is_out_at_validators_and_mirrors_and_after_restarts() {
     fs::remove_dir_all(cluster.data(4)).unwrap();
     cluster.start(4);
     until("it listens on a new disk", || cluster.get(4, "/livez").0 == 200);
-    assert_out(&cluster, 4, "last");
+    assert_out(&cluster, 4, &token_at(&cluster, 4, "last"));
 }
 
 /// Drafts `next.charter` with a new coin and no key of `payer-0`, and has all four validators approve it.
@@ -236,6 +246,38 @@ fn a_new_token_opens_its_own_node_and_is_refused_for_any_other() {
         until("it answers", || cluster.run(&status(name), b"").status.success());
         assert!(cluster.refusal(&status("1")).contains(&format!("the token is for {name}")));
     }
+}
+
+#[test]
+fn a_newcomer_and_a_mirror_refuse_a_listed_token_that_another_node_can_have_been_shown() {
+    let mut cluster = Cluster::mirrored(1);
+    // A client with the founders' file shows the first two to the leaver.
+    let others = ["bare".into(), token_at(&cluster, 3, "leaver"), token_at(&cluster, 0, "founder")];
+    cluster.replace(3);
+    let newcomer = "new-3/node.toml";
+    for (node, config, port) in [
+        (0, cluster.config(0), cluster.client_port(0)),
+        (3, newcomer.into(), cluster.newcomer_port(3)),
+        (4, cluster.config(4), cluster.client_port(4)),
+    ] {
+        let own = cluster.ok(&["token", "--config", &config]).trim().to_owned();
+        let list = String::from_iter(others.iter().chain([&own]).map(|token| {
+            let hash = Digest::of(token.as_bytes());
+            format!("[[port.clients]]\nname = 'ops'\nrights = ['read']\ntoken_sha256 = '{hash}'\n")
+        }));
+        cluster.edit(&config, "[listen]", &(list + "[listen]"));
+        cluster.signal(node, Signal::HUP);
+        until("it is locked", || get(port, "/v1/status").0 == 401);
+        assert_eq!(ask(port, &own, "GET /v1/status"), 200);
+        for token in &others {
+            let is_founder = node == 0;
+            assert_eq!(ask(port, token, "GET /v1/status"), if is_founder { 200 } else { 401 });
+        }
+    }
+    cluster.kill(4);
+    cluster.start(4);
+    until("it listens", || cluster.get(4, "/livez").0 == 200);
+    assert_out(&cluster, 4, "bare");
 }
 
 #[test]

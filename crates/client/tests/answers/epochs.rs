@@ -359,15 +359,6 @@ async fn a_newcomer_is_not_shown_its_leavers_token() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_seats_former_holder_is_not_shown_a_token_that_names_no_node() {
-    let cluster = ChangingCluster::start(1);
-    let credentials = Credentials { token: Some("newcomer".into()), ..Credentials::default() };
-    cluster.client(0, Options { credentials, ..Options::default() }).receipt(NOTE).await.unwrap();
-    assert!(!cluster.nodes[0].lock().has_seen_token, "known issue: its file names the leaver");
-}
-
-#[tokio::test]
 async fn an_idle_client_that_keeps_up_outlives_every_founder() {
     let cluster = ChangingCluster::start(0);
     let client = cluster.client(0, Options::default());

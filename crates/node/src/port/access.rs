@@ -57,6 +57,7 @@ impl Admission {
         // There must be room for every entry, since a charter may admit those that wait for their members.
         let list =
             AccessList::new(Access { tls, clients: listed(config, quota, |_| true) }, connections)?;
+        list.set_token_filter(members.token_filter());
         let sources = Sources { config: config.clone(), members, is_open: !config.is_locked() };
         list.set_clients(sources.clients(config, quota));
         Ok(Self { list, quota, sources: Mutex::new(sources) })
@@ -83,6 +84,7 @@ impl Admission {
     /// This cannot fail, so that nothing keeps a former member's clients in.
     pub(super) fn set_members(&self, members: Members) {
         let mut sources = self.sources.lock();
+        self.list.set_token_filter(members.token_filter());
         sources.members = members;
         self.list.set_clients(sources.clients(&sources.config, self.quota));
     }

@@ -1,4 +1,5 @@
-//! Which of the listed clients have lost their access together with their member.
+//! Which of the listed clients the charters keep out: those of a former member, and those whose token
+//! was not made for this node.
 //!
 //! A node's key opens no client port. But an expelled firm's gateways and tools are listed at every other firm's, and
 //! it must not take each of those operators to lock them out.
@@ -6,15 +7,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidelog_core::{Charter, Cluster, NodeId};
+use tidelog_api::key_in_token;
+use tidelog_core::{Charter, Cluster, Digest, NodeId};
 
 use super::config::ClientEntry;
 
-/// The names of the validators, mirrors and payers.
+/// The names of the validators, mirrors and payers, and this node's place among them.
 #[derive(Default)]
 pub struct Members {
     present: BTreeSet<String>,
     former: BTreeSet<String>,
+    /// Every signing key that this node has had, in hex, unless it is a founding validator.
+    own_keys: Option<BTreeSet<String>>,
 }
 
 impl Members {
@@ -40,13 +44,29 @@ impl Members {
             names.insert(payer.name.clone());
         }
         let own = coming.into_iter().flat_map(|it| it.terms().nodes()).filter(|it| it.0.id == me);
-        let chartered = charters.iter().flat_map(|it| it.terms().nodes()).chain(own).map(|it| it.0);
-        for node in chartered.chain(cluster.mirrors.iter().map(|it| &it.node)) {
+        let chartered = charters.iter().flat_map(|it| it.terms().nodes()).chain(own);
+        let mirrors = cluster.mirrors.iter().map(|it| (&it.node, &it.signing_key));
+        let mut own_keys = BTreeSet::new();
+        for (node, key) in chartered.chain(mirrors) {
+            own_keys.extend((node.id == me).then(|| Digest(*key).to_string()));
             let names =
                 if stay.contains(&node.id) { &mut members.present } else { &mut members.former };
             names.insert(node.operator.name.clone());
         }
+        let is_founder = charters[0].terms().seats.iter().any(|it| it.node.id == me);
+        members.own_keys = (!is_founder).then_some(own_keys);
         members
+    }
+
+    /// Which tokens this node may admit. A client with an old cluster file shows a token that names
+    /// no key to whoever had this node's seat, number or name before. So that must open nothing here.
+    pub(super) fn token_filter(&self) -> impl Fn(&str) -> bool + use<> {
+        let own_keys = self.own_keys.clone();
+        move |token| {
+            let is_own =
+                |keys: &BTreeSet<_>| key_in_token(token).is_some_and(|it| keys.contains(it));
+            own_keys.as_ref().is_none_or(is_own)
+        }
     }
 
     /// An entry that names its member is admitted only while that is one. Any other is, unless it has the name

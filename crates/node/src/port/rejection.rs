@@ -16,7 +16,10 @@ pub enum Rejection {
     Misframed,
     #[error("a transaction may have at most {MAX_TRANSACTION_BYTES} bytes")]
     TooLarge,
-    #[error("this port needs a client certificate or `Authorization: Bearer TOKEN` that it knows")]
+    #[error(
+        "this port needs a client certificate or `Authorization: Bearer TOKEN` that it knows. Unless \
+         it is a founding validator's, `tidelog token` must have made the token for this node"
+    )]
     Unknown,
     #[error("{0}")]
     Forbidden(String),

@@ -135,10 +135,13 @@ fn a_command_keeps_to_a_locked_mirror_only_with_its_token() {
     fs::write(cluster.path(ca), port.cert.pem()).unwrap();
     fs::write(cluster.path(".tidelog/mirror-4/port.key"), port.signing_key.serialize_pem())
         .unwrap();
-    fs::write(cluster.path("token"), "secret").unwrap();
-    let lock = "[port]\ncertificate = 'port.pem'\nkey = 'port.key'\n\
-        [[port.clients]]\nname = 'payee'\nrights = ['read']\n\
-        token_sha256 = '2bb80d537b1da3e38bd30361aa855686bde0eacd7162fef6a25fe97bf527a25b'\n[listen]";
+    let token = cluster.ok(&["token", "--config", MIRROR]);
+    fs::write(cluster.path("token"), &token).unwrap();
+    let hash = tidelog_core::Digest::of(token.trim().as_bytes());
+    let lock = &format!(
+        "[port]\ncertificate = 'port.pem'\nkey = 'port.key'\n\
+         [[port.clients]]\nname = 'payee'\nrights = ['read']\ntoken_sha256 = '{hash}'\n[listen]"
+    );
     cluster.edit(MIRROR, "[listen]", lock);
     let address = format!("://127.0.0.1:{}", cluster.client_port(4));
     cluster.edit(CLUSTER, &format!("http{address}"), &format!("https{address}"));
