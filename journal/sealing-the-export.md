@@ -54,9 +54,13 @@ The same pair of histories covers the other parts of the assumption in [guarante
 
 ## Costs and limits
 
-A first export and an upgrade each take one command, and tables without triggers now need it after a restore too. A write makes two more round trips than before.
+A first export and an upgrade each take one command, and tables without triggers now need it after a restore too. A write makes one more round trip than before.
+
+The guard for rows costs the server a `WHEN` clause for each row. A `COPY` of 500,000 rows of 250 bytes into PostgreSQL 15 took 1.37 to 1.97 s without guards (median 1.78), and 1.66 to 2.13 s with them (median 1.83).
+Those were five alternating runs of each on an overloaded machine, so they show only that the cost is not large.
 
 Two harmless things break the seal, and so cost a command: an `UPDATE` that moves a row between partitions, and a partition that is created in the moment between a write's check and its `COPY`, and gets rows from that.
+A restore of no rows that runs no statement, as from `pg_dump --inserts`, is the very same history as a `TRUNCATE`, and counts as one. So does an empty `COPY` into a partition that is younger than the seal.
 An owner who sets `tidelog.writing` by hand, or rewrites the guards' function, is not seen. The guards are against mistakes.
 
 ## Tests
