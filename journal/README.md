@@ -141,6 +141,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 
 | page | in short |
 | --- | --- |
+| [one-pool-of-tests](one-pool-of-tests.md) | All tests share one pool, longest first, and seeds yield to the tests with a real clock. Where the time of CI goes. |
 | [model-check](model-check.md) | Sorting runs view by view brings five views of agreement within reach. |
 | [simulator](simulator.md) | A scheduler that cheats, the bugs that it found, and the fork that it missed. |
 | [first-fuzzing-runs](first-fuzzing-runs.md) | Minutes of each target found one panic, on a stored block with a right checksum and a wrong shape. |
