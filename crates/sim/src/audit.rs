@@ -21,14 +21,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_core::{
     Batch, BlockNumber, Digest, DropReason, FullBlock, Leaf, Lease, OrderProof, Position, Slot,
-    ValidatorId, ValidatorSet, Verifier,
+    Timestamp, ValidatorId, ValidatorSet, Verifier,
 };
 use tidelog_protocol::retrieval::Entry;
 use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{CarryNews, Event, Refusal, Ticket};
 
 use crate::chains::Chains;
-use crate::clocks::WallClocks;
+use crate::clocks::{WallClocks, check_not_backdated};
 use crate::counting::Counting;
 use crate::truth::Epochs;
 
@@ -53,6 +53,8 @@ pub struct Outcome {
     own_copies: usize,
     /// How long the log was when it was handed in.
     floor: Slot,
+    /// The true time then.
+    sent: Timestamp,
     /// Its validator has since lost a disk, which may have held the only copy.
     excused: bool,
     /// Its validator has left, and has said that its disk is no longer needed.
@@ -115,7 +117,8 @@ impl Audit {
     /// Notes a transaction, which must be new to that validator, or with `None` a barrier.
     pub fn hand_in(&mut self, validator: ValidatorId, transaction: Option<Bytes>) -> Request {
         let number = self.outcomes.len();
-        self.outcomes.push(Outcome { validator, floor: self.ordered, ..Outcome::default() });
+        let (floor, sent) = (self.ordered, self.clocks.true_time());
+        self.outcomes.push(Outcome { validator, floor, sent, ..Outcome::default() });
         let repeated = transaction
             .and_then(|bytes| self.by_bytes.entry(bytes).or_default().insert(validator, number));
         assert_eq!(repeated, None, "the audit tells transactions apart by their bytes");
@@ -219,7 +222,7 @@ impl Audit {
         }
         agree("prefix", &mut self.blocks, block.number, block.hash());
         self.chains.on_block(full);
-        self.clocks.on_block(block);
+        self.clocks.on_block(full);
         if block.end_slot() > self.ordered {
             assert!(full.is_consistent(), "prefix: block {} is not its roots", block.number);
             self.ordered = block.end_slot();
@@ -288,6 +291,9 @@ impl Audit {
             outcome.positions.push(Position { slot, index });
             let is_own = outcome.validator == lane;
             outcome.own_copies += usize::from(is_own);
+            if is_own && !self.liars.contains(lane) && !self.clocks.was_late(lane.index()) {
+                check_not_backdated(&leaf, outcome.sent);
+            }
             let once = is_own && outcome.own_copies == 1 && outcome.refused.is_none();
             assert!(
                 once || outcome.excused || self.liars.contains(lane),

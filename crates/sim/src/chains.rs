@@ -6,6 +6,7 @@
 //! | kinds | a reader's leaf has another kind than the model gives its slot |
 //! | carried once | an honest lane orders a batch more often than it was sent there and not dropped |
 //! | pays once | two envelopes with one key count in an account |
+//! | deadlines | a payment with a deadline pays in a block that is unchecked or later, or readers give it another verdict |
 //! | true answers | a gateway gives a key another outcome than readers find |
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -15,11 +16,13 @@ use std::time::Duration;
 use tidelog_chain::{ContentHash, KeyHash, Link, Request};
 use tidelog_core::{
     Account, Batch, BlockNumber, ChainTip, CountedBatch, Counting, Digest, Envelope, FullBlock,
-    Header, KeyNumber, Leaf, PayerHeader, Position, Slot, SlotKind, ValidatorId, ValidatorSet,
-    Verifier,
+    Header, KeyNumber, Leaf, Meaning, PayerHeader, Position, Slot, SlotKind, Timestamp,
+    ValidatorId, ValidatorSet, Verifier,
 };
 
-/// Where a key was used, and what it has paid unless it was cancelled.
+use crate::clocks::check_not_backdated;
+
+/// Where a key was used, and what it has paid unless it was cancelled or has expired.
 pub(crate) type Outcome = (Position, Option<ContentHash>);
 
 pub(crate) struct Chains {
@@ -43,8 +46,27 @@ pub(crate) struct Chains {
     answered: BTreeSet<(Account, KeyHash, Position, Option<[u8; 16]>)>,
     /// When each key was first offered, and for how long the gateway that paid it was told to keep keys.
     promised: BTreeMap<(Account, KeyHash), (Duration, Duration)>,
+    /// The true time at which each key was first offered.
+    sent: BTreeMap<(Account, KeyHash), Timestamp>,
+    /// The accounts that have had a gateway with a late clock.
+    pub were_late: BTreeSet<Account>,
     /// How often each thing has happened that a history is meant to bring about.
     pub seen: BTreeMap<&'static str, u64>,
+}
+
+/// What rule T7 makes of an envelope in a counted slot, and the name of that.
+fn judge(account: Account, leaf: &Leaf, envelope: Envelope) -> (Option<Meaning>, &'static str) {
+    let time = leaf.time.exact();
+    match envelope.not_after() {
+        None if envelope.is_cancellation() => {
+            (Some(Meaning::Cancellation(account, envelope)), "cancelled-key")
+        }
+        Some(deadline) if time.is_some_and(|it| it.time > deadline) => {
+            (Some(Meaning::Expired(account, envelope)), "expired-key")
+        }
+        Some(_) if !time.is_some_and(|it| it.checked) => (None, "unchecked-deadline"),
+        _ => (Some(Meaning::Payment(account, envelope)), "paid-key"),
+    }
 }
 
 impl Chains {
@@ -56,6 +78,8 @@ impl Chains {
             later: BTreeMap::new(),
             taken_in: BTreeMap::new(),
             promised: BTreeMap::new(),
+            sent: BTreeMap::new(),
+            were_late: BTreeSet::new(),
             liars,
             signed,
             stolen,
@@ -176,6 +200,9 @@ impl Chains {
         let mut others = verifier.sizes().all().filter(|it| *it != counting.thresholds);
         let is_outdated =
             others.any(|thresholds| header.is_signed(&Counting { thresholds, ..counting }));
+        // Nor does a batch count that has the format of another protocol.
+        let is_outdated =
+            is_outdated || part.context.is_some() != verifier.rules().protocol.has_timestamps();
         let tip = self.tip(part.account);
         let (counts, what) = match tip {
             _ if !is_own && !is_thiefs => (false, "forged-batch"),
@@ -197,17 +224,39 @@ impl Chains {
     pub fn on_batch(&mut self, leaf: &Leaf, batch: &Batch) {
         let Some(account) = leaf.kind.account() else { return };
         for (index, bytes) in (0..).zip(batch.transactions()) {
-            let Some(envelope) = Envelope::parse(batch.bytes().slice_ref(bytes)) else { continue };
-            let (is_paid, request) = (!envelope.is_cancellation(), Request::new(envelope));
+            let bytes = batch.bytes().slice_ref(bytes);
+            let Some(envelope) = Envelope::parse(bytes.clone()) else { continue };
+            let (meaning, what) = judge(account, leaf, envelope.clone());
+            let found = Meaning::of(leaf.kind, leaf.time, &bytes);
+            assert_eq!(found, meaning, "deadlines: {leaf:?}");
+            self.note(what);
+            let Some(meaning) = meaning else { continue };
+            let (is_paid, request) =
+                (matches!(meaning, Meaning::Payment(..)), Request::new(envelope));
             let outcome = (Position { slot: leaf.slot, index }, is_paid.then(|| request.content()));
             let earlier = self.read.insert((account, request.key()), outcome);
             assert_eq!(earlier, None, "pays once: a key of account {account} is also {outcome:?}");
-            self.note(if is_paid { "paid-key" } else { "cancelled-key" });
+            if let Some(sent) = self.sent.get(&(account, request.key()))
+                && !self.were_late.contains(&account)
+            {
+                check_not_backdated(leaf, *sent);
+            }
         }
     }
 
-    pub fn on_offered(&mut self, account: Account, key: KeyHash, now: Duration) {
+    pub fn on_offered(
+        &mut self,
+        account: Account,
+        key: KeyHash,
+        (now, time): (Duration, Timestamp),
+    ) {
+        self.sent.entry((account, key)).or_insert(time);
         self.promised.entry((account, key)).or_insert((now, Duration::ZERO));
+    }
+
+    /// What readers have found under `key`.
+    pub fn outcome(&self, account: Account, key: KeyHash) -> Option<Outcome> {
+        self.read.get(&(account, key)).copied()
     }
 
     /// A gateway that was told to `keep` keys for so long has paid those of `link`.

@@ -148,9 +148,8 @@ mod tests {
 
     #[test]
     fn an_unsigned_payment_counts_only_before_the_cut_over() {
-        for (protocol, tally) in [(Protocol::UNSIGNED, [1, 0]), (Protocol::SIGNED, [0, 1])] {
-            let mut shape = Shape::of(4);
-            shape.rules.protocol = protocol;
+        for (protocol, tally) in [(Protocol::UNSIGNED, [1, 0]), (Protocol::CURRENT, [0, 1])] {
+            let shape = Shape::of(4).founded_under(protocol);
             let (mut cluster, validity) = (Cluster::of(shape), Validity::after(Slot(0), 100));
             let payment = cluster.world.audit.counting.make(validity, b"key", vec!["bob"], b"10");
             cluster.submit(0, payment.bytes());

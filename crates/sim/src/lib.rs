@@ -15,6 +15,7 @@
 //! | let a seed change keys, members and rules meanwhile | [`play_handovers`], [`play_all_handovers`], or `tidelog-sim --handovers` |
 //! | let it add and remove seats too | [`play_resizes`], [`play_all_resizes`], or `tidelog-sim --resizes` |
 //! | let mirrors follow, fail and lie meanwhile | [`play_mirrors`], [`play_all_mirrors`], or `tidelog-sim --mirrors` |
+//! | let clocks be wrong meanwhile | [`play_time`], [`play_all_time`], or `tidelog-sim --time` |
 //! | try a very large committee | [`rehearse`] |
 //! | make a validator lie, here or on a real network | [`lies`] |
 //!

@@ -34,7 +34,7 @@ struct Arguments {
     kept_archives: bool,
     /// Plays the histories in which gateways pay with signed batches.
     // Runs the gateways' real machine against real validators. Off because it replaces the ordinary histories,
-    // whose payments are unsigned. Turn it on after a change to lanes, blocks or chains. See
+    // which have no gateways. Turn it on after a change to lanes, blocks or chains. See
     // journal/carrying-signed-batches.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives"])]
     payers: bool,
@@ -63,9 +63,9 @@ struct Arguments {
     // after a change to mirroring or retrieval. See journal/following-without-a-seat.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
     mirrors: bool,
-    /// Plays the histories in which the log has time or gets it by a charter, and clocks are wrong.
-    // Tries rule X16 amid other faults. Off because it replaces the ordinary histories. Turn it on after a change
-    // to blocks, ticks or handovers. See journal/agreed-time.md.
+    /// Plays the histories in which clocks are wrong, and the true time leaps.
+    // Tries rules T1 to T5 amid other faults. Off because it replaces the ordinary histories. Turn it on after a change
+    // to blocks, ticks or handovers. See journal/checking-the-time.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "mirrors"])]
     time: bool,
     /// Plays the histories in which the leases on leavers' pieces end amid faults and handovers.

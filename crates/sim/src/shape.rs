@@ -47,18 +47,18 @@ pub struct Shape {
     pub has_witnesses: bool,
     /// Whether validators vote for charters, and enter their epochs (rules H3 to H7).
     pub hands_over: bool,
-    /// Whether a random history sets clocks, and has its charters turn time on (rule X16).
+    /// Whether a random history sets clocks, and lets the true time leap (rule T4).
     pub has_wrong_clocks: bool,
 }
 
 impl Shape {
-    /// `n` honest validators with the default settings, in a log that has no payers and is not cut over.
+    /// `n` honest validators with the default settings, in a log that has no payers.
     pub fn of(n: usize) -> Self {
         Self {
             seed: 0,
             n,
             spares: 0,
-            rules: Rules { protocol: Protocol::UNSIGNED, ..Rules::for_size(n) },
+            rules: Rules::for_size(n),
             tuning: Tuning::default(),
             signatures: Signatures::Modelled,
             liars: Vec::new(),
@@ -82,6 +82,16 @@ impl Shape {
     pub fn with_liar(mut self, liar: u16) -> Self {
         self.liars.push(ValidatorId(liar));
         self
+    }
+
+    /// Has the first epoch stand in for an earlier release, for stories about what that has stored.
+    /// Its blocks and leaves have the forms of `protocol`, until the [cut-over](crate::Cluster::cut_over).
+    /// Its messages and its owners' headers are today's, since the orderer knows no others.
+    #[must_use]
+    pub fn founded_under(mut self, protocol: Protocol) -> Self {
+        (self.rules.protocol, self.hands_over) = (protocol, true);
+        // Real keys sign under no earlier protocol.
+        Self { signatures: Signatures::Modelled, ..self }
     }
 
     /// Lists the accounts below `count`.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidelog_core::{
-    Ballot, BatchId, BlockNumber, CoinShare, Digest, Mac, Signature, Signer, Statement, Tip,
-    ValidatorId, View, Vote,
+    Ballot, BatchId, BlockNumber, CoinShare, Digest, Mac, Signature, Signer, Statement, Timestamp,
+    Tip, ValidatorId, View, Vote,
 };
 use tidelog_protocol::wire::{DispersalMessage, Message, ViewMessage};
 
@@ -19,8 +19,11 @@ use crate::truth::Signed;
 pub(crate) struct Watched {
     signer: Arc<dyn Signer>,
     signed: Arc<Signed>,
-    votes: Arc<Mutex<HashMap<[u8; 8], Statement>>>,
+    votes: Arc<Mutex<Votes>>,
 }
+
+/// The statement of each vote, and the true time at which it was first signed.
+type Votes = HashMap<[u8; 8], (Statement, Timestamp)>;
 
 impl Watched {
     pub fn new(signer: Arc<dyn Signer>, signed: Arc<Signed>) -> Arc<Self> {
@@ -37,7 +40,11 @@ impl Watched {
     }
 
     pub fn statement(&self, vote: &Vote) -> Statement {
-        self.votes.lock()[&Self::name(vote)]
+        self.votes.lock()[&Self::name(vote)].0
+    }
+
+    pub fn signed_at(&self, vote: &Vote) -> Timestamp {
+        self.votes.lock()[&Self::name(vote)].1
     }
 }
 
@@ -52,9 +59,9 @@ impl Signer for Watched {
     }
 
     fn vote(&self, statement: &Statement) -> Vote {
-        self.signed.note(self.id(), statement);
+        let now = self.signed.note(self.id(), statement);
         let vote = self.signer.vote(statement);
-        self.votes.lock().insert(Self::name(&vote), *statement);
+        self.votes.lock().entry(Self::name(&vote)).or_insert((*statement, now));
         vote
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{LaneRates, Protocol, ValidatorId};
+use tidelog_core::{LaneRates, ValidatorId};
 use tidelog_store::ReadFault;
 
 use super::nemesis::Theme;
@@ -86,13 +86,10 @@ pub(super) fn shape_with_kept_archives(seed: u64, rng: &mut ChaCha8Rng) -> Shape
     }
 }
 
-/// A cluster with so many `accounts`, which is cut over from the start or by its first signed batch.
+/// A cluster with so many `accounts`.
 pub(super) fn shape_with_payers(seed: u64, accounts: u16, rng: &mut ChaCha8Rng) -> Shape {
     let n = one_of(rng, [4, 4, 4, 5, 7, 7]);
-    let mut shape = self::shape(seed, Some(n), rng);
-    shape.rules.payers = crate::payers::list(accounts);
-    shape.rules.protocol = one_of(rng, [Protocol::UNSIGNED, Protocol::SIGNED]);
-    shape
+    self::shape(seed, Some(n), rng).with_payers(accounts)
 }
 
 /// A cluster with room for a lost disk beside its liars. At first at least a quorum downloads.
@@ -234,6 +231,8 @@ pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
         (Lie::Leech, 0.03 * noise),
         (Lie::Replay, 0.5),
         (Lie::Flood, 0.06 * noise),
+        (Lie::FalseClock, if shape.has_wrong_clocks { 0.6 } else { 0.25 }),
+        (Lie::FalseTicks, 0.25 * noise),
     ];
     // It comes first, since only the first lie that takes over the lane gets its votes.
     let forgery = shape.has_payers().then_some((Lie::ForgeBatches, 0.6));

@@ -1,7 +1,7 @@
 //! What operators do in a history with handovers, amid the ordinary faults.
 //!
 //! They approve charters at any moment, also rivals and also during a handover. A charter may change the window, the
-//! leader views, the protocol, the coin, the payers' keys, and the keys or holders of up to f seats. A seat goes to a newcomer only
+//! leader views, the coin, the payers' keys, and the keys or holders of up to f seats. A seat goes to a newcomer only
 //! if its disk may be harmed in this phase, since it then counts among the f. The leaver's machine is destroyed
 //! some time after the handover. Once the faults have ended, that waits until it has handed on what it accepted.
 
@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Account, Protocol, Terms, ValidatorId};
+use tidelog_core::{Account, Terms, ValidatorId};
 
 use super::draw::one_of;
 use super::nemesis::Nemesis;
@@ -51,9 +51,6 @@ fn draft(nemesis: &mut Nemesis) -> Terms {
     if cluster.world.shape.has_payers() {
         change_payers(&mut terms, rng);
     }
-    if cluster.world.shape.has_wrong_clocks && rng.random() {
-        terms.protocol = Protocol::TIMED;
-    }
     let changes = one_of(rng, [0, may_change.min(1), may_change]);
     for seat in (0..thresholds.n.min(terms.seats.len()) as u16).sample(rng, changes) {
         if replaceable.contains(&seat) && rng.random() {
@@ -70,7 +67,6 @@ fn draft(nemesis: &mut Nemesis) -> Terms {
 
 fn change_payers(terms: &mut Terms, rng: &mut ChaCha8Rng) {
     match rng.random_range(0..8) {
-        0 => terms.protocol = terms.protocol.max(Protocol::SIGNED),
         1 => payers::add_account(&mut terms.payers),
         2 => payers::strike_first_key(&mut terms.payers, Account(rng.random_range(0..ACCOUNTS))),
         _ => {}
@@ -116,6 +112,9 @@ pub(super) fn finish(cluster: &mut Cluster) {
     cluster.operators = Some(|cluster| {
         seat_newcomers(cluster, |it| it.misbehaviour.is_some() || it.has_handed_on());
         super::mirrors::help_the_stranded(cluster);
+        if cluster.world.shape.has_wrong_clocks {
+            super::time::confirm_clocks(cluster);
+        }
         let world = &cluster.world;
         let stranded = world.honest().filter(|host| {
             let mut others = world.honest().filter(|it| it.id != host.id);
@@ -127,10 +126,7 @@ pub(super) fn finish(cluster: &mut Cluster) {
         }
     });
     // A last charter cancels all that are still on their way.
-    let mut terms = cluster.draft();
-    if cluster.world.shape.has_wrong_clocks {
-        terms.protocol = Protocol::TIMED;
-    }
+    let terms = cluster.draft();
     let approved = cluster.approve(&terms);
     cluster.run_until("a last handover", |cluster| {
         for id in Vec::from_iter(cluster.world.honest().map(|it| it.id.0)) {
@@ -144,8 +140,4 @@ pub(super) fn finish(cluster: &mut Cluster) {
             .honest()
             .all(|it| it.epoch_number() >= terms.epoch)
     });
-    // A rival may have been ordered in its place.
-    if cluster.epoch().charter.terms().protocol < terms.protocol {
-        finish(cluster);
-    }
 }

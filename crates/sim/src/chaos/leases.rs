@@ -8,15 +8,14 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Batch, Lease, NodeId, Protocol};
+use tidelog_core::{Batch, Lease, NodeId};
 
-use super::draw::{self, one_of};
+use super::draw;
 use super::topics::Topic;
 use crate::{Cluster, Conditions, Shape, Signatures};
 
 pub(super) fn shape(seed: u64, accounts: u16, rng: &mut ChaCha8Rng) -> Shape {
-    let mut shape = draw::shape_with_payers(seed, accounts, rng);
-    shape.rules.protocol = one_of(rng, [Protocol::TIMED, Protocol::EXPELLING, Protocol::EXPELLING]);
+    let shape = draw::shape_with_payers(seed, accounts, rng);
     Shape { hands_over: rng.random(), signatures: Signatures::Modelled, ..shape }
 }
 
@@ -40,11 +39,4 @@ pub(super) fn stall_a_piece(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
         })
     });
     cluster.release();
-}
-
-/// Before protocol 4, a liar's proposal of an expired piece gets votes.
-pub(super) fn check(shape: &Shape, history: &super::History) {
-    let is_excused = shape.rules.protocol < Protocol::EXPELLING && !shape.liars.is_empty();
-    let is_late = history.troubles.contains_key("late-piece");
-    assert!(is_excused || !is_late, "a piece is ordered after its lease");
 }

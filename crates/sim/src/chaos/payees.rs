@@ -233,7 +233,7 @@ impl Reader {
 mod tests {
     use std::time::Duration;
 
-    use tidelog_core::{Account, Protocol};
+    use tidelog_core::Account;
 
     use super::*;
     use crate::lies::Lie;
@@ -245,7 +245,7 @@ mod tests {
     fn a_payee_convicts_a_thief_whose_false_topics_lying_mirrors_back() {
         let lying_mirrors = vec![NodeId(4), NodeId(5)];
         let mut shape = Shape { mirrors: 3, lying_mirrors, ..Shape::of(4).with_liar(0) };
-        (shape.rules.payers, shape.rules.protocol) = (payers::list(1), Protocol::SIGNED);
+        shape.rules.payers = payers::list(1);
         let mut cluster = Cluster::of(shape);
         cluster.world.audit.chains.stolen.insert((Account(0), FIRST_KEY));
         cluster.world.liars.steal(payers::signer(cluster.world.verifier(), Account(0), FIRST_KEY));

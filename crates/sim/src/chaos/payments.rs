@@ -1,4 +1,7 @@
-//! What payers do, and what their enemies do with the payments that they see.
+//! Unsigned payments, and what enemies do with those that they see. They count only in the stored
+//! blocks of protocol 1, and never in a later one (rule X17).
+
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -10,6 +13,14 @@ use crate::counting::TOPICS;
 
 /// Copies and forgeries are mostly of this many newest payments, so that many race with the original.
 const RECENT: usize = 8;
+
+/// Fills some blocks of a calm cluster with payments, copies and forgeries.
+pub(super) fn pay_many(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
+    for _ in 0..600 {
+        pay(cluster, rng.random_range(0..cluster.world.shape.n as u16), rng);
+        cluster.run_for(Duration::from_millis(5));
+    }
+}
 
 /// Hands validator `at` a new payment, a copy of an old one, or another one under an old key.
 pub(super) fn pay(cluster: &mut Cluster, at: u16, rng: &mut ChaCha8Rng) {

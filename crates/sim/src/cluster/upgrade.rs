@@ -1,6 +1,6 @@
-//! The upgrade from the programs that released chunks (rule H11).
+//! The cut-over to protocol 5, and the upgrade from the programs that released chunks (rule H11).
 
-use tidelog_core::{Ack, Checkpoint, Slot};
+use tidelog_core::{Ack, Checkpoint, Protocol, Slot};
 use tidelog_store::{Disk, Release};
 
 use super::Cluster;
@@ -17,6 +17,17 @@ pub struct EarlierRelease {
 }
 
 impl Cluster {
+    /// Has validator `at` order the charter that ends an [earlier protocol](crate::Shape::founded_under),
+    /// and waits until all running honest validators have entered its epoch.
+    #[track_caller]
+    pub fn cut_over(&mut self, at: u16) -> &mut Self {
+        let mut terms = self.draft();
+        terms.amend(Protocol::CURRENT, |_| {});
+        self.hand_over(at, &terms).run_until("all to cut over", |cluster| {
+            cluster.running().all(|it| it.epoch_number() == terms.epoch)
+        })
+    }
+
     /// Takes all that has happened so far to have happened under an earlier program, leaves the disks as
     /// that would have, and restarts the running validators. Returns the length of the `release`.
     pub fn upgrade_after(&mut self, release: &EarlierRelease) -> Slot {

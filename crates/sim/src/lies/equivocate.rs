@@ -4,14 +4,15 @@
 //! strategy collects votes for the rival cut too, whether or not the view allows that cut. That cut
 //! often has a rival batch, which it hopes will be vouched for by those who hold the true one. As a
 //! voter it signs whatever it is shown, gives away its coin share at once, and reports that it
-//! holds no lock.
+//! holds no lock. Some of its rival cuts have a timestamp that is false, missing or out of place.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_core::{
-    Ballot, Batch, BlockNumber, CoinShare, Digest, Encoding, Header, Height, Statement, Tip,
-    ValidatorId, ValidatorSet, View, Vote,
+    Ballot, Batch, BlockNumber, CoinShare, Digest, Encoding, Header, HeaderPart, Height, Statement,
+    Timestamp, Tip, ValidatorId, ValidatorSet, View, Vote,
 };
 use tidelog_protocol::wire::{
     AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Message, Offer, Proposal,
@@ -19,6 +20,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Input, Outgoing};
 
+use super::false_clock::any_timestamp;
 use super::forger::Forger;
 use super::liar::{Context, Strategy};
 use super::pool::keep;
@@ -120,10 +122,12 @@ impl Equivocate {
         let mut tips = stale_tips(cx, own.map_or(Digest::ZERO, |tip| tip.digest));
         tips.extend(own);
         tips.sort_unstable();
-        let (cut, subject) = (
-            Cut { tips, leader: cx.me, timestamp: tidelog_core::Timestamp::NONE },
-            Digest(cx.rng.random()),
-        );
+        let timestamp = match cx.rng.random_range(0..8) {
+            0 => Timestamp::NONE,
+            1 | 2 => any_timestamp(cx),
+            _ => cx.timestamp_in(ballot.view),
+        };
+        let (cut, subject) = (Cut { tips, leader: cx.me, timestamp }, Digest(cx.rng.random()));
         let rival = self.rivals.entry((ballot.instance, ballot.view)).or_insert_with(|| Rival {
             ballot: Ballot { cut: cut.digest(), ..ballot },
             cut,
@@ -167,7 +171,11 @@ fn offer_rival(
     let parent = forks.iter().find(follows).map_or(parent, |fork| fork.tip());
     let batch = Batch::of([digest.0]).expect("32 bytes are a transaction");
     let encoding = Encoding::of(cx.thresholds, batch.bytes());
-    let header = Header::after(&parent, &batch, encoding.commitment(), digest);
+    // The same rival is offered each time, so it has the timestamp of the true batch.
+    let part = Some(HeaderPart::Plain(
+        told.signed.header.timestamp().unwrap_or(Timestamp::at(Duration::ZERO)),
+    ));
+    let header = Header { part, ..Header::after(&parent, &batch, encoding.commitment(), digest) };
     for peer in recipients(cx, &digest).iter() {
         if to.contains(peer) {
             to.remove(peer);

@@ -6,9 +6,10 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidelog_core::{
     Account, Batch, Counting, Digest, Encoding, Envelope, KeyNumber, PayerHeader, PayerSigner,
-    Placement, SignedBatch, Timestamp,
+    Placement, SignedBatch,
 };
 
+use super::false_clock::any_timestamp;
 use super::liar::Context;
 use super::miscoding::{Flaws, Miscoding, misframe};
 use crate::counting::TOPICS;
@@ -38,7 +39,7 @@ pub(super) fn forge(cx: &mut Context, junk: &Batch) -> Option<Forged> {
     }
     let SignedBatch { mut header, bytes } = known?;
     let (mut batch, part) = (Batch::parse(bytes)?, &mut header.part);
-    match cx.rng.random_range(0..18) {
+    match cx.rng.random_range(0..22) {
         0 => part.account = Account(part.account.0 ^ 1),
         1 => part.term.key = KeyNumber(part.term.key.0 ^ 1),
         2 => part.term.counter += 1,
@@ -59,6 +60,10 @@ pub(super) fn forge(cx: &mut Context, junk: &Batch) -> Option<Forged> {
             };
             batch = junk.clone();
         }
+        9 => part.context.iter_mut().for_each(|it| it.timestamp = any_timestamp(cx)),
+        10 => part.context.iter_mut().for_each(|it| it.height ^= 1),
+        11 => part.context.iter_mut().for_each(|it| it.parties ^= 1),
+        12 => part.context = None,
         _ => {}
     }
     Some(Forged { header, batch, miscoding: None })
@@ -66,39 +71,24 @@ pub(super) fn forge(cx: &mut Context, junk: &Batch) -> Option<Forged> {
 
 /// A takeover, or the next batch of the chain as far as the liar knows it: clean, mended or invalid.
 fn steal(cx: &mut Context, signer: &PayerSigner, junk: &Batch) -> Forged {
-    let (counting, row) = (Counting::of(&*cx.setup.verifier), cx.accounts.get(signer.account()));
+    let (verifier, row) = (cx.setup.verifier.clone(), cx.accounts.get(signer.account()).copied());
+    let counting = Counting::of(&*verifier);
     let Some(row) = row.filter(|_| cx.rng.random_ratio(3, 4)) else {
         let (counter, batch) = (row.map_or(0, |it| it.term.counter) + 1, Batch::default());
-        let header = signer
-            .sign(
-                &counting,
-                Placement {
-                    counter,
-                    previous: Digest(cx.rng.random()),
-                    elapsed: 0,
-                    timestamp: Timestamp::NONE,
-                    height: 0,
-                },
-                &batch,
-            )
-            .header;
+        let placement = Placement::takeover(counter, Digest(cx.rng.random()));
+        let header = signer.sign(&counting, placement, &batch).header;
         return Forged { header, batch, miscoding: None };
     };
     // Every other time it signs the topics of payments that its batch does not hold (rule X15).
     let claimed = if row.chain.0[0].is_multiple_of(2) { &invented_payments() } else { junk };
-    let true_header = signer
-        .sign(
-            &counting,
-            Placement {
-                counter: row.term.counter,
-                previous: row.chain,
-                elapsed: 0,
-                timestamp: Timestamp::NONE,
-                height: 0,
-            },
-            claimed,
-        )
-        .header;
+    // Its clock, its height and the running time that it claims are false too.
+    let placement = Placement {
+        timestamp: if cx.rng.random() { any_timestamp(cx) } else { cx.wall() },
+        elapsed: *[0, 1 << 20, u64::MAX].choose(&mut cx.rng).expect("there are some"),
+        height: cx.rng.random(),
+        ..Placement::takeover(row.term.counter, row.chain)
+    };
+    let true_header = signer.sign(&counting, placement, claimed).header;
     let batch = if cx.rng.random_ratio(1, 3) { misframe(junk, &mut cx.rng) } else { junk.clone() };
     let miscoding = Miscoding::of(cx.thresholds, &batch, &Flaws::draw(cx.thresholds, &mut cx.rng));
     let (commitment, length, count) =
@@ -126,7 +116,7 @@ pub(crate) fn invented_payments() -> Batch {
 #[cfg(test)]
 mod tests {
     use tidelog_chain::{Request, Role};
-    use tidelog_core::{Envelope, Protocol, Thresholds, ValidatorId};
+    use tidelog_core::{Envelope, Thresholds, ValidatorId};
 
     use super::*;
     use crate::lies::Lie;
@@ -139,7 +129,7 @@ mod tests {
     fn a_small_batch_that_was_coded_for_a_larger_cluster_is_ordered_and_is_stale() {
         let mut shape = [0, 10, 11, 12].into_iter().fold(Shape::of(13), Shape::with_liar);
         let account = Account(0);
-        (shape.rules.payers, shape.rules.protocol) = (payers::list(1), Protocol::SIGNED);
+        shape.rules.payers = payers::list(1);
         let mut cluster = Cluster::of(shape);
         let id = cluster.world.start_gateway((account, FIRST_KEY), ValidatorId(1), None);
         cluster.run_until("a start", |it| it.world.gateways[&id].machine.role() != Role::Starting);
@@ -157,19 +147,8 @@ mod tests {
         let batch = Batch::of([payment(2).bytes()]).unwrap();
         let counting = Counting { thresholds: larger, ..Counting::of(world.verifier()) };
         let signer = payers::signer(world.verifier(), account, FIRST_KEY);
-        let header = signer
-            .sign(
-                &counting,
-                Placement {
-                    counter: tip.term.unwrap().counter,
-                    previous: tip.hash,
-                    elapsed: 0,
-                    timestamp: Timestamp::NONE,
-                    height: 0,
-                },
-                &batch,
-            )
-            .header;
+        let placement = Placement::takeover(tip.term.unwrap().counter, tip.hash);
+        let header = signer.sign(&counting, placement, &batch).header;
         world.liars.plant(header, Miscoding::of(larger, &batch, &Flaws::default()));
         cluster.lie(0, [Lie::ForgeBatches]);
         cluster.run_until("it to be read as invalid", |it| !it.invalid_slots().is_empty());
@@ -185,17 +164,8 @@ mod tests {
             Shape { hands_over: true, spares: 1, ..Shape::of(4).with_liar(0).with_payers(1) };
         let (mut cluster, account, empty) = (Cluster::of(shape), Account(0), Batch::default());
         let signer = payers::signer(cluster.verifier(), account, FIRST_KEY);
-        let takeover = signer.sign(
-            &Counting::of(cluster.verifier()),
-            Placement {
-                counter: 1,
-                previous: Digest::ZERO,
-                elapsed: 0,
-                timestamp: Timestamp::NONE,
-                height: 0,
-            },
-            &empty,
-        );
+        let placement = Placement::takeover(1, Digest::ZERO);
+        let takeover = signer.sign(&Counting::of(cluster.verifier()), placement, &empty);
         cluster.world.audit.chains.on_signed(takeover.header);
         let mut terms = cluster.draft();
         cluster.resize(5, &mut terms).hand_over(1, &terms);

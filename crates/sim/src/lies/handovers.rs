@@ -151,10 +151,8 @@ impl Strategy for Overstay {
     fn act(&mut self, cx: &mut Context) {
         let Some(last) = cx.last.filter(|_| self.0.is_due(cx)) else { return };
         cx.count_lie();
-        let (cut, view) = (
-            Cut { tips: Vec::new(), leader: cx.me, timestamp: tidelog_core::Timestamp::NONE },
-            View(0),
-        );
+        let view = View(0);
+        let cut = Cut { tips: Vec::new(), leader: cx.me, timestamp: cx.timestamp_in(view) };
         for instance in (1..=cx.setup.verifier.rules().window).map(|ahead| last.plus(ahead.into()))
         {
             let proposal =

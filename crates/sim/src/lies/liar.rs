@@ -7,13 +7,14 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Accounts, BlockNumber, Digest, Epoch, Fences, FullBlock, Handover, Signer, Thresholds, Tip,
-    ValidatorId, ValidatorSet,
+    Accounts, Batch, BlockNumber, Commitment, Digest, Epoch, Fences, FullBlock, Handover, Header,
+    HeaderPart, Signer, Thresholds, Timestamp, Tip, ValidatorId, ValidatorSet, View,
 };
 use tidelog_protocol::wire::{Decision, Message};
-use tidelog_protocol::{Event, Input, Ordering, Outgoing, Setup, Step, Summary};
+use tidelog_protocol::{ClockReading, Event, Input, Ordering, Outgoing, Setup, Step, Summary};
 
 use super::equivocate::Equivocate;
+use super::false_clock::FalseClock;
 use super::flood::Flood;
 use super::handovers::{FalseHandovers, FormerKeys, Overstay, RaceCharters};
 use super::leading::{HideDecision, SlowLeader};
@@ -76,6 +77,8 @@ pub(super) struct Context {
     pub extra_inputs: Vec<Input>,
     /// For the client port, on top of what the orderer announces.
     pub events: Vec<Event>,
+    /// The last reading of its machine's clock, and when that came.
+    clock: Option<(ClockReading, Duration)>,
     sends: Vec<Outgoing>,
     told: u64,
     wake: Duration,
@@ -99,6 +102,33 @@ impl Context {
     pub fn send(&mut self, to: impl IntoIterator<Item = ValidatorId>, message: impl Into<Message>) {
         let to: ValidatorSet = to.into_iter().collect();
         self.sends.push(Outgoing { to, message: message.into(), lazy: false });
+    }
+
+    /// What its machine's clocks show now, once it has been given a reading.
+    pub fn reading(&self) -> Option<ClockReading> {
+        let (last, since) = self.clock.map(|(last, at)| (last, self.now.saturating_sub(at)))?;
+        Some(ClockReading { wall: last.wall.plus(since), uptime: last.uptime + since, ..last })
+    }
+
+    pub fn wall(&self) -> Timestamp {
+        self.reading().map_or(Timestamp::at(self.now), |it| it.wall)
+    }
+
+    /// The header of a plain `batch` after `parent`, with the timestamp that it needs for votes.
+    pub fn header(
+        &self,
+        parent: &Tip,
+        batch: &Batch,
+        commitment: Commitment,
+        nonce: Digest,
+    ) -> Header {
+        let part = Some(HeaderPart::Plain(self.wall()));
+        Header { part, ..Header::after(parent, batch, commitment, nonce) }
+    }
+
+    /// The timestamp that an honest fresh cut has in `view`.
+    pub fn timestamp_in(&self, view: View) -> Timestamp {
+        if self.setup.verifier.rules().has_leader(view) { self.wall() } else { Timestamp::NONE }
     }
 
     /// Counts one lie as told.
@@ -141,6 +171,7 @@ impl Liar {
             last: None,
             extra_inputs: Vec::new(),
             events: Vec::new(),
+            clock: None,
             sends: Vec::new(),
             told: 0,
             wake: Duration::ZERO,
@@ -152,6 +183,10 @@ impl Liar {
     /// Drops the strategies whose lies have ended, and takes up those that have begun.
     fn update_strategies(&mut self) {
         let lies = self.misbehaviour.lies();
+        if self.strategies.iter().any(|(lie, _)| *lie == Lie::FalseClock && !lies.contains(lie)) {
+            let reading = self.cx.reading().map(|it| ClockReading { is_confirmed: true, ..it });
+            self.cx.extra_inputs.extend(reading.map(Input::Clock));
+        }
         self.strategies.retain(|(lie, _)| lies.contains(lie));
         for lie in lies {
             if self.strategies.iter().any(|(known, _)| *known == lie) {
@@ -193,6 +228,8 @@ impl Liar {
                 Lie::Stall => Box::new(Stall::default()),
                 Lie::Flood => Box::new(Flood::default()),
                 Lie::ForgeBatches => Box::new(Takeover::new(Aim::Forge, 4.0, 300, generation)),
+                Lie::FalseClock => Box::new(FalseClock::default()),
+                Lie::FalseTicks => Box::new(Takeover::new(Aim::Mistime, 4.0, 100, generation)),
                 Lie::RaceCharters => Box::new(RaceCharters::default()),
                 Lie::FalseHandovers => Box::new(FalseHandovers::default()),
                 Lie::Overstay => Box::new(Overstay::default()),
@@ -215,8 +252,14 @@ impl Liar {
                     continue;
                 }
             };
-            if matches!(lie, Lie::Censor { .. } | Lie::Stall | Lie::HideDecision | Lie::SlowLeader)
-            {
+            if matches!(
+                lie,
+                Lie::Censor { .. }
+                    | Lie::Stall
+                    | Lie::HideDecision
+                    | Lie::SlowLeader
+                    | Lie::FalseClock
+            ) {
                 self.strategies.push((lie.clone(), Box::new(Bid::default())));
             }
             self.strategies.push((lie, strategy));
@@ -261,6 +304,9 @@ impl Liar {
 impl Ordering for Liar {
     fn handle(&mut self, now: Duration, input: Input) {
         self.cx.now = now;
+        if let Input::Clock(reading) = &input {
+            self.cx.clock = Some((*reading, now));
+        }
         if let Input::Message { from, message } = &input {
             self.note(|pool, me| {
                 if !pool.signers.contains_key(from) {
@@ -274,8 +320,8 @@ impl Ordering for Liar {
     }
 
     fn poll(&mut self, now: Duration) -> Step {
-        self.update_strategies();
         (self.cx.now, self.cx.wake) = (now, now + POLL_EVERY);
+        self.update_strategies();
         self.cx.extra_inputs.drain(..).for_each(|input| self.orderer.handle(now, input));
         let mut step = self.orderer.poll(now);
         self.misbehaviour.switches.lock().epoch = step.epoch;

@@ -35,8 +35,7 @@ impl Recertify {
     pub fn new(cx: &Context, victims: Vec<ValidatorId>, generation: Generation) -> Self {
         let batch = Batch::of([b"x"]).expect("sizes within limits");
         let coding = Encoding::of(cx.thresholds, batch.bytes());
-        let after =
-            |it: Header| Header::after(&it.tip(), &batch, coding.commitment(), Digest::ZERO);
+        let after = |it: Header| cx.header(&it.tip(), &batch, coding.commitment(), Digest::ZERO);
         // The silenced orderer may open the next generation for itself.
         let header = after(after(Header::opening_after(cx.origin, cx.me, generation.plus(2))));
         let (as_of, signer) = (cx.fences.newest(), &*cx.setup.signer);

@@ -115,11 +115,8 @@ impl Replay {
                 let ahead = u32::from(view == View(0) || forger.rng.random());
                 view = View(view.0.saturating_add(ahead));
                 let new_view = forger.new_view(instance, view)?;
-                let fresh = Cut {
-                    tips: Vec::new(),
-                    leader: cx.me,
-                    timestamp: tidelog_core::Timestamp::NONE,
-                };
+                let fresh =
+                    Cut { tips: Vec::new(), leader: cx.me, timestamp: cx.timestamp_in(view) };
                 let cut = new_view.lock.as_ref().map_or(fresh.digest(), |it| it.ballot().cut);
                 let (compact, new_view) = (Some(fresh.compact()), Some(new_view));
                 ViewMessage::Propose(Box::new(Proposal { cut, compact, new_view }))

@@ -10,8 +10,10 @@
 //! | speaks in a later view | fewer than q have signed a view change in the one before (A8) |
 //! | sends a lock vote | the winner of an earlier view has a commit certificate for another cut, or another proposer has had votes in this leader view |
 //! | sends a lock vote | the cut has a batch that it did not vote for, and that has no quorum of votes (L5) |
+//! | sends a lock vote | no lock dictates the cut, and its timestamp is missing, out of place, ahead or too old by the [true time](time) (T2) |
+//! | sends a lane vote | the batch's timestamp is ahead, or it has not waited for a tick's beat (T1, T5) |
 //! | sends a commit vote | the ballot has no quorum of lock votes (A3) |
-//! | releases its coin share | fewer than q proposers have a commit certificate, or a fresh cut after a block whose minute is over (A5) |
+//! | releases its coin share | fewer than q proposers have a commit certificate (A5) |
 //! | orders a batch | it has no quorum of votes, without those whose disk has been replaced and restored since (L5, K6) |
 //! | takes a horizon | the instance that it counts from is not decided (K4) |
 //!
@@ -20,16 +22,17 @@
 mod epochs;
 mod proofs;
 mod signed;
+mod time;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use tidelog_core::{
     Aggregate, Ballot, BlockNumber, Coin, Digest, FullBlock, Header, Height, Rules, Signer, Slot,
-    Statement, Thresholds, Tip, ValidatorId, ValidatorSet, View,
+    Statement, Thresholds, Timestamp, Tip, ValidatorId, ValidatorSet, View,
 };
 use tidelog_protocol::wire::{
-    AgreementMessage, LedgerMessage, Message, RecoveryMessage, ViewMessage,
+    AgreementMessage, DispersalMessage, LedgerMessage, Message, RecoveryMessage, ViewMessage,
 };
 use tidelog_protocol::{Event, retrieval};
 
@@ -49,6 +52,8 @@ pub(crate) struct Truth {
     instances: BTreeMap<BlockNumber, Instance>,
     /// The headers of the chunks that honest validators have stored, by digest.
     headers: HashMap<Digest, Header>,
+    /// The ticks that each honest validator has voted for.
+    voted_ticks: HashSet<(ValidatorId, Digest)>,
     /// The slot of each ordered batch, by its digest.
     slots: HashMap<Digest, Slot>,
     log: BTreeMap<Slot, Header>,
@@ -66,8 +71,10 @@ struct Instance {
     committed: BTreeMap<View, ValidatorSet>,
     /// The earliest ballot of a winner among those.
     decided: Option<Ballot>,
-    /// The proposers that have sent a fresh cut with a tip in each view.
-    fresh: BTreeMap<View, ValidatorSet>,
+    /// The timestamps with which proposers have shown each cut.
+    timestamps: HashMap<Digest, BTreeSet<Timestamp>>,
+    /// The views and proposers with which each cut has had honest lock votes.
+    voted: HashMap<Digest, BTreeSet<(View, ValidatorId)>>,
 }
 
 impl Truth {
@@ -82,6 +89,7 @@ impl Truth {
             reached: vec![BlockNumber(0); thresholds.n],
             instances: BTreeMap::new(),
             headers: HashMap::new(),
+            voted_ticks: HashSet::new(),
             slots: HashMap::new(),
             log: BTreeMap::new(),
             newest: (BlockNumber(0), thresholds.validators().map(Tip::none).collect()),
@@ -110,16 +118,19 @@ impl Truth {
     }
 
     /// Notes a message of anybody's as it leaves.
-    pub fn overhear(&mut self, from: ValidatorId, message: &Message) {
+    pub fn overhear(&mut self, message: &Message) {
         match message {
-            Message::Agreement(AgreementMessage { instance, view, body }) => match body {
-                ViewMessage::Propose(it) if it.compact.iter().any(|it| !it.tips.is_empty()) => {
-                    let fresh = &mut self.instances.entry(*instance).or_default().fresh;
-                    fresh.entry(*view).or_default().insert(from);
+            Message::Agreement(AgreementMessage { instance, body, .. }) => match body {
+                ViewMessage::Propose(it) => {
+                    let known = self.instances.entry(*instance).or_default();
+                    if let Some(compact) = &it.compact {
+                        known.timestamps.entry(it.cut).or_default().insert(compact.timestamp);
+                    }
                 }
                 ViewMessage::Cut(cut, _) => {
-                    let cuts = &mut self.instances.entry(*instance).or_default().cuts;
-                    cuts.insert(cut.digest(), cut.tips.clone());
+                    let known = self.instances.entry(*instance).or_default();
+                    known.cuts.insert(cut.digest(), cut.tips.clone());
+                    known.timestamps.entry(cut.digest()).or_default().insert(cut.timestamp);
                 }
                 ViewMessage::CommitCertificate(it) => {
                     if let Some(instance) = self.note_commit(it.ballot, &it.votes) {
@@ -166,6 +177,15 @@ impl Truth {
             Message::Ledger(LedgerMessage::Newest(number, _) | LedgerMessage::Ack(number, _)) => {
                 assert!(*number <= self.newest.0, "validator {who} acks undecided block {number}");
             }
+            Message::Dispersal(DispersalMessage::Vote(_, _, vote)) => {
+                if let Statement::Batch { tip, .. } = sender.statement(vote)
+                    && let Some(flaw) =
+                        self.untimely_lane_vote((who, sender.signed_at(vote)), &tip, clocks)
+                {
+                    let header = self.headers[&tip.digest];
+                    panic!("validator {who} votes for a batch though {flaw}: {header:?}");
+                }
+            }
             // A story that speaks for more than f validators can fool the others in any way.
             Message::Agreement(it)
                 if self.signed.given_away().len() <= self.thresholds(it.instance).f =>
@@ -197,19 +217,22 @@ impl Truth {
             ViewMessage::LockVote(vote)
             | ViewMessage::CommitVote(vote)
             | ViewMessage::VoteCopy(_, _, vote) => match sender.statement(vote) {
-                Statement::Lock(ballot) => self.flaw_in_lock_vote(sender.id(), ballot),
+                Statement::Lock(ballot) => {
+                    self.flaw_in_lock_vote(sender.id(), ballot).or_else(|| {
+                        self.untimely_lock_vote(
+                            (sender.id(), sender.signed_at(vote)),
+                            ballot,
+                            clocks,
+                        )
+                    })
+                }
                 Statement::Commit(ballot) if self.has_quorum(&Statement::Lock(ballot)) => None,
                 _ => Some("the ballot has no lock certificate"),
             },
             ViewMessage::CoinShare(_) => {
-                let may_be_stale =
-                    self.rules(instance).protocol.has_time() && clocks.is_behind(instance.minus(1));
-                let it = self.instances.entry(instance).or_default();
-                let done = [it.committed.get(&view), it.fresh.get(&view).filter(|_| may_be_stale)];
-                let done = ValidatorSet::from_iter(
-                    done.into_iter().flatten().flat_map(ValidatorSet::iter),
-                );
-                (done.len() < q).then_some("fewer than q have a commit certificate")
+                let done = self.instances.entry(instance).or_default().committed.get(&view);
+                (done.map_or(0, ValidatorSet::len) < q)
+                    .then_some("fewer than q have a commit certificate")
             }
             _ => None,
         }
@@ -286,12 +309,12 @@ impl Truth {
     }
 
     /// Checks what an honest validator's orderer announces.
-    pub fn on_event(&mut self, who: ValidatorId, event: &Event) {
+    pub fn on_event(&mut self, who: ValidatorId, event: &Event, clocks: &WallClocks) {
         match event {
             Event::Block(full) => {
                 let is_true = self.epochs.is_first(full) || self.is_decided(full);
                 assert!(is_true, "validator {who} takes a false decision: {full:?}");
-                self.on_block(full);
+                self.on_block(full, clocks);
                 self.on_head(who, full.block.number);
             }
             Event::Saved(proof) => assert!(
@@ -303,11 +326,12 @@ impl Truth {
     }
 
     /// Checks a block that an honest validator has on its disk.
-    pub fn on_block(&mut self, full: &FullBlock) {
+    pub fn on_block(&mut self, full: &FullBlock, clocks: &WallClocks) {
         self.epochs.on_block(full);
         if full.block.number <= self.newest.0 {
             return;
         }
+        self.check_recent(&full.block, clocks);
         self.newest = (full.block.number, full.tips.clone());
         for (slot, header) in full.slots() {
             let is_held = *header == self.epochs.opening(header)

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use parking_lot::Mutex;
-use tidelog_core::{Statement, Tip, ValidatorId, ValidatorSet};
+use tidelog_core::{
+    BlockNumber, Digest, Rules, Statement, Timestamp, Tip, ValidatorId, ValidatorSet,
+};
 
 /// Every statement that an honest validator's key has signed, whether or not the signature left.
 /// A key that a liar or a story holds counts as having signed everything.
@@ -12,6 +14,10 @@ pub(crate) struct Signed(Mutex<Record>);
 
 #[derive(Default)]
 struct Record {
+    /// The true time.
+    now: Timestamp,
+    /// When each lock vote on a cut was signed, in the views that can have a leader.
+    lock_votes: HashMap<(BlockNumber, Digest), Vec<(ValidatorId, Timestamp)>>,
     signers: HashMap<Statement, ValidatorSet>,
     /// The voters of each batch, each with the number of the disk that it last voted with.
     lane_votes: HashMap<Tip, BTreeMap<ValidatorId, u32>>,
@@ -28,13 +34,30 @@ struct Disks {
 }
 
 impl Signed {
-    pub fn note(&self, signer: ValidatorId, statement: &Statement) {
+    pub fn set_time(&self, now: Timestamp) {
+        self.0.lock().now = now;
+    }
+
+    /// Returns the true time.
+    pub fn note(&self, signer: ValidatorId, statement: &Statement) -> Timestamp {
         let record = &mut *self.0.lock();
+        if let Statement::Lock(ballot) = statement
+            && (ballot.view.0 as usize) < Rules::LEADER_VIEWS
+        {
+            let votes = record.lock_votes.entry((ballot.instance, ballot.cut)).or_default();
+            votes.push((signer, record.now));
+        }
         record.signers.entry(*statement).or_default().insert(signer);
         if let Statement::Batch { tip, .. } = statement {
             let disk = record.disks.entry(signer).or_default().current;
             record.lane_votes.entry(*tip).or_default().insert(signer, disk);
         }
+        record.now
+    }
+
+    /// Who has signed a lock vote on `cut` in a view that can have a leader, and when.
+    pub fn lock_votes(&self, instance: BlockNumber, cut: Digest) -> Vec<(ValidatorId, Timestamp)> {
+        self.0.lock().lock_votes.get(&(instance, cut)).cloned().unwrap_or_default()
     }
 
     pub fn on_wipe(&self, id: ValidatorId) {

@@ -10,11 +10,12 @@ use tidelog_chain::{
     Role, Signing, Tip,
 };
 use tidelog_core::{
-    Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, Timestamp, ValidatorId,
+    Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, ValidatorId,
 };
 
 use super::{Happening, World};
 use crate::chains::Outcome;
+use crate::clocks::shifted;
 use crate::payers::signer;
 
 /// No history lasts this long, so no key is forgotten.
@@ -39,6 +40,8 @@ pub(crate) struct Gateway {
     pub outcomes: BTreeMap<KeyHash, Outcome>,
     /// Those that it has sent, whether or not they count, each with the role that it had before.
     pub takeovers: HashMap<PayerHeader, Role>,
+    /// By how many milliseconds its wall clock is ahead.
+    clock_error: i64,
     tip: Option<Tip>,
     /// For each link, the slot after it, when it was read, and its age then.
     links: VecDeque<(Slot, Duration, Duration)>,
@@ -101,6 +104,7 @@ impl World {
             machine,
             outcomes,
             takeovers,
+            clock_error: 0,
             tip,
             links,
             signings,
@@ -156,6 +160,12 @@ impl World {
         self.resume_gateway(it)
     }
 
+    pub fn set_gateway_clock(&mut self, id: GatewayId, error_ms: i64) {
+        let it = self.gateways.get_mut(&id).expect("it runs");
+        it.clock_error = error_ms;
+        self.audit.chains.were_late.extend((error_ms < 0).then(|| it.config.signer.account()));
+    }
+
     /// Gives a gateway `request`, unless it has the key's outcome or takes no key now.
     pub fn offer_key(&mut self, id: GatewayId, request: &Request) {
         let Some(it) = self.gateways.get_mut(&id) else { return };
@@ -163,7 +173,8 @@ impl World {
         if let Some(tip) =
             it.tip.filter(|_| takes_keys && !it.outcomes.contains_key(&request.key()))
         {
-            self.audit.chains.on_offered(it.config.signer.account(), request.key(), self.now);
+            let (account, now) = (it.config.signer.account(), self.audit.clocks.true_time());
+            self.audit.chains.on_offered(account, request.key(), (self.now, now));
             it.machine.handle_request(self.now, request, tip.hash);
             self.poll_gateway(id);
         }
@@ -191,7 +202,7 @@ impl World {
 
     fn poll_gateway(&mut self, id: GatewayId) {
         while let Some(it) = self.gateways.get_mut(&id) {
-            match it.machine.poll_output(Timestamp::at(self.audit.clocks.true_time())) {
+            match it.machine.poll_output(shifted(self.audit.clocks.true_time(), it.clock_error)) {
                 Some(Output::Act(action)) => {
                     if let Action::Send(_, batch) = &action
                         && batch.bytes.is_empty()

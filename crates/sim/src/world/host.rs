@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::{Epoch, Keychain, Signer, Slot, ValidatorId};
+use tidelog_core::{Epoch, Keychain, Signer, Slot, Timestamp, ValidatorId};
 use tidelog_node::Gate;
 use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
@@ -71,6 +71,8 @@ pub(super) struct Process {
     /// `None` between a failed commit and the reopening.
     pub orderer: Option<Box<dyn Ordering>>,
     pub orderer_alarm: Alarm,
+    /// The true time of the first input that the orderer has had since its last poll.
+    pub woken_at: Option<Timestamp>,
     /// What its witness has said, if it has been read or there is none.
     pub testimony: Option<Testimony>,
     /// Its witness while that works, and the bucket that was read.
@@ -187,6 +189,7 @@ impl World {
             started: self.now,
             orderer: None,
             orderer_alarm: Alarm::default(),
+            woken_at: None,
             testimony: self.hosts[host].off_disk.is_none().then(Testimony::default),
             gate: None,
             unsynced: Vec::new(),
@@ -272,7 +275,9 @@ impl World {
             "validator {id} gives up a disk that was never harmed"
         );
         process.testimony.iter().for_each(|it| orderer.handle(now, Input::Witness(it.clone())));
-        orderer.handle(now, Input::Clock(self.audit.clocks.shown_at(host)));
+        if misbehaviour.is_none() {
+            self.audit.clocks.on_start(host, orderer.summary().beat);
+        }
         // Damage that struck while it ran takes effect now, with all that it has written since.
         if holding.writes_to_damaged_files {
             witness.pardon_lanes();
@@ -283,10 +288,12 @@ impl World {
         // A liar may forge its own disk, and checksums do not tell that from a sound one.
         let may_be_forged = *harmed && misbehaviour.is_some();
         let orderer = ordering::feed(orderer, epoch.clone(), &process.store, &setup);
-        process.orderer = Some(match misbehaviour {
+        let mut orderer = match misbehaviour {
             Some(misbehaviour) => misbehaviour.wrap_orderer(orderer, &setup),
             None => orderer,
-        });
+        };
+        orderer.handle(now, Input::Clock(self.audit.clocks.shown_at(host)));
+        process.orderer = Some(orderer);
         process.orderer_alarm = Alarm::default();
         if let Some(epoch) = epoch {
             self.enter(host, epoch.clone());
@@ -295,7 +302,7 @@ impl World {
         if let Some(newest) = newest {
             if !may_be_forged {
                 self.audit.on_block(&newest);
-                self.truth.on_block(&newest);
+                self.truth.on_block(&newest, &self.audit.clocks);
             }
             self.truth.on_head(setup.signer.id(), newest.block.number);
             self.tell_retriever(host, retrieval::Input::Block(newest));

@@ -159,6 +159,7 @@ impl World {
             audit,
             truth,
         };
+        world.set_now(Duration::ZERO);
         world.hand_out_keys();
         (0..world.hosts.len()).for_each(|host| world.start(host));
         world.shape.mirror_ids().for_each(|id| world.start_mirror(id));
@@ -198,8 +199,7 @@ impl World {
             && Duration::from_nanos(nanos) <= end
         {
             self.agenda.pop();
-            self.now = Duration::from_nanos(nanos);
-            self.audit.clocks.now = self.now;
+            self.set_now(Duration::from_nanos(nanos));
             self.events += 1;
             self.history.write_u64(nanos ^ order.rotate_right(20));
             self.vacant.push(place);
@@ -221,7 +221,12 @@ impl World {
                 _ => {}
             }
         }
-        (self.now, self.audit.clocks.now) = (end, end);
+        self.set_now(end);
+    }
+
+    pub fn set_now(&mut self, now: Duration) {
+        (self.now, self.audit.clocks.now) = (now, now);
+        self.truth.signed.set_time(self.audit.clocks.true_time());
     }
 
     fn take_turn(&mut self, host: HostId, turn: Turn) {

@@ -20,11 +20,12 @@ const ATTEMPTS: u32 = 40;
 
 impl World {
     pub fn tell_orderer(&mut self, host: HostId, input: Input) {
-        let Some(Process { orderer: Some(orderer), orderer_alarm, started, .. }) =
+        let Some(Process { orderer: Some(orderer), orderer_alarm, started, woken_at, .. }) =
             &mut self.hosts[host].process
         else {
             return;
         };
+        woken_at.get_or_insert(self.audit.clocks.true_time());
         orderer.handle(self.now - *started, input);
         if orderer_alarm.wake() {
             let soon = self.soon();
@@ -33,13 +34,22 @@ impl World {
     }
 
     pub(super) fn poll_orderer(&mut self, host: HostId) {
-        let Host { process: Some(process), harmed, .. } = &mut self.hosts[host] else { return };
+        let Host { process: Some(process), harmed, misbehaviour, .. } = &mut self.hosts[host]
+        else {
+            return;
+        };
         let Process { orderer: Some(orderer), orderer_alarm, started, unsynced, stores, .. } =
             process
         else {
             return;
         };
         let mut step = orderer.poll(self.now - *started);
+        let since = process.woken_at.take().unwrap_or(self.audit.clocks.true_time());
+        for event in step.events.iter().filter(|_| misbehaviour.is_none()) {
+            if let Event::Block(full) = event {
+                self.audit.clocks.on_head(host, full.block.beat(), since);
+            }
+        }
         process.stepped_state = harmed.then(|| orderer.summary().state);
         let alarm = orderer_alarm.set(self.now, *started + orderer.deadline());
         if stores.is_vote_only() {
@@ -146,7 +156,7 @@ impl World {
                 if let Event::Carried(_, CarryNews::Sealed(batch)) = event {
                     self.audit.chains.on_sealed(id, *batch, step.epoch);
                 }
-                self.truth.on_event(id, event);
+                self.truth.on_event(id, event, &self.audit.clocks);
                 self.audit.on_event(&self.truth.epochs, id, event);
             }
         }

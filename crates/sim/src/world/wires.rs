@@ -31,7 +31,7 @@ impl World {
             assert!(bytes.len() <= largest, "a message is too large");
             message = Message::from_wire(&bytes, epoch).expect("a message survives the wire");
         }
-        self.truth.overhear(self.hosts[host].id, &message);
+        self.truth.overhear(&message);
         if let Some(scheduler) = &mut self.scheduler {
             scheduler.overhear(
                 self.truth.epochs.keys(epoch),

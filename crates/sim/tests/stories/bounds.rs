@@ -1,11 +1,11 @@
 //! What a peer can make a validator store or send is charged to that peer.
 
-use tidelog_core::{Batch, BlockNumber, Digest, Encoding, Header, ValidatorId};
+use tidelog_core::{Batch, BlockNumber, Encoding, Header, ValidatorId};
 use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, Offer, SignedHeader};
 use tidelog_sim::{Cluster, Conditions, Packet, Shape};
 
 use crate::listening::Listen;
-use crate::{MOMENT, SECOND, opening};
+use crate::{MOMENT, SECOND, opening, plain_header};
 
 const BATCH_BYTES: usize = 20_000;
 
@@ -15,7 +15,7 @@ fn squat(cluster: &mut Cluster, liar: u16, voters: std::ops::Range<u16>) {
     for height in 0..40 {
         let batch = Batch::of([vec![height; BATCH_BYTES - Batch::LENGTH_BYTES]]).unwrap();
         let encoding = Encoding::of(cluster.verifier().thresholds(), batch.bytes());
-        let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
+        let header = plain_header(&parent, &batch, encoding.commitment());
         let (signed, as_of) = (SignedHeader::new(header, &*cluster.signer(liar)), BlockNumber(0));
         for voter in voters.clone() {
             let offer = Offer { signed, chunk: encoding.chunk(ValidatorId(voter)), as_of };
@@ -57,10 +57,7 @@ fn a_full_chunk_store_still_gives_the_votes_that_void_its_chunks() {
         cluster.send(header.lane.0, 0, DispersalMessage::Offer(Box::new(offer)));
         cluster.run_for(MOMENT).overhear().iter().any(Listen::is_lane_vote)
     };
-    assert!(!gets_vote(
-        Header::after(&opening(2, 1).tip(), &batch, payment.commitment(), Digest::ZERO),
-        &payment
-    ));
+    assert!(!gets_vote(plain_header(&opening(2, 1).tip(), &batch, payment.commitment()), &payment));
     assert!(gets_vote(opening(1, 2), &nothing));
 }
 

@@ -1,6 +1,6 @@
 //! Unclean batches whose chunks an earlier program has released and deleted (rule H11).
 
-use tidelog_core::{Slot, ValidatorId};
+use tidelog_core::{Protocol, Slot, ValidatorId};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::Judged;
@@ -15,7 +15,7 @@ const LIAR: u16 = 6;
 const HONEST: [u16; 6] = [0, 1, 2, 3, 4, 5];
 
 /// Two of seven only vote. The liar has unclean batches ordered, signs a release with the four others, and
-/// is gone after the upgrade. With `is_sparing`, only validators 0 to 3 get its chunks. Returns an invalid
+/// is gone after the upgrade and the cut-over. With `is_sparing`, only validators 0 to 3 get its chunks. Returns an invalid
 /// slot too.
 fn upgraded(released: &[u16], keeps_acks: bool, is_sparing: bool) -> (Cluster, Slot) {
     upgraded_with(0, released, keeps_acks, is_sparing)
@@ -31,9 +31,8 @@ fn upgraded_with(
     let mut cluster = Cluster::of(Shape {
         vote_only,
         log_budget,
-        hands_over: true,
         spares,
-        ..Shape::of(7).with_liar(LIAR)
+        ..Shape::of(7).with_liar(LIAR).founded_under(Protocol::UNSIGNED)
     });
     cluster.lose(move |it| is_sparing && it.from.0 == LIAR && it.offer().is_some() && it.to.0 >= 4);
     cluster.lie(LIAR, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }]);
@@ -47,7 +46,7 @@ fn upgraded_with(
     let (signers, released) = ((2..7).collect(), released.to_vec());
     let invalid = cluster.invalid_slots()[0];
     assert!(cluster.upgrade_after(&EarlierRelease { signers, released, keeps_acks }) > invalid);
-    cluster.kill(LIAR);
+    cluster.kill(LIAR).cut_over(2);
     (cluster, invalid)
 }
 
@@ -138,8 +137,9 @@ fn a_release_of_77a5a8b_that_only_a_few_have_heard_of_holds_up_no_new_disk() {
 
 #[test]
 fn a_cluster_that_no_earlier_program_has_run_has_no_legacy_slots() {
-    let mut cluster = Cluster::new(4);
+    let mut cluster = Cluster::of(Shape::of(4).founded_under(Protocol::UNSIGNED));
     fill(&mut cluster, 10, 1000);
+    cluster.cut_over(0);
     (0..4).for_each(|id| _ = cluster.restart(id).run_until_quiet().replace_disk(id));
     cluster.run_for(5 * SECOND);
     for store in (0..4).map(|id| cluster.stores(id).store()) {

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{
-    Batch, BlockNumber, Digest, Encoding, FullBlock, Header, Statement, ValidatorId, View,
-};
+use tidelog_core::{Batch, BlockNumber, Encoding, FullBlock, Statement, ValidatorId, View};
 use tidelog_protocol::VotingState;
 use tidelog_protocol::wire::RecoveryMessage;
 use tidelog_protocol::wire::{
@@ -15,7 +13,7 @@ use tidelog_sim::{Cluster, Packet, Shape};
 use tidelog_store::Disk;
 
 use crate::listening::Listen;
-use crate::{MOMENT, SECOND, opening};
+use crate::{MOMENT, SECOND, opening, plain_header};
 
 const LIAR: u16 = 6;
 
@@ -34,8 +32,7 @@ fn hide_certificate(before: impl FnOnce(&mut Cluster)) -> (Cluster, Availability
     cluster.overhear();
     let batch = Batch::of([b"sleeper"]).unwrap();
     let encoding = Encoding::of(cluster.verifier().thresholds(), batch.bytes());
-    let header =
-        Header::after(&opening(LIAR, 1).tip(), &batch, encoding.commitment(), Digest::ZERO);
+    let header = plain_header(&opening(LIAR, 1).tip(), &batch, encoding.commitment());
     let (signed, as_of) = (SignedHeader::new(header, &*cluster.signer(LIAR)), BlockNumber(0));
     for voter in 0..4 {
         let offer = Offer { signed, chunk: encoding.chunk(ValidatorId(voter)), as_of };

@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Ack, Batch, Digest, Header, Invalid, Layout, PageProof, Proof, ProofError, Receipt, Slot,
-    ValidatorId,
+    Ack, Batch, Invalid, Layout, PageProof, Proof, ProofError, Receipt, Slot, ValidatorId,
 };
 use tidelog_protocol::wire::{AvailabilityCertificate, DispersalMessage, Offer, SignedHeader};
 use tidelog_sim::lies::{Flaws, Miscoding};
 use tidelog_sim::{Cluster, Shape};
 
 use crate::listening::Listen;
-use crate::{MOMENT, SECOND, opening};
+use crate::{MOMENT, SECOND, opening, plain_header};
 
 #[test]
 fn a_validator_that_is_cut_off_passes_no_barrier() {
@@ -94,7 +93,7 @@ fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
     // Only the liar's own chunk is spoiled, so any k of the honest chunks decode to the payment.
     let flaws = Flaws { spoiled: [ValidatorId(3)].into_iter().collect(), ..Flaws::default() };
     let coding = Miscoding::of(thresholds, &batch, &flaws);
-    let header = Header::after(&opening(3, 1).tip(), &batch, coding.commitment(), Digest::ZERO);
+    let header = plain_header(&opening(3, 1).tip(), &batch, coding.commitment());
     let signed = SignedHeader::new(header, &*cluster.signer(3));
     let as_of = tidelog_core::BlockNumber(0);
 

@@ -11,7 +11,7 @@ use tidelog_sim::{
 
 /// How many kinds of each the seeds draw.
 const FAULTS: usize = 22;
-const LIES: usize = 16;
+const LIES: usize = 18;
 
 fn assert_passed(tally: &Tally) {
     println!("{tally}");
@@ -26,7 +26,7 @@ fn three_thousand_histories_keep_every_promise() {
 
     let in_a_fourth_view: u64 = tally.highest_views.range(View(3)..).map(|(_, count)| count).sum();
     assert!(in_a_fourth_view > 500);
-    assert!(tally.copies.iter().all(|copies| *copies > 10_000), "{:?}", tally.copies);
+    assert!(tally.copies[0] == 0 && tally.copies[1] > 10_000, "{:?}", tally.copies);
     assert_eq!(tally.troubles.len(), FAULTS + LIES);
     for (trouble, times) in tally.troubles {
         // An owner can be silenced only from n = 7 on, and once in a phase.
@@ -85,6 +85,7 @@ fn histories_in_which_gateways_pay_keep_every_promise() {
 fn histories_of_disks_that_are_replaced_while_few_download_keep_every_promise() {
     let tally = play_all_restoring(0..100);
     assert_passed(&tally);
+    assert!(tally.copies.iter().all(|copies| *copies > 10_000), "{:?}", tally.copies);
     for trouble in ["replace-disk", "released-slot", "invalid-slot"] {
         assert!(tally.troubles[trouble] > 300, "{trouble} is rare");
     }
@@ -201,7 +202,7 @@ fn histories_of_mirrors_that_follow_handovers_keep_every_promise() {
 fn histories_with_time_and_wrong_clocks_keep_every_promise() {
     let tally = tidelog_sim::play_all_time(0..48);
     assert_passed(&tally);
-    for what in ["handover", "fast-clock", "minute-found"] {
+    for what in ["handover", "fast-clock", "confirmed-clock", "false-clock", "time-found"] {
         assert!(tally.troubles.get(what) > Some(&20), "{what} is rare");
     }
 }
@@ -220,13 +221,8 @@ fn a_gateway_does_not_leave_a_slow_chain_to_an_idle_copy_for_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_bare_quorum_saves_within_three_minutes_of_wrong_clocks() {
-    if let Err(panic) = std::panic::catch_unwind(|| tidelog_sim::play_time(902_100_924)) {
-        let why = panic.downcast_ref::<String>().map_or("", String::as_str);
-        assert!(why.starts_with("waited in vain for a last handover"), "another failure");
-        panic!("known issue: the wait for a tick comes on top of a stall");
-    }
+    tidelog_sim::play_time(902_100_924);
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{Batch, Digest, Header, Leaf, Recoding, Slot, SlotKind, SlotTime, ValidatorId};
+use tidelog_core::{
+    Batch, Digest, Header, Leaf, Protocol, Recoding, Slot, SlotKind, SlotTime, ValidatorId,
+};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::{
@@ -15,6 +17,7 @@ use crate::{MOMENT, SECOND};
 /// Validator 0 has lied and is dead. Nothing is left of its mended batches but the recodings of the others.
 fn thinned_without_tags() -> (Cluster, Vec<Slot>) {
     let shape = Shape { chunk_budget: 256_000, log_budget: Some(32_000), ..Shape::of(7) };
+    let shape = shape.founded_under(Protocol::UNSIGNED);
     let mut cluster = Cluster::of(Shape { has_tags: false, ..shape }.with_liar(0));
     cluster.lie(0, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }]);
     cluster.run_until("mended batches", |it| slots_judged(it, 1, Judged::Mended).len() >= 3);
@@ -31,7 +34,7 @@ fn thinned_without_tags() -> (Cluster, Vec<Slot>) {
         cluster.run_for(MOMENT);
         (1..7).all(|id| mended.iter().all(|slot| has_only_thinned(cluster, id, *slot)))
     });
-    cluster.run_until_quiet();
+    cluster.cut_over(1).run_until_quiet();
     (cluster, mended)
 }
 

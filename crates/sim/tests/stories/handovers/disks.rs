@@ -69,7 +69,7 @@ fn a_validator_that_sleeps_through_three_handovers_comes_back_on_any_disk() {
 
 /// Whether validator 3 votes for a proposal of the first leader of epoch 1 that names this `leader`.
 fn votes_for(cluster: &mut Cluster, leader: u16) -> bool {
-    let cut = Cut { tips: Vec::new(), leader: ValidatorId(leader) };
+    let cut = Cut { tips: Vec::new(), leader: ValidatorId(leader), timestamp: cluster.true_time() };
     let proposal = Proposal { cut: cut.digest(), compact: Some(cut.compact()), new_view: None };
     let (instance, body) =
         (cluster.epoch().first_block.block.number.next(), ViewMessage::Propose(proposal.into()));

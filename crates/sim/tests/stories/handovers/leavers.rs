@@ -1,6 +1,6 @@
 //! What goes with an honest validator that gives up its seat (rules H5, H6, H10 and H14).
 
-use tidelog_core::{Batch, Lease, NodeId, Protocol, ValidatorId};
+use tidelog_core::{Batch, Lease, NodeId, ValidatorId};
 use tidelog_protocol::Refusal;
 use tidelog_protocol::wire::HandoverMessage;
 use tidelog_sim::{Cluster, Request, Shape};
@@ -92,11 +92,9 @@ fn a_newcomer_is_not_restored_while_a_batch_needs_its_leavers_chunk() {
 #[test]
 fn a_stalled_members_piece_is_ordered_within_its_lease_or_never_and_its_lane_goes_on() {
     let mut outcomes = std::collections::BTreeSet::new();
-    for (seed, protocol) in
-        (0..48).flat_map(|it| [(it, Protocol::TIMED), (it, Protocol::EXPELLING)])
-    {
+    for seed in 0..48 {
         let mut shape = Shape { seed, ..Shape::of(4) };
-        (shape.rules.protocol, shape.rules.leader_views) = (protocol, seed as u8 % 2 * 3);
+        shape.rules.leader_views = seed as u8 % 2 * 3;
         let mut cluster = founded(shape);
         all_save(&mut cluster, [3]).hold(|it| it.to.0 == 3 && it.is_lane_vote());
         let last = cluster.newest_block().plus(Lease::LEAST_BLOCKS + 10);
@@ -117,7 +115,7 @@ fn a_stalled_members_piece_is_ordered_within_its_lease_or_never_and_its_lane_goe
         let late = (last.0 + 1..=cluster.newest_block().0).map(tidelog_core::BlockNumber);
         let mut late = late.flat_map(|it| blocks.get(it).unwrap().unwrap().headers.clone());
         assert!(late.all(|it| it.nonce != lease.nonce()), "seed {seed}");
-        outcomes.insert((protocol, cluster.outcome(piece).refused.is_some()));
+        outcomes.insert(cluster.outcome(piece).refused.is_some());
     }
-    assert_eq!(outcomes.len(), 4);
+    assert_eq!(outcomes.len(), 2);
 }

@@ -58,21 +58,20 @@ fn a_key_that_was_retired_two_charters_ago_is_not_listed_again() {
 
 #[test]
 fn a_new_protocol_waits_until_a_quorum_has_installed_it() {
-    let mut cluster = founded(Shape::of(4));
+    let mut cluster = founded(Shape::of(4).founded_under(Protocol::UNSIGNED));
     cluster.install(2, Protocol::UNSIGNED).install(3, Protocol::UNSIGNED).run_until_quiet();
-    let terms = Terms { protocol: Protocol::SIGNED, ..cluster.draft() };
+    let mut terms = cluster.draft();
+    terms.amend(Protocol::CURRENT, |_| {});
     let request = cluster.hand_over(0, &terms).submit_any(0, 100);
     assert!(!cluster.run_for(20 * SECOND).is_saved(request));
 
-    cluster.install(2, Protocol::SIGNED).run_until("a receipt", |it| it.is_saved(request));
+    cluster.install(2, Protocol::CURRENT).run_until("a receipt", |it| it.is_saved(request));
     assert!(cluster.epoch().first_block.block.accounts_root.is_some());
 }
 
 #[test]
 fn a_cluster_that_was_founded_with_signed_batches_has_no_legacy_slots_in_any_epoch() {
-    let mut shape = Shape::of(4);
-    shape.rules.protocol = Protocol::SIGNED;
-    let mut cluster = founded(shape);
+    let mut cluster = founded(Shape::of(4));
     let mut terms = cluster.run_for_blocks(0, 5).draft();
     cluster.enrol(3, &mut terms).hand_over(0, &terms).lose(|it| it.is_bulk());
     cluster.seat_newcomer(3, &terms).start(3).run_for(5 * SECOND).restart(3).run_for(5 * SECOND);
