@@ -42,3 +42,4 @@ mod survivors;
 mod time;
 mod upgrade;
 mod wire_versions;
+mod wrong_clocks;

@@ -57,6 +57,7 @@ fn a_step_is_believed_up_to_a_minute_in_either_direction() {
 fn a_leap_is_never_believed_for_lasting_and_the_doubt_ends_when_it_is_taken_back() {
     let mut solo = stepped_to(noon().plus(10 * MINUTE));
     solo.wait(HOUR);
+    solo.wait(Duration::ZERO);
     assert_eq!(solo.summary().clock_doubt.unwrap().count, Some(noon().plus(HOUR)));
     solo.set_clock(noon().plus(HOUR));
     assert!(!doubts(&solo));
