@@ -1,10 +1,11 @@
 //! What the machine and its store tell each other.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Batch, Digest, Envelope, OrderProof, PayerHeader, Slot, Term};
+
+use crate::rules::Age;
 
 /// A pending key's place in the order in which keys were taken.
 pub type Number = u64;
@@ -107,10 +108,22 @@ pub struct Link {
     pub batch: Batch,
     /// Its envelopes. Only a thief repeats a key, and then the first record holds.
     pub keys: Vec<KeyRecord>,
-    /// It was answered at least this long ago, by the `elapsed` of later batches (rule X11).
-    pub age: Duration,
+    /// Its age, by its block and the `elapsed` of later batches (rule T6).
+    pub age: Age,
     /// The chain's end after it.
     pub tip: Tip,
+}
+
+impl Link {
+    /// Whether it is a takeover, and neither has keys nor tells of idle time.
+    pub fn is_takeover(&self) -> bool {
+        self.proof.header.payer().as_ref().is_some_and(is_takeover)
+    }
+}
+
+/// Whether a batch that counts is a takeover. Any other empty one is signed for its `elapsed`.
+pub(crate) fn is_takeover(header: &PayerHeader) -> bool {
+    header.length == 0 && header.part.elapsed == 0
 }
 
 /// All that it takes to make a signed batch again from the pending keys.

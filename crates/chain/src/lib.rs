@@ -1,4 +1,4 @@
-//! How a gateway pays each key once (rules X7 to X11), as a state machine with no clock, socket or disk.
+//! How a gateway pays each key once (rules X7 to X10, and T6), as a state machine with no clock, socket or disk.
 //!
 //! An account's signed batches form a chain, and only one batch can extend a chain hash. So it is enough
 //! that a writer knows every key beneath the hash that it signs. Any number of copies of a [`Payer`] may
@@ -20,9 +20,10 @@
 //! drives it owes it three things:
 //!
 //! 1. **An index.** It keeps the keys of every [`Link`], and looks a key up there before it offers it.
-//!    It forgets none before [`Payer::least_age`] or behind [`Payer::unstated_from`], and tells the machine what is left.
+//!    It forgets only what [`Horizon::may_lack`] allows, and tells the machine what is left.
 //! 2. **Order.** What [`Output`] says to store is durable before any later output takes effect.
 //! 3. **Verified answers.** It proves the block of each order proof, and judges each batch (rule F6).
+//!    It tells the machine of a charter before any proof from that charter's epoch.
 
 mod calls;
 mod data;
@@ -34,6 +35,7 @@ pub use calls::{Action, Answer, CallId, Question};
 pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip};
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
-    Admission, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Lists, Outbox, Pending, Postponed,
-    Predecessors, Promise, Reach, Retention, Trust, WINDOW, retention_stated_by, states_retention,
+    Admission, Age, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Horizon, LONGEST_STEP, Lists,
+    Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention, Stated, WINDOW,
+    retention_stated_by,
 };

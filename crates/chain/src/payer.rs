@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    CarryEvent, Digest, PayerSigner, SignedBatch, Slot, Term, Timestamp, ValidatorId, Verifier,
+    Beat, CarryEvent, Digest, PayerSigner, SignedBatch, Term, Timestamp, ValidatorId, Verifier,
 };
 
 use crate::calls::{Action, Answer, CallId, Question};
 use crate::data::{Link, Number, Request, Signing, Tip};
-use crate::policy::{BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned};
+use crate::policy::{
+    BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned, idle_batch_at,
+};
 use crate::rules::{
-    Admission, Backlog, Horizon, Outbox, Pending, Postponed, Predecessors, Reach, Reader,
-    Retention, Size, Writer, states_retention,
+    Admission, Backlog, Horizon, LONGEST_STEP, Outbox, Pending, Postponed, Predecessors, Reach,
+    Reader, Retention, Size, Stated, Writer,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -28,7 +30,7 @@ pub struct Config {
     pub signer: PayerSigner,
     /// The validators that it may use, in the order in which it tries them. The first is its home.
     pub validators: Vec<ValidatorId>,
-    /// For how long it remembers keys.
+    /// Which keys its account has, and for how long they are kept.
     pub retention: Retention,
     /// A key is cancelled once it has been pending for this long, or since before the start (rule X10).
     pub deadline: Option<Duration>,
@@ -80,6 +82,11 @@ pub struct Payer {
     deadline: Option<Duration>,
     to_store: VecDeque<Output>,
     now: Duration,
+    running_time: Duration,
+    /// The running time at which it last learned of keys, or else started.
+    keys_at: Duration,
+    /// Its wall clock, as of the last output.
+    clock: Timestamp,
     /// Whether there has been input since it last did all that was due.
     has_news: bool,
     is_starting: bool,
@@ -89,8 +96,6 @@ pub struct Payer {
     back_off: BackOff,
     yields_until: Duration,
     is_asked_to_write: bool,
-    /// Whether the chain has promised all that this copy does, at any time since its start.
-    has_announced: bool,
     /// Whether a validator has let it download a batch.
     may_read: bool,
     /// The bytes that its folder can take of other copies' batches.
@@ -107,13 +112,13 @@ impl Payer {
         backlog: Backlog,
     ) -> Self {
         let Config { cluster, signer, validators, retention, deadline, seed } = config;
-        let (tip, reach) = history.unzip();
+        let ((tip, reach), running_time) = (history.unzip(), backlog.running_time);
         let floor = (!backlog.requests.is_empty()).then_some(backlog.absent_before);
-        let horizon = Horizon::new(now, signer.number(), retention, reach, floor);
+        let horizon = Horizon::new(running_time, retention, reach, floor);
         let network = Network::new(validators, seed);
         let mut payer = Self {
             reader: Reader::new(cluster.clone(), signer.account(), horizon),
-            writer: Writer::new(cluster, signer, tip, backlog, now),
+            writer: Writer::new(cluster, signer, tip, backlog),
             carriers: Carriers::new(now, network.home()),
             polls: Polls::new(network.home()),
             questions: Questions::new(),
@@ -121,6 +126,9 @@ impl Payer {
             deadline,
             to_store: VecDeque::new(),
             now,
+            running_time,
+            keys_at: running_time,
+            clock: Timestamp::NONE,
             has_news: true,
             is_starting: tip.is_none(),
             has_surveyed: tip.is_some(),
@@ -128,7 +136,6 @@ impl Payer {
             back_off: BackOff::default(),
             yields_until: Duration::ZERO,
             is_asked_to_write: false,
-            has_announced: false,
             may_read: false,
             room: u64::MAX,
             asked_to_poll_at: None,
@@ -156,8 +163,21 @@ impl Payer {
     /// Tells it how far back its history reaches once all output is stored, and for how many more bytes there is `room`.
     pub fn handle_folder(&mut self, now: Duration, reach: Reach, room: u64) {
         self.handle_timeout(now);
-        self.reader.horizon.follow(now, reach);
+        self.reader.horizon.follow(self.running_time, reach);
         self.room = room;
+    }
+
+    /// Tells it what the charters say of its account's retention, once there is a new one.
+    pub fn handle_charters(&mut self, now: Duration, stated: Stated) {
+        self.handle_timeout(now);
+        self.reader.horizon.set_stated(stated);
+    }
+
+    /// Tells it the beat of any proven block. It sees no others than those of its account's batches,
+    /// so keys age in a quiet account only by this.
+    pub fn handle_beat(&mut self, now: Duration, beat: Beat) {
+        self.handle_timeout(now);
+        self.reader.horizon.note_beat(beat);
     }
 
     /// Tells it how far the import of its outbox has come.
@@ -211,7 +231,7 @@ impl Payer {
     /// Takes news of a stream of batches.
     pub fn handle_event(&mut self, now: Duration, call: CallId, event: CarryEvent) {
         self.handle_timeout(now);
-        if self.carriers.hear(now, &mut self.network, call, &event)
+        if self.carriers.hear(now, self.clock, &mut self.network, call, &event)
             && let CarryEvent::Ordered(_, proof) = event
         {
             self.reader.prove(self.writer.tip(), *proof, None);
@@ -256,6 +276,7 @@ impl Payer {
 
     /// Tells it the time. To do so too often is harmless.
     pub fn handle_timeout(&mut self, now: Duration) {
+        self.running_time += now.saturating_sub(self.now).min(LONGEST_STEP);
         (self.now, self.has_news) = (now, true);
     }
 
@@ -264,8 +285,9 @@ impl Payer {
     /// `clock` is the wall clock, which is only signed into batches (rule T1). Nothing ages by it.
     pub fn poll_output(&mut self, clock: Timestamp) -> Option<Output> {
         if std::mem::take(&mut self.has_news) {
+            self.clock = clock;
             self.read();
-            self.write(clock);
+            self.write();
             self.poll();
         }
         self.to_store.pop_front().or_else(|| self.network.next_action().map(Output::Act))
@@ -289,7 +311,7 @@ impl Payer {
     pub fn role(&self) -> Role {
         if self.writer.counter_after(self.term()).is_none() {
             Role::CutOff
-        } else if self.is_starting || !self.reader.horizon.is_reached(self.now) {
+        } else if self.is_starting || !self.reader.horizon.is_reached(self.running_time) {
             Role::Starting
         } else if self.now < self.yields_until {
             Role::Yielding
@@ -307,32 +329,41 @@ impl Payer {
 
     /// How far back its history reaches.
     pub fn reach(&self) -> Reach {
-        self.reader.horizon.reach(self.now)
+        self.reader.horizon.reach(self.running_time)
     }
 
-    /// For how long its account remembers keys.
-    pub fn keep(&self) -> Duration {
-        self.reader.horizon.keep()
+    /// Which keys its folder may forget.
+    pub fn horizon(&self) -> &Horizon {
+        &self.reader.horizon
     }
 
-    /// Whether [`Retention::lowers`] has yet to be spent.
-    pub fn lowers(&self) -> bool {
-        self.reader.horizon.lowers()
+    /// For how long gateways have run on its folder, which is the clock of that folder. It grows by
+    /// at most [`LONGEST_STEP`] with each input, so no leap of a clock ages a key (rule T6).
+    pub fn running_time(&self) -> Duration {
+        self.running_time
     }
 
-    /// The age at which its folder may forget keys, if it may forget any.
-    pub fn least_age(&self) -> Option<Duration> {
-        self.reader.horizon.least_age()
+    /// Whether it takes no key until it is [told](Self::handle_beat) of later beats.
+    pub fn awaits_beats(&self) -> bool {
+        self.reader.horizon.awaits_beats(self.running_time)
+    }
+
+    /// For how much longer its history is too short, if it waits for that to pass because the whole
+    /// chain would not fit into its folder.
+    pub fn lacks_batches_for(&self) -> Option<Duration> {
+        self.reader.horizon.lacks_batches_for(self.running_time).filter(|_| self.reach().is_cramped)
+    }
+
+    /// By how much its wall clock is ahead, if f + 1 carriers have dropped an unanswered batch for
+    /// that, or all that it may use (rule T1).
+    pub fn clock_lead(&self) -> Option<Duration> {
+        let carriers = (self.reader.cluster.thresholds().f + 1).min(self.network.len());
+        self.carriers.clock_lead(carriers)
     }
 
     /// For how much longer it can call no key new or unknown, since it lacks keys from before the chain.
     pub fn lacks_earlier_for(&self) -> Option<Duration> {
-        self.reader.horizon.lacks_earlier_for(self.now)
-    }
-
-    /// The slot from which its folder may forget no key, since 0.3.0 has paid some and stated no retention.
-    pub fn unstated_from(&self) -> Option<Slot> {
-        self.reader.horizon.unstated_from()
+        self.reader.horizon.lacks_earlier_for(self.running_time)
     }
 
     /// The keys that have no outcome yet.
@@ -372,7 +403,7 @@ impl Payer {
     }
 
     fn is_too_short(&self) -> bool {
-        !self.is_starting && !self.reader.horizon.is_reached(self.now)
+        !self.is_starting && !self.reader.horizon.is_reached(self.running_time)
     }
 
     /// The download that must succeed before the history is given up, since it may lack the right to read another.
@@ -384,12 +415,10 @@ impl Payer {
 
     /// Starts again as an empty folder if the history begins too late.
     fn check_reach(&mut self) {
-        // For keys without a stated retention it first reads on, since the chain may state one by now. Nor does it
-        // give up a history, which the operator's word would make enough, for one that does not fit.
+        // A history that begins too late becomes long enough by itself. So it is not given up before
+        // the chain's last beat is known, nor for one that would not fit.
         let has_read = self.polled_at().is_some() && self.reader.is_idle();
-        let is_worthwhile =
-            !self.reader.horizon.is_old_enough(self.now) || (has_read && !self.reach().is_cramped);
-        let waits = !is_worthwhile || self.trial().is_some();
+        let waits = !has_read || self.reach().is_cramped || self.trial().is_some();
         if self.is_too_short() && (!waits || self.reader.horizon.lacks_pending()) {
             self.reader.discard_history();
             self.writer.discard_history();
@@ -409,11 +438,10 @@ impl Payer {
             if !self.has_surveyed {
                 return;
             }
-            self.term().inspect(|it| self.reader.horizon.hear(*it));
         }
         if let (None, Some(tip)) = (self.tip(), self.reader.beginning()) {
             self.writer.begin(tip);
-            self.reader.horizon.refill(self.now, tip.next_slot);
+            self.reader.horizon.follow(self.running_time, Reach::beginning_at(tip.next_slot));
             self.to_store.push_back(Output::Begin(tip));
         }
         while let Some(tip) = self.writer.tip()
@@ -422,12 +450,16 @@ impl Payer {
         {
             let header = proven.counted.header;
             let obstruction = self.obstruction();
-            let link = self.writer.extend(self.now, proven);
+            let link = self.writer.extend(self.running_time, proven);
             let postponed = obstruction.into_iter().flat_map(|it| self.writer.postpone(it));
             self.to_store.extend(postponed.map(|it| Output::Postponed(Box::new(it))));
-            self.reader.horizon.extend(self.now, &link);
+            self.reader.horizon.extend(self.running_time, link.age);
+            self.carriers.forget_clock_reports();
             let bytes = u64::from(header.length) + KEY_BYTES * u64::from(header.count);
             self.room = self.room.saturating_sub(bytes);
+            if header.length > 0 {
+                self.keys_at = self.running_time;
+            }
             let had_written = std::mem::replace(&mut self.has_written, link.tip.is_own);
             if self.has_written {
                 self.yields_until = Duration::ZERO;
@@ -442,11 +474,6 @@ impl Payer {
                 self.yields_until = self.back_off.after_others_payment(self.now);
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
-        }
-        match self.reader.newest().copied() {
-            Some(newest) if self.room == 0 => self.reader.horizon.look_ahead(&newest),
-            None if self.polled_at().is_some() => self.reader.horizon.catch_up(),
-            _ => {}
         }
         self.is_starting &= self.tip().is_none() || !self.reader.is_idle();
         if self.reader.is_idle() && !self.is_starting && self.lacks_earlier_for().is_some() {
@@ -463,27 +490,32 @@ impl Payer {
     }
 
     /// Signs and sends what is due.
-    fn write(&mut self, clock: Timestamp) {
+    fn write(&mut self) {
         if self.writer.is_struck_off() {
             return self.hang_up();
         }
         self.carry();
         let term = self.term();
         // A spare cuts a thief off at once, without reading what that has written.
-        if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover(clock) {
-            let promise = self.reader.horizon.bits(self.now);
-            self.writer.take_over(term, promise, self.network.random(self.now));
+        if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover() {
+            self.writer.take_over(term, self.network.random(self.now));
         } else if self.writer.may_sign()
             && self.knows_all_keys()
-            && self.has_promised()
             && let Some((bytes, count)) = self.carriers.room(self.now, &self.outstanding())
         {
             let first = self.writer.first_unsigned();
             let overdue = self.deadline.map(|it| self.pending().overdue_until(first, self.now, it));
-            let signing =
-                self.writer.sign((self.now, clock), Size { bytes, count }, overdue.unwrap_or(0));
+            let signing = self.writer.sign(
+                self.running_time,
+                self.clock,
+                Size { bytes, count },
+                overdue.unwrap_or(0),
+            );
             self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
             self.carriers.note_signed(self.now);
+        } else if self.owes_idle_time() {
+            let signing = self.writer.sign_idle_time(self.running_time, self.clock);
+            self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
         }
         self.carry();
         if !self.writer.is_writer() && self.writer.unanswered().is_empty() {
@@ -491,15 +523,15 @@ impl Payer {
         }
     }
 
-    /// Whether a key that its history lacks is new.
-    fn knows_all_keys(&self) -> bool {
-        self.reader.horizon.is_reached(self.now) && self.lacks_earlier_for().is_none()
+    /// It needs no timeout for that, since it polls twice a second while it is idle.
+    fn owes_idle_time(&self) -> bool {
+        let due = |since| idle_batch_at(since, self.keys_at, self.horizon().retention());
+        self.writer.idle_since().and_then(due).is_some_and(|at| at <= self.running_time)
     }
 
-    /// Whether the term at its tip tells other copies what this one promises.
-    fn has_promised(&self) -> bool {
-        let term = self.tip().and_then(|it| it.term);
-        term.is_some_and(|it| self.reader.horizon.is_said_by(self.now, it))
+    /// Whether a key that its history lacks is new.
+    fn knows_all_keys(&self) -> bool {
+        self.reader.horizon.is_reached(self.running_time) && self.lacks_earlier_for().is_none()
     }
 
     fn hang_up(&mut self) {
@@ -513,7 +545,7 @@ impl Payer {
         self.carriers.advance(self.now, &mut self.network, &outstanding, self.polls.read_at());
     }
 
-    fn wants_takeover(&mut self, clock: Timestamp) -> bool {
+    fn wants_takeover(&mut self) -> bool {
         self.is_asked_to_write &= !self.writer.is_writer();
         // The chain is read first, so that the account does not stand still during the download.
         let has_read = self.tip().is_some() && self.reader.is_idle();
@@ -521,26 +553,21 @@ impl Payer {
             return false;
         }
         let has_keys = !self.pending().is_empty() && self.knows_all_keys();
-        // An old folder's tip says nothing about what the chain has promised since.
-        let has_polled = self.polled_at().is_some();
-        let has_news = self.reader.horizon.has_news(self.now, self.term());
-        self.has_announced |= has_polled && self.term().is_some_and(states_retention) && !has_news;
         if self.writer.is_writer() {
-            if (has_keys || has_polled) && !self.has_promised() {
-                return true;
-            }
             let is_overdue =
                 |(first, deadline)| self.pending().overdue_until(first, self.now, deadline) > first;
             let must_cancel =
                 self.oldest_signed_payment().zip(self.deadline).is_some_and(is_overdue);
             return must_cancel
                 || self.writer.is_outdated()
-                || self.writer.has_signed_ahead_of(clock)
+                || self.writer.has_signed_ahead_of(self.clock)
                 || self.obstruction().is_some()
                 || self.carriers.wants_takeover();
         }
-        let must_announce = has_polled && has_news && !self.has_announced;
-        (self.is_asked_to_write || has_keys || must_announce) && self.yields_until <= self.now
+        // An outbox begins the chain, since its keys age with that.
+        let must_begin =
+            self.polled_at().is_some() && self.term().is_none() && self.reader.horizon.has_outbox();
+        (self.is_asked_to_write || has_keys || must_begin) && self.yields_until <= self.now
     }
 
     /// A payment that reaches no validator even by itself, while smaller ones wait behind it (rule X8).

@@ -8,9 +8,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{Options, Right};
-use tidelog_core::{Protocol, Slot, Verifier};
+use tidelog_core::{Protocol, Verifier};
 use tidelog_daemon::log::STDOUT;
-use tidelog_gateway::folder::Retention;
 use tidelog_gateway::{Config, Gateway, Listen, Paying};
 use tidelog_node::config::read_secret;
 use tokio::signal::unix::{SignalKind, signal};
@@ -50,9 +49,6 @@ pub struct Args {
     // due by a fixed time. See journal/gateway-chain.md.
     #[arg(long, value_name = "TIME", requires = "payer_key", value_parser = deadline)]
     deadline: Option<Duration>,
-    /// With a later key: the account's earlier keys were still secret before this slot, so an empty folder may read less
-    #[arg(long, value_name = "SLOT", requires = "payer_key")]
-    stolen_since: Option<u64>,
     /// A PEM file that holds the certificate chain and the key with which it serves TLS
     #[arg(long, value_name = "FILE")]
     listen_identity: Option<PathBuf>,
@@ -66,12 +62,9 @@ pub struct Args {
     #[arg(long, default_value_t = 50_000, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(8..))]
     disk_mb: u32,
-    /// No key is forgotten sooner, at any gateway of the account; new payments are refused instead
-    #[arg(long, default_value_t = 24, value_name = "HOURS")]
-    keep_hours: u32,
-    /// For one start: make --keep-hours hold although the account has had more, or may have under 0.3.0. A later retry is then a second payment
-    #[arg(long, requires = "payer_key")]
-    lower_keep_hours: bool,
+    /// For how long its applications may retry. It takes no new key while the charter keeps the account's keys for less
+    #[arg(long, value_name = "HOURS")]
+    keep_hours: Option<u32>,
     /// In a cluster from before 0.3.0: your word that the account has no key of that time which will be retried
     #[arg(long, requires = "payer_key")]
     forget_earlier_keys: bool,
@@ -152,13 +145,8 @@ pub async fn run(args: Args) -> Result<()> {
         disk_bytes: disk_bytes - memo_bytes,
         pending_bytes: u64::from(args.pending_mb) * MB,
         deadline: args.deadline,
-        retention: Retention {
-            keep: Duration::from_hours(args.keep_hours.into()),
-            lowers: args.lower_keep_hours,
-            has_earlier: !args.forget_earlier_keys,
-            stolen_since: Slot(args.stolen_since.unwrap_or(0)),
-            outbox: None,
-        },
+        needed_retention: Duration::from_hours(args.keep_hours.unwrap_or(0).into()),
+        forgets_earlier_keys: args.forget_earlier_keys,
     });
     let gateway = Gateway::open(client, Config { listen, paying }).await?;
     STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));

@@ -15,7 +15,6 @@ use tidelog_store::FolderDisk;
 use tokio::signal::unix::Signal;
 use tokio::time::Instant;
 
-use crate::Error;
 use crate::chain_end::ChainEnd;
 use crate::driver::{Handle, Setup};
 use crate::earlier::{Earlier, Import};
@@ -26,6 +25,7 @@ use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
 use crate::receipts::Receipts;
 use crate::signer_metrics::SignerMetrics;
+use crate::{Error, beats};
 
 /// A gateway that was just killed holds its folder until the kernel has finished its last write.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
@@ -52,8 +52,10 @@ pub struct Paying {
     pub pending_bytes: u64,
     /// A payment is cancelled once it has been pending for this long (rule X10).
     pub deadline: Option<Duration>,
-    /// For how long keys are remembered (rule X11). The gateway finds out itself whether it has an outbox.
-    pub retention: Retention,
+    /// It takes no new key while the charter keeps the account's keys for less than this (rule T6).
+    pub needed_retention: Duration,
+    /// Whether the operator has said that no key from before signed payments will be retried.
+    pub forgets_earlier_keys: bool,
 }
 
 /// A gateway that has its folder and its socket.
@@ -61,6 +63,7 @@ pub struct Gateway {
     listener: Listener,
     shared: Shared,
     forks: Option<ForkWatch>,
+    client: Client,
 }
 
 impl Gateway {
@@ -85,7 +88,7 @@ impl Gateway {
         });
         let start = |(paying, means)| start_paying(&client, paying, means, &metrics);
         let (payments, forks) = paying.zip(means).map(start).transpose()?.unzip();
-        Ok(Self { listener, shared: Shared::new(payments, client, metrics), forks })
+        Ok(Self { listener, shared: Shared::new(payments, client.clone(), metrics), forks, client })
     }
 
     /// Where it listens.
@@ -104,6 +107,7 @@ impl Gateway {
             };
             tokio::select! {
                 slot = payments.import().then(|()| pending()) => slot,
+                never = beats::supply(&payments.driver, &self.client) => match never {},
                 slot = forks.run(|| payments.driver.condition().ok()?.tip) => slot,
             }
         };
@@ -132,9 +136,10 @@ fn start_paying(
     (signer, disk): (PayerSigner, FolderDisk),
     metrics: &Metrics,
 ) -> Result<(Payments, ForkWatch), Error> {
-    let Paying { disk_bytes, pending_bytes, deadline, mut retention, .. } = paying;
-    retention.has_earlier &=
-        !client.cluster().charters()[0].signers().rules().protocol.is_signed_only();
+    let Paying { disk_bytes, pending_bytes, deadline, needed_retention, .. } = paying;
+    let founding_protocol = client.cluster().charters()[0].signers().rules().protocol;
+    let has_earlier = !founding_protocol.is_signed_only() && !paying.forgets_earlier_keys;
+    let retention = Retention { has_earlier, ..Retention::default() };
     let committee = client.cluster().charter().signers().clone();
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.
@@ -162,6 +167,7 @@ fn start_paying(
             deadline,
             seed,
         },
+        needed_retention,
         import: import.clone(),
         denial: denial.subscribe(),
         disk_bytes,

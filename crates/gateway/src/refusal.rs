@@ -3,16 +3,11 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tidelog_client::STALE_FILE_ADVICE;
-use tidelog_core::{MAX_TRANSACTION_BYTES, Slot};
+use tidelog_core::{MAX_TRANSACTION_BYTES, Slot, Timestamp};
 use tidelog_listener::{Denial, problem};
 use tonic::Code;
 
 use crate::rights::Right;
-
-/// Why keys of 0.3.0 are kept at any age, and how to end that.
-pub const UNSTATED: &str = "the log does not say for how long the keys that 0.3.0 has paid may be retried. \
-    Restart this gateway once with --lower-keep-hours, and with the highest --keep-hours that any gateway \
-    of the account has had";
 
 /// Why a request gets no answer. Each message says what to do.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,8 +55,7 @@ pub enum Refusal {
     Busy,
     #[error(
         "the folder is full of keys that are too young to forget; try again later, or restart the \
-         gateway with a higher --disk-mb, with fewer --keep-hours and --lower-keep-hours, or with \
-         --stolen-since after a change of --payer-key. One that was off for long can start on an empty folder"
+         gateway with a higher --disk-mb, or have a charter state a shorter --key-retention for its account"
     )]
     Full,
     #[error("this gateway only reads; start it with --payer-key, or pay through another")]
@@ -74,7 +68,7 @@ pub enum Refusal {
     Starting(Slot),
     #[error(
         "the folder is too small for the keys that the gateway must read from the log; restart it with a \
-         higher --disk-mb, with --stolen-since after a change of --payer-key, or with --lower-keep-hours"
+         higher --disk-mb, or have a charter state a shorter --key-retention for its account"
     )]
     TooSmall,
     #[error(
@@ -84,10 +78,23 @@ pub enum Refusal {
          --forget-earlier-keys"
     )]
     LacksEarlier(u64),
-    #[error("this folder does not have all of its account's keys, and {UNSTATED}")]
-    LacksUnstated,
-    #[error("the folder is full and forgets no key, since {UNSTATED}")]
-    FullOfUnstated,
+    #[error(
+        "this folder lacks keys from before the cut-over to protocol 5 that may be retried for {0} more \
+         minutes, and has no room for all of the account's keys. Wait, use a gateway whose folder is older, \
+         or restart this one with a higher --disk-mb"
+    )]
+    LacksBatches(u64),
+    #[error(
+        "the charter keeps this account's keys for {stated}, and this gateway's --keep-hours asks for {needed}, \
+         so it takes no new key. Have a charter state that much, with `tidelog charter draft --key-retention`, \
+         or see that no application retries for longer than {stated}, and restart without --keep-hours"
+    )]
+    ShortRetention { stated: humantime::Duration, needed: humantime::Duration },
+    #[error(
+        "this gateway's clock shows {own}, and the validators' clocks about {validators}, so they do not \
+         carry its payments; set the clock of its machine, and try again with the same key"
+    )]
+    ClockAhead { own: Timestamp, validators: Timestamp },
     #[error(
         "the gateway is still reading what may have been paid from its account, and has got to slot {0}. If \
          that number does not rise, see that it reaches a validator that lets it read"
@@ -167,14 +174,14 @@ impl Refusal {
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
             Self::Foreign | Self::NoRight(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
-            Self::Busy | Self::Full | Self::FullOfUnstated => {
-                (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted)
-            }
+            Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::OnlyReads => (StatusCode::FORBIDDEN, Code::FailedPrecondition),
             Self::Starting(_)
             | Self::TooSmall
             | Self::LacksEarlier(_)
-            | Self::LacksUnstated
+            | Self::LacksBatches(_)
+            | Self::ShortRetention { .. }
+            | Self::ClockAhead { .. }
             | Self::Behind(_)
             | Self::Importing
             | Self::Stray

@@ -44,8 +44,8 @@ pub(crate) struct Chains {
     taken_in: BTreeMap<(ValidatorId, Digest), u64>,
     read: BTreeMap<(Account, KeyHash), Outcome>,
     answered: BTreeSet<(Account, KeyHash, Position, Option<[u8; 16]>)>,
-    /// When each key was first offered, and for how long the gateway that paid it was told to keep keys.
-    promised: BTreeMap<(Account, KeyHash), (Duration, Duration)>,
+    /// When each key was first offered.
+    offered: BTreeMap<(Account, KeyHash), Duration>,
     /// The true time at which each key was first offered.
     sent: BTreeMap<(Account, KeyHash), Timestamp>,
     /// The accounts that have had a gateway with a late clock.
@@ -77,7 +77,7 @@ impl Chains {
             verifier,
             later: BTreeMap::new(),
             taken_in: BTreeMap::new(),
-            promised: BTreeMap::new(),
+            offered: BTreeMap::new(),
             sent: BTreeMap::new(),
             were_late: BTreeSet::new(),
             liars,
@@ -251,7 +251,7 @@ impl Chains {
         (now, time): (Duration, Timestamp),
     ) {
         self.sent.entry((account, key)).or_insert(time);
-        self.promised.entry((account, key)).or_insert((now, Duration::ZERO));
+        self.offered.entry((account, key)).or_insert(now);
     }
 
     /// What readers have found under `key`.
@@ -259,18 +259,15 @@ impl Chains {
         self.read.get(&(account, key)).copied()
     }
 
-    /// A gateway that was told to `keep` keys for so long has paid those of `link`.
-    pub fn on_promised(&mut self, account: Account, link: &Link, keep: Duration) {
-        for record in &link.keys {
-            self.promised.entry((account, record.key)).and_modify(|it| it.1 = keep);
-        }
-    }
-
-    /// Whether an application may send `key`, if no gateway keeps keys for less than `least`.
-    pub fn may_send(&self, account: Account, key: KeyHash, now: Duration, least: Duration) -> bool {
-        self.promised
-            .get(&(account, key))
-            .is_none_or(|(since, keep)| now < *since + least.max(*keep))
+    /// Whether an application may send `key`, if the charter states this `retention`.
+    pub fn may_send(
+        &self,
+        account: Account,
+        key: KeyHash,
+        now: Duration,
+        retention: Duration,
+    ) -> bool {
+        self.offered.get(&(account, key)).is_none_or(|since| now < *since + retention)
     }
 
     /// A gateway of `account` will answer the keys of `link` from now on.

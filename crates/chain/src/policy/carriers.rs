@@ -9,10 +9,11 @@
 
 use std::time::Duration;
 
-use tidelog_core::{CarryEvent, Digest, DropReason, SignedBatch, ValidatorId};
+use tidelog_core::{CarryEvent, Digest, DropReason, SignedBatch, Timestamp, ValidatorId};
 
 use super::brief_stays::BriefStays;
 use super::broken_uploads::BrokenUploads;
+use super::clock_reports::ClockReports;
 use super::failover::{Failover, Verdict};
 use super::network::Network;
 use super::notice::Notice;
@@ -54,6 +55,7 @@ pub struct Carriers {
     notice: Notice,
     brief_stays: BriefStays,
     broken_uploads: BrokenUploads,
+    clock_reports: ClockReports,
     signed_at: Option<Duration>,
     moves: u64,
 }
@@ -86,6 +88,7 @@ impl Carriers {
             notice: Notice::default(),
             brief_stays: BriefStays::default(),
             broken_uploads: BrokenUploads::default(),
+            clock_reports: ClockReports::default(),
             signed_at: None,
             moves: 0,
         }
@@ -115,6 +118,16 @@ impl Carriers {
         self.broken_uploads.keeps_breaking(batch)
     }
 
+    /// By how much this many `carriers` have found the wall clock ahead.
+    pub fn clock_lead(&self, carriers: usize) -> Option<Duration> {
+        self.clock_reports.lead_found_by(carriers)
+    }
+
+    /// Notes that the chain has grown, so that the batches which were found ahead have counted or died.
+    pub fn forget_clock_reports(&mut self) {
+        self.clock_reports = ClockReports::default();
+    }
+
     /// The shortest time that a save has lately taken.
     pub fn usual_save(&self) -> Duration {
         self.patience.usual_wait()
@@ -140,6 +153,7 @@ impl Carriers {
     pub fn hear(
         &mut self,
         now: Duration,
+        clock: Timestamp,
         network: &mut Network,
         call: CallId,
         event: &CarryEvent,
@@ -162,6 +176,10 @@ impl Carriers {
             }
             CarryEvent::Dropped(_, DropReason::Unavailable) if is_leaving => {}
             CarryEvent::Dropped(_, DropReason::Invalid | DropReason::Unavailable) => {
+                self.fail(now, network, call);
+            }
+            CarryEvent::Dropped(_, DropReason::Ahead(carriers_clock)) => {
+                self.clock_reports.note(validator, clock.since(*carriers_clock));
                 self.fail(now, network, call);
             }
             CarryEvent::Ordered(..) | CarryEvent::Dropped(..) => {

@@ -5,7 +5,9 @@ mod back_off;
 mod brief_stays;
 mod broken_uploads;
 mod carriers;
+mod clock_reports;
 mod failover;
+mod idle_time;
 mod network;
 mod notice;
 mod parameters;
@@ -19,6 +21,7 @@ mod upload_window;
 
 pub(crate) use back_off::BackOff;
 pub(crate) use carriers::{Carriers, Outstanding};
+pub(crate) use idle_time::idle_batch_at;
 pub(crate) use network::Network;
 pub(crate) use polls::Polls;
 pub(crate) use probes::Unsigned;

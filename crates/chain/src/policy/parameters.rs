@@ -101,6 +101,10 @@ pub const LONGEST_REST: Duration = Duration::from_secs(1);
 /// In a large cluster the longest rest is this for each validator, so that an outage causes no storm of connections.
 pub const REST_PER_VALIDATOR: Duration = Duration::from_millis(40);
 
+/// In how many empty batches an idle writer tells of one retention, and the least time between two (rule T6).
+pub const IDLE_BATCHES: u32 = 16;
+pub const SHORTEST_IDLE_TIME: Duration = Duration::from_secs(10);
+
 /// How long a copy that has lost the chain leaves it to the other, and the random part that is added (rule X8).
 pub const BACK_OFF: Duration = Duration::from_secs(5);
 pub const BACK_OFF_SPREAD: Duration = Duration::from_secs(5);

@@ -1,17 +1,18 @@
 //! What may be signed, and what is proven. A mistake here can pay a key twice.
 
+mod ages;
+mod former_counters;
 mod lists;
 mod pending;
-mod promise;
 mod reader;
 mod retention;
 mod writer;
 
+pub use ages::{Age, LONGEST_STEP, WINDOW};
+pub use former_counters::retention_stated_by;
 pub use lists::{Lists, Predecessors};
 pub use pending::{Backlog, Pending, Postponed};
-pub use promise::{Promise, retention_stated_by, states_retention};
 pub(crate) use reader::Reader;
-pub(crate) use retention::Horizon;
-pub use retention::{Outbox, Reach, Retention, Trust, WINDOW};
+pub use retention::{Horizon, Outbox, Preceding, Reach, Retention, Stated};
 pub use writer::{Admission, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES};
 pub(crate) use writer::{Size, Writer};

@@ -8,13 +8,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidelog_core::{
     Account, Batch, ChainPage, ChainQuery, CountedBatch, Digest, OrderProof, Slot, Verifier,
 };
 
-use super::retention::{Age, Horizon};
+use super::ages::{Age, Elapsed};
+use super::retention::Horizon;
 use crate::calls::{Answer, Question};
 use crate::data::Tip;
 
@@ -25,20 +25,28 @@ pub struct Proven {
     pub counted: CountedBatch,
     /// Its transactions, if it has none or they have been fetched.
     pub batch: Option<Batch>,
-    age: Age,
+    walk: Walk,
 }
 
 impl Proven {
-    pub fn age(&self) -> Duration {
-        if self.counted.header.length == 0 { self.age.of_takeover() } else { self.age.get() }
+    pub fn age(&self) -> Age {
+        Age::of(&self.proof.block, self.walk.elapsed.get())
     }
+}
+
+/// What the walk from the newest batch has found on its way back to some other.
+#[derive(Clone, Debug, Default)]
+struct Walk {
+    elapsed: Elapsed,
+    /// How many batches it has met that are old enough to begin at, as far as running time goes.
+    outrun: usize,
 }
 
 /// A batch that a list has shown to count. Its slot is a hint.
 #[derive(Clone, Debug)]
 struct Listed {
     counted: CountedBatch,
-    age: Age,
+    walk: Walk,
 }
 
 #[derive(Clone)]
@@ -86,13 +94,14 @@ impl Reader {
 
     /// Takes an order proof, and says whether it marks a batch of the account. No other proves anything (rule X5).
     pub fn prove(&mut self, tip: Option<&Tip>, proof: OrderProof, batch: Option<Batch>) -> bool {
+        self.horizon.note_beat(proof.block.beat());
         let is_ours = |it: &CountedBatch| it.header.part.account == self.account;
         let Some(counted) = CountedBatch::of(&proof).filter(is_ours) else { return false };
         if tip.is_none_or(|tip| counted.slot >= tip.next_slot) {
             let listed = self.listed.iter().find(|it| it.counted.before == counted.before);
-            let age = listed.map(|it| it.age.clone()).unwrap_or_default();
+            let walk = listed.map(|it| it.walk.clone()).unwrap_or_default();
             let batch = batch.or_else(|| (counted.header.length == 0).then(Batch::default));
-            let new = Proven { proof, counted, batch: None, age };
+            let new = Proven { proof, counted, batch: None, walk };
             let proven = self.proven.entry(counted.slot).or_insert(new);
             proven.batch = proven.batch.take().or(batch);
         }
@@ -113,14 +122,14 @@ impl Reader {
     /// Where an empty folder begins, once that is known: at a batch whose keys may all be forgotten, or at
     /// the first. To begin too early is safe, so nothing here needs the newest proof that there is.
     pub fn beginning(&self) -> Option<Tip> {
-        let Some(Proven { counted, age, .. }) = self.proven.values().next() else {
+        let Some(oldest @ Proven { counted, .. }) = self.proven.values().next() else {
             return Some(Tip::FIRST);
         };
         if counted.before == Digest::ZERO {
             return Some(Tip::FIRST);
         }
         let tip = Tip { hash: counted.before, next_slot: counted.slot, ..Tip::FIRST };
-        self.horizon.may_begin_at(counted, age).then_some(tip)
+        self.horizon.may_begin_at(counted.slot, oldest.age()).then_some(tip)
     }
 
     /// The batch after `tip`, if it is proven and its transactions are known. Another copy's keys need room.
@@ -209,23 +218,18 @@ impl Reader {
         {
             return false;
         }
-        let (mut later, mut age) = (anchor.counted, anchor.age.clone());
-        let mut listed = VecDeque::from([Listed { counted: later, age: age.clone() }]);
+        let (mut later, mut walk) = (anchor.counted, anchor.walk.clone());
+        let mut listed = VecDeque::from([Listed { counted: later, walk: walk.clone() }]);
         for counted in page.batches() {
-            // Only the anchor's slot is proven, and no listed batch has a higher one.
-            age.step_back(
-                &later.header,
-                self.horizon.doubts(later.header.part.term.key, anchor.counted.slot),
-            );
-            listed.push_front(Listed { counted, age: age.clone() });
+            walk.elapsed.step_back(&later.header, &counted.header);
+            walk.outrun += usize::from(self.horizon.has_outrun(counted.slot, walk.elapsed.get()));
+            listed.push_front(Listed { counted, walk: walk.clone() });
             if tip.is_some_and(|tip| counted.before == tip.hash) {
                 self.listed = listed;
                 return true;
             }
-            // With a proof of its own slot, the times before this batch can be believed.
-            let doubts = |slot| self.horizon.doubts(counted.header.part.term.key, slot);
-            let ends_doubt = doubts(anchor.counted.slot) && !doubts(counted.slot);
-            if ends_doubt || (tip.is_none() && self.horizon.may_begin_at(&counted, &age)) {
+            // Only a batch's own proof has its beat. Each that is tried lies twice as far back as the last.
+            if tip.is_none() && walk.outrun > anchor.walk.outrun && walk.outrun.is_power_of_two() {
                 break;
             }
             later = counted;

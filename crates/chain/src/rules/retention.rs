@@ -1,31 +1,52 @@
-//! How far back a history must reach (rule X11). [`Horizon`] alone decides that: for an empty folder, at
-//! each start, and whenever the chain promises more. Whatever is in doubt makes the history longer.
+//! How far back a history must reach (rule T6). [`Horizon`] alone decides that: where an empty
+//! folder begins, what a full one may forget, and whether a stored one is long enough.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tidelog_core::{CountedBatch, KeyNumber, PayerHeader, Slot, Term};
+use tidelog_core::{Account, Beat, Cluster, Slot};
 
-use super::promise::{Promise, Statement, sayable, states_all};
-use crate::data::Link;
+use super::ages::Age;
 
-/// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
-pub const WINDOW: usize = 32;
+/// The retention that each charter of protocol 5 has stated for one account, oldest first, with the
+/// first slot of its epoch. While there is none, no key may be forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stated(pub Vec<(Slot, Duration)>);
 
-/// For how long one copy is told to remember keys.
-#[derive(Clone, Copy, Debug, Default)]
+impl Stated {
+    /// What the charters that `cluster` knows say of `account`.
+    pub fn of(cluster: &Cluster, account: Account) -> Self {
+        let later = cluster.handovers().iter().map(|it| it.proof.block.end_slot());
+        let epochs = [Slot(0)].into_iter().chain(later).zip(cluster.charters());
+        let stating = epochs.filter(|(_, it)| it.terms().protocol.has_timestamps());
+        Self(
+            stating
+                .map(|(slot, it)| (slot, it.terms().settings().key_retention.of(account)))
+                .collect(),
+        )
+    }
+
+    /// The retention of a key that counts now.
+    pub fn present(&self) -> Duration {
+        self.before(Slot(u64::MAX))
+    }
+
+    /// The longest retention that a key before the slot `end` has. Each has the least that any
+    /// charter has stated since it counted, so no charter makes a gateway need a key again.
+    fn before(&self, end: Slot) -> Duration {
+        let in_force = self.0.iter().rposition(|(first, _)| *first < end).unwrap_or(0);
+        self.0[in_force..].iter().map(|(_, retention)| *retention).min().unwrap_or(Duration::MAX)
+    }
+}
+
+/// Which keys an account has, and for how long they are kept.
+#[derive(Clone, Debug, Default)]
 pub struct Retention {
-    /// The least time from a key's outcome. If the chain has promised more, that holds instead.
-    pub keep: Duration,
-    /// The operator's word that `keep` holds for the whole account, whatever was promised. It is spent once the
-    /// chain says so.
-    pub lowers: bool,
-    /// Whether the account may have keys from before its chain, which only an earlier release's outbox knows. Nothing
-    /// in the log ties an outbox to an account, so that holds for every account of a log that had unsigned payments.
+    /// What the charters say.
+    pub stated: Stated,
+    /// Whether the account may have keys from before its chain, which only an earlier release's
+    /// outbox knows. Nothing in the log ties an outbox to an account, so that holds for every
+    /// account of a log that had unsigned payments.
     pub has_earlier: bool,
-    /// The operator's word that the signing keys below this copy's were secret before this slot.
-    pub stolen_since: Slot,
     /// What this copy has of the account's keys from before its chain.
     pub outbox: Option<Outbox>,
 }
@@ -33,26 +54,22 @@ pub struct Retention {
 /// The outbox of an earlier release, in a copy's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outbox {
-    /// Whether nothing shows that it lacks keys.
+    /// Whether it is taken to have all keys from before the chain.
     pub is_whole: bool,
     /// Whether it has payments yet to offer, which a copy of it may have paid anywhere in the chain.
     pub has_unpaid: bool,
 }
 
-/// Whose signed times a copy believes: those of `key` and later ones, and of earlier keys before `stolen_since`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trust {
-    /// The copy's signing key.
-    pub key: KeyNumber,
-    /// See [`Retention::stolen_since`].
-    pub stolen_since: Slot,
-}
-
-impl Trust {
-    /// Whether it believes every time that `other` believes.
-    pub fn covers(self, other: Self) -> bool {
-        self.key <= other.key && self.stolen_since >= other.stolen_since
-    }
+/// How old the keys are that precede a history. Before the first batch, those are an outbox's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Preceding {
+    /// The history has no batch yet by which to date them.
+    #[default]
+    Undated,
+    /// They are at least this old.
+    Aged(Age),
+    /// They have outlived their retention, which nothing can undo.
+    Expired,
 }
 
 /// How far back a stored history reaches.
@@ -60,267 +77,153 @@ impl Trust {
 pub struct Reach {
     /// It has every batch from this slot on.
     pub first_slot: Slot,
-    /// All keys before that were answered at least this long ago. That is unknown while it has no batch.
-    pub age: Option<Duration>,
-    /// What the chain has promised up to its tip.
-    pub promised: Promise,
+    /// The keys before that.
+    pub preceding: Preceding,
     /// Whether the account's whole chain would probably not fit into its folder.
     pub is_cramped: bool,
 }
 
-/// What a running copy must remember, and what it does remember.
+impl Reach {
+    /// That of a history which has just begun at `first_slot`. No other than the first is chosen
+    /// unless the keys before it have expired.
+    pub fn beginning_at(first_slot: Slot) -> Self {
+        let preceding = if first_slot == Slot(0) { Preceding::Undated } else { Preceding::Expired };
+        Self { first_slot, preceding, is_cramped: false }
+    }
+}
+
+/// What a running copy must remember, and what it does remember. Its times are running times.
 #[derive(Clone, Debug)]
-pub(crate) struct Horizon {
-    key: KeyNumber,
+pub struct Horizon {
     retention: Retention,
+    /// The highest beat that has been proven since the start. It is never stored: whoever has just
+    /// verified a block also knows the charters of all earlier ones.
+    beat: Beat,
     reach: Reach,
     /// The time at which the age in `reach` held.
     aged_at: Duration,
     /// A history that has yet to be accepted or begun must have every batch from this slot on.
     floor: Option<Slot>,
-    /// The retention at the end of the chain, while a folder that was empty or full reads up to there.
-    keep_ahead: Option<Duration>,
-    /// A batch that it has yet to read states a retention for all keys before this slot.
-    stated_until: Slot,
 }
 
 impl Horizon {
     /// `floor` is the first slot that may hold one of the copy's pending keys.
-    pub fn new(
+    pub(crate) fn new(
         now: Duration,
-        key: KeyNumber,
         retention: Retention,
         reach: Option<Reach>,
         floor: Option<Slot>,
     ) -> Self {
         let floor = floor.filter(|floor| reach.is_none_or(|it| it.first_slot > *floor));
-        let reach = reach.unwrap_or_default();
-        Self {
-            key,
-            retention,
-            reach: Reach { promised: reach.promised.at(now), ..reach },
-            aged_at: now,
-            floor,
-            keep_ahead: None,
-            stated_until: Slot(0),
-        }
+        Self { retention, beat: Beat(0), reach: reach.unwrap_or_default(), aged_at: now, floor }
     }
 
-    /// Whether an empty folder may begin at the batch `counted`. A takeover may not say all that was promised.
-    pub(super) fn may_begin_at(&self, counted: &CountedBatch, age: &Age) -> bool {
-        let CountedBatch { header, slot, .. } = counted;
-        let states = states_all(header) && !self.doubts(header.part.term.key, *slot);
-        let is_stated = age.is_stated || states || self.lowers();
-        is_stated && header.length > 0 && self.allows(*slot, age.get())
+    /// The retention of a key that counts now.
+    pub fn retention(&self) -> Duration {
+        self.retention.stated.present()
     }
 
-    /// Whether the stated retention lets a history begin at `slot`, if all keys before that were answered `age` ago.
-    fn allows(&self, slot: Slot, age: Duration) -> bool {
-        slot == Slot(0)
-            || (self.least_age().is_some_and(|it| age >= it)
-                && self.floor.is_none_or(|it| slot <= it))
+    /// Whether a history may lack all batches before the slot `end`, if those have this `age`.
+    pub fn may_lack(&self, end: Slot, age: Age) -> bool {
+        !self.has_unpaid() && self.life_left(end, age).is_zero()
     }
 
-    /// The age at which keys may be forgotten, if any may.
-    pub fn least_age(&self) -> Option<Duration> {
-        Some(self.keep()).filter(|_| !self.retention.outbox.is_some_and(|it| it.has_unpaid))
+    /// Whether that holds as far as their `running` age goes.
+    pub(super) fn has_outrun(&self, end: Slot, running: Duration) -> bool {
+        !self.has_unpaid() && running >= self.retention.stated.before(end)
     }
 
-    /// The slot from which no key may be forgotten at any age, since some have a retention that nobody has stated.
-    pub fn unstated_from(&self) -> Option<Slot> {
-        self.first_unstated().filter(|_| !self.lowers()).map(|it| it.max(self.stated_until))
+    /// Whether an empty folder may begin at `slot`, if the batch there has this `age`.
+    pub(super) fn may_begin_at(&self, slot: Slot, age: Age) -> bool {
+        self.may_lack(slot, age) && self.floor.is_none_or(|it| slot <= it)
     }
 
-    /// The first slot that may have keys for which no retention is stated, or only one that may be a thief's.
-    fn first_unstated(&self) -> Option<Slot> {
-        let Promise { unstated_from, covered, .. } = self.reach.promised;
-        let doubted = covered.filter(|it| it.by.is_some_and(|(key, slot)| self.doubts(key, slot)));
-        doubted.map(|it| it.from).or(unstated_from)
+    fn life_left(&self, end: Slot, age: Age) -> Duration {
+        self.retention.stated.before(end).saturating_sub(age.least(self.beat))
     }
 
-    /// Whether the history may lack such keys.
-    pub fn lacks_unstated(&self) -> bool {
-        self.unstated_from().is_some_and(|it| it < self.reach.first_slot)
+    fn has_unpaid(&self) -> bool {
+        self.retention.outbox.is_some_and(|it| it.has_unpaid)
     }
 
-    /// Whether it reaches as far back as the stated retention and the pending keys require.
-    pub fn is_old_enough(&self, now: Duration) -> bool {
-        self.allows(self.reach.first_slot, self.age(now))
+    pub(crate) fn has_outbox(&self) -> bool {
+        self.retention.outbox.is_some()
     }
 
-    /// Whether the history that there is reaches far enough.
-    pub fn is_reached(&self, now: Duration) -> bool {
-        self.is_old_enough(now) && !self.lacks_unstated()
+    pub(crate) fn reach(&self, now: Duration) -> Reach {
+        let Preceding::Aged(age) = self.reach.preceding else { return self.reach };
+        let age = age.after(now.saturating_sub(self.aged_at));
+        Reach { preceding: Preceding::Aged(age), ..self.reach }
     }
 
-    pub fn reach(&self, now: Duration) -> Reach {
-        Reach { age: self.reach.age.map(|_| self.age(now)), ..self.reach }
+    /// For how much longer the keys that precede the history may be retried, if they still may.
+    fn preceding_live_for(&self, now: Duration) -> Option<Duration> {
+        let age = match self.reach(now).preceding {
+            Preceding::Undated => Age::default(),
+            Preceding::Aged(age) => age,
+            Preceding::Expired => return None,
+        };
+        Some(self.life_left(self.reach.first_slot, age)).filter(|it| !it.is_zero())
     }
 
-    /// The account's retention.
-    pub fn keep(&self) -> Duration {
-        let Retention { keep, lowers, .. } = self.retention;
-        if lowers { keep } else { keep.max(self.keep_ahead.unwrap_or(self.promised_keep())) }
-    }
-
-    fn promised_keep(&self) -> Duration {
-        let Promise { keep, lowered, .. } = self.reach.promised;
-        let doubted = lowered.filter(|it| self.doubts(it.key, it.slot));
-        doubted.map_or(keep, |it| it.from.max(keep))
-    }
-
-    pub fn lowers(&self) -> bool {
-        self.retention.lowers
-    }
-
-    /// Whether the operator's word to lower would change what the chain has promised.
-    fn must_lower(&self) -> bool {
-        self.lowers()
-            && (self.first_unstated().is_some() || self.promised_keep() > sayable(self.keep()))
-    }
-
-    /// Notes that it has read to the end of the chain.
-    pub fn catch_up(&mut self) {
-        (self.retention.lowers, self.keep_ahead) = (self.must_lower(), None);
-    }
-
-    /// Lets the `newest` batch lower the retention before it is read. A full folder would never get there.
-    pub fn look_ahead(&mut self, newest: &CountedBatch) {
-        let shown = Statement::shown_by(&newest.header);
-        if let Some(shown) = shown.filter(|_| newest.header.part.term.key >= self.key) {
-            self.keep_ahead = Some(shown.keep);
-            if !shown.has_unstated {
-                self.stated_until = newest.slot;
-            }
-        }
-    }
-
-    /// Whether the history may lack a pending key, which no waiting mends.
-    pub fn lacks_pending(&self) -> bool {
-        self.floor.is_some()
-    }
-
-    fn age(&self, now: Duration) -> Duration {
-        let since = now.saturating_sub(self.aged_at);
-        self.reach.age.map_or(Duration::ZERO, |age| age.saturating_add(since))
-    }
-
-    /// What a term of this copy must promise.
-    fn promise(&self, now: Duration) -> Statement {
-        let (Retention { has_earlier, lowers, .. }, known) = (self.retention, self.reach.promised);
-        let has_expired =
-            !has_earlier || known.expired_by >= Some(self.key) || self.age(now) >= self.keep();
-        Statement {
-            keep: sayable(self.keep()),
-            expired_by: has_expired.then_some(self.key),
-            has_unstated: self.first_unstated().is_some() && !lowers,
-        }
-    }
-
-    /// Whether `term` promises just what this copy must.
-    pub fn is_said_by(&self, now: Duration, term: Term) -> bool {
-        Statement::of(term) == Some(self.promise(now)) && !self.must_lower()
-    }
-
-    /// Whether this copy promises more than others can learn from a chain that ends in `term`.
-    pub fn has_news(&self, now: Duration, term: Option<Term>) -> bool {
-        // An outbox begins the chain, since its keys age with that.
-        term.map_or(self.retention.outbox.is_some(), |term| {
-            Statement::of(term).is_some_and(|it| it.keep < self.promise(now).keep)
-                || self.must_lower()
-        })
-    }
-
-    /// The low bits of the counter with which this copy takes over.
-    pub fn bits(&self, now: Duration) -> u64 {
-        self.promise(now).bits(self.must_lower())
+    /// For how much longer the history lacks batches whose keys may be retried. Only one that was
+    /// begun before protocol 5 can.
+    pub(crate) fn lacks_batches_for(&self, now: Duration) -> Option<Duration> {
+        self.preceding_live_for(now).filter(|_| self.reach.first_slot > Slot(0))
     }
 
     /// For how much longer applications may retry keys from before the chain that this copy lacks.
-    pub fn lacks_earlier_for(&self, now: Duration) -> Option<Duration> {
-        let has_them = self.retention.outbox.is_some_and(|it| it.is_whole);
-        let lacks = self.promise(now).expired_by.is_none() && !has_them;
-        lacks.then(|| self.keep().saturating_sub(self.age(now)))
+    pub(crate) fn lacks_earlier_for(&self, now: Duration) -> Option<Duration> {
+        let Retention { has_earlier, outbox, .. } = self.retention;
+        let lacks_them = has_earlier && !outbox.is_some_and(|it| it.is_whole);
+        self.preceding_live_for(now).filter(|_| lacks_them)
     }
 
-    /// Whether a thief may have signed a batch with `key`, if its slot is at most `slot`.
-    pub(super) fn doubts(&self, key: KeyNumber, slot: Slot) -> bool {
-        key < self.key && slot >= self.retention.stolen_since
+    /// Whether the history may lack a pending key or one that an outbox has yet to offer, which no
+    /// waiting mends.
+    pub(crate) fn lacks_pending(&self) -> bool {
+        self.floor.is_some() || (self.has_unpaid() && self.reach.first_slot > Slot(0))
     }
 
-    /// Notes the newest `term` that an empty folder has proof of.
-    pub fn hear(&mut self, term: Term) {
-        self.reach.promised = self.reach.promised.after_term(term);
+    /// Whether the history that there is reaches far enough.
+    pub(crate) fn is_reached(&self, now: Duration) -> bool {
+        !self.lacks_pending() && self.lacks_batches_for(now).is_none()
     }
 
-    /// Notes that an empty folder begins at `first_slot`. The terms on its way are older than those that it has heard.
-    pub fn refill(&mut self, now: Duration, first_slot: Slot) {
-        self.begin(now, first_slot, None);
-        self.keep_ahead = Some(self.promised_keep());
-        self.reach.promised = self.reach.promised.read_again_from(first_slot);
+    /// Whether it refuses keys until the log's beats show that others have expired.
+    pub(crate) fn awaits_beats(&self, now: Duration) -> bool {
+        self.reach.preceding != Preceding::Undated
+            && self.lacks_batches_for(now).or(self.lacks_earlier_for(now)).is_some()
     }
 
-    /// Notes what the folder has left of the history.
-    pub fn follow(&mut self, now: Duration, stored: Reach) {
-        self.begin(now, stored.first_slot, stored.age);
-        self.reach.is_cramped = stored.is_cramped;
+    pub(crate) fn note_beat(&mut self, proven: Beat) {
+        self.beat = self.beat.max(proven);
     }
 
-    fn begin(&mut self, now: Duration, first_slot: Slot, age: Option<Duration>) {
-        (self.reach, self.aged_at, self.floor) =
-            (Reach { first_slot, age, ..self.reach }, now, None);
+    /// Notes how far back the history reaches, once it has begun or been accepted.
+    pub(crate) fn follow(&mut self, now: Duration, reach: Reach) {
+        (self.reach, self.aged_at, self.floor) = (reach, now, None);
     }
 
-    /// Notes the next batch. The first one dates the beginning.
-    pub fn extend(&mut self, now: Duration, link: &Link) {
-        self.reach.promised = self.reach.promised.after(now, &link.proof, link.tip.is_own);
-        if self.reach.age.is_none() {
-            self.begin(now, self.reach.first_slot, Some(link.age));
+    /// Notes the `age` of the next batch. The first one dates the keys before the history.
+    pub(crate) fn extend(&mut self, now: Duration, age: Age) {
+        if self.reach.preceding == Preceding::Undated {
+            self.follow(now, Reach { preceding: Preceding::Aged(age), ..self.reach });
         }
     }
 
     /// Gives up the history. The next one begins no later, so it has all that may settle a pending key.
-    pub fn discard(&mut self) {
+    pub(super) fn discard(&mut self) {
         let first_slot = self.reach.first_slot;
         self.floor = Some(self.floor.map_or(first_slot, |it| it.min(first_slot)));
-        self.reach = Reach { promised: self.reach.promised, ..Reach::default() };
-        self.keep_ahead = None;
+        self.reach = Reach::default();
     }
 
-    pub fn set_outbox(&mut self, outbox: Outbox) {
+    pub(crate) fn set_stated(&mut self, stated: Stated) {
+        self.retention.stated = stated;
+    }
+
+    pub(crate) fn set_outbox(&mut self, outbox: Outbox) {
         self.retention.outbox = Some(outbox);
-    }
-}
-
-/// The least age of a batch, found by walking the chain backwards.
-///
-/// The next [`WINDOW`] batches do not count, since they may have been signed before it was answered.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Age {
-    counted: Duration,
-    uncounted: VecDeque<Duration>,
-    /// Whether a later batch that is believed states a retention for all keys before it.
-    is_stated: bool,
-}
-
-impl Age {
-    pub fn get(&self) -> Duration {
-        self.counted
-    }
-
-    /// The age if the batch is a takeover, behind which nothing is signed until it is answered (rule X8).
-    pub fn of_takeover(&self) -> Duration {
-        self.uncounted.iter().fold(self.counted, |sum, elapsed| sum.saturating_add(*elapsed))
-    }
-
-    /// Turns the age of the batch with `header` into that of the batch before it.
-    pub fn step_back(&mut self, header: &PayerHeader, is_doubted: bool) {
-        self.is_stated |= states_all(header) && !is_doubted;
-        let elapsed = if is_doubted { 0 } else { header.part.elapsed };
-        self.uncounted.push_back(Duration::from_millis(elapsed));
-        if self.uncounted.len() > WINDOW {
-            let oldest = self.uncounted.pop_front().unwrap_or_default();
-            self.counted = self.counted.saturating_add(oldest);
-        }
     }
 }

@@ -18,12 +18,11 @@ use tidelog_core::{
     OrderProof, PayerSigner, Placement, SignedBatch, Term, Thresholds, Timestamp, Verifier,
 };
 
+use super::ages::WINDOW;
 use super::lists::Predecessors;
 use super::pending::{Backlog, Pending, Postponed};
-use super::promise::next_takeover;
 use super::reader::Proven;
-use super::retention::WINDOW;
-use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip};
+use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip, is_takeover};
 
 /// What gRPC's libraries take by default, less a page's own fields. A payee that does not ask for parts gets each
 /// batch in one page, so none is made larger.
@@ -64,6 +63,8 @@ pub struct Unanswered {
     batch: Batch,
     /// The chain hash after it.
     after: Digest,
+    /// The running time at which it was signed, or a later one.
+    signed_at: Duration,
 }
 
 #[derive(Clone)]
@@ -75,8 +76,10 @@ pub struct Writer {
     pending: Pending,
     unanswered: VecDeque<Unanswered>,
     takeover: Option<(Digest, SignedBatch)>,
-    /// When the newest batch was signed or learned of.
-    last_batch_at: Duration,
+    /// The running time at which it learned of the last batch that was no takeover.
+    answered_at: Option<Duration>,
+    /// The running time from which a batch that extends the tip counts its `elapsed` (rule T6).
+    tip_at: Duration,
     is_struck_off: bool,
 }
 
@@ -86,8 +89,8 @@ impl Writer {
         signer: PayerSigner,
         tip: Option<Tip>,
         mut backlog: Backlog,
-        now: Duration,
     ) -> Self {
+        let Backlog { running_time, answered_at, .. } = backlog;
         let signings = std::mem::take(&mut backlog.signings);
         let pending = Pending::restore(backlog);
         let (unanswered, takeover) = Default::default();
@@ -98,16 +101,17 @@ impl Writer {
             pending,
             unanswered,
             takeover,
-            last_batch_at: now,
+            answered_at,
+            tip_at: answered_at.unwrap_or(running_time),
             is_struck_off: false,
         };
         for signing in signings {
-            writer.restore(signing);
+            writer.restore(running_time, signing);
         }
         writer
     }
 
-    fn restore(&mut self, Signing { header, numbers, cancels_below }: Signing) {
+    fn restore(&mut self, running: Duration, Signing { header, numbers, cancels_below }: Signing) {
         let Some(Tip { term, .. }) = self.tip else { return };
         let extends = Some(header.part.previous) == self.end() && Some(header.part.term) == term;
         if !extends || numbers.start < self.first_unsigned() || self.unanswered.len() == WINDOW {
@@ -119,7 +123,7 @@ impl Writer {
         let is_code = |it: &Thresholds| Commitment::of(*it, batch.bytes()) == header.commitment();
         let code = self.cluster.sizes().all().find(is_code);
         if let Some(code) = code {
-            self.remember(signed, batch, code, numbers, cancels_below);
+            self.remember(running, signed, batch, code, numbers, cancels_below);
         }
     }
 
@@ -186,12 +190,12 @@ impl Writer {
         self.is_struck_off
     }
 
-    /// The high bits of the counter with which its key can take over from `term`, if it can.
+    /// The counter with which its key can take over from `term`, if it can.
     pub fn counter_after(&self, term: Option<Term>) -> Option<u64> {
         match term.filter(|term| term.key >= self.signer.number()) {
             _ if self.is_struck_off => None,
-            None => next_takeover(0),
-            Some(term) if term.key == self.signer.number() => next_takeover(term.counter),
+            None => Some(0),
+            Some(term) if term.key == self.signer.number() => term.counter.checked_add(1),
             Some(_) => None,
         }
     }
@@ -218,7 +222,7 @@ impl Writer {
 
     /// Goes on as with an empty folder, but for its pending keys. What it has signed is read like another's.
     pub fn discard_history(&mut self) {
-        self.tip = None;
+        (self.tip, self.answered_at) = (None, None);
         self.unanswered.clear();
     }
 
@@ -263,12 +267,14 @@ impl Writer {
     /// Signs the oldest keys that no unanswered batch has, as cancellations if they are below `cancels_below`.
     pub fn sign(
         &mut self,
-        (now, clock): (Duration, Timestamp),
+        running: Duration,
+        clock: Timestamp,
         size: Size,
         cancels_below: Number,
     ) -> Option<Signing> {
-        let term = self.tip?.term.filter(|_| self.may_sign())?;
-        let height = self.tip?.height? + self.unanswered.len() as u64 + 1;
+        if !self.may_sign() {
+            return None;
+        }
         let mut keys = self.pending.within(self.first_unsigned()..Number::MAX).peekable();
         let first = keys.peek()?.0;
         let (mut bytes, mut page_bytes, most_bytes) = (0, 0, size.bytes.min(MAX_BATCH_BYTES));
@@ -279,23 +285,48 @@ impl Writer {
             *number == first || (bytes <= most_bytes && page_bytes <= GRPC_PAGE_BYTES)
         });
         let numbers = first..fitting.last()?.0 + 1;
+        let since = self.unanswered.back().map_or(self.tip_at, |last| last.signed_at);
+        self.append(since..running, clock, numbers, cancels_below)
+    }
+
+    /// Since when it has been the writer with nothing to do, as far as the chain does not tell that.
+    pub fn idle_since(&self) -> Option<Duration> {
+        let is_busy =
+            !self.pending.is_empty() || !self.unanswered.is_empty() || self.takeover.is_some();
+        self.answered_at.filter(|_| self.is_writer() && !is_busy)
+    }
+
+    /// Signs an empty batch, which tells other copies for how long it has been idle (rule T6).
+    pub fn sign_idle_time(&mut self, running: Duration, clock: Timestamp) -> Option<Signing> {
+        let next = self.pending.next_number();
+        self.append(self.idle_since()?..running, clock, next..next, 0)
+    }
+
+    /// Signs the next batch. `span` is the running time that it accounts for, and ends now.
+    fn append(
+        &mut self,
+        span: Range<Duration>,
+        clock: Timestamp,
+        numbers: Range<Number>,
+        cancels_below: Number,
+    ) -> Option<Signing> {
+        let (counter, previous) = (self.tip?.term?.counter, self.end()?);
+        let height = self.tip?.height? + self.unanswered.len() as u64 + 1;
+        let elapsed = span.end.saturating_sub(span.start).as_millis() as u64;
         let batch = self.batch_of(numbers.clone(), cancels_below);
-        let elapsed = now.saturating_sub(self.last_batch_at).as_millis() as u64;
-        let (counter, previous) = (term.counter, self.end()?);
         let placement = Placement { counter, previous, elapsed, timestamp: clock, height };
         let signed = self.signer.sign(&Counting::of(&*self.cluster), placement, &batch);
         let signing = Signing { header: signed.header, numbers: numbers.clone(), cancels_below };
-        self.last_batch_at = now;
-        self.remember(signed, batch, self.cluster.thresholds(), numbers, cancels_below);
+        self.remember(span.end, signed, batch, self.cluster.thresholds(), numbers, cancels_below);
         Some(signing)
     }
 
-    /// Signs a takeover above the proven `term`, unless one is unanswered. Its counter ends in `promise`.
-    pub fn take_over(&mut self, term: Option<Term>, promise: u64, random: Digest) {
+    /// Signs a takeover above the proven `term`, unless one is unanswered.
+    pub fn take_over(&mut self, term: Option<Term>, random: Digest) {
         let Some(counter) = self.counter_after(term).filter(|_| self.takeover.is_none()) else {
             return;
         };
-        self.sign_takeover(counter + promise, random);
+        self.sign_takeover(counter, random);
     }
 
     fn sign_takeover(&mut self, counter: u64, random: Digest) {
@@ -306,13 +337,17 @@ impl Writer {
     }
 
     /// Moves the tip over the batch that follows it, and settles that batch's keys.
-    pub fn extend(&mut self, now: Duration, proven: Proven) -> Link {
+    pub fn extend(&mut self, running: Duration, proven: Proven) -> Link {
         let age = proven.age();
         let Proven { proof, counted, batch, .. } = proven;
         let (digest, term) = (counted.digest(&*self.cluster), counted.header.part.term);
         let mut is_own = true;
+        // A takeover has no `elapsed`, so the next batch takes up the time before it.
+        self.answered_at.take_if(|_| !is_takeover(&counted.header));
+        self.tip_at = *self.answered_at.get_or_insert(running);
         let (batch, keys) = match self.unanswered.pop_front_if(|it| it.digest == digest) {
             Some(own) => {
+                self.tip_at = own.signed_at;
                 let requests = self.pending.within(own.numbers).map(|(_, request)| request);
                 let keys = keys_of(&proof, &own.batch, requests);
                 (own.batch, keys)
@@ -326,7 +361,6 @@ impl Writer {
                     .as_ref()
                     .is_some_and(|(_, own)| own.header.digest(&counting) == digest);
                 self.unanswered.clear();
-                self.last_batch_at = now;
                 let batch =
                     batch.expect("the reader passes on another's batch only with its bytes");
                 let keys = keys_of(&proof, &batch, std::iter::empty());
@@ -355,6 +389,7 @@ impl Writer {
 
     fn remember(
         &mut self,
+        signed_at: Duration,
         signed: SignedBatch,
         batch: Batch,
         code: Thresholds,
@@ -373,6 +408,7 @@ impl Writer {
             batch,
             code,
             after,
+            signed_at,
         });
     }
 }

@@ -8,16 +8,20 @@ use tidelog_core::{
     CarryEvent, Digest, Envelope, Position, SignedBatch, Slot, Timestamp, ValidatorId,
 };
 
-use crate::log::{CLUSTER, Log, signer};
+use crate::log::{CLUSTER, signer};
 
 pub const KEEP: Duration = Duration::from_secs(60);
+
+pub fn today() -> Timestamp {
+    Timestamp::at(Duration::from_hours(500_000))
+}
 
 pub fn config(key: u8) -> Config {
     Config {
         cluster: CLUSTER.clone(),
         signer: signer(key),
         validators: (0..4).map(ValidatorId).collect(),
-        retention: Retention { keep: KEEP, ..Retention::default() },
+        retention: Retention { stated: Stated(vec![(Slot(0), KEEP)]), ..Retention::default() },
         deadline: None,
         seed: Digest::ZERO,
     }
@@ -59,7 +63,7 @@ impl Copy {
     pub fn new(now: Duration, config: Config) -> Self {
         let payer = Payer::new(now, config.clone(), None, Backlog::default());
         let (index, streams, questions, sent, downloads, tip, signings) = Default::default();
-        let clock = Timestamp::at(Duration::from_hours(500_000));
+        let clock = today();
         Self { config, payer, index, streams, questions, sent, downloads, clock, tip, signings }
     }
 
@@ -78,6 +82,8 @@ impl Copy {
             lists: pending.lists().clone(),
             taken_at: BTreeMap::new(),
             signings: self.signings.clone(),
+            running_time: self.payer.running_time(),
+            answered_at: None,
         };
         self.config.seed = Digest::of(&self.config.seed.0);
         self.payer =
@@ -86,29 +92,20 @@ impl Copy {
         self.drain();
     }
 
-    /// Starts it again as if it had signed all of `log` itself, under 0.3.0.
-    pub fn upgrade_as_writer(&mut self, now: Duration, log: &Log) {
-        self.tip.as_mut().unwrap().is_own = true;
-        let promised =
-            log.chain().fold(Promise::default(), |it, next| it.after(now, &next.proof, true));
-        self.restart_with(now, Reach { promised, ..self.payer.reach() });
+    /// Drops the keys before `first_slot`, and starts again with that `reach`, as a folder from
+    /// before protocol 5 may.
+    pub fn restart_as_former(&mut self, now: Duration, reach: Reach) {
+        self.index.retain(|_, (position, _)| position.slot >= reach.first_slot);
+        self.restart_with(now, reach);
     }
 
-    /// Starts it again as if it had run 0.3.0, and had forgotten the keys before `first_slot` at its own retention.
-    pub fn upgrade_from(&mut self, now: Duration, first_slot: Slot, is_cramped: bool) {
-        self.index.retain(|_, (position, _)| position.slot >= first_slot);
-        let (age, promised) = (Some(self.config.retention.keep), Promise::before(first_slot));
-        self.restart_with(now, Reach { first_slot, age, promised, is_cramped });
-    }
-
-    /// Drops the keys before `first_slot`, as a full folder does once they are old enough.
-    pub fn forget_before(&mut self, now: Duration, first_slot: Slot) {
-        self.index.retain(|_, (position, _)| position.slot >= first_slot);
-        self.payer.handle_folder(
-            now,
-            Reach { first_slot, age: Some(KEEP), ..self.payer.reach() },
-            u64::MAX,
-        );
+    /// Starts it again as a writer from before protocol 5, which has `signed` the one pending `key`.
+    pub fn restart_as_former_writer(&mut self, now: Duration, key: &str, signed: &SignedBatch) {
+        let tip = self.tip.as_mut().unwrap();
+        self.payer.handle_request(now, &request(key, "data"), tip.hash);
+        tip.is_own = true;
+        self.signings.push(Signing { header: signed.header, numbers: 0..1, cancels_below: 0 });
+        self.restart(now);
     }
 
     /// Starts it again with only the pending keys left of its folder.

@@ -9,6 +9,8 @@ use tidelog_chain::{Answer, Question};
 use tidelog_core::*;
 
 pub const ACCOUNT: Account = Account(7);
+/// Real beats are a little slower than the 10 s that they stand for.
+pub const BEAT: Duration = Duration::from_millis(10_500);
 
 fn secret(number: u8) -> PayerKey {
     PayerKey { secret: [number + 1; 32] }
@@ -43,11 +45,28 @@ pub struct Ordered {
 pub struct Log {
     last: FullBlock,
     pub slots: Vec<Ordered>,
+    /// The rules under which it orders.
+    pub counting: Counting<'static>,
+    /// When it last got a beat.
+    beat_at: Duration,
 }
 
 impl Log {
     pub fn new() -> Self {
-        Self { last: FullBlock::genesis(counting().thresholds), slots: Vec::new() }
+        let last = FullBlock::genesis(counting().thresholds);
+        Self { last, slots: Vec::new(), counting: counting(), beat_at: Duration::ZERO }
+    }
+
+    /// Gets the next beat if that is due. As in a real log, a stall or a leap adds only one.
+    pub fn advance(&mut self, now: Duration) {
+        if let Some(timing) = self.last.block.timing.as_mut().filter(|_| now >= self.beat_at + BEAT)
+        {
+            (timing.beat, self.beat_at) = (timing.beat.next(), now);
+        }
+    }
+
+    pub fn beat(&self) -> Beat {
+        self.last.block.beat()
     }
 
     pub fn order(&mut self, at: Duration, signed: &SignedBatch) -> OrderProof {
@@ -60,10 +79,11 @@ impl Log {
         at: Duration,
         signed: &SignedBatch,
     ) -> OrderProof {
+        self.advance(at);
         let header = Header::carrying(&Tip::none(lane), &signed.header, Digest::ZERO);
         let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
         self.last =
-            self.last.child(&counting(), Digest::ZERO, None, vec![header], tips, [][..].into());
+            self.last.child(&self.counting, Digest::ZERO, None, vec![header], tips, [][..].into());
         let proof = self.last.prove(slot, Vec::new()).unwrap();
         let batch = check(counting().thresholds, &header, signed.bytes.clone()).ok();
         self.slots.push(Ordered { proof: proof.clone(), batch, at });
@@ -98,7 +118,8 @@ impl Log {
     }
 
     pub fn takeovers(&self) -> usize {
-        self.chain().filter(|it| it.proof.header.length == 0).count()
+        let headers = self.chain().filter_map(|it| it.proof.header.payer());
+        headers.filter(|it| it.length == 0 && it.part.elapsed == 0).count()
     }
 
     pub fn answer(&self, question: Question) -> Option<Answer> {

@@ -1,6 +1,8 @@
 //! Copies of one account's gateway against a model of the log, which makes real blocks and has no acks.
 
+mod clocks;
 mod copy;
+mod cut_over;
 mod log;
 mod reading;
 mod retention;

@@ -3,24 +3,19 @@
 use tidelog_chain::{Admission, Answer, Config, Question, Role, WINDOW};
 use tidelog_core::*;
 
-use crate::copy::{Copy, KEEP, config, request};
+use crate::copy::{Copy, KEEP, config, request, today};
 use crate::log::{CLUSTER, counting, signer};
 use crate::world::{TICK, World, seconds};
 
 /// Orders a batch that the holder of the first key has signed onto the chain's end.
 pub fn append(world: &mut World, elapsed: u64, batch: &Batch, spoil: impl Fn(&mut SignedBatch)) {
     let row = world.log.row().unwrap();
-    let mut signed = signer(0).sign(
-        &counting(),
-        tidelog_core::Placement {
-            counter: row.term.counter,
-            previous: row.chain,
-            elapsed,
-            timestamp: tidelog_core::Timestamp::NONE,
-            height: 0,
-        },
-        batch,
-    );
+    let placement = Placement {
+        elapsed,
+        timestamp: today(),
+        ..Placement::takeover(row.term.counter, row.chain)
+    };
+    let mut signed = signer(0).sign(&world.log.counting, placement, batch);
     spoil(&mut signed);
     assert!(world.log.order(world.now, &signed).before.is_some());
 }
@@ -43,19 +38,8 @@ fn a_batch_that_was_signed_for_another_cluster_size_is_stale() {
     let mut copy = world.start(config(0));
     world.pay(&mut copy, "first");
     let (row, larger) = (world.log.row().unwrap(), Thresholds::of(5));
-    let header = signer(0)
-        .sign(
-            &counting(),
-            tidelog_core::Placement {
-                counter: 0,
-                previous: row.chain,
-                elapsed: 0,
-                timestamp: tidelog_core::Timestamp::NONE,
-                height: 0,
-            },
-            &batch_of("k"),
-        )
-        .header;
+    let placement = Placement::takeover(row.term.counter, row.chain);
+    let header = signer(0).sign(&counting(), placement, &batch_of("k")).header;
     let header = signer(0).sign_header(&Counting { thresholds: larger, ..counting() }, header);
     let signed = SignedBatch { header, bytes: batch_of("k").bytes().clone() };
     assert_eq!(world.log.order(world.now, &signed).before, None);
@@ -70,11 +54,8 @@ fn a_list_cannot_hide_the_batch_before_a_takeover() {
     let known = world.log.row().unwrap().chain;
     world.pay(&mut first, "hidden");
     let counter = world.log.row().unwrap().term.counter + 1;
-    let takeover = signer(0).sign(
-        &counting(),
-        tidelog_core::Placement::takeover(counter, known),
-        &Batch::default(),
-    );
+    let takeover =
+        signer(0).sign(&counting(), Placement::takeover(counter, known), &Batch::default());
     let proof = world.log.order(world.now, &takeover);
     let hiding = CountedBatch { before: known, ..CountedBatch::of(&proof).unwrap() };
     assert_ne!(hiding.after(&**CLUSTER), world.log.row().unwrap().chain);
@@ -154,6 +135,9 @@ fn batches_that_were_signed_before_a_key_was_answered_do_not_age_it() {
     for number in 1..WINDOW {
         append(&mut world, KEEP.as_millis() as u64, &batch_of(&number.to_string()), |_| ());
     }
+    // The log goes on, while no gateway runs that could tell an application of the outcome.
+    world.idle(2 * KEEP);
+    append(&mut world, 0, &batch_of("last"), |_| ());
     let mut empty = world.start(config(0));
     world.pay(&mut empty, "k");
     assert_eq!(world.log.count("k"), 1);
@@ -212,11 +196,8 @@ fn a_spare_pays_after_a_thief_has_signed_invalid_batches_and_false_times() {
     for number in 0..2 * WINDOW {
         append(&mut world, u64::MAX, &batch_of(&format!("stolen {}", number / 2)), |_| ());
     }
-    let last_term = signer(0).sign(
-        &counting(),
-        tidelog_core::Placement::takeover(u64::MAX, Digest::ZERO),
-        &Batch::default(),
-    );
+    let last_term =
+        signer(0).sign(&counting(), Placement::takeover(u64::MAX, Digest::ZERO), &Batch::default());
     world.log.order(world.now, &last_term);
     world.run_until(&mut first, |it| it.payer.role() == Role::CutOff);
 

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelog_chain::{Answer, CallId, Config, Question, Role};
-use tidelog_core::{Advice, CarryEvent, SignedBatch, ValidatorId};
+use tidelog_core::{Advice, CarryEvent, DropReason, SignedBatch, Timestamp, ValidatorId};
 
-use crate::copy::Copy;
+use crate::copy::{Copy, today};
 use crate::log::{Log, Ordered, counting};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -29,6 +29,8 @@ pub struct World {
     pub silent: BTreeSet<ValidatorId>,
     /// How long each validator's advice takes.
     pub latency: [Duration; 4],
+    /// Their wall clocks, which stand still.
+    pub clocks: [Timestamp; 4],
     /// How long each keeps its proofs back.
     pub proof_delay: [Duration; 4],
     /// The rate of the link that all uploads share.
@@ -60,6 +62,7 @@ impl World {
             boasting: BTreeSet::new(),
             silent: BTreeSet::new(),
             latency: [Duration::ZERO; 4],
+            clocks: [today(); 4],
             proof_delay: [Duration::ZERO; 4],
             link_bytes_per_s: f64::INFINITY,
             link_free_at: Duration::ZERO,
@@ -96,6 +99,11 @@ impl World {
         (0..time.div_duration_f64(TICK) as u32).for_each(|_| self.tick(&mut [copy]));
     }
 
+    /// Lets the log run, while no copy does.
+    pub fn idle(&mut self, time: Duration) {
+        (0..time.div_duration_f64(TICK) as u32).for_each(|_| self.tick(&mut []));
+    }
+
     /// Loses what validators have taken and not yet ordered.
     pub fn void_lanes(&mut self) {
         self.lanes.clear();
@@ -105,6 +113,7 @@ impl World {
     pub fn tick(&mut self, copies: &mut [&mut Copy]) {
         self.now += TICK;
         let now = self.now;
+        self.log.advance(now);
         for (_, lane, place, call, batch) in self.lanes.extract_if(.., |it| it.0 <= now) {
             let digest = batch.header.digest(&counting());
             let ordered = CarryEvent::Ordered(digest, self.log.order_in(lane, now, &batch).into());
@@ -119,6 +128,9 @@ impl World {
                 let mut answer = self.log.answer(question).unwrap();
                 (self.tamper)(validator, question, &mut answer);
                 copy.payer.handle_answer(now, call, answer);
+            }
+            if copy.payer.awaits_beats() {
+                copy.payer.handle_beat(now, self.log.beat());
             }
             if copy.payer.poll_timeout().is_none_or(|at| at <= now) {
                 copy.payer.handle_timeout(now);
@@ -147,6 +159,12 @@ impl World {
                 self.link_free_at = self.link_free_at.max(now) + upload;
                 stream.received += bytes as u64;
                 stream.news.push((self.link_free_at, CarryEvent::Received(stream.received)));
+                let signed_at = batch.header.part.context.map(|it| it.timestamp);
+                let clock = self.clocks[validator.index()];
+                if signed_at > Some(clock.plus(seconds(5))) {
+                    stream.news.push((now, CarryEvent::Dropped(digest, DropReason::Ahead(clock))));
+                    continue;
+                }
                 let is_it = |it: &&Ordered| it.proof.header.payer() == Some(batch.header);
                 if let Some(counted) = self.log.chain().rev().take(64).find(is_it) {
                     let proof = CarryEvent::Ordered(digest, counted.proof.clone().into());

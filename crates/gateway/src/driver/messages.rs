@@ -1,10 +1,10 @@
 //! What the port and the thread tell each other.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tidelog_chain::{KeyHash, Request, Role, Tip};
-use tidelog_core::{Slot, ValidatorId};
+use tidelog_core::{Beat, Slot, Timestamp, ValidatorId};
 use tokio::sync::oneshot;
 
 use super::sequence::Sequence;
@@ -17,6 +17,10 @@ const LONGEST_BEHIND: Duration = Duration::from_secs(10);
 /// Nor once a payment has been pending for this long, which is just before its request over HTTP times out.
 const LONGEST_WAIT: Duration = Duration::from_secs(14);
 
+pub fn wall_clock() -> Timestamp {
+    Timestamp::at(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
+}
+
 pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
 
 pub enum Message {
@@ -25,6 +29,8 @@ pub enum Message {
     Claim(Reply<()>),
     /// Asks for the chain to be read.
     Doubt(Reply<()>),
+    /// The log is proven to have reached this beat.
+    Beat(Beat, Reply<()>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -89,8 +95,16 @@ pub struct State {
     pub denial: Option<Refusal>,
     /// For how much longer applications may retry keys from before the chain that the folder lacks.
     pub lacks_earlier_for: Option<Duration>,
-    /// From here on the chain may have keys of 0.3.0, whose retention nobody has stated.
-    pub unstated_from: Option<Slot>,
+    /// The same for batches that a folder from before protocol 5 lacks, and has no room for.
+    pub lacks_batches_for: Option<Duration>,
+    /// Whether it refuses keys until the log's beats show that others have expired.
+    pub awaits_beats: bool,
+    /// That which the charter states for its account.
+    pub retention: Duration,
+    /// That of `--keep-hours`.
+    pub needed_retention: Duration,
+    /// By how much its carriers find its wall clock ahead, if they drop its batches for that.
+    pub clock_lead: Option<Duration>,
     pub usage: Usage,
     pub pending: usize,
     pub pending_bytes: u64,
@@ -118,16 +132,12 @@ impl State {
 
     /// Why a key that the folder lacks may have been paid before its tip.
     pub fn ignorance(&self) -> Option<Refusal> {
-        // Before its first batch, a history knows nothing of what was stated.
-        let unstated_from = self.unstated_from.filter(|_| self.next_slot > self.first_slot);
-        let is_stuck = self.usage.room() == 0;
-        match self.role {
-            Role::Starting if unstated_from.is_some_and(|it| it < self.first_slot || is_stuck) => {
-                Some(Refusal::LacksUnstated)
-            }
-            Role::Starting if is_stuck => Some(Refusal::TooSmall),
-            Role::Starting => Some(Refusal::Starting(self.next_slot)),
-            _ => self.lacks_earlier_for.map(|it| Refusal::LacksEarlier(it.as_secs().div_ceil(60))),
+        let minutes = |left: Duration| left.as_secs().div_ceil(60).max(1);
+        match (self.role, self.lacks_batches_for) {
+            (Role::Starting, Some(left)) => Some(Refusal::LacksBatches(minutes(left))),
+            (Role::Starting, _) if self.usage.room() == 0 => Some(Refusal::TooSmall),
+            (Role::Starting, _) => Some(Refusal::Starting(self.next_slot)),
+            _ => self.lacks_earlier_for.map(minutes).map(Refusal::LacksEarlier),
         }
     }
 
@@ -146,26 +156,28 @@ impl State {
         is_stuck.then(|| Refusal::Stuck(self.longest_wait.as_secs(), trouble.into()))
     }
 
-    /// Why no waiting will bring a pending key its outcome.
+    /// Why no waiting will soon bring a pending key its outcome.
     pub fn exclusion(&self) -> Option<Refusal> {
         match self.role {
             Role::CutOff if self.is_struck_off => Some(Refusal::StruckOff),
             Role::CutOff => Some(Refusal::CutOff),
-            _ => self.denial.clone(),
+            _ => self.denial.clone().or_else(|| {
+                let (lead, own) = (self.clock_lead?, wall_clock());
+                Some(Refusal::ClockAhead { own, validators: own.minus(lead) })
+            }),
         }
     }
 
     /// Why a new key is not taken now.
     pub fn obstacle(&self) -> Option<Refusal> {
-        match self.role {
-            Role::CutOff => self.exclusion(),
-            _ if self.denial.is_some() => self.exclusion(),
-            Role::Starting => self.ignorance(),
+        self.exclusion().or_else(|| match self.role {
+            _ if self.retention < self.needed_retention => Some(Refusal::ShortRetention {
+                stated: self.retention.into(),
+                needed: self.needed_retention.into(),
+            }),
             Role::Yielding => Some(Refusal::Yielding),
-            Role::Standby | Role::Writer if self.usage.is_full => {
-                Some(self.unstated_from.map_or(Refusal::Full, |_| Refusal::FullOfUnstated))
-            }
-            Role::Standby | Role::Writer => self.ignorance(),
-        }
+            Role::Standby | Role::Writer if self.usage.is_full => Some(Refusal::Full),
+            _ => self.ignorance(),
+        })
     }
 }

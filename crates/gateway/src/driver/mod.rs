@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_chain::{KeyHash, Request, Role};
-use tidelog_core::Slot;
+use tidelog_core::{Beat, Slot};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::messages::Message;
@@ -90,6 +90,11 @@ impl Handle {
             _ = tokio::time::timeout(DOUBT_AGAIN, self.wait_for(has_read)).await;
         }
         Ok(())
+    }
+
+    /// Tells it that the log is proven to have reached `beat`.
+    pub async fn note_beat(&self, beat: Beat) -> Result<(), Refusal> {
+        self.call(|reply| Message::Beat(beat, reply)).await
     }
 
     /// Waits for a state that `is_wanted`. It fails if the folder is halted.

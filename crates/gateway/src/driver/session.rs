@@ -2,26 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
+use humantime::format_duration;
 use tidelog_chain::{
-    Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Trust,
+    Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Stated,
 };
 use tidelog_client::{Chains, Client};
-use tidelog_core::{Account, Digest, KeyNumber, Slot, Timestamp, ValidatorId};
+use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId};
 use tidelog_store::Disk;
 use tokio::sync::{mpsc, watch};
 
 use super::calls::{Calls, News};
 use super::merging::MergeThread;
-use super::messages::{Condition, Fit, Known, Message, Offered, State};
+use super::messages::{Condition, Fit, Known, Message, Offered, State, wall_clock};
 use super::rounds::{Effects, Release, Rounds};
 use super::sequence::Sequence;
 use super::waiting::{Waiter, Waiting};
 use crate::earlier::Import;
 use crate::folder::{Folder, Owner};
 use crate::metrics::Metrics;
-use crate::refusal::UNSTATED;
 use crate::{Error, Refusal};
 
 /// How often it does what no event asks for.
@@ -30,8 +30,10 @@ const TICK: Duration = Duration::from_millis(250);
 /// All that a session is made from.
 pub struct Setup {
     pub disk: Arc<dyn Disk>,
-    /// Its cluster, its validators and its seed are set anew for each session.
+    /// Its cluster, its charters, its validators and its seed are set anew for each session.
     pub config: Config,
+    /// It takes no new key while the charter states a shorter retention.
+    pub needed_retention: Duration,
     pub import: Option<Import>,
     /// What the nodes say while none lets it submit.
     pub denial: watch::Receiver<Option<Refusal>>,
@@ -56,13 +58,16 @@ pub struct Session {
     home: ValidatorId,
     key: (Account, KeyNumber),
     is_struck_off: bool,
+    needed_retention: Duration,
+    /// The newest epoch whose charter the machine knows.
+    epoch: u64,
     /// Of how many changes in the number of seats the machine knows.
     resizes: usize,
     fails_over: bool,
     metrics: Metrics,
     pending_limit: u64,
-    /// The folder's clock at the instant at which this process first opened it.
-    opened: (Duration, Instant),
+    /// When this process first opened the folder. The machine's timers count from then.
+    opened: Instant,
     ticked_at: Duration,
     caught_up_at: Duration,
     counted_moves: u64,
@@ -71,37 +76,34 @@ pub struct Session {
     has_shown_pending: bool,
 }
 
-/// What a session leaves to the next one of its process, so that a failure of the disk changes no deadline,
-/// and lowers no retention again.
+/// What a session leaves to the next one of its process, so that a failure of the disk changes no deadline.
 pub struct Remains {
-    opened: (Duration, Instant),
+    opened: Instant,
     pending: Pending,
-    lowers: bool,
 }
 
 impl Session {
     pub fn open(setup: &Setup, before: Option<&Remains>) -> Result<Self, Error> {
         let Setup { disk, config, import, client, chains, runtime, metrics, .. } = setup;
         let owner = Owner { cluster: config.cluster.cluster(), account: config.signer.account() };
-        let trust =
-            Trust { key: config.signer.number(), stolen_since: config.retention.stolen_since };
-        let (folder, mut backlog) = Folder::open(disk.clone(), owner, setup.disk_bytes, trust)?;
-        let (first_at, instant) = before.map_or((Duration::ZERO, Instant::now()), |it| it.opened);
-        let running = instant.elapsed();
-        let (now, validators) = (folder.clock().max(first_at + running), chains.candidates());
+        let (folder, mut backlog) = Folder::open(disk.clone(), owner, setup.disk_bytes)?;
+        let opened = before.map_or_else(Instant::now, |it| it.opened);
+        let (now, validators, known) = (opened.elapsed(), chains.candidates(), client.cluster());
         before.inspect(|it| backlog.keep_times(&it.pending, now));
-        let home = validators[0];
-        let cluster = client.cluster().charter().signers().clone();
+        let (home, cluster) = (validators[0], known.charter().signers().clone());
         let mut config =
             Config { cluster, validators, seed: Digest(rand::random()), ..config.clone() };
+        config.retention.stated = Stated::of(&known, owner.account);
         config.retention.outbox = import.as_ref().map(Import::outbox);
-        config.retention.lowers &= before.is_none_or(|it| it.lowers);
+        let history = folder.tip().zip(folder.reach(backlog.running_time));
         Ok(Self {
             key: (config.signer.account(), config.signer.number()),
             is_struck_off: false,
+            needed_retention: setup.needed_retention,
+            epoch: known.epoch(),
             resizes: config.cluster.sizes().changes(),
             fails_over: config.validators.len() > 1,
-            payer: Payer::new(now, config, folder.tip().zip(folder.reach(now)), backlog),
+            payer: Payer::new(now, config, history, backlog),
             folder,
             import: import.clone(),
             denial: setup.denial.clone(),
@@ -113,7 +115,7 @@ impl Session {
             home,
             metrics: metrics.clone(),
             pending_limit: setup.pending_bytes,
-            opened: (now - running, instant),
+            opened,
             ticked_at: now,
             caught_up_at: now,
             counted_moves: 0,
@@ -123,11 +125,7 @@ impl Session {
     }
 
     pub fn close(self) -> Remains {
-        Remains {
-            opened: self.opened,
-            pending: self.payer.pending().clone(),
-            lowers: self.payer.lowers(),
-        }
+        Remains { opened: self.opened, pending: self.payer.pending().clone() }
     }
 
     /// Returns when the disk fails, or there are no more callers.
@@ -195,12 +193,15 @@ impl Session {
     }
 
     fn now(&self) -> Duration {
-        self.opened.0 + self.opened.1.elapsed()
+        self.opened.elapsed()
     }
 
-    /// The client has verified all news, so it knows the code of every slot in it.
-    fn follow_resizes(&mut self) {
+    /// The client has verified all news, so it knows the charter of every slot in it.
+    fn follow_charters(&mut self) {
         let cluster = self.client.cluster();
+        if std::mem::replace(&mut self.epoch, cluster.epoch()) != self.epoch {
+            self.payer.handle_charters(self.now(), Stated::of(&cluster, self.key.0));
+        }
         // A client also gets other validators when its only one has left.
         let now = (cluster.sizes().changes(), self.client.fails_over());
         if (self.resizes, self.fails_over) != now {
@@ -220,7 +221,7 @@ impl Session {
     }
 
     fn hear(&mut self, id: CallId, news: News) {
-        self.follow_resizes();
+        self.follow_charters();
         let now = self.now();
         match news {
             News::Event(event) => self.payer.handle_event(now, id, event),
@@ -255,6 +256,11 @@ impl Session {
                 self.payer.handle_doubt(self.now());
                 Box::new(|| drop(reply.send(Ok(()))))
             }
+            Message::Beat(beat, reply) => {
+                self.follow_charters();
+                self.payer.handle_beat(self.now(), beat);
+                Box::new(|| drop(reply.send(Ok(()))))
+            }
         };
         self.releases.push(release);
         Ok(())
@@ -282,7 +288,7 @@ impl Session {
                         return Ok(Err(wait.clone()));
                     }
                     // No clock shows how long a request has waited on a machine that was paused. If the history now
-                    // begins beyond what had been read then, another gateway may have paid the key in between (rule X11).
+                    // begins beyond what had been read then, another gateway may have paid the key in between (rule T6).
                     (Ok(None), None) if state.first_slot > read_until => {
                         let why = "the gateway has read the log while this request waited";
                         return Ok(Err(Refusal::Interrupted(why.into())));
@@ -348,9 +354,10 @@ impl Session {
         self.follow_import();
         let (now, were_pending) = (self.now(), self.payer.pending().len());
         self.payer.handle_timeout(now);
+        let running = self.payer.running_time();
         let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
         let mut postponed = BTreeMap::new();
-        let clock = Timestamp::at(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let clock = wall_clock();
         while let Some(output) = self.payer.poll_output(clock) {
             match output {
                 Output::Discard => {
@@ -360,11 +367,11 @@ impl Session {
                     self.merge = None;
                     self.folder.discard()?;
                 }
-                Output::Begin(tip) => self.folder.begin(now, tip)?,
+                Output::Begin(tip) => self.folder.begin(running, tip)?,
                 Output::Link(link) => {
                     *links_are_own.get_or_insert(true) &= link.tip.is_own;
                     self.count(&link);
-                    records.extend(self.folder.push(now, *link)?);
+                    records.extend(self.folder.push(running, *link)?);
                 }
                 Output::Signed(signing) => self.folder.sign(*signing),
                 Output::Postponed(key) => {
@@ -375,7 +382,7 @@ impl Session {
             }
         }
         self.waiting.renumber(&postponed);
-        self.folder.commit(now, self.payer.pending())?;
+        self.folder.commit(running, self.payer.pending())?;
         if std::mem::take(&mut self.has_shown_pending) {
             self.folder.sync_pending();
         }
@@ -405,20 +412,22 @@ impl Session {
     }
 
     fn make_room(&mut self, now: Duration) -> Result<(), Error> {
-        self.folder.make_room(now, self.payer.least_age(), self.payer.unstated_from())?;
-        if let Some(reach) = self.folder.reach(now) {
+        let running = self.payer.running_time();
+        self.folder.make_room(running, self.payer.horizon())?;
+        if let Some(reach) = self.folder.reach(running) {
             self.payer.handle_folder(now, reach, self.folder.usage().room());
         }
-        let keep = self.payer.keep().as_secs() as i64;
-        if self.metrics.gauges.keep_seconds.set(keep) != keep {
-            tracing::info!("this account keeps its keys for {} hours", keep / 3600);
+        let retention = self.payer.horizon().retention();
+        let seconds = retention.as_secs() as i64;
+        if self.metrics.gauges.keep_seconds.set(seconds) != seconds {
+            tracing::info!("this account keeps its keys for {}", format_duration(retention));
         }
         Ok(())
     }
 
     fn tick(&mut self, now: Duration) -> Result<(), Error> {
         self.ticked_at = now;
-        self.follow_resizes();
+        self.follow_charters();
         self.waiting.prune();
         self.folder.sync_pending();
         if let Some(merged) = self.merge.take_if(|it| it.is_finished()).and_then(MergeThread::join)
@@ -447,7 +456,7 @@ impl Session {
             let paid = link.keys.iter().filter(|it| it.content.is_some()).count();
             saved.inc_by(paid as u64);
             cancelled.inc_by((link.keys.len() - paid) as u64);
-            takeovers.inc_by(link.keys.is_empty().into());
+            takeovers.inc_by(link.is_takeover().into());
         } else {
             // A takeover of its own from before a restart looks like another's, and is no download.
             batches_read.inc_by((link.proof.header.length > 0).into());
@@ -456,13 +465,17 @@ impl Session {
 
     pub fn state(&self) -> State {
         let (now, pending) = (self.now(), self.payer.pending());
-        let waits_since = pending.taken_at(0).map_or(now, |at| at.max(self.opened.0));
+        let waits_since = pending.taken_at(0).unwrap_or(now);
         State {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
             denial: self.denial.borrow().clone(),
             lacks_earlier_for: self.payer.lacks_earlier_for(),
-            unstated_from: self.payer.unstated_from(),
+            lacks_batches_for: self.payer.lacks_batches_for(),
+            awaits_beats: self.payer.awaits_beats() || self.folder.usage().is_full,
+            retention: self.payer.horizon().retention(),
+            needed_retention: self.needed_retention,
+            clock_lead: self.payer.clock_lead(),
             usage: self.folder.usage(),
             pending: pending.len(),
             pending_bytes: pending.bytes() as u64,
@@ -483,9 +496,6 @@ fn announce(before: Option<&State>, state: &State) {
     let standing = |it: &State| (it.role, it.obstacle().as_ref().map(std::mem::discriminant));
     if before.map(standing) != Some(standing(state)) {
         match (state.obstacle(), state.role) {
-            (None, Role::Writer) if state.unstated_from.is_some() => tracing::warn!(
-                "this gateway writes its account's chain, but only until its folder is full: {UNSTATED}"
-            ),
             (None, Role::Writer) => tracing::info!("this gateway writes its account's chain"),
             (None, _) => tracing::info!("this gateway has read its account's chain, and stands by"),
             (Some(passing @ (Refusal::Starting(_) | Refusal::Yielding)), _) => {

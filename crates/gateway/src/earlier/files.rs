@@ -155,8 +155,6 @@ pub(super) struct Pending {
     /// The last segment of `settled/` and its size, as far as they are known to have come.
     pub settled_end: (u32, u64),
     pub seals: Made,
-    /// That of the newest stamp.
-    stamped: Option<Validity>,
 }
 
 impl Pending {
@@ -181,7 +179,6 @@ impl Pending {
                     | Record::StampWithUnboundSeal(stamp)
                     | Record::StampWithSeal(stamp, _) => {
                         let Stamp { through, expiry, lifetime } = stamp;
-                        pending.stamped = Some(Validity { expiry, lifetime });
                         let groups = unstamped.partition_point(|(group, _)| *group <= through);
                         for (_, group) in unstamped.drain(..groups) {
                             pending.add(group, |_| Some(Validity { expiry, lifetime }));
@@ -192,17 +189,6 @@ impl Pending {
         }
         unstamped.into_iter().for_each(|(_, group)| pending.add(group, |_| None));
         Ok(pending)
-    }
-
-    /// The least length of the log at which the outbox could have called a payment expired, had it gone on from
-    /// here. It is known to have `reached` that slot.
-    pub fn first_expiry(&self, reached: Slot, is_unsettled: impl Fn(&[u8]) -> bool) -> Slot {
-        let known = self.stamped.map_or(Slot(0), |it| it.first()).max(self.seals.unread);
-        // A lifetime counted from a head that could be 10 s old, and had to be far longer than that.
-        let lifetime = self.stamped.map_or(Validity::LONGEST, |it| it.lifetime) / 2;
-        let sent = self.payments.iter().filter(|(key, _)| is_unsettled(key));
-        let ends = sent.filter_map(|(_, (_, slots))| Some(slots.as_ref()?.end));
-        ends.fold(known.max(reached).plus(lifetime.into()), Slot::min)
     }
 
     fn add(&mut self, group: Vec<Payment>, validity: impl Fn(&Payment) -> Option<Validity>) {

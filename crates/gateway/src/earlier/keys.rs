@@ -132,8 +132,6 @@ impl Known {
 /// The keys of an earlier outbox. See the [module](super).
 pub struct Earlier {
     pub(super) topic: Bytes,
-    /// Until the search has ended: see [`Pending::first_expiry`].
-    pub(super) first_expiry: Option<Slot>,
     /// `None` if it is too damaged to be opened.
     settled: Option<RecordLog>,
     settlements: Vec<Location>,
@@ -211,42 +209,24 @@ impl Earlier {
             list(disk, &label, earlier.settled.as_ref(), earlier.log.get_mut())?;
             earlier.load()?;
         }
-        let first_expiry = match earlier.step() {
-            Step::Searched | Step::Paid => None,
-            _ => Some(unless_damaged(earlier.read_first_expiry(disk))?.unwrap_or_default()),
-        };
-        Ok(Some(Self { topic: label.topic, first_expiry, ..earlier }))
-    }
-
-    fn read_first_expiry(&self, disk: &Arc<dyn Disk>) -> Result<Slot, Error> {
-        let last = self.settled.as_ref().zip(self.settlements.last());
-        let last = last.map(|(log, at)| log.read::<Settled>(*at)).transpose()?;
-        let reached = last.and_then(|(_, it)| it.slot()).unwrap_or_default();
-        Ok(Pending::read(disk)?.first_expiry(reached, |key| !self.unsettled(hash(key)).is_empty()))
+        Ok(Some(Self { topic: label.topic, ..earlier }))
     }
 
     fn open_list(disk: &Arc<dyn Disk>) -> Result<Self, Error> {
         let log = Mutex::new(RecordLog::open(disk.clone(), FOLDER, SEGMENT_BYTES)?);
         let (topic, settled, settlements, rows, last_read, progress) = Default::default();
-        let mut earlier = Self {
-            topic,
-            first_expiry: None,
-            settled,
-            settlements,
-            rows,
-            last_read,
-            log,
-            progress,
-        };
+        let mut earlier = Self { topic, settled, settlements, rows, last_read, log, progress };
         earlier.load().map(|()| earlier)
     }
 
-    /// A stray may be the original's payment, so it too shows that keys may be missing.
+    /// Only an outbox whose search an earlier release has ended can be whole. A stray may be the
+    /// original's payment, so it too shows that keys may be missing.
     pub(super) fn outbox(&self) -> Outbox {
         let progress = self.progress.lock();
+        let is_searched = matches!(progress.step, Some(Step::Searched | Step::Paid));
         Outbox {
-            is_whole: !progress.is_incomplete && progress.strays.is_empty(),
-            has_unpaid: progress.unplaced > 0 && progress.step != Some(Step::Paid),
+            is_whole: is_searched && !progress.is_incomplete && progress.strays.is_empty(),
+            has_unpaid: progress.unplaced > 0 && progress.step == Some(Step::Searched),
         }
     }
 
@@ -425,15 +405,11 @@ impl Earlier {
         Ok(self.write(Record::Reached(Step::Listed(search)))?)
     }
 
-    /// Notes that it may lack keys of which the log has no trace.
-    pub(super) fn mark_incomplete(&self) -> Result<(), ImportError> {
-        self.mark_checked(Search { slots: None, lacks_keys: Lacks::Yes })
-    }
-
-    /// An outbox that lacks keys may also lack the word that a payment has expired. So it pays only on a retry.
+    /// Ends the import. A key that got 410 has left no trace in the log, so nothing tells a true
+    /// outbox from its backup. It therefore counts as one that lacks keys, and pays only on a retry.
     pub(super) fn mark_searched(&self) -> Result<(), ImportError> {
-        let step = if self.outbox().is_whole { Step::Searched } else { Step::Paid };
-        Ok(self.write(Record::Reached(step))?)
+        self.mark_checked(Search { slots: None, lacks_keys: Lacks::Yes })?;
+        Ok(self.write(Record::Reached(Step::Paid))?)
     }
 
     /// For a record that the search would make again, from the same log, if it were lost.

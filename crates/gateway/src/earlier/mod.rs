@@ -6,7 +6,8 @@
 //! 1. [`Earlier::open`] lists its keys, and marks it so that its own release refuses it.
 //! 2. [`Import::search`] looks in the log for the payments that were still pending, and for any that the
 //!    folder lacks. That is final only up to a slot beyond the cut-over, after which no unsigned payment can count.
-//! 3. Those that never counted are [paid](Import::unpaid) through the chain, under their keys.
+//! 3. Those that never counted are paid through the chain, under their keys, when they are retried.
+//!    They are [paid unasked](Import::unpaid) only if an earlier release has found the outbox whole.
 //!
 //! This module is all that the gateway knows of the earlier formats.
 

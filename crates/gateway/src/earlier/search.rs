@@ -36,25 +36,9 @@ impl Import {
         if let Some(slots) = search.slots {
             self.note_all(slots.start..slots.end.min(signed)).await?;
         }
-        if self.may_lack_expiries(signed).await? {
-            tracing::warn!(
-                "the earlier outbox stopped long before the upgrade. If it is a backup, its original may have \
-                 cancelled keys since, so it counts as one that lacks keys"
-            );
-            self.blocking(Earlier::mark_incomplete).await?;
-        }
         self.blocking(Earlier::mark_searched).await?;
         self.searched.send_replace(());
         Ok(())
-    }
-
-    /// Whether unsigned payments went on for so long after the outbox's last record that one of its own could expire.
-    /// That leaves no trace in the log, so a backup from before it is just like an outbox that was stopped then.
-    async fn may_lack_expiries(&self, signed: Slot) -> Result<bool, Refusal> {
-        let Some(length) = self.earlier.first_expiry.filter(|it| *it <= signed) else {
-            return Ok(false);
-        };
-        Ok(self.client.chains().fetch_order(length.minus(1)).await?.block.accounts_root.is_none())
     }
 
     /// The first slot before `end` with a seal that is not among those `made`.

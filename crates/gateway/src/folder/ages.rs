@@ -1,4 +1,4 @@
-//! How old a history's keys are (rule X11). This is a part of the label.
+//! How old a history's keys are (rule T6). This is a part of the label.
 //!
 //! An age is the difference of two times, and means something only if both come from one clock. So the clock is
 //! stored together with the times, and with the name of each segment to which they belong. A file of another
@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{Promise, Tip, Trust};
-use tidelog_core::OrderProof;
+use tidelog_chain::{Age, Preceding};
+use tidelog_core::Beat;
 
 /// Milliseconds on a history's clock, which runs only while a gateway does. Times before it began are negative.
 pub type Time = i64;
@@ -23,41 +23,43 @@ pub fn duration(time: Time) -> Duration {
     Duration::from_millis(time.try_into().unwrap_or(0))
 }
 
-/// By when all keys before a segment had been answered.
+/// By when some keys, and all before them, had been answered. It stands for an [`Age`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Date {
+pub struct Date {
     /// By the times that writers have signed.
-    signed: Time,
-    /// By this folder's clock alone.
-    seen: Time,
+    pub answered_by: Time,
+    pub beat: Beat,
+    /// If they are from before protocol 5: by when this folder had read them.
+    pub read_by: Option<Time>,
+}
+
+impl Date {
+    /// That of keys which have this `age` `now`.
+    pub fn of(age: Age, now: Time) -> Self {
+        let before = |span| now.saturating_sub(millis(span));
+        Self { answered_by: before(age.running), beat: age.beat, read_by: age.watched.map(before) }
+    }
+
+    fn age(self, now: Time) -> Age {
+        let since = |time| duration(now.saturating_sub(time));
+        Age { running: since(self.answered_by), beat: self.beat, watched: self.read_by.map(since) }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Ages {
     /// A time that the clock has reached.
     pub clock: Time,
-    /// What the chain has promised up to `tip`.
-    pub promised: Promise,
-    /// The history's tip. Links can have been stored behind it since the label was written.
-    pub tip: Tip,
-    /// Whose signed times the dates rest on.
-    trust: Trust,
-    /// Links that were stored before this time may rest on other times than those.
-    doubted_until: Time,
-    /// Oldest first. A segment's name is the time in its opening. The first has no date until it has a batch.
+    /// Whether the keys before the first segment have outlived their retention.
+    pub has_expired: bool,
+    /// Oldest first, each with the date of the keys before it. A segment's name is the time in its
+    /// opening. The first has no date until it has a batch.
     segments: VecDeque<(Time, Option<Date>)>,
 }
 
 impl Ages {
-    pub fn new(clock: Time, trust: Trust, tip: Tip) -> Self {
-        let (promised, segments) = (Promise::before(tip.next_slot), VecDeque::new());
-        Self { clock, promised, tip, trust, doubted_until: Time::MIN, segments }
-    }
-
-    /// Notes the next batch, which leads to `tip`.
-    pub fn extend(&mut self, proof: &OrderProof, tip: Tip) {
-        (self.promised, self.tip) =
-            (self.promised.after(duration(self.clock), proof, tip.is_own), tip);
+    pub fn new(clock: Time, has_expired: bool) -> Self {
+        Self { clock, has_expired, segments: VecDeque::new() }
     }
 
     /// The names of the history's segments.
@@ -65,43 +67,47 @@ impl Ages {
         self.segments.iter().map(|(name, _)| *name)
     }
 
-    /// From now on believes only what `trust` does. If that is less, every key is as young as when it was read.
-    /// Returns whether the same key now believes more.
-    pub fn set_trust(&mut self, trust: Trust) -> bool {
-        let has_grown = trust.key == self.trust.key && trust.stolen_since > self.trust.stolen_since;
-        if !trust.covers(std::mem::replace(&mut self.trust, trust)) {
-            self.doubted_until = self.clock;
-            self.segments.iter_mut().flat_map(|(_, date)| date).for_each(|it| it.signed = it.seen);
+    pub fn push(&mut self, name: Time, date: Option<Date>) {
+        self.segments.push_back((name, date));
+    }
+
+    /// That of the keys before the newest segment.
+    pub fn newest_date(&self) -> Option<Date> {
+        self.segments.back()?.1
+    }
+
+    /// Notes the `date` of the next batch, and says whether that has dated the first segment.
+    ///
+    /// No earlier key is younger. So a folder that has been off forgets its own keys as it reads on.
+    pub fn extend(&mut self, date: Date) -> bool {
+        let dates = self.segments.iter_mut().rev().flat_map(|(_, date)| date);
+        for earlier in dates.take_while(|it| it.answered_by > date.answered_by) {
+            earlier.answered_by = date.answered_by;
         }
-        has_grown
-    }
-
-    /// Whether it has never believed more than it does now.
-    pub fn has_always_doubted(&self) -> bool {
-        self.doubted_until == Time::MIN
-    }
-
-    pub fn push(&mut self, name: Time) {
-        self.segments.push_back((name, None));
-    }
-
-    /// Notes that all keys before the newest segment were `answered_by` then. False if it has a date already.
-    pub fn date(&mut self, answered_by: Time) -> bool {
-        let date = Date { signed: answered_by.max(self.doubted_until), seen: self.clock };
         let undated = self.segments.back_mut().filter(|(_, date)| date.is_none());
         undated.map(|it| it.1 = Some(date)).is_some()
     }
 
+    /// Forgets the oldest segment, whose keys have expired.
     pub fn pop_oldest(&mut self) {
         self.segments.pop_front();
+        self.has_expired = true;
     }
 
     pub fn truncate(&mut self, segments: usize) {
         self.segments.truncate(segments);
     }
 
-    /// How long before `now` all keys had been answered that precede the segment at this `place`.
-    pub fn before(&self, place: usize, now: Time) -> Option<Duration> {
-        Some(duration(now.saturating_sub(self.segments.get(place)?.1?.signed)))
+    /// How old the keys are `now` that precede the segment at this `place`.
+    pub fn before(&self, place: usize, now: Time) -> Option<Age> {
+        Some(self.segments.get(place)?.1?.age(now))
+    }
+
+    /// The same for the first segment.
+    pub fn preceding(&self, now: Time) -> Preceding {
+        match self.has_expired {
+            true => Preceding::Expired,
+            false => self.before(0, now).map_or(Preceding::Undated, Preceding::Aged),
+        }
     }
 }

@@ -14,14 +14,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{KeyRecord, Link, Reach, Tip, Trust, states_retention};
-use tidelog_core::{Ack, KeyNumber, OrderProof, Position, Slot};
+use tidelog_chain::{Age, Horizon, KeyRecord, Link, Preceding, Reach, Tip};
+use tidelog_core::{Ack, Block, OrderProof, Position, Slot};
 
-use super::ages::{Ages, Time, duration, millis};
+use super::ages::{Ages, Date, Time, duration, millis};
 use super::former_acks::{Acks, FormerAcks};
+use super::former_ages;
 use super::frames::{Appender, Files, numbered};
 use super::index::Index;
-use super::label::{self, Owner};
+use super::label::{self, Label, Owner};
 use super::run::{Entry, Record, Run, Span};
 use crate::Error;
 
@@ -65,15 +66,13 @@ pub struct History {
     links: Appender,
     batches: Appender,
     end: End,
+    /// That of its last batch.
+    date: Option<Date>,
     ages: Ages,
     /// The clock when the label was last read or written.
     labelled_at: Time,
-    /// Whether it has been written since the opening, and so says whose times the new links believe.
-    is_labelled: bool,
     /// By how much its clock is behind the times that it is told.
     lag: Duration,
-    /// Whether it has dated its keys without signed times that are believed now.
-    has_outdated_doubts: bool,
     pub index: Index,
 }
 
@@ -83,7 +82,6 @@ impl History {
     pub fn open(
         files: &Files,
         owner: Owner,
-        trust: Trust,
         now: Duration,
         run_bytes: u64,
     ) -> Result<Option<Self>, Error> {
@@ -91,7 +89,8 @@ impl History {
         if let Some(&newest) = files.numbers(LINKS)?.last() {
             [LINKS, BATCHES].iter().try_for_each(|it| files.make_durable(&numbered(it, newest)))?;
         }
-        let Some(((first, hash), ages)) = label::read(files, owner)? else {
+        let Some(Label { beginning: (first, hash), ages, is_former }) = label::read(files, owner)?
+        else {
             return Self::delete(files, owner).map(|()| None);
         };
         let mut segments: VecDeque<_> = (first..)
@@ -105,36 +104,39 @@ impl History {
         if segments.front().is_none_or(|it| it.opening.tip.hash != hash) {
             return Self::delete(files, owner).map(|()| None);
         }
-        let (index, mut end) = fill_index(files, &mut segments, run_bytes)?;
+        let (index, end, block) = fill_index(files, &mut segments, run_bytes)?;
         remove_others(files, &segments)?;
         let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
         ages.truncate(segments.len());
         ages.clock = ages.clock.max(end.answered_by);
         let open = segments.back().expect("it is not empty");
-        let stated = end.tip.term.filter(|it| states_retention(*it));
-        end.tip.is_own |= ages.tip.is_own && ages.tip.term == stated;
-        // A gateway of 0.3.0 adds links, and leaves the label as it is.
-        open.hear(files, &mut ages)?;
-        ages.tip = end.tip;
-        let has_outdated_doubts = ages.set_trust(trust);
+        let date = |block| Date {
+            answered_by: end.answered_by,
+            ..Date::of(Age::of(&block, Duration::ZERO), ages.clock)
+        };
+        let date = block.map(date).or(ages.newest_date());
         let links = Appender::open(files, numbered(LINKS, open.number), open.link_bytes)?;
         let batches = Appender::open(files, numbered(BATCHES, open.number), open.batch_bytes)?;
         let (files, labelled_at, lag) =
             (files.clone(), ages.clock, now.saturating_sub(duration(ages.clock)));
-        Ok(Some(Self {
+        let mut history = Self {
             files,
             owner,
             segments,
             links,
             batches,
             end,
+            date,
             ages,
             labelled_at,
-            is_labelled: false,
             lag,
-            has_outdated_doubts,
             index,
-        }))
+        };
+        if is_former {
+            history.write_label();
+            history.files.flush()?;
+        }
+        Ok(Some(history))
     }
 
     /// Deletes it, but for its acks. The newest segment goes first, so that this needs little room, and a crash only
@@ -171,20 +173,15 @@ impl History {
     }
 
     /// Begins the history of a folder that has none.
-    pub fn begin(
-        files: &Files,
-        owner: Owner,
-        trust: Trust,
-        now: Duration,
-        tip: Tip,
-    ) -> Result<Self, Error> {
+    pub fn begin(files: &Files, owner: Owner, now: Duration, tip: Tip) -> Result<Self, Error> {
         // This time names the first segment, so it differs from that of every other history.
         let end = End { tip, answered_by: Time::MIN + Time::from(rand::random::<u32>()) };
         let (segment, links, batches) = Segment::create(files, 0, end)?;
         let (segments, index) = ([segment].into(), Index::new(files, 0));
-        let mut ages = Ages::new(millis(now), trust, tip);
-        ages.push(end.answered_by);
-        let (files, labelled_at, lag) = (files.clone(), ages.clock, Duration::ZERO);
+        let has_expired = Reach::beginning_at(tip.next_slot).preceding == Preceding::Expired;
+        let mut ages = Ages::new(millis(now), has_expired);
+        ages.push(end.answered_by, None);
+        let (files, date, labelled_at, lag) = (files.clone(), None, ages.clock, Duration::ZERO);
         let mut history = Self {
             files,
             owner,
@@ -192,11 +189,10 @@ impl History {
             links,
             batches,
             end,
+            date,
             ages,
             labelled_at,
-            is_labelled: false,
             lag,
-            has_outdated_doubts: false,
             index,
         };
         history.write_label();
@@ -209,17 +205,15 @@ impl History {
 
     /// How far back it reaches, in a folder that has `room` for keys.
     pub fn reach(&self, now: Duration, room: u64) -> Reach {
-        let (first_slot, age) = (self.segments[0].opening.tip.next_slot, self.age_before(0, now));
+        let first_slot = self.segments[0].opening.tip.next_slot;
         let (slots, key_bytes) = (self.end.tip.next_slot.0, self.bytes() - self.batch_bytes());
         let is_cramped = key_bytes as f64 / room as f64 > 1.0 - first_slot.0 as f64 / slots as f64;
-        Reach { first_slot, age, promised: self.ages.promised.on_clock(self.lag), is_cramped }
+        Reach { first_slot, preceding: self.ages.preceding(self.time(now)), is_cramped }
     }
 
-    /// Whether it would wait for keys to age that a new reading shows to be old. That is so if a spare has read it
-    /// all and forgotten nothing, or if its keys take much of the `budget`.
-    pub fn is_worth_dating_anew(&self, budget: u64) -> bool {
-        let is_as_read = self.segments[0].number == 0 && self.ages.has_always_doubted();
-        self.has_outdated_doubts && (is_as_read || self.bytes() - self.batch_bytes() > budget / 2)
+    /// When it learned of its last batch that is no takeover, or else of its first.
+    pub fn answered_at(&self) -> Option<Duration> {
+        self.end.tip.term.map(|_| duration(self.end.answered_by) + self.lag)
     }
 
     /// A time that the folder's clock has reached.
@@ -240,14 +234,24 @@ impl History {
         millis(now.saturating_sub(self.lag))
     }
 
-    fn age_before(&self, place: usize, now: Duration) -> Option<Duration> {
-        self.ages.before(place, self.time(now))
+    /// Whether it may lack all that precedes the segment at this `place`.
+    pub fn may_begin_at(&self, place: usize, now: Duration, horizon: &Horizon) -> bool {
+        let known = self.segments.get(place).zip(self.ages.before(place, self.time(now)));
+        known.is_some_and(|(segment, age)| horizon.may_lack(segment.opening.tip.next_slot, age))
+    }
+
+    /// Notes it once the keys that precede it have expired, so that a start needs no proof of that.
+    pub fn note_expiry(&mut self, now: Duration, horizon: &Horizon) {
+        if !self.ages.has_expired && self.may_begin_at(0, now, horizon) {
+            self.ages.has_expired = true;
+            self.write_label();
+        }
     }
 
     fn write_label(&mut self) {
         let beginning = (self.segments[0].number, self.segments[0].opening.tip.hash);
         label::write(&self.files, self.owner, Some((beginning, &self.ages)));
-        (self.labelled_at, self.is_labelled) = (self.ages.clock, true);
+        self.labelled_at = self.ages.clock;
     }
 
     pub fn bytes(&self) -> u64 {
@@ -267,22 +271,19 @@ impl History {
         segment_bytes: u64,
     ) -> Result<Vec<Entry>, Error> {
         self.close_if_full(now, segment_bytes)?;
+        let is_takeover = link.is_takeover();
         let Link { proof, batch, keys, age, tip } = link;
-        let writer = |tip: Tip| tip.term.filter(|_| tip.is_own);
-        let before = (self.ages.promised, writer(self.ages.tip));
-        self.ages.extend(&proof, tip);
-        let is_news = before != (self.ages.promised, writer(tip));
-        let answered_by = self.ages.clock.saturating_sub(millis(age)).max(self.end.answered_by);
-        self.end = End { tip, answered_by };
-        if is_news | self.ages.date(answered_by) | !self.is_labelled {
+        let date = *self.date.insert(Date::of(age, self.ages.clock));
+        // The time before a takeover is signed into the next batch, also after a restart.
+        if !is_takeover || self.end.tip.term.is_none() {
+            self.end.answered_by = self.end.answered_by.max(date.answered_by);
+        }
+        self.end.tip = tip;
+        if self.ages.extend(date) {
             self.write_label();
         }
         let batch_offset = if keys.is_empty() { 0 } else { self.batches.push(batch.bytes()) };
-        // After a rollback, 0.3.0 would go on in a term that it finds to be its own, and so seem to state a retention.
-        // Only the label, where 0.3.0 does not look, says that such a term is this folder's.
-        let is_own = tip.is_own && !tip.term.is_some_and(states_retention);
-        let end = End { tip: Tip { is_own, ..tip }, answered_by };
-        let stored = StoredLink { proof, keys, batch_offset, end };
+        let stored = StoredLink { proof, keys, batch_offset, end: self.end };
         let offset = self.links.push(&stored);
         let open = self.segments.back_mut().expect("one is open");
         (open.link_bytes, open.batch_bytes) = (self.links.size(), self.batches.size());
@@ -314,27 +315,29 @@ impl History {
         let (segment, links, batches) = Segment::create(&self.files, open.number + 1, self.end)?;
         (self.links, self.batches) = (links, batches);
         self.segments.push_back(segment);
-        self.ages.push(self.end.answered_by);
-        self.ages.date(self.end.answered_by);
+        self.ages.push(self.end.answered_by, self.date);
         self.write_label();
         Ok(())
     }
 
-    /// How long ago the keys of the oldest closed segment had all been answered.
+    /// The running time since the keys of the oldest closed segment had all been answered.
     pub fn oldest_age(&self, now: Duration) -> Option<Duration> {
-        self.age_before(1, now)
+        self.ages.before(1, self.time(now)).map(|it| it.running)
     }
 
-    /// Whether the oldest closed segment has no key from `slot` on.
-    pub fn oldest_ends_by(&self, slot: Slot) -> bool {
-        self.segments.get(1).is_some_and(|next| next.opening.tip.next_slot <= slot)
-    }
-
-    /// Deletes the oldest closed segment's batches that are still there, if that is at least `least_age` old.
-    pub fn drop_batches(&mut self, now: Duration, least_age: Duration) -> Result<bool, Error> {
+    /// Deletes the batches of the oldest closed segment that still has them. With a `horizon`, it
+    /// does so only if that segment's keys have expired.
+    pub fn drop_batches(
+        &mut self,
+        now: Duration,
+        horizon: Option<&Horizon>,
+    ) -> Result<bool, Error> {
         let at = self.segments.iter().position(|it| it.batch_bytes > 0);
-        let is_old = |at: &usize| self.age_before(at + 1, now).is_some_and(|age| age >= least_age);
-        let Some(at) = at.filter(is_old) else { return Ok(false) };
+        let may_go = |at: &usize| {
+            at + 1 < self.segments.len()
+                && horizon.is_none_or(|it| self.may_begin_at(at + 1, now, it))
+        };
+        let Some(at) = at.filter(may_go) else { return Ok(false) };
         self.files.remove(&numbered(BATCHES, self.segments[at].number))?;
         self.segments[at].batch_bytes = 0;
         Ok(true)
@@ -398,11 +401,12 @@ fn find_acks(files: &Files, record: &Record) -> Result<(Option<Vec<Ack>>, u64), 
 }
 
 /// Makes an index of the runs that fit, and of the segments that have none. It cuts `segments` back to the first gap.
+/// The block is that of the last link, unless the last segment has none.
 fn fill_index(
     files: &Files,
     segments: &mut VecDeque<Segment>,
     run_bytes: u64,
-) -> Result<(Index, End), Error> {
+) -> Result<(Index, End, Option<Block>), Error> {
     let first = segments[0].number;
     let hash =
         |number: u32| Some(segments.get(number.checked_sub(first)? as usize)?.opening.tip.hash);
@@ -411,7 +415,7 @@ fn fill_index(
         starts && segments.end > first && hash(segments.end) == Some(*after)
     };
     let (mut runs, mut index, mut at) = (Index::survey(files, fits)?, Index::new(files, first), 0);
-    let end = loop {
+    let (end, block) = loop {
         let number = segments[at].number;
         let starts_here = |run: &mut Run| run.span.segments.start.max(first) == number;
         let mut candidates = Vec::from_iter(runs.extract_if(.., starts_here));
@@ -426,9 +430,9 @@ fn fill_index(
             index.adopt(widest);
             continue;
         }
-        let end = segments[at].replay(files, &mut index)?;
+        let (end, block) = segments[at].replay(files, &mut index)?;
         if segments.get(at + 1).is_none_or(|next| next.opening.tip.hash != end.tip.hash) {
-            break end;
+            break (end, block);
         }
         index.close_segment(segments[at].span(end))?;
         if let Some(merge) = index.plan_merge(run_bytes) {
@@ -438,7 +442,7 @@ fn fill_index(
     };
     segments.truncate(at + 1);
     runs.iter().try_for_each(|run| files.remove(&run.path()))?;
-    index.load_filters().map(|()| (index, end))
+    index.load_filters().map(|()| (index, end, block))
 }
 
 fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Error> {
@@ -459,37 +463,15 @@ fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Erro
     Ok(())
 }
 
-/// The ages of a history whose label has none. Its gateway believed every time that is signed in it.
+/// The ages of a history whose label has none.
 fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<Ages, Error> {
-    let bounds = Vec::from_iter(segments.iter().map(|it| it.opening).chain([end]));
+    let ends = segments.iter().map(|it| it.opening).chain([end]);
     let first = match segments[0].number {
-        0 => segments[0].links(files)?.first().map(|it| it.end),
-        _ => Some(bounds[0]),
+        0 => segments[0].first_link(files)?.map(|it| it.end),
+        _ => Some(segments[0].opening),
     };
-    let key = first.and_then(|it| it.tip.term).map_or(KeyNumber(0), |it| it.key);
-    let (trust, beginning) = (Trust { key, stolen_since: Slot(0) }, bounds[0].tip);
-    let now = end.answered_by.max(0);
-    let mut ages = Ages::new(now, trust, beginning);
-    let writer = |at: usize| bounds.get(at).map(|it| (it.tip.term, it.tip.is_own));
-    for (at, segment) in segments.iter().enumerate() {
-        // The middle of one writer's term says nothing that its ends do not.
-        if at == 0 || writer(at - 1) != writer(at + 2) {
-            segment.hear(files, &mut ages)?;
-        }
-    }
-    // A writer that goes on in its term has dated its link by its own clock.
-    let is_live = |pair: &&[End]| {
-        pair[0].tip.is_own && pair[1].tip.is_own && pair[0].tip.term == pair[1].tip.term
-    };
-    for (at, opening) in bounds[..segments.len()].iter().enumerate() {
-        ages.clock = bounds[at..].windows(2).find(is_live).map_or(now, |it| it[0].answered_by);
-        ages.push(opening.answered_by);
-        if let Some(end) = if at == 0 { first } else { Some(*opening) } {
-            ages.date(end.answered_by);
-        }
-    }
-    ages.clock = now;
-    Ok(ages)
+    let bounds = Vec::from_iter(ends.map(|it| (it.tip, it.answered_by)));
+    Ok(former_ages::infer(&bounds, first.map(|it| it.answered_by)))
 }
 
 impl StoredLink {
@@ -527,36 +509,26 @@ impl Segment {
     }
 
     /// Adds its keys to `index`, up to the first link that is damaged or does not follow. It then ends there.
-    fn replay(&mut self, files: &Files, index: &mut Index) -> Result<End, Error> {
+    /// It also returns the block of its last link.
+    fn replay(&mut self, files: &Files, index: &mut Index) -> Result<(End, Option<Block>), Error> {
         let path = numbered(LINKS, self.number);
-        let (mut scan, mut end) = (files.scan(&path)?, self.opening);
+        let (mut scan, mut end, mut block) = (files.scan(&path)?, self.opening, None);
         scan.next::<End>();
         loop {
             self.link_bytes = scan.offset();
             let follows = |link: &StoredLink| link.proof.before == Some(end.tip.hash);
-            let Some(link) = scan.next().flatten().filter(follows) else { return Ok(end) };
+            let Some(link) = scan.next().flatten().filter(follows) else { return Ok((end, block)) };
             link.add_to(index, self.number, self.link_bytes);
-            end = link.end;
+            (end, block) = (link.end, Some(link.proof.block));
             end.tip.height = link.proof.header.payer().and_then(|it| Some(it.part.context?.height));
         }
     }
 
-    fn links(&self, files: &Files) -> Result<Vec<StoredLink>, Error> {
+    fn first_link(&self, files: &Files) -> Result<Option<StoredLink>, Error> {
         let path = numbered(LINKS, self.number);
         let mut scan = files.scan(&path)?;
         scan.next::<End>();
-        let next = || (scan.offset() < self.link_bytes).then(|| scan.next())?;
-        Ok(std::iter::from_fn(next).flatten().collect())
-    }
-
-    /// Tells `ages` of its links that lie behind their tip.
-    fn hear(&self, files: &Files, ages: &mut Ages) -> Result<(), Error> {
-        for StoredLink { proof, end, .. } in self.links(files)? {
-            if proof.slot >= ages.tip.next_slot {
-                ages.extend(&proof, end.tip);
-            }
-        }
-        Ok(())
+        Ok((scan.offset() < self.link_bytes).then(|| scan.next()).flatten().flatten())
     }
 
     fn span(&self, end: End) -> Span {

@@ -131,7 +131,7 @@ impl Journal {
                 }
                 envelopes = envelopes.split_off(&progress.first_pending());
                 signings.extend(entry.signings);
-                signings.retain(|it| it.numbers.end > progress.first_pending());
+                signings.retain(|it| it.numbers.end >= progress.first_pending());
             }
             if !has_entry {
                 files.remove(&path)?;

@@ -6,13 +6,16 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::{Account, Digest};
 
 use super::ages::Ages;
+use super::former_ages::FormerAges;
 use super::frames::{self, Files};
 use crate::Error;
 
 const PATH: &str = "label";
 const DRAFT: &str = "label.draft";
 /// The format of the whole folder. It is the first record of the label in every release.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// That of the releases before protocol 5, which refuse a folder once its label is rewritten.
+const FORMER_FORMAT: u32 = 1;
 
 /// The account whose keys a folder holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,19 +41,33 @@ impl Owner {
 /// The first segment of the history, and the chain hash before it.
 pub type Beginning = (u32, Digest);
 
-/// `None` if the folder has no history, or its label is missing or damaged. A label of 0.3.0 has no ages.
-pub fn read(files: &Files, owner: Owner) -> Result<Option<(Beginning, Option<Ages>)>, Error> {
+/// What a label says of its folder's history.
+pub struct Label {
+    pub beginning: Beginning,
+    /// A label of ec3b636a has none.
+    pub ages: Option<Ages>,
+    /// Whether it has the former format.
+    pub is_former: bool,
+}
+
+/// `None` if the folder has no history, or its label is missing or damaged.
+pub fn read(files: &Files, owner: Owner) -> Result<Option<Label>, Error> {
     let mut scan = files.scan(PATH)?;
-    match scan.next::<u32>().flatten() {
-        Some(FORMAT) => {}
+    let is_former = match scan.next::<u32>().flatten() {
+        Some(FORMAT) => false,
+        Some(FORMER_FORMAT) => true,
         Some(format) => return Err(Error::Format(format)),
         None => return Ok(None),
-    }
+    };
     let Some((found, beginning)) = scan.next::<(_, Option<_>)>().flatten() else { return Ok(None) };
     owner.check(found)?;
-    let has_ages = scan.offset() < files.size(PATH)?;
-    let ages = scan.next().flatten();
-    Ok(beginning.filter(|_| has_ages == ages.is_some()).map(|it| (it, ages)))
+    let has_ages = !is_former || scan.offset() < files.size(PATH)?;
+    let ages = match is_former {
+        true => scan.next::<FormerAges>().flatten().map(Ages::from),
+        false => scan.next().flatten(),
+    };
+    let beginning = beginning.filter(|_| has_ages == ages.is_some());
+    Ok(beginning.map(|beginning| Label { beginning, ages, is_former }))
 }
 
 /// Queues a new label.

@@ -19,6 +19,7 @@
 
 mod ages;
 mod former_acks;
+mod former_ages;
 mod frames;
 mod history;
 mod index;
@@ -32,11 +33,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use tidelog_chain::Retention;
 use tidelog_chain::{
-    Backlog, KeyHash, Link, Pending, Predecessors, Reach, Request, Signing, Tip, Trust,
+    Backlog, Horizon, KeyHash, Link, Pending, Predecessors, Reach, Request, Signing, Tip,
 };
-use tidelog_core::{Ack, OrderProof, Position, Receipt, Slot};
+use tidelog_core::{Ack, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
 
 use self::former_acks::FormerAcks;
@@ -88,12 +88,11 @@ impl Usage {
     }
 }
 
-/// An open folder. Times are those of its own clock, which goes on from [`Folder::clock`].
+/// An open folder. Its times are [running times](tidelog_chain::Payer::running_time).
 pub struct Folder {
     files: Files,
     owner: Owner,
     disk_bytes: u64,
-    trust: Trust,
     journal: Journal,
     history: Option<History>,
     former_acks: FormerAcks,
@@ -165,11 +164,10 @@ impl Folder {
         disk: Arc<dyn Disk>,
         owner: Owner,
         disk_bytes: u64,
-        trust: Trust,
     ) -> Result<(Self, Backlog), Error> {
         let files = Files::new(disk);
         loop {
-            match Self::try_open(&files, owner, disk_bytes, trust) {
+            match Self::try_open(&files, owner, disk_bytes) {
                 // The run has been deleted, and is made again.
                 Err(damage @ Error::DamagedIndex(_)) => tracing::warn!("{damage}"),
                 opened => return opened,
@@ -177,23 +175,17 @@ impl Folder {
         }
     }
 
-    fn try_open(
-        files: &Files,
-        owner: Owner,
-        disk_bytes: u64,
-        trust: Trust,
-    ) -> Result<(Self, Backlog), Error> {
+    fn try_open(files: &Files, owner: Owner, disk_bytes: u64) -> Result<(Self, Backlog), Error> {
         label::read(files, owner)?;
         let (journal, mut backlog) = Journal::open(files, owner)?;
         let run_bytes = disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
-        let history = History::open(files, owner, trust, journal.clock(), run_bytes)?;
+        let history = History::open(files, owner, journal.clock(), run_bytes)?;
         let (former_acks, files) = (FormerAcks::open(files)?, files.clone());
         let (ack_bytes, usage, taken_writes) = Default::default();
         let mut folder = Self {
             files,
             owner,
             disk_bytes,
-            trust,
             journal,
             history,
             former_acks,
@@ -213,15 +205,13 @@ impl Folder {
         }
         backlog.withdraw_behind(conflicts);
         folder.measure(folder.clock())?;
-        if folder.history.as_ref().is_some_and(|it| it.is_worth_dating_anew(folder.usage.budget)) {
-            folder.discard()?;
-            folder.measure(folder.clock())?;
-        }
+        backlog.running_time = folder.clock();
+        backlog.answered_at = folder.history.as_ref().and_then(History::answered_at);
         Ok((folder, backlog))
     }
 
     /// For how long gateways had run on it when it was last written to.
-    pub fn clock(&self) -> Duration {
+    fn clock(&self) -> Duration {
         self.journal.clock().max(self.history.as_ref().map_or(Duration::ZERO, History::clock))
     }
 
@@ -269,7 +259,7 @@ impl Folder {
 
     /// Begins the history of an empty folder.
     pub fn begin(&mut self, now: Duration, tip: Tip) -> Result<(), Error> {
-        self.history = Some(History::begin(&self.files, self.owner, self.trust, now, tip)?);
+        self.history = Some(History::begin(&self.files, self.owner, now, tip)?);
         Ok(())
     }
 
@@ -318,28 +308,20 @@ impl Folder {
         (std::mem::replace(&mut self.taken_writes, writes.count) < writes.count).then_some(writes)
     }
 
-    /// Keeps to the budget, right after a commit. Batches go before their keys, and whatever is older than
-    /// `least_age` goes before anything younger. No younger key goes, none in the slots from `kept_from` on, and
-    /// none at all without a `least_age`.
-    pub fn make_room(
-        &mut self,
-        now: Duration,
-        least_age: Option<Duration>,
-        kept_from: Option<Slot>,
-    ) -> Result<(), Error> {
+    /// Keeps to the budget, right after a commit. Batches go before their keys, and what has expired
+    /// goes before anything else. No key goes unless `horizon` allows it.
+    pub fn make_room(&mut self, now: Duration, horizon: &Horizon) -> Result<(), Error> {
+        self.history.iter_mut().for_each(|it| it.note_expiry(now, horizon));
         self.measure(now)?;
         let oversized = self.segment_bytes().max(self.usage.budget / MARGIN);
         while let Some(history) = self.history.as_mut().filter(|_| self.usage.is_full) {
-            let keep = least_age.unwrap_or(Duration::MAX);
-            if history.drop_batches(now, keep)? {
-            } else if history.oldest_age(now).is_some_and(|age| age >= keep)
-                && kept_from.is_none_or(|it| history.oldest_ends_by(it))
-            {
+            if history.drop_batches(now, Some(horizon))? {
+            } else if history.may_begin_at(1, now, horizon) {
                 // The journal must not fall back to a slot that the history no longer has.
                 self.journal.sync();
                 self.files.flush()?;
                 history.forget_oldest(now)?;
-            } else if !history.drop_batches(now, Duration::ZERO)?
+            } else if !history.drop_batches(now, None)?
                 // The open segment may date from a larger budget.
                 && !history.close_if_full(now, oversized)?
             {

@@ -29,7 +29,7 @@ const GATHERED_BYTES: usize = 1 << 20;
 /// libraries take by default.
 const DETAIL_BYTES: usize = 2 << 20;
 /// How long a group may wait to be accepted. Its keys are not pending yet, so nothing keeps the history from
-/// forgetting that another gateway has paid them meanwhile (rule X11).
+/// forgetting that another gateway has paid them meanwhile (rule T6).
 const LONGEST_HOLD: Duration = Duration::from_secs(60);
 
 /// What a payment asks for, or why it has no draft.

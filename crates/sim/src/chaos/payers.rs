@@ -20,8 +20,6 @@ const MOST_GATEWAYS: usize = 4;
 /// Keys are drawn from so few that many are retried, also at other gateways and with other data.
 const KEYS: u32 = 400;
 const DEADLINE: Duration = Duration::from_secs(3);
-/// For how many seconds gateways are told to keep keys. The first is the least.
-const KEEPS: [u64; 8] = [2, 2, 2, 2, 4, 4, 10, 60];
 
 /// One thing that an application, an operator, a stranger or a thief might do.
 pub(super) fn act(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
@@ -33,11 +31,7 @@ pub(super) fn act(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
     let (account, key) =
         (world.gateways[&id].config.signer.account(), world.gateways[&id].config.signer.number());
     let what = match rng.random_range(0..100) {
-        0..2 => {
-            let keep = any_keep(world);
-            world.gateways.entry(id).and_modify(|it| it.config.retention.keep = keep);
-            (world.restart_gateway(id, key), "restart-gateway").1
-        }
+        0..2 => (world.restart_gateway(id, key), "restart-gateway").1,
         2..4 => (world.resume_gateway(world.gateways[&id].clone()), "fork-gateway").1,
         4 => (start(world, account, key, rng), "empty-gateway").1,
         5 if rng.random() => (world.restart_gateway(id, SPARE_KEY), "spare-key").1,
@@ -62,12 +56,7 @@ fn any_validator(world: &World, rng: &mut ChaCha8Rng) -> ValidatorId {
 
 fn start(world: &mut World, account: Account, key: KeyNumber, rng: &mut ChaCha8Rng) -> GatewayId {
     let (home, deadline) = (any_validator(world, rng), rng.random_ratio(1, 3).then_some(DEADLINE));
-    world.start_forgetful_gateway((account, key), home, deadline, any_keep(world))
-}
-
-fn any_keep(world: &World) -> Duration {
-    let draw = Digest::of(&world.now.as_nanos().to_be_bytes()).0[0];
-    Duration::from_secs(KEEPS[usize::from(draw) % KEEPS.len()])
+    world.start_gateway((account, key), home, deadline)
 }
 
 fn pay(world: &mut World, id: GatewayId, rng: &mut ChaCha8Rng) {
@@ -78,9 +67,9 @@ fn pay(world: &mut World, id: GatewayId, rng: &mut ChaCha8Rng) {
     let mut requests = (key..).step_by(KEYS as usize).map(|key| {
         Request::new(Envelope::payment(&key.to_be_bytes(), topic, &data).expect("within limits"))
     });
-    let least = Duration::from_secs(KEEPS[0]);
+    let retention = world.verifier().rules().key_retention.of(account);
     let request =
-        requests.find(|it| world.audit.chains.may_send(account, it.key(), world.now, least));
+        requests.find(|it| world.audit.chains.may_send(account, it.key(), world.now, retention));
     world.offer_key(id, &request.expect("one is new"));
 }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_chain::{
-    Action, Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Reach, Request, Retention,
-    Role, Signing, Tip,
+    Action, Age, Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Preceding, Reach,
+    Request, Retention, Role, Signing, Stated, Tip,
 };
 use tidelog_core::{
     Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, ValidatorId,
@@ -17,9 +17,6 @@ use super::{Happening, World};
 use crate::chains::Outcome;
 use crate::clocks::shifted;
 use crate::payers::signer;
-
-/// No history lasts this long, so no key is forgotten.
-const FOR_EVER: Duration = Duration::from_secs(86_400);
 
 /// Names a gateway from one start to its end. It is also its name as a client of the validators.
 pub(crate) type GatewayId = u64;
@@ -43,27 +40,24 @@ pub(crate) struct Gateway {
     /// By how many milliseconds its wall clock is ahead.
     clock_error: i64,
     tip: Option<Tip>,
-    /// For each link, the slot after it, when it was read, and its age then.
-    links: VecDeque<(Slot, Duration, Duration)>,
+    /// For each link, the slot after it, the running time at which it was read, and its age then.
+    links: VecDeque<(Slot, Duration, Age)>,
     signings: Vec<Signing>,
-    /// For how long it was told to keep keys when it signed each batch.
-    keeps: HashMap<PayerHeader, Duration>,
     /// When it is next told the time.
     alarm: Duration,
 }
 
 impl Gateway {
-    fn has_old_link(&self, now: Duration) -> bool {
-        let oldest = self.links.front().zip(self.machine.least_age());
-        oldest.is_some_and(|((end, at, age), least)| {
-            *age + (now - *at) >= least && self.machine.unstated_from().is_none_or(|it| *end <= it)
+    fn has_old_link(&self) -> bool {
+        self.links.front().is_some_and(|(end, at, age)| {
+            self.machine.horizon().may_lack(*end, age.after(self.machine.running_time() - *at))
         })
     }
 
     /// Forgets its oldest link, and returns how many keys that had.
     fn forget(&mut self, now: Duration) -> usize {
-        let Some((first_slot, at, age)) = self.links.pop_front() else { return 0 };
-        let reach = Reach { first_slot, age: Some(age + (now - at)), ..self.machine.reach() };
+        let Some((first_slot, ..)) = self.links.pop_front() else { return 0 };
+        let reach = Reach { first_slot, preceding: Preceding::Expired, is_cramped: false };
         self.machine.handle_folder(now, reach, u64::MAX);
         self.outcomes.extract_if(.., |_, (position, _)| position.slot < first_slot).count()
     }
@@ -77,28 +71,21 @@ impl World {
         home: ValidatorId,
         deadline: Option<Duration>,
     ) -> GatewayId {
-        self.start_forgetful_gateway((account, number), home, deadline, FOR_EVER)
-    }
-
-    /// The same for one that is told to `keep` keys only for so long.
-    pub fn start_forgetful_gateway(
-        &mut self,
-        (account, number): (Account, KeyNumber),
-        home: ValidatorId,
-        deadline: Option<Duration>,
-        keep: Duration,
-    ) -> GatewayId {
         let validators = self.seats_from(home);
+        let retention = self.verifier().rules().key_retention.of(account);
         let config = Config {
             cluster: self.newest_verifier().clone(),
             signer: signer(self.verifier(), account, number),
             validators,
-            retention: Retention { keep, ..Retention::default() },
+            retention: Retention {
+                stated: Stated(vec![(Slot(0), retention)]),
+                ..Retention::default()
+            },
             deadline,
             seed: Digest(self.rng.random()),
         };
         let machine = Payer::new(self.now, config.clone(), None, Backlog::default());
-        let (outcomes, takeovers, tip, links, signings, keeps, alarm) = Default::default();
+        let (outcomes, takeovers, tip, links, signings, alarm) = Default::default();
         self.resume_gateway(Gateway {
             config,
             machine,
@@ -108,7 +95,6 @@ impl World {
             tip,
             links,
             signings,
-            keeps,
             alarm,
         })
     }
@@ -135,12 +121,7 @@ impl World {
     /// Starts a gateway again from its folder, with the key of that `number`.
     pub fn restart_gateway(&mut self, id: GatewayId, number: KeyNumber) -> GatewayId {
         let mut it = self.stop_gateway(id);
-        // With another key it believes none of the times that were signed.
-        let mut reach = it.machine.reach();
-        if number != it.config.signer.number() {
-            reach.age = reach.age.map(|_| Duration::ZERO);
-            it.links.iter_mut().for_each(|(.., age)| *age = Duration::ZERO);
-        }
+        let reach = it.machine.reach();
         it.config.cluster = self.newest_verifier().clone();
         it.config.signer = signer(self.verifier(), it.config.signer.account(), number);
         it.config.seed = Digest(self.rng.random());
@@ -152,6 +133,8 @@ impl World {
             next_number: pending.next_number(),
             lists: pending.lists().clone(),
             taken_at: BTreeMap::new(),
+            running_time: it.machine.running_time(),
+            answered_at: None,
             requests: pending.ranges().into_iter().flatten().filter_map(request).collect(),
             absent_before: it.tip.unwrap_or(Tip::FIRST).next_slot,
         };
@@ -212,7 +195,6 @@ impl World {
                     self.act_for(id, action)
                 }
                 Some(Output::Signed(signing)) => {
-                    it.keeps.insert(signing.header, it.config.retention.keep);
                     it.signings.push(*signing);
                 }
                 Some(Output::Discard) => {
@@ -230,14 +212,9 @@ impl World {
                     it.outcomes
                         .extend(link.keys.iter().map(|it| (it.key, (place(it.index), it.content))));
                     it.tip = Some(link.tip);
-                    it.links.push_back((link.tip.next_slot, self.now, link.age));
-                    if let Some(keep) =
-                        link.proof.header.payer().and_then(|header| it.keeps.get(&header))
-                    {
-                        self.audit.chains.on_promised(it.config.signer.account(), &link, *keep);
-                    }
+                    it.links.push_back((link.tip.next_slot, it.machine.running_time(), link.age));
                 }
-                None if it.has_old_link(self.now) => {
+                None if it.has_old_link() => {
                     (0..it.forget(self.now)).for_each(|_| self.audit.chains.note("forgotten-key"));
                 }
                 None => {

@@ -1,0 +1,30 @@
+//! Proof of the log's beat for a gateway that waits for keys to expire (rule T6).
+//!
+//! A paying gateway learns the beat from its own order proofs. One that refuses new keys gets none.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tidelog_client::Client;
+
+use crate::Refusal;
+use crate::driver::Handle;
+
+/// Each proof can take a barrier, whose slot every node keeps for good.
+const INTERVAL: Duration = Duration::from_secs(5);
+
+/// Tells `driver` of recent beats whenever it waits for them.
+pub async fn supply(driver: &Handle, client: &Client) -> Infallible {
+    loop {
+        if let Err(refusal) = supply_one(driver, client).await {
+            tracing::debug!("the log's beat is unknown: {refusal}");
+        }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+async fn supply_one(driver: &Handle, client: &Client) -> Result<(), Refusal> {
+    driver.wait_for(|it| it.awaits_beats).await?;
+    let head = client.chains().fetch_order(client.head().await?).await?;
+    driver.note_beat(head.block.beat()).await
+}
