@@ -25,8 +25,6 @@ const READ_WAIT: Duration = Duration::from_secs(5);
 
 /// The pause before an import that has failed goes on.
 const IMPORT_AGAIN: Duration = Duration::from_secs(5);
-/// How many of an earlier outbox's pending payments are offered at once.
-const IMPORT_GROUP: usize = 16;
 
 #[derive(Clone)]
 pub struct Payments {
@@ -249,10 +247,7 @@ impl Payments {
             Fate::Saved(at) => Ok(Status::Saved(Box::new(import.receipt(known, at).await?))),
             Fate::Expired => Ok(Status::Cancelled),
             Fate::Undecided => Ok(Status::Pending),
-            Fate::Signed(envelope) => match self.status_in_chain(envelope.key()).await {
-                Err(Refusal::UnknownKey) if import.is_under_way() => Ok(Status::Pending),
-                status => status,
-            },
+            Fate::Signed(envelope) => self.status_in_chain(envelope.key()).await,
         }
     }
 
@@ -282,30 +277,14 @@ impl Payments {
         ask().await?.ok_or(refusal)
     }
 
-    /// Decides what an earlier outbox had left pending, and pays what has not counted (rule X17).
+    /// Decides what an earlier outbox had left pending (rule X17).
     pub async fn import(&self) {
-        let Some(import) = self.import.as_ref().filter(|it| it.is_under_way()) else { return };
-        while let Err(refusal) = self.try_import(import).await {
+        let Some(import) = self.import.as_ref().filter(|it| it.needs_search()) else { return };
+        while let Err(refusal) = async { import.search(self.driver.claim().await?).await }.await {
             tracing::warn!("the import of the earlier release's outbox waits: {refusal}");
             tokio::time::sleep(IMPORT_AGAIN).await;
         }
         tracing::info!("the earlier release's outbox is imported");
-    }
-
-    async fn try_import(&self, import: &Import) -> Result<(), Refusal> {
-        if import.needs_search() {
-            import.search(self.driver.claim().await?).await?;
-        }
-        let mut groups = Vec::new();
-        for group in import.unpaid().chunks(IMPORT_GROUP) {
-            let requests = group.iter().cloned().map(Request::new).collect();
-            groups.push(self.offer(requests, Wait::ForRoom, None).await?);
-        }
-        for accepted in groups {
-            let mut refusals = self.outcomes(accepted).await?.into_iter().filter_map(Result::err);
-            refusals.find(|it| **it != Refusal::Conflict).map_or(Ok(()), |it| Err(*it))?;
-        }
-        import.finish().await
     }
 
     /// Succeeds if a new key would be taken and paid now. This never waits for the disk.

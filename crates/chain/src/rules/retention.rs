@@ -53,11 +53,11 @@ pub struct Retention {
 
 /// The outbox of an earlier release, in a copy's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Outbox {
-    /// Whether it is taken to have all keys from before the chain.
-    pub is_whole: bool,
-    /// Whether it has payments yet to offer, which a copy of it may have paid anywhere in the chain.
-    pub has_unpaid: bool,
+pub enum Outbox {
+    /// It is taken to have all keys from before the chain.
+    Whole,
+    /// It may be a backup, or is damaged.
+    Partial,
 }
 
 /// How old the keys are that precede a history. Before the first batch, those are an outbox's.
@@ -125,12 +125,12 @@ impl Horizon {
 
     /// Whether a history may lack all batches before the slot `end`, if those have this `age`.
     pub fn may_lack(&self, end: Slot, age: Age) -> bool {
-        !self.has_unpaid() && self.life_left(end, age).is_zero()
+        self.life_left(end, age).is_zero()
     }
 
     /// Whether that holds as far as their `running` age goes.
     pub(super) fn has_outrun(&self, end: Slot, running: Duration) -> bool {
-        !self.has_unpaid() && running >= self.retention.stated.before(end)
+        running >= self.retention.stated.before(end)
     }
 
     /// Whether an empty folder may begin at `slot`, if the batch there has this `age`.
@@ -140,10 +140,6 @@ impl Horizon {
 
     fn life_left(&self, end: Slot, age: Age) -> Duration {
         self.retention.stated.before(end).saturating_sub(age.least(self.beat))
-    }
-
-    fn has_unpaid(&self) -> bool {
-        self.retention.outbox.is_some_and(|it| it.has_unpaid)
     }
 
     pub(crate) fn has_outbox(&self) -> bool {
@@ -175,14 +171,13 @@ impl Horizon {
     /// For how much longer applications may retry keys from before the chain that this copy lacks.
     pub(crate) fn lacks_earlier_for(&self, now: Duration) -> Option<Duration> {
         let Retention { has_earlier, outbox, .. } = self.retention;
-        let lacks_them = has_earlier && !outbox.is_some_and(|it| it.is_whole);
+        let lacks_them = has_earlier && outbox != Some(Outbox::Whole);
         self.preceding_live_for(now).filter(|_| lacks_them)
     }
 
-    /// Whether the history may lack a pending key or one that an outbox has yet to offer, which no
-    /// waiting mends.
+    /// Whether the history may lack a pending key, which no waiting mends.
     pub(crate) fn lacks_pending(&self) -> bool {
-        self.floor.is_some() || (self.has_unpaid() && self.reach.first_slot > Slot(0))
+        self.floor.is_some()
     }
 
     /// Whether the history that there is reaches far enough.

@@ -11,7 +11,6 @@ use crate::traps::{append, batch_of, grow};
 use crate::world::{World, seconds};
 
 const WEEK: Duration = Duration::from_hours(7 * 24);
-const WHOLE: Outbox = Outbox { is_whole: true, has_unpaid: false };
 
 /// One in a log that had unsigned payments.
 fn upgraded(outbox: Option<Outbox>) -> Config {
@@ -182,8 +181,8 @@ fn keys_do_not_age_while_no_gateway_runs() {
 
 #[test]
 fn an_idle_writer_tells_of_its_quiet_time_until_its_keys_have_expired() {
-    let (mut world, mut writer) = paid(Duration::ZERO);
-    world.run_for(&mut writer, KEEP - seconds(1));
+    let (mut world, mut writer) = paid(seconds(1));
+    world.run_for(&mut writer, KEEP - seconds(2));
     assert!(world.start(config(0)).is_saved("k"));
     world.run_for(&mut writer, KEEP);
     let slots = world.log.slots.len();
@@ -194,7 +193,7 @@ fn an_idle_writer_tells_of_its_quiet_time_until_its_keys_have_expired() {
 
 #[test]
 fn a_standby_that_takes_over_tells_of_the_quiet_time_that_it_has_seen() {
-    let (mut world, _) = paid(Duration::ZERO);
+    let (mut world, _) = paid(seconds(1));
     let mut standby = world.start(config(0));
     world.run_for(&mut standby, 2 * KEEP);
     world.pay(&mut standby, "next");
@@ -225,18 +224,10 @@ fn a_spare_cuts_off_an_earlier_key_that_has_never_paid() {
 }
 
 #[test]
-fn an_outbox_with_payments_to_offer_has_the_whole_chain_read() {
-    let (mut world, _) = paid(3 * KEEP);
-    let mut backup = world.start(upgraded(Some(Outbox { has_unpaid: true, ..WHOLE })));
-    assert!(!backup.payer.horizon().may_lack(Slot(1), Age { running: WEEK, ..Age::default() }));
-    assert_knows_k(&mut world, &mut backup);
-}
-
-#[test]
 fn a_copy_without_the_whole_outbox_pays_nothing_while_its_keys_may_be_retried() {
-    for outbox in [None, Some(Outbox { is_whole: false, ..WHOLE })] {
+    for outbox in [None, Some(Outbox::Partial)] {
         let mut world = World::new();
-        let (began, mut first) = (world.now, world.start(upgraded(Some(WHOLE))));
+        let (began, mut first) = (world.now, world.start(upgraded(Some(Outbox::Whole))));
         world.pay(&mut first, "new");
         let mut other = world.start(upgraded(outbox));
         other.pay(world.now, "old", "data");
@@ -253,7 +244,7 @@ fn a_copy_without_the_whole_outbox_pays_nothing_while_its_keys_may_be_retried() 
 fn a_key_that_was_taken_before_the_chain_told_of_an_outbox_is_never_paid() {
     let mut world = World::new();
     let mut cut_off = world.start(upgraded(None));
-    let mut first = world.start(upgraded(Some(WHOLE)));
+    let mut first = world.start(upgraded(Some(Outbox::Whole)));
     world.pay(&mut first, "new");
     cut_off.pay(world.now, "old", "data");
     world.run_for(&mut first, 2 * KEEP);

@@ -234,7 +234,7 @@ fn no_batch_is_too_large_for_one_grpc_page_whatever_the_advice() {
     }
     copy.drain();
     world.run_until(&mut copy, |it| it.payer.pending().is_empty());
-    let pages = copy.sent.iter().map(|it| it.header.length + 82 * it.header.count);
+    let pages = copy.sent.iter().map(|it| it.header.length + 108 * it.header.count);
     let largest = pages.max().unwrap();
     assert!((4_000_000..4 << 20).contains(&largest), "{largest}");
 }

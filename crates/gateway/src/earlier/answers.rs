@@ -9,7 +9,7 @@ use tidelog_core::{Envelope, Position, Receipt};
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{Instant, timeout_at};
 
-use super::keys::{Earlier, Fate, Known, Step};
+use super::keys::{Earlier, Fate, Known};
 use crate::Refusal;
 use crate::folder::Evidence;
 
@@ -145,21 +145,6 @@ impl Import {
         }
         let (fetched, evidence) = (self.client.receipt(position).await?, self.evidence.clone());
         self.blocking(move |_| evidence.keep_receipt(fetched)).await
-    }
-
-    /// What the chain has yet to pay. It knows its keys, so a start may offer them again until [`Self::finish`].
-    pub fn unpaid(&self) -> Vec<Envelope> {
-        self.earlier.unpaid()
-    }
-
-    /// Whether [`Self::finish`] is yet to come.
-    pub fn is_under_way(&self) -> bool {
-        self.earlier.step() != Step::Paid
-    }
-
-    /// Ends the import, once each of [`Self::unpaid`] has its outcome.
-    pub async fn finish(&self) -> Result<(), Refusal> {
-        self.blocking(Earlier::mark_paid).await
     }
 
     pub(super) async fn blocking<T: Send + 'static, E: ToString + Send + 'static>(

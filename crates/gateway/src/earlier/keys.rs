@@ -60,6 +60,7 @@ pub(super) enum Step {
     Unchecked(Search, Sealer, Made),
     Listed(Search),
     Searched,
+    /// Releases before protocol 5 went on to pay what the search had not found.
     Paid,
 }
 
@@ -148,8 +149,6 @@ struct Progress {
     step: Option<Step>,
     /// By each of their names, and then by key.
     unsettled: BTreeMap<(u64, Vec<u8>), (Payment, Option<Position>)>,
-    /// How many of those have no position.
-    unplaced: usize,
     strays: BTreeSet<Stray>,
     /// Whether the outbox is known to lack keys. The log has only those of them that were paid.
     is_incomplete: bool,
@@ -169,9 +168,7 @@ impl Progress {
                     let Some(payment) = Payment::parse(bytes) else { continue };
                     for name in names(payment.key()) {
                         let entry = (payment.clone(), position);
-                        let before = self.unsettled.insert((name, payment.key().into()), entry);
-                        self.unplaced += usize::from(position.is_none());
-                        self.unplaced -= usize::from(matches!(before, Some((_, None))));
+                        self.unsettled.insert((name, payment.key().into()), entry);
                     }
                 }
             }
@@ -200,7 +197,7 @@ impl Earlier {
             // Without its name the log cannot be searched, so what is undecided stays unknown.
             if !matches!(progress.step, Some(Step::Searched | Step::Paid)) {
                 progress.unsettled.retain(|_, (_, position)| position.is_some());
-                (progress.step, progress.is_incomplete) = (Some(Step::Paid), true);
+                (progress.step, progress.is_incomplete) = (Some(Step::Searched), true);
             }
             return Ok(Some(earlier));
         };
@@ -224,10 +221,8 @@ impl Earlier {
     pub(super) fn outbox(&self) -> Outbox {
         let progress = self.progress.lock();
         let is_searched = matches!(progress.step, Some(Step::Searched | Step::Paid));
-        Outbox {
-            is_whole: is_searched && !progress.is_incomplete && progress.strays.is_empty(),
-            has_unpaid: progress.unplaced > 0 && progress.step == Some(Step::Searched),
-        }
+        let is_whole = is_searched && !progress.is_incomplete && progress.strays.is_empty();
+        if is_whole { Outbox::Whole } else { Outbox::Partial }
     }
 
     fn load(&mut self) -> Result<(), Error> {
@@ -353,22 +348,6 @@ impl Earlier {
         named.map(known).collect()
     }
 
-    /// Nothing, except between the end of the search and [`Self::mark_paid`].
-    pub(super) fn unpaid(&self) -> Vec<Envelope> {
-        let progress = self.progress.lock();
-        let is_due = progress.step == Some(Step::Searched);
-        let own_names = progress.unsettled.iter().filter(|((name, key), _)| *name == hash(key));
-        let unpaid = own_names.filter(|(_, (_, position))| is_due && position.is_none());
-        unpaid.map(|(_, (payment, _))| signed(payment)).collect()
-    }
-
-    pub(super) fn mark_paid(&self) -> Result<(), ImportError> {
-        if self.step() == Step::Searched {
-            self.write(Record::Reached(Step::Paid))?;
-        }
-        Ok(())
-    }
-
     pub(super) fn step(&self) -> Step {
         self.progress.lock().step.clone().expect("it is opened only once it is listed")
     }
@@ -406,10 +385,10 @@ impl Earlier {
     }
 
     /// Ends the import. A key that got 410 has left no trace in the log, so nothing tells a true
-    /// outbox from its backup. It therefore counts as one that lacks keys, and pays only on a retry.
+    /// outbox from its backup. It therefore counts as one that lacks keys.
     pub(super) fn mark_searched(&self) -> Result<(), ImportError> {
         self.mark_checked(Search { slots: None, lacks_keys: Lacks::Yes })?;
-        Ok(self.write(Record::Reached(Step::Paid))?)
+        Ok(self.write(Record::Reached(Step::Searched))?)
     }
 
     /// For a record that the search would make again, from the same log, if it were lost.

@@ -1,10 +1,8 @@
-//! Neither another folder's clock nor an earlier key's times make a key older than it is.
+//! No clock, thief or other folder makes a key older than it is, and no quiet day makes it younger.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use tidelog_chain::{Role, Trust};
-use tidelog_core::KeyNumber;
+use tidelog_chain::Role;
 use tidelog_store::{Disk, MemoryDisk};
 
 use crate::fixture::*;
@@ -16,33 +14,22 @@ fn fill_with_batches(gateway: &mut Gateway, log: &mut Log) {
     }
 }
 
-/// Has the first key pay 40 batches, and then three more with a clock that is `ahead`.
-fn pay_with_clock(log: &mut Log, ahead: Duration) {
+/// Has the first key pay 40 batches, and then three more that say two days have passed. The log
+/// does not beat meanwhile, so that is a thief's lie, or a clock that races.
+fn pay_with_false_times(log: &mut Log) {
     let mut writer = Gateway::open(&memory(9), SMALL).unwrap();
-    for key in 5000..5043 {
-        writer.now += if key == 5040 { ahead } else { Duration::ZERO };
-        writer.pay(log, key..key + 1, 10).unwrap();
+    (5000..5040).for_each(|key| writer.pay(log, key..key + 1, 10).unwrap());
+    writer.wait(&mut Log::new(), 48 * HOUR).unwrap();
+    (5040..5043).for_each(|key| writer.pay(log, key..key + 1, 10).unwrap());
+}
+
+/// Pays new keys until the folder is full, or has had more than it can hold.
+fn fill_with_keys(gateway: &mut Gateway, log: &mut Log) {
+    for first in (200_000..260_000).step_by(1000) {
+        if !gateway.folder.usage().is_full {
+            gateway.pay(log, first..first + 1000, 1).unwrap();
+        }
     }
-}
-
-/// A folder that began empty behind key 0, which was paid two hours before.
-fn begun_late() -> (Arc<MemoryDisk>, Log) {
-    let (disk, mut log) = (memory(0), Log::new());
-    Gateway::open(&memory(1), SMALL).unwrap().pay(&mut log, 0..1, 100).unwrap();
-    pay_with_clock(&mut log, 2 * HOUR);
-    let mut standby = Gateway::open(&disk, SMALL).unwrap();
-    standby.finish(&mut log).unwrap();
-    assert_eq!(standby.position(0).unwrap(), None);
-    (disk, log)
-}
-
-/// Leaves the two records that a label of 0.3.0 has.
-pub fn strip_label(disk: &MemoryDisk) {
-    let after = |offset: u64| {
-        let length = disk.read("label", offset, 4).unwrap().try_into().unwrap();
-        offset + 12 + u64::from(u32::from_le_bytes(length))
-    };
-    disk.truncate("label", after(after(0))).unwrap();
 }
 
 #[test]
@@ -50,7 +37,7 @@ fn any_parts_of_a_young_folder_can_be_copied_over_an_old_one() {
     let (old, young, mut log) = (memory(0), memory(1), Log::new());
     for key in 5000..5005 {
         let mut gateway = Gateway::open(&old, SMALL).unwrap();
-        gateway.now += 10 * HOUR;
+        gateway.wait(&mut log, 10 * HOUR).unwrap();
         gateway.pay(&mut log, key..key + 1, 100).unwrap();
     }
     Gateway::open(&young, SMALL).unwrap().pay(&mut log, 0..1000, 100).unwrap();
@@ -71,125 +58,113 @@ fn any_parts_of_a_young_folder_can_be_copied_over_an_old_one() {
 }
 
 #[test]
-fn a_spare_doubts_a_thiefs_times_even_if_its_folder_has_believed_them() {
+fn a_thiefs_times_make_a_spare_forget_no_key_even_if_its_folder_has_read_them_before() {
     for has_read_before in [false, true] {
         let (disk, mut log) = (memory(0), Log::new());
         Gateway::open(&disk, SMALL).unwrap().finish(&mut log).unwrap();
         Gateway::open(&memory(1), SMALL).unwrap().pay(&mut log, 0..1000, 100).unwrap();
-        pay_with_clock(&mut log, 48 * HOUR);
+        pay_with_false_times(&mut log);
         if has_read_before {
             Gateway::open(&disk, SMALL).unwrap().finish(&mut log).unwrap();
         }
         Gateway::open_with_key(&disk, SMALL, 1).unwrap().finish(&mut log).unwrap();
         let mut spare = Gateway::open_with_key(&disk, SMALL, 1).unwrap();
-        fill_with_batches(&mut spare, &mut log);
-        spare.pay(&mut log, 0..1000, 100).unwrap();
+        fill_with_keys(&mut spare, &mut log);
+        spare.check(&log).unwrap();
     }
-}
-
-#[test]
-fn a_folder_of_either_release_is_filled_again_only_if_it_begins_too_late() {
-    for (hours, key, refills) in [(1, 0, false), (24, 0, true), (1, 1, true)] {
-        for is_old in [false, true] {
-            let (disk, mut log) = begun_late();
-            if is_old {
-                strip_label(&disk);
-            }
-            let limits = Limits { keep: hours * HOUR, ..SMALL };
-            let (mut gateway, downloads) =
-                (Gateway::open_with_key(&disk, limits, key).unwrap(), log.downloads);
-            gateway.finish(&mut log).unwrap();
-            let found = (gateway.position(0).unwrap().is_some(), log.downloads > downloads);
-            assert_eq!(found, (refills, refills), "{hours} hours, key {key}");
-        }
-    }
-}
-
-#[test]
-fn a_spare_reads_nothing_again_on_a_folder_that_has_run_for_the_retention() {
-    let (disk, mut log) = begun_late();
-    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
-    gateway.now += HOUR;
-    gateway.round().unwrap();
-    let downloads = log.downloads;
-    Gateway::open_with_key(&disk, SMALL, 1).unwrap().pay(&mut log, 1..2, 100).unwrap();
-    assert_eq!(log.downloads, downloads);
 }
 
 /// A folder that has paid for six hours, and so more keys than it can hold.
-fn long_used() -> (Arc<MemoryDisk>, Log) {
-    let (disk, mut log) = (memory(0), Log::new());
+fn long_used(log: &mut Log) -> Arc<MemoryDisk> {
+    let disk = memory(0);
     let mut writer = Gateway::open(&disk, SMALL).unwrap();
     for round in 0..60 {
-        writer.now += HOUR / 10;
-        writer.pay(&mut log, round * 1000..(round + 1) * 1000, 1).unwrap();
+        writer.wait(log, HOUR / 10).unwrap();
+        writer.pay(log, round * 1000..(round + 1) * 1000, 1).unwrap();
     }
     assert_eq!(writer.position(0).unwrap(), None);
-    (disk, log)
+    disk
 }
 
 #[test]
-fn a_writers_folder_of_the_last_release_opens_whole_with_a_spare() {
-    let (disk, mut log) = long_used();
-    strip_label(&disk);
-    Gateway::open_with_key(&disk, SMALL, 1).unwrap().pay(&mut log, 59_000..60_001, 1).unwrap();
+fn a_spare_reads_nothing_again_on_a_folder_that_has_forgotten_keys() {
+    let mut log = Log::new();
+    let mut spare = Gateway::open_with_key(&long_used(&mut log), SMALL, 1).unwrap();
+    assert_eq!(spare.payer.role(), Role::Standby);
+    spare.pay(&mut log, 59_000..60_001, 1).unwrap();
     assert_eq!(log.downloads, 0);
 }
 
-/// A thief could have signed that whole chain's times within the last minute.
 #[test]
-fn a_spare_that_cannot_hold_the_whole_chain_refuses_until_it_is_told_when_the_theft_was() {
-    let log = long_used().1;
-    let trust = Trust { key: KeyNumber(1), stolen_since: log.positions[&59_999].slot };
-    for room in [SMALL.disk_bytes * 3 / 4, 0] {
-        let (disk, mut log) = (memory(1), log.clone());
-        let mut spare = Gateway::open_with_key(&disk, SMALL, 1).unwrap();
-        spare.run_until(&mut log, |it| it.folder.usage().room() <= room).unwrap();
-        assert!(spare.payer.role() == Role::Starting && spare.position(0).unwrap().is_some());
-
-        let mut spare = Gateway::open_with(&disk, SMALL, trust).unwrap();
-        let (began, downloads) = (spare.now, log.downloads);
-        spare.pay(&mut log, 59_000..60_001, 1).unwrap();
-        assert!(spare.now < began + HOUR / 10 && !spare.folder.usage().is_full);
-        assert!(log.downloads < downloads + 100, "it has gone on through all 240 batches");
-    }
+fn a_spare_on_an_empty_folder_that_cannot_hold_the_whole_chain_pays_at_once() {
+    let mut log = Log::new();
+    long_used(&mut log);
+    let mut spare = Gateway::open_with_key(&memory(1), SMALL, 1).unwrap();
+    spare.pay(&mut log, 50_000..60_001, 1).unwrap();
+    assert!(spare.now < HOUR / 10 && !spare.folder.usage().is_full);
+    assert!(log.downloads < 100, "it has gone through all 240 batches");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once() {
     let (disk, mut log) = (memory(1), Log::new());
     Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 900_000..900_001, 1).unwrap();
-    let mut writer = Gateway::open(&memory(0), SMALL).unwrap();
-    for round in 0..60 {
-        writer.now += HOUR / 10;
-        writer.pay(&mut log, round * 1000..(round + 1) * 1000, 1).unwrap();
-    }
+    long_used(&mut log);
     let mut standby = Gateway::open(&disk, SMALL).unwrap();
     standby.run_until(&mut log, |it| it.now >= HOUR / 10).unwrap();
-    assert!(standby.position(59_999).unwrap().is_some(), "known issue: it waits for keys to age");
+    assert!((50_000..60_000).all(|key| standby.position(key).unwrap().is_some()));
 }
 
 #[test]
 fn false_times_make_a_full_folder_forget_none_of_its_young_keys() {
     let (disk, mut log) = (memory(0), Log::new());
     Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 100_000..101_000, 1).unwrap();
-    pay_with_clock(&mut log, 48 * HOUR);
-    let (mut gateway, mut first) = (Gateway::open(&disk, SMALL).unwrap(), 200_000);
-    while !gateway.folder.usage().is_full {
-        gateway.pay(&mut log, first..first + 1000, 1).unwrap();
-        first += 1000;
-    }
+    pay_with_false_times(&mut log);
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    fill_with_keys(&mut gateway, &mut log);
+    assert!(gateway.folder.usage().is_full);
     gateway.check(&log).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_empty_folder_knows_the_young_keys_from_before_a_leap_of_the_writers_clock() {
     let mut log = Log::new();
     Gateway::open(&memory(0), SMALL).unwrap().pay(&mut log, 100_000..101_000, 1).unwrap();
-    pay_with_clock(&mut log, 48 * HOUR);
+    pay_with_false_times(&mut log);
     let mut gateway = Gateway::open(&memory(0), SMALL).unwrap();
     gateway.finish(&mut log).unwrap();
-    assert!(gateway.position(100_000).unwrap().is_some(), "known issue: it takes them for old");
+    gateway.check(&log).unwrap();
+}
+
+#[test]
+fn the_writers_own_folder_forgets_no_young_key_after_its_clock_has_leapt_or_raced() {
+    for races in [false, true] {
+        let (mut writer, mut log) = (Gateway::open(&memory(0), SMALL).unwrap(), Log::new());
+        writer.pay(&mut log, 0..3000, 1).unwrap();
+        match races {
+            true => writer.wait(&mut Log::new(), 48 * HOUR).unwrap(),
+            false => writer.now += 48 * HOUR,
+        }
+        fill_with_keys(&mut writer, &mut log);
+        assert!(writer.folder.usage().is_full);
+        writer.check(&log).unwrap();
+    }
+}
+
+/// Each run takes 60% of the folder, so two do not fit. The writer's folder alone has seen the quiet time.
+#[test]
+fn an_empty_folder_holds_one_run_although_the_writer_was_restarted_between_two() {
+    let (disk, mut log) = (memory(0), Log::new());
+    let mut writer = Gateway::open(&disk, SMALL).unwrap();
+    writer.pay(&mut log, 0..20_000, 1).unwrap();
+    writer.wait(&mut log, HOUR + HOUR / 10).unwrap();
+    drop(writer);
+    for key in [0, 1] {
+        let (disk, mut log) = (Arc::new(disk.snapshot()), log.clone());
+        let mut writer = Gateway::open_with_key(&disk, SMALL, key).unwrap();
+        (20..40).for_each(|it| writer.pay(&mut log, it * 1000..(it + 1) * 1000, 1).unwrap());
+        let mut empty = Gateway::open_with_key(&memory(1), SMALL, key).unwrap();
+        empty.pay(&mut log, 20_000..40_001, 1).unwrap();
+        assert!(empty.now < HOUR / 10 && !empty.folder.usage().is_full);
+    }
 }

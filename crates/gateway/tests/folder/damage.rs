@@ -85,7 +85,7 @@ fn an_old_journal_does_not_pay_keys_again_that_the_history_has_forgotten() {
     let disk = Arc::new(backup.snapshot());
     let mut gateway = Gateway::open(&disk, SMALL).unwrap();
     for first in (4000..60_000).step_by(1000) {
-        gateway.now += HOUR;
+        gateway.wait(&mut log, HOUR).unwrap();
         gateway.pay(&mut log, first..first + 1000, 1).unwrap();
     }
     assert_eq!(gateway.position(3000).unwrap(), None);
@@ -127,8 +127,7 @@ fn damaged_evidence_is_withheld_and_costs_no_other_key_its_own() {
 #[test]
 fn the_folder_of_another_cluster_or_account_is_refused_unchanged_also_without_its_label() {
     let (disk, _) = used();
-    let open =
-        |owner, limits: Limits| Folder::open(disk.clone(), owner, limits.disk_bytes, TRUST).err();
+    let open = |owner, limits: Limits| Folder::open(disk.clone(), owner, limits.disk_bytes).err();
     for _ in 0..2 {
         let before = disk.files();
         let other = open(Owner { cluster: Digest::ZERO, ..owner() }, SMALL);

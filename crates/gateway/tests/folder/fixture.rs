@@ -9,13 +9,13 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{
-    Action, Admission, Answer, Config, KeyHash, KeyRecord, Link, Output, Payer, Predecessors,
-    Question, Request, Retention, Role, Trust,
+    Action, Admission, Age, Answer, Config, KeyHash, KeyRecord, Link, Output, Payer, Predecessors,
+    Question, Request, Retention, Role, Stated,
 };
 use tidelog_core::{
-    Account, Advice, Batch, CarryEvent, ChainPage, Committee, CountedBatch, Counting, Digest,
+    Account, Advice, Batch, Beat, CarryEvent, ChainPage, Committee, CountedBatch, Counting, Digest,
     Envelope, FullBlock, Header, KeyNumber, NumberedKey, OrderProof, PayerKey, PayerSigner, Payers,
-    Placement, Position, Rules, SignedBatch, Slot, Timestamp, Tip, ValidatorId, deal,
+    Placement, Position, Protocol, Rules, SignedBatch, Slot, Timestamp, Tip, ValidatorId, deal,
 };
 use tidelog_gateway::Error;
 use tidelog_gateway::folder::{Folder, Owner};
@@ -23,16 +23,16 @@ use tidelog_store::MemoryDisk;
 
 /// The account's first key, and its spare.
 const KEYS: [PayerKey; 2] = [PayerKey { secret: [1; 32] }, PayerKey { secret: [2; 32] }];
-pub const TRUST: Trust = Trust { key: KeyNumber(0), stolen_since: Slot(0) };
+const BEAT: Duration = Duration::from_secs(10);
 pub const HOUR: Duration = Duration::from_hours(1);
 /// Its segments have the least size there is.
-pub const SMALL: Limits = Limits { disk_bytes: 4_000_000, keep: HOUR, lowers: false };
+pub const SMALL: Limits = Limits { disk_bytes: 4_000_000, keep: HOUR };
 
 #[derive(Clone, Copy)]
 pub struct Limits {
     pub disk_bytes: u64,
+    /// The retention that the charter states.
     pub keep: Duration,
-    pub lowers: bool,
 }
 
 static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
@@ -44,6 +44,10 @@ static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
     let rules = Rules { payers: Payers::new([payer]).unwrap(), ..Rules::for_size(4) };
     Arc::new(deal(4, rules, &mut ChaCha8Rng::seed_from_u64(0)).unwrap().0)
 });
+
+fn former() -> Counting<'static> {
+    Counting { protocol: Protocol::EXPELLING, ..Counting::of(&**CLUSTER) }
+}
 
 pub fn memory(seed: u64) -> Arc<MemoryDisk> {
     Arc::new(MemoryDisk::new(seed))
@@ -65,18 +69,33 @@ pub struct Log {
     /// Where each key counts. None may count twice.
     pub positions: BTreeMap<u32, Position>,
     pub downloads: usize,
+    /// The true time. It has a beat every 10 s.
+    time: Duration,
 }
 
 impl Log {
     pub fn new() -> Self {
         let last = FullBlock::genesis(Counting::of(&**CLUSTER).thresholds);
-        Self { last, chain: Vec::new(), positions: BTreeMap::new(), downloads: 0 }
+        Self {
+            last,
+            chain: Vec::new(),
+            positions: BTreeMap::new(),
+            downloads: 0,
+            time: Duration::ZERO,
+        }
     }
 
+    fn beat(&self) -> Beat {
+        Beat(self.time.as_secs() / BEAT.as_secs())
+    }
+
+    /// Orders `signed` under a protocol for which it has the format.
     fn order(&mut self, signed: &SignedBatch) -> OrderProof {
+        let beat = self.beat();
+        self.last.block.timing.iter_mut().for_each(|it| it.beat = beat);
         let header = Header::carrying(&Tip::none(ValidatorId(0)), &signed.header, Digest::ZERO);
         let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
-        let counting = Counting::of(&**CLUSTER);
+        let counting = signed.header.part.context.map_or(former(), |_| Counting::of(&**CLUSTER));
         self.last =
             self.last.child(&counting, Digest::ZERO, None, vec![header], tips, [][..].into());
         let (proof, batch) = (self.last.prove(slot, Vec::new()).unwrap(), signed.batch().unwrap());
@@ -95,14 +114,14 @@ impl Log {
         proof
     }
 
-    /// Cancels `keys` as 0.3.0 would, which takes over unless it `is_writer`. Returns the links that a gateway would store.
-    pub fn cancel_as_last_release(
+    /// Cancels `keys` as a gateway before protocol 5 would, which takes over unless it `is_writer`. Returns the links that a gateway would store.
+    pub fn cancel_before_the_cut_over(
         &mut self,
         keys: Range<u32>,
         is_writer: bool,
         is_own: bool,
     ) -> Vec<Link> {
-        let counting = Counting::of(&**CLUSTER);
+        let counting = former();
         let signer = PayerSigner::new(&counting, &KEYS[0]).unwrap();
         let last = self.chain.last().and_then(|it| CountedBatch::of(&it.0));
         let counter = last.map_or(0, |it| it.header.part.term.counter + u64::from(!is_writer));
@@ -110,17 +129,8 @@ impl Log {
         let link = |keys: Range<u32>| {
             let cancel = |key: u32| Envelope::cancellation(key.to_string().as_bytes()).unwrap();
             let batch = Batch::of(keys.clone().map(|it| cancel(it).bytes().clone())).unwrap();
-            let proof = self.order(&signer.sign(
-                &counting,
-                Placement {
-                    counter,
-                    previous: end,
-                    elapsed: 0,
-                    timestamp: Timestamp::NONE,
-                    height: 0,
-                },
-                &batch,
-            ));
+            let proof =
+                self.order(&signer.sign(&counting, Placement::takeover(counter, end), &batch));
             let counted = CountedBatch::of(&proof).unwrap();
             end = counted.after(&**CLUSTER);
             let (next_slot, term) = (proof.slot.next(), Some(counted.header.part.term));
@@ -130,7 +140,13 @@ impl Log {
                 content: None,
             });
             let tip = tidelog_chain::Tip { hash: end, next_slot, term, is_own, height: None };
-            Link { proof, keys: keys.collect(), batch, age: Duration::ZERO, tip }
+            Link {
+                age: Age::of(&proof.block, Duration::ZERO),
+                proof,
+                keys: keys.collect(),
+                batch,
+                tip,
+            }
         };
         (!is_writer).then_some(0..0).into_iter().chain([keys]).map(link).collect()
     }
@@ -158,6 +174,7 @@ impl Log {
 pub struct Gateway {
     pub folder: Folder,
     pub payer: Payer,
+    /// Its monotonic clock.
     pub now: Duration,
     /// Whether the keys that it takes are a list.
     pub is_in_order: bool,
@@ -172,27 +189,21 @@ impl Gateway {
     }
 
     pub fn open_with_key(disk: &Arc<MemoryDisk>, limits: Limits, key: u16) -> Result<Self, Error> {
-        Self::open_with(disk, limits, Trust { key: KeyNumber(key), ..TRUST })
-    }
-
-    pub fn open_with(disk: &Arc<MemoryDisk>, limits: Limits, trust: Trust) -> Result<Self, Error> {
-        let (folder, backlog) = Folder::open(disk.clone(), owner(), limits.disk_bytes, trust)?;
-        let now = folder.clock();
+        let (folder, backlog) = Folder::open(disk.clone(), owner(), limits.disk_bytes)?;
+        let now = Duration::ZERO;
         let config = Config {
             cluster: CLUSTER.clone(),
-            signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEYS[usize::from(trust.key.0)])
-                .unwrap(),
+            signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEYS[usize::from(key)]).unwrap(),
             validators: vec![ValidatorId(0)],
             retention: Retention {
-                keep: limits.keep,
-                lowers: limits.lowers,
-                stolen_since: trust.stolen_since,
+                stated: Stated(vec![(Slot(0), limits.keep)]),
                 ..Retention::default()
             },
             deadline: None,
             seed: Digest::of(&disk.changes().to_be_bytes()),
         };
-        let payer = Payer::new(now, config, folder.tip().zip(folder.reach(now)), backlog);
+        let payer =
+            Payer::new(now, config, folder.tip().zip(folder.reach(backlog.running_time)), backlog);
         let mut gateway = Self {
             folder,
             payer,
@@ -249,13 +260,28 @@ impl Gateway {
         let began = self.now;
         while !is_done(self) {
             assert!(self.now < began + HOUR, "it never finishes");
-            self.now += Duration::from_millis(10);
+            self.advance(log, Duration::from_millis(10));
             for action in std::mem::take(&mut self.actions) {
                 self.act(log, action);
             }
             self.round()?;
         }
         Ok(())
+    }
+
+    /// Runs for the time `span`, in which it reaches no validator but to learn the log's beat.
+    pub fn wait(&mut self, log: &mut Log, span: Duration) -> Result<(), Error> {
+        let steps = span.as_secs().div_ceil(BEAT.as_secs()) as u32;
+        (0..steps).for_each(|_| self.advance(log, span / steps));
+        self.round()
+    }
+
+    fn advance(&mut self, log: &mut Log, step: Duration) {
+        (self.now, log.time) = (self.now + step, log.time + step);
+        match self.payer.awaits_beats() || self.folder.usage().is_full {
+            true => self.payer.handle_beat(self.now, log.beat()),
+            false => self.payer.handle_timeout(self.now),
+        }
     }
 
     pub fn pay(&mut self, log: &mut Log, keys: Range<u32>, bytes: usize) -> Result<(), Error> {
@@ -296,19 +322,20 @@ impl Gateway {
     /// Stores what there is to store, as the driver does.
     pub fn round(&mut self) -> Result<(), Error> {
         self.payer.handle_timeout(self.now);
+        let running = self.payer.running_time();
         while let Some(output) = self.payer.poll_output(Timestamp::at(self.now)) {
             match output {
                 Output::Discard => self.folder.discard()?,
-                Output::Begin(tip) => self.folder.begin(self.now, tip)?,
-                Output::Link(link) => drop(self.folder.push(self.now, *link)?),
+                Output::Begin(tip) => self.folder.begin(running, tip)?,
+                Output::Link(link) => drop(self.folder.push(running, *link)?),
                 Output::Signed(signing) => self.folder.sign(*signing),
                 Output::Postponed(key) => self.folder.take(&key.request, key.predecessors),
                 Output::Act(action) => self.actions.push_back(action),
             }
         }
-        self.folder.commit(self.now, self.payer.pending())?;
-        self.folder.make_room(self.now, self.payer.least_age(), self.payer.unstated_from())?;
-        if let Some(reach) = self.folder.reach(self.now) {
+        self.folder.commit(running, self.payer.pending())?;
+        self.folder.make_room(running, self.payer.horizon())?;
+        if let Some(reach) = self.folder.reach(running) {
             self.payer.handle_folder(self.now, reach, self.folder.usage().room());
         }
         if let Some(merge) = self.folder.plan_merge() {

@@ -4,6 +4,6 @@ mod ages;
 mod damage;
 mod faults;
 mod fixture;
-mod last_release;
+mod former;
 mod lists;
 mod room;

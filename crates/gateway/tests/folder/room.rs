@@ -50,8 +50,7 @@ fn keys_age_only_while_it_runs_and_a_full_folder_then_has_room_unasked() {
     for is_full in [true, true, false] {
         let mut gateway = Gateway::open(&disk, SMALL).unwrap();
         gateway.check(&log).unwrap();
-        gateway.now += HOUR * 2 / 5;
-        gateway.round().unwrap();
+        gateway.wait(&mut log, HOUR * 2 / 5).unwrap();
         assert_eq!(gateway.folder.usage().is_full, is_full);
     }
 }
@@ -61,7 +60,7 @@ fn old_keys_are_forgotten_only_for_room_and_young_ones_never() {
     let (disk, mut log) = (memory(0), Log::new());
     let mut gateway = Gateway::open(&disk, SMALL).unwrap();
     for round in 0..100 {
-        gateway.now += HOUR / 10;
+        gateway.wait(&mut log, HOUR / 10).unwrap();
         gateway.pay(&mut log, round * 1000..(round + 1) * 1000, 20).unwrap();
         assert!(bytes(&disk) <= SMALL.disk_bytes && !gateway.folder.usage().is_full);
         if round % 7 == 0 {
@@ -79,7 +78,7 @@ fn an_empty_folder_counts_the_age_that_keys_had_when_it_read_them() {
     let (mut log, roomy) = (Log::new(), Limits { disk_bytes: 1 << 30, ..SMALL });
     let mut first = Gateway::open(&memory(0), roomy).unwrap();
     for round in 0..200 {
-        first.now += Duration::from_secs(15);
+        first.wait(&mut log, Duration::from_secs(15)).unwrap();
         first.pay(&mut log, round * 250..(round + 1) * 250, 1).unwrap();
     }
     let disk = memory(2);
@@ -90,8 +89,7 @@ fn an_empty_folder_counts_the_age_that_keys_had_when_it_read_them() {
     let mut whole = Gateway::open(&disk, SMALL).unwrap();
     whole.check(&log).unwrap();
     assert!(whole.folder.usage().is_full);
-    whole.now += HOUR * 2 / 3;
-    whole.round().unwrap();
+    whole.wait(&mut log, HOUR * 2 / 3).unwrap();
     assert!(!whole.folder.usage().is_full && whole.position(150 * 250).unwrap().is_some());
 
     let disk = memory(1);
@@ -100,7 +98,7 @@ fn an_empty_folder_counts_the_age_that_keys_had_when_it_read_them() {
     second.run_until(&mut log, |it| it.now >= Duration::from_mins(5)).unwrap();
     assert!(second.folder.usage().is_full && second.position(0).unwrap().is_some());
     assert!(bytes(&disk) <= SMALL.disk_bytes, "it has {} bytes", bytes(&disk));
-    second.now += HOUR * 7 / 12;
+    second.wait(&mut log, HOUR * 7 / 12).unwrap();
     second.finish(&mut log).unwrap();
     assert!(!second.folder.usage().is_full);
     for (key, position) in log.positions.range(120 * 250..) {
@@ -124,8 +122,7 @@ fn a_limit_that_is_lowered_below_the_open_segment_leaves_room_for_new_keys() {
     Gateway::open(&disk, roomy).unwrap().pay(&mut log, 0..60, 100_000).unwrap();
     let mut gateway = Gateway::open(&disk, SMALL).unwrap();
     // The settled part of the journal goes with its next entry.
-    gateway.now += Duration::from_mins(1);
-    gateway.round().unwrap();
+    gateway.wait(&mut log, Duration::from_mins(1)).unwrap();
     assert!(!gateway.folder.usage().is_full && bytes(&disk) <= SMALL.disk_bytes);
     gateway.check(&log).unwrap();
 }

@@ -1,0 +1,127 @@
+//! Folders from before protocol 5 open whole, and forget no key early.
+
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_chain::{Preceding, Role};
+use tidelog_core::Beat;
+use tidelog_gateway::Error;
+use tidelog_gateway::folder::{Folder, Owner};
+use tidelog_store::{Disk, FolderDisk, MemoryDisk};
+
+use crate::fixture::*;
+
+/// The bytes of a record's length and checksums.
+const HEAD: u64 = 12;
+
+/// Leaves the label as ec3b636a wrote it: with format 1, and without ages.
+fn label_as_ec3b636a(disk: &MemoryDisk) {
+    let fields = [1, crc32fast::hash(&[1])].map(u32::to_le_bytes).concat();
+    let check = crc32fast::hash(&[b"label", &[0; 8][..], &fields].concat()).to_le_bytes();
+    disk.write("label", 0, &[&fields, &check[..], &[1]].concat()).unwrap();
+    let length = disk.read("label", HEAD + 1, 4).unwrap().try_into().unwrap();
+    disk.truncate("label", 2 * HEAD + 1 + u64::from(u32::from_le_bytes(length))).unwrap();
+}
+
+/// A folder of ec3b636a that has seen a thousand keys every six minutes, in so many `rounds` of one
+/// term. Protocol 5 has just begun.
+fn folder_of_ec3b636a(rounds: u32, is_own: bool) -> (Arc<MemoryDisk>, Log) {
+    let (disk, mut log) = (memory(0), Log::new());
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    gateway.finish(&mut log).unwrap();
+    let Gateway { mut folder, payer, .. } = gateway;
+    for round in 0..rounds {
+        let (now, keys) = (HOUR / 10 * (round + 1), round * 1000..(round + 1) * 1000);
+        for link in log.cancel_before_the_cut_over(keys, round > 0, is_own) {
+            folder.push(now, link).unwrap();
+        }
+        folder.commit(now, payer.pending()).unwrap();
+        folder.make_room(now, payer.horizon()).unwrap();
+        folder.take_writes().unwrap().finish().unwrap();
+    }
+    label_as_ec3b636a(&disk);
+    (disk, log)
+}
+
+/// A gateway of c7995528 wrote the archive. It paid the keys 0 to 5, 8 and 9, and read 6 and 7 from
+/// another, which lowered the retention. It was stopped after 21 s.
+#[test]
+fn a_folder_of_c7995528_opens_whole_with_the_time_for_which_it_has_run() {
+    let path = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folder/c7995528.tar.gz");
+    let mut tar = Command::new("tar");
+    assert!(
+        tar.args(["--no-same-owner", "-xzf", archive, "-C"])
+            .arg(path.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    let disk = Arc::new(FolderDisk::open(path.path()).unwrap());
+    let open = |cluster| Folder::open(disk.clone(), Owner { cluster, ..owner() }, 8_000_000);
+    let Err(Error::OtherCluster { found, .. }) = open(owner().cluster) else { panic!("it opens") };
+    for format_before in [1, 2] {
+        assert_eq!(disk.read("label", HEAD, 1).unwrap(), [format_before]);
+        let (folder, backlog) = open(found).unwrap();
+        assert!((0..10).all(|key| folder.get(hash(key)).unwrap().is_some()));
+        let preceding = folder.reach(backlog.running_time).unwrap().preceding;
+        let Preceding::Aged(age) = preceding else { panic!("{preceding:?}") };
+        let seconds = |it: Duration| it.as_secs();
+        assert_eq!(
+            (seconds(age.running), age.watched.map(seconds), age.beat),
+            (20, Some(20), Beat(0))
+        );
+    }
+}
+
+#[test]
+fn a_writers_full_folder_of_ec3b636a_goes_on_for_good_and_reads_nothing_again() {
+    for key in [0, 1] {
+        let (disk, mut log) = folder_of_ec3b636a(60, true);
+        let mut gateway = Gateway::open_with_key(&disk, SMALL, key).unwrap();
+        assert_eq!((gateway.position(0).unwrap(), gateway.payer.role()), (None, Role::Standby));
+        gateway.pay(&mut log, 50_000..60_001, 1).unwrap();
+        for first in (100_000..160_000).step_by(1000) {
+            gateway.wait(&mut log, HOUR / 10).unwrap();
+            gateway.pay(&mut log, first..first + 1000, 1).unwrap();
+            assert!(!gateway.folder.usage().is_full);
+        }
+        assert_eq!(log.downloads, 0);
+    }
+}
+
+#[test]
+fn a_folder_of_ec3b636a_fills_up_before_it_forgets_a_key_within_the_charters_retention() {
+    for is_own in [false, true] {
+        let (disk, mut log) = folder_of_ec3b636a(10, is_own);
+        let mut gateway = Gateway::open(&disk, Limits { keep: 24 * HOUR, ..SMALL }).unwrap();
+        for first in (100_000..160_000).step_by(1000) {
+            if !gateway.folder.usage().is_full {
+                gateway.wait(&mut log, HOUR / 10).unwrap();
+                gateway.pay(&mut log, first..first + 1000, 1).unwrap();
+            }
+        }
+        assert!(gateway.folder.usage().is_full);
+        gateway.check(&log).unwrap();
+    }
+}
+
+#[test]
+fn a_folder_that_has_forgotten_keys_within_that_retention_reads_them_again_only_if_they_fit() {
+    for is_own in [false, true] {
+        let (disk, mut log) = folder_of_ec3b636a(100, is_own);
+        let longer = Limits { keep: 24 * HOUR, ..SMALL };
+        let mut gateway = Gateway::open(&disk, longer).unwrap();
+        gateway.run_until(&mut log, |it| it.now >= HOUR / 100).unwrap();
+        assert!(
+            gateway.payer.role() == Role::Starting && gateway.payer.lacks_batches_for().is_some()
+        );
+        assert!((90_000..100_000).all(|key| gateway.position(key).unwrap().is_some()));
+
+        let mut gateway =
+            Gateway::open(&disk, Limits { disk_bytes: 40_000_000, ..longer }).unwrap();
+        gateway.finish(&mut log).unwrap();
+        gateway.check(&log).unwrap();
+    }
+}
