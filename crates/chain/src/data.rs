@@ -44,6 +44,13 @@ impl Request {
         Self { key: KeyHash::of(envelope.key()), content, envelope }
     }
 
+    /// The request to use up its key and to pay nothing.
+    pub(crate) fn cancellation(&self) -> Self {
+        Self::new(
+            Envelope::cancellation(self.envelope.key()).expect("it is the key of an envelope"),
+        )
+    }
+
     /// Whether its key, whose record has `content`, has paid another envelope.
     pub fn differs_from(&self, content: Option<ContentHash>) -> bool {
         content.is_some_and(|paid| paid != self.content)

@@ -1,6 +1,7 @@
 //! One copy of an account's gateway. It asks the policy what to try, and the rules whether it may.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,9 +10,10 @@ use tidelog_core::{
 };
 
 use crate::calls::{Action, Answer, CallId, Question};
-use crate::data::{Link, Number, Request, Signing, Tip};
+use crate::data::{KeyHash, Link, Number, Request, Signing, Tip};
 use crate::policy::{
-    BackOff, Carriers, Network, Outstanding, Polls, Questions, Unsigned, idle_batch_at,
+    BackOff, Carriers, Due, Network, Outstanding, Polls, Questions, Resigning, Unsigned,
+    idle_batch_at,
 };
 use crate::rules::{
     Admission, Backlog, Horizon, LONGEST_STEP, Outbox, Pending, Postponed, Predecessors, Reach,
@@ -79,6 +81,9 @@ pub struct Payer {
     carriers: Carriers,
     polls: Polls,
     questions: Questions,
+    resigning: Resigning,
+    /// When it last put resting payments behind all others. They wait for a batch only since then.
+    woken_at: Duration,
     deadline: Option<Duration>,
     to_store: VecDeque<Output>,
     now: Duration,
@@ -122,6 +127,8 @@ impl Payer {
             carriers: Carriers::new(now, network.home()),
             polls: Polls::new(network.home()),
             questions: Questions::new(),
+            resigning: Resigning::default(),
+            woken_at: Duration::ZERO,
             network,
             deadline,
             to_store: VecDeque::new(),
@@ -153,6 +160,21 @@ impl Payer {
     ) -> Admission {
         self.handle_timeout(now);
         self.writer.take(now, request, absent_at)
+    }
+
+    /// Puts a cancellation in the place of the payment that is pending under `key`, if one is (rule
+    /// X10). The payment can still count if it is signed already. Any other key is cancelled by
+    /// offering its cancellation.
+    ///
+    /// What it returns must be stored like [`Output::Postponed`], and before any key that is taken later.
+    #[must_use]
+    pub fn handle_cancellation(&mut self, now: Duration, key: KeyHash) -> Vec<Postponed> {
+        self.handle_timeout(now);
+        let pending = self.writer.pending();
+        let pays =
+            |it: &Number| pending.get(*it).is_some_and(|it| !it.envelope().is_cancellation());
+        let Some(number) = pending.number_of(key).filter(pays) else { return Vec::new() };
+        self.writer.postpone([number].into(), number..number + 1)
     }
 
     /// Has the key that it has just taken as `number` withdrawn if one of its `predecessors` fails (rule X9).
@@ -287,6 +309,7 @@ impl Payer {
         if std::mem::take(&mut self.has_news) {
             self.clock = clock;
             self.read();
+            self.wake_resting();
             self.write();
             self.poll();
         }
@@ -303,6 +326,7 @@ impl Payer {
         let all = own
             .chain(self.network.timeouts())
             .chain(self.polls.timeouts())
+            .chain(self.resigning.timeout())
             .chain(self.questions.timeouts());
         all.chain(self.carriers.timeouts(self.unsigned())).filter(|at| *at > self.now).min()
     }
@@ -369,6 +393,12 @@ impl Payer {
     /// The keys that have no outcome yet.
     pub fn pending(&self) -> &Pending {
         self.writer.pending()
+    }
+
+    /// Since when its oldest key has waited for a batch to count, if any does. One that has had no
+    /// meaning in its block waits only from when it is due to be signed again.
+    pub fn waits_since(&self) -> Option<Duration> {
+        self.waits_from(self.writer.rests_below())
     }
 
     /// How many of its batches may still count.
@@ -451,8 +481,11 @@ impl Payer {
             let header = proven.counted.header;
             let obstruction = self.obstruction();
             let link = self.writer.extend(self.running_time, proven);
-            let postponed = obstruction.into_iter().flat_map(|it| self.writer.postpone(it));
-            self.to_store.extend(postponed.map(|it| Output::Postponed(Box::new(it))));
+            let is_free = |it: &Number| self.unanswered() == 0 && self.pending().get(*it).is_some();
+            self.postpone(obstruction.filter(is_free).into_iter().collect(), 0..0);
+            if link.proof.block.timing.is_some_and(|it| it.checked) {
+                self.resigning.on_checked(self.now);
+            }
             self.reader.horizon.extend(self.running_time, link.age);
             self.carriers.forget_clock_reports();
             let bytes = u64::from(header.length) + KEY_BYTES * u64::from(header.count);
@@ -487,6 +520,33 @@ impl Payer {
         wanted.retain(|it| self.room > 0 || !matches!(it, Question::Batch(_)));
         wanted.extend(self.trial());
         self.questions.advance(self.now, &mut self.network, &wanted);
+    }
+
+    /// Lets the payments be signed again that have had no meaning in their blocks, if that is due.
+    fn wake_resting(&mut self) {
+        let are_resting = self.pending().first_number() < self.writer.rests_below();
+        let Some(due) = self.resigning.poll(self.now, are_resting) else { return };
+        let overdue = self.deadline.map_or(0, |it| self.pending().overdue_until(0, self.now, it));
+        let overdue = 0..overdue.min(self.writer.rests_below());
+        let is_due = |(number, request): &(Number, &Request)| {
+            let is_late = request.envelope().not_after().is_some_and(|it| it < self.clock);
+            due == Due::All || is_late || overdue.contains(number)
+        };
+        let numbers = BTreeSet::from_iter(self.writer.resting().filter(is_due).map(|it| it.0));
+        if !numbers.is_empty() {
+            self.woken_at = self.now;
+            self.postpone(numbers, overdue);
+        }
+    }
+
+    fn postpone(&mut self, numbers: BTreeSet<Number>, cancelled: Range<Number>) {
+        let postponed = self.writer.postpone(numbers, cancelled).into_iter();
+        self.to_store.extend(postponed.map(|it| Output::Postponed(Box::new(it))));
+    }
+
+    /// Since when the oldest key from `number` on has waited.
+    fn waits_from(&self, number: Number) -> Option<Duration> {
+        Some(self.pending().taken_at(number)?.max(self.woken_at))
     }
 
     /// Signs and sends what is due.
@@ -599,9 +659,12 @@ impl Payer {
     fn unsigned(&self) -> Option<Unsigned> {
         let pending = Some(self.pending()).filter(|_| self.writer.is_writer())?;
         let signed = self.writer.unanswered().iter().map(|it| it.signed.header.count as usize);
+        let first = self.writer.first_unsigned();
+        // The pending keys include those that rest.
+        let most = pending.next_number().saturating_sub(first) as usize;
         Some(Unsigned {
-            since: pending.taken_at(self.writer.first_unsigned())?,
-            count: pending.len().saturating_sub(signed.sum()),
+            since: self.waits_from(first)?,
+            count: pending.len().saturating_sub(signed.sum()).min(most),
             mean_bytes: pending.mean_bytes()?,
         })
     }

@@ -105,6 +105,11 @@ pub const REST_PER_VALIDATOR: Duration = Duration::from_millis(40);
 pub const IDLE_BATCHES: u32 = 16;
 pub const SHORTEST_IDLE_TIME: Duration = Duration::from_secs(10);
 
+/// How long payments rest after their second unchecked block, and how often the late ones among
+/// them are looked for. The rest doubles with each further block, up to the longest (rule T7).
+pub const RESIGN_PAUSE: Duration = Duration::from_millis(250);
+pub const LONGEST_RESIGN_PAUSE: Duration = Duration::from_secs(8);
+
 /// How long a copy that has lost the chain leaves it to the other, and the random part that is added (rule X8).
 pub const BACK_OFF: Duration = Duration::from_secs(5);
 pub const BACK_OFF_SPREAD: Duration = Duration::from_secs(5);

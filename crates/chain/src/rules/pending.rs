@@ -54,7 +54,7 @@ impl Backlog {
 /// A pending key that has been put behind all others.
 #[derive(Clone, Debug)]
 pub struct Postponed {
-    /// What is to be paid.
+    /// What is to be signed, which may have become a cancellation.
     pub request: Request,
     /// Its former number.
     pub from: Number,
@@ -208,11 +208,16 @@ impl Pending {
         later.any(|(other, request)| Some(bytes(request)) < own && !list.contains(&other))
     }
 
-    /// Puts the key with `number` and the rest of its list behind all others. No batch that may still count must hold them.
-    pub(super) fn postpone(&mut self, number: Number) -> Vec<Postponed> {
+    /// Puts the keys with `numbers` and the rest of their lists behind all others. Those that are
+    /// `cancelled` become cancellations.
+    pub(super) fn postpone(
+        &mut self,
+        numbers: BTreeSet<Number>,
+        cancelled: Range<Number>,
+    ) -> Vec<Postponed> {
         // What stands for each former number. For a settled key, that is its predecessors.
         let (mut moved, mut postponed) = (BTreeMap::<Number, Predecessors>::new(), Vec::new());
-        for from in self.lists.with_successors([number].into()) {
+        for from in self.lists.with_successors(numbers) {
             let mut predecessors = self.lists.predecessors(from);
             let now = predecessors.iter().flat_map(|it| moved.range(it.clone()));
             let now = Vec::from_iter(now.flat_map(|(_, numbers)| numbers.clone()));
@@ -222,6 +227,7 @@ impl Pending {
                 moved.insert(from, predecessors);
                 continue;
             };
+            let request = if cancelled.contains(&from) { request.cancellation() } else { request };
             self.take_out([request.key()]);
             let to = self.push(request.clone(), taken_at);
             self.lists.insert(to, predecessors.clone());

@@ -6,16 +6,20 @@
 //!
 //! A key gets its outcome only from a batch that is proven to count. That a batch is dead settles nothing,
 //! since another copy may hold the same key.
+//!
+//! A payment that has no meaning in its block (rule T7) is not *had* by that batch. Its key stays
+//! pending, and **rests** until it is put behind all others. A key that is moved while an unanswered
+//! batch has it **recalls** that batch, and nothing is signed until the batch has counted or is dead.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Batch, Commitment, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, Meaning,
-    OrderProof, PayerSigner, Placement, SignedBatch, Term, Thresholds, Timestamp, Verifier,
+    Batch, Commitment, CountedBatch, Counting, Digest, MAX_BATCH_BYTES, Meaning, OrderProof,
+    PayerSigner, Placement, SignedBatch, Term, Thresholds, Timestamp, Verifier,
 };
 
 use super::ages::WINDOW;
@@ -65,6 +69,8 @@ pub struct Unanswered {
     after: Digest,
     /// The running time at which it was signed, or a later one.
     signed_at: Duration,
+    /// Whether one of its keys is now pending under another number.
+    is_recalled: bool,
 }
 
 #[derive(Clone)]
@@ -74,6 +80,8 @@ pub struct Writer {
     /// `None` until an empty folder knows where to begin.
     tip: Option<Tip>,
     pending: Pending,
+    /// The pending keys below this number rest.
+    rests_below: Number,
     unanswered: VecDeque<Unanswered>,
     takeover: Option<(Digest, SignedBatch)>,
     /// The running time at which it learned of the last batch that was no takeover.
@@ -99,6 +107,7 @@ impl Writer {
             signer,
             tip,
             pending,
+            rests_below: 0,
             unanswered,
             takeover,
             answered_at,
@@ -108,6 +117,7 @@ impl Writer {
         for signing in signings {
             writer.restore(running_time, signing);
         }
+        writer.rests_below = writer.unanswered.front().map_or(0, |it| it.numbers.start);
         writer
     }
 
@@ -144,9 +154,19 @@ impl Writer {
         self.takeover.as_ref()
     }
 
-    /// No pending key from this number on is in an unanswered batch.
+    /// No pending key from this number on rests, or is in an unanswered batch.
     pub fn first_unsigned(&self) -> Number {
-        self.unanswered.back().map_or(0, |last| last.numbers.end)
+        self.unanswered.back().map_or(self.rests_below, |last| last.numbers.end)
+    }
+
+    /// The pending keys below this number have had no meaning in a batch that counts.
+    pub fn rests_below(&self) -> Number {
+        self.rests_below
+    }
+
+    /// Those keys.
+    pub fn resting(&self) -> impl Iterator<Item = (Number, &Request)> {
+        self.pending.within(0..self.rests_below)
     }
 
     /// Whether the newest takeover is this copy's and of the present format, and no other copy has
@@ -165,14 +185,15 @@ impl Writer {
         }
     }
 
-    /// Whether it has unanswered batches of a former code, protocol or list of parties. Those have
-    /// counted already or never will, and a takeover shows which.
+    /// Whether it has unanswered batches that are recalled, or are of a former code, protocol or
+    /// list of parties. They are not sent again, and a takeover shows whether they have counted.
     pub fn is_outdated(&self) -> bool {
         let counting = Counting::of(&*self.cluster);
         let is_current = |it: &Unanswered| {
             it.code == counting.thresholds && it.signed.header.is_current(&counting)
         };
         self.unanswered.front().is_some_and(|it| !is_current(it))
+            || self.unanswered.iter().any(|it| it.is_recalled)
     }
 
     /// Whether its `clock` has fallen far behind the timestamp of an unanswered batch.
@@ -249,10 +270,18 @@ impl Writer {
         self.pending.place_behind(number, predecessors);
     }
 
-    /// Puts the key with `number` behind all others, if it is pending and nothing is unanswered.
-    pub fn postpone(&mut self, number: Number) -> Vec<Postponed> {
-        let is_free = self.unanswered.is_empty() && self.pending.get(number).is_some();
-        if is_free { self.pending.postpone(number) } else { Vec::new() }
+    /// Puts the pending keys with `numbers` and the rest of their lists behind all others. Those
+    /// that are `cancelled` become cancellations.
+    pub fn postpone(
+        &mut self,
+        numbers: BTreeSet<Number>,
+        cancelled: Range<Number>,
+    ) -> Vec<Postponed> {
+        let postponed = self.pending.postpone(numbers, cancelled);
+        for batch in &mut self.unanswered {
+            batch.is_recalled |= postponed.iter().any(|it| batch.numbers.contains(&it.from));
+        }
+        postponed
     }
 
     pub fn may_sign(&self) -> bool {
@@ -348,8 +377,9 @@ impl Writer {
         let (batch, keys) = match self.unanswered.pop_front_if(|it| it.digest == digest) {
             Some(own) => {
                 self.tip_at = own.signed_at;
+                self.rests_below = own.numbers.end;
                 let requests = self.pending.within(own.numbers).map(|(_, request)| request);
-                let keys = keys_of(&proof, &own.batch, requests);
+                let keys = keys_of(&proof, &own.batch, requests.take_while(|_| !own.is_recalled));
                 (own.batch, keys)
             }
             // It has taken the place of the first unanswered batch, so all of those are dead.
@@ -409,6 +439,7 @@ impl Writer {
             code,
             after,
             signed_at,
+            is_recalled: false,
         });
     }
 }
@@ -417,13 +448,12 @@ fn envelope(number: Number, request: &Request, cancels_below: Number) -> Cow<'_,
     if number >= cancels_below {
         return request.envelope().bytes()[..].into();
     }
-    let cancellation = Envelope::cancellation(request.envelope().key());
-    cancellation.expect("it is the key of an envelope").bytes().to_vec().into()
+    request.cancellation().envelope().bytes().to_vec().into()
 }
 
 /// The keys that `batch` uses up in the slot of `proof`, as its readers judge that. A thief may have
-/// filled it with anything. If this copy has signed it, `own` has the request behind each
-/// transaction, whose hashes are known already.
+/// filled it with anything. `own` has the request behind each transaction, whose hashes are
+/// known already, or else has none.
 fn keys_of<'a>(
     proof: &OrderProof,
     batch: &Batch,

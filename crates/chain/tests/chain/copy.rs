@@ -116,8 +116,24 @@ impl Copy {
 
     /// Offers a key. `None` if the index has it.
     pub fn pay(&mut self, now: Duration, key: &str, data: &str) -> Option<Admission> {
-        let (request, absent_at) =
-            (request(key, data), self.tip.map_or(Digest::ZERO, |it| it.hash));
+        self.offer(now, request(key, data))
+    }
+
+    /// Offers a key with a deadline.
+    pub fn pay_by(&mut self, now: Duration, key: &str, not_after: Timestamp) -> Option<Admission> {
+        let envelope = Envelope::payment_by(Some(not_after), key.as_bytes(), ["topic"], b"data");
+        self.offer(now, Request::new(envelope.unwrap()))
+    }
+
+    /// Cancels a key, whether it is pending or unknown.
+    pub fn cancel(&mut self, now: Duration, key: &str) {
+        let request = Request::new(Envelope::cancellation(key.as_bytes()).unwrap());
+        drop(self.payer.handle_cancellation(now, request.key()));
+        self.offer(now, request);
+    }
+
+    fn offer(&mut self, now: Duration, request: Request) -> Option<Admission> {
+        let absent_at = self.tip.map_or(Digest::ZERO, |it| it.hash);
         let is_new = !self.index.contains_key(&request.key());
         let admission = is_new.then(|| self.payer.handle_request(now, &request, absent_at));
         self.drain();

@@ -49,12 +49,15 @@ pub struct Log {
     pub counting: Counting<'static>,
     /// When it last got a beat.
     beat_at: Duration,
+    /// The timestamp of its next cuts. Without one, their blocks are unchecked.
+    pub checked_at: Option<Timestamp>,
 }
 
 impl Log {
     pub fn new() -> Self {
         let last = FullBlock::genesis(counting().thresholds);
-        Self { last, slots: Vec::new(), counting: counting(), beat_at: Duration::ZERO }
+        let (slots, beat_at, checked_at) = Default::default();
+        Self { last, slots, counting: counting(), beat_at, checked_at }
     }
 
     /// Gets the next beat if that is due. As in a real log, a stall or a leap adds only one.
@@ -82,8 +85,15 @@ impl Log {
         self.advance(at);
         let header = Header::carrying(&Tip::none(lane), &signed.header, Digest::ZERO);
         let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
-        self.last =
-            self.last.child(&self.counting, Digest::ZERO, None, vec![header], tips, [][..].into());
+        let timestamp = self.checked_at;
+        self.last = self.last.child(
+            &self.counting,
+            Digest::ZERO,
+            timestamp,
+            vec![header],
+            tips,
+            [][..].into(),
+        );
         let proof = self.last.prove(slot, Vec::new()).unwrap();
         let batch = check(counting().thresholds, &header, signed.bytes.clone()).ok();
         self.slots.push(Ordered { proof: proof.clone(), batch, at });
@@ -99,17 +109,34 @@ impl Log {
         self.slots.iter().filter(|it| it.proof.before.is_some())
     }
 
-    /// The envelopes that count.
-    pub fn envelopes(&self) -> Vec<(Position, Envelope, Duration)> {
+    /// What a payee makes of each transaction in the batches that count.
+    pub fn meanings(&self) -> Vec<(Position, Option<Meaning>, Duration)> {
         let mut all = Vec::new();
         for Ordered { proof, batch, at } in self.chain() {
             let batch = batch.clone().unwrap_or_default();
             for (bytes, index) in batch.transactions().zip(0..) {
-                let envelope = Envelope::parse(batch.bytes().slice_ref(bytes));
-                all.extend(envelope.map(|it| (Position { slot: proof.slot, index }, it, *at)));
+                let bytes = batch.bytes().slice_ref(bytes);
+                let meaning = Meaning::of(proof.kind(), proof.block.slot_time(), &bytes);
+                all.push((Position { slot: proof.slot, index }, meaning, *at));
             }
         }
         all
+    }
+
+    /// How many copies of payments have had no meaning.
+    pub fn meaningless(&self) -> usize {
+        self.meanings().iter().filter(|(_, meaning, _)| meaning.is_none()).count()
+    }
+
+    /// The envelopes that use up their keys.
+    pub fn envelopes(&self) -> Vec<(Position, Envelope, Duration)> {
+        let envelope = |(position, meaning, at)| match meaning? {
+            Meaning::Payment(_, it) | Meaning::Cancellation(_, it) | Meaning::Expired(_, it) => {
+                Some((position, it, at))
+            }
+            Meaning::Plain | Meaning::Unsigned(_) => None,
+        };
+        self.meanings().into_iter().filter_map(envelope).collect()
     }
 
     /// How many envelopes with `key` count.

@@ -3,6 +3,7 @@
 mod clocks;
 mod copy;
 mod cut_over;
+mod deadlines;
 mod log;
 mod reading;
 mod retention;

@@ -1,15 +1,16 @@
 //! Random schedules. Copies are forked, restarted and emptied at any step, while validators reorder,
-//! replay, withhold and lie. `SEEDS=20000` tries more of them.
+//! replay, withhold and lie. In some schedules, payments have deadlines, keys are cancelled, and
+//! blocks are checked or not. `SEEDS=20000` tries more of them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use tidelog_chain::{Answer, Config, ContentHash, KeyHash, Question, Request};
-use tidelog_core::{CarryEvent, Digest, DropReason, Position, SignedBatch};
+use tidelog_chain::{Answer, Config, Question, Request};
+use tidelog_core::{CarryEvent, Digest, DropReason, Meaning, SignedBatch};
 
-use crate::copy::{Copy, KEEP, config};
+use crate::copy::{Copy, KEEP, config, today};
 use crate::log::counting;
 use crate::world::{World, seconds};
 
@@ -26,6 +27,17 @@ struct Schedule {
     keys: usize,
     signing_key: u8,
     is_alone: bool,
+    has_deadlines: bool,
+}
+
+/// How often each thing has happened.
+#[derive(Debug, Default)]
+struct Counts {
+    paid: u64,
+    punctual: u64,
+    cancelled: u64,
+    expired: u64,
+    meaningless: u64,
 }
 
 impl Schedule {
@@ -39,6 +51,9 @@ impl Schedule {
         let pause = if stalls { 90_000 } else { self.random.random_range(0..60) };
         self.world.now += Duration::from_millis(pause);
         let (now, place) = (self.world.now, self.random.random_range(0..self.copies.len()));
+        if self.has_deadlines {
+            self.set_clocks();
+        }
         match self.random.random_range(0..1000) {
             0..200 => self.pay(place),
             200..600 => self.carry(place),
@@ -56,6 +71,15 @@ impl Schedule {
         self.copies[place].drain();
     }
 
+    /// Clocks follow the time, and now and then leaders begin to fail, or to succeed.
+    fn set_clocks(&mut self) {
+        let clock = today().plus(self.world.now);
+        self.copies.iter_mut().for_each(|it| it.clock = clock);
+        self.world.clocks.fill(clock);
+        let is_checked = self.world.log.checked_at.is_some() != self.random.random_bool(0.02);
+        self.world.log.checked_at = is_checked.then_some(clock);
+    }
+
     /// Pays a new key, or retries one for which an application may still do so.
     fn pay(&mut self, place: usize) {
         let old = self.keys.saturating_sub(self.random.random_range(1..30));
@@ -66,7 +90,16 @@ impl Schedule {
         let key = if retries { old } else { self.keys };
         self.keys = self.keys.max(key + 1);
         let data = if self.random.random_bool(0.8) { "data" } else { "other data" };
-        self.copies[place].pay(self.world.now, &key.to_string(), data);
+        let (copy, now, key) = (&mut self.copies[place], self.world.now, key.to_string());
+        match self.has_deadlines.then(|| self.random.random_range(0..10)) {
+            Some(0) => copy.cancel(now, &key),
+            Some(1..3) => _ = copy.pay_by(now, &key, copy.clock.plus(seconds(3600))),
+            Some(3..7) => {
+                let left = Duration::from_millis(self.random.random_range(0..3000));
+                copy.pay_by(now, &key, copy.clock.minus(seconds(1)).plus(left));
+            }
+            _ => _ = copy.pay(now, &key, data),
+        }
     }
 
     fn carry(&mut self, place: usize) {
@@ -155,6 +188,9 @@ impl Schedule {
 
     /// With honest validators, each copy in turn finishes its keys, though all that was withheld is released.
     fn finish(&mut self) {
+        if self.has_deadlines {
+            self.world.log.checked_at = Some(self.world.clocks[0]);
+        }
         for batch in &self.seen {
             self.world.log.order(self.world.now, batch);
         }
@@ -168,51 +204,85 @@ impl Schedule {
         }
     }
 
-    /// Returns how many keys were paid, and how many cancelled.
-    fn check(&self) -> (usize, usize) {
-        let record = |(position, envelope, _): (Position, _, _)| {
+    /// Compares all that any copy has answered with what a payee reads.
+    fn check(&self, counts: &mut Counts) {
+        let mut records = Vec::new();
+        for (position, meaning, _) in self.world.log.meanings() {
+            let (envelope, count, is_paid) = match meaning {
+                Some(Meaning::Payment(_, it)) if it.not_after().is_some() => {
+                    (it, &mut counts.punctual, true)
+                }
+                Some(Meaning::Payment(_, it)) => (it, &mut counts.paid, true),
+                Some(Meaning::Cancellation(_, it)) => (it, &mut counts.cancelled, false),
+                Some(Meaning::Expired(_, it)) => (it, &mut counts.expired, false),
+                _ => {
+                    counts.meaningless += 1;
+                    continue;
+                }
+            };
+            *count += 1;
             let request = Request::new(envelope);
-            let is_paid = !request.envelope().is_cancellation();
-            (request.key(), (position, is_paid.then(|| request.content())))
-        };
-        let records: Vec<(KeyHash, (Position, Option<ContentHash>))> =
-            self.world.log.envelopes().into_iter().map(record).collect();
+            records.push((request.key(), (position, is_paid.then(|| request.content()))));
+        }
         let keys = BTreeSet::from_iter(records.iter().map(|(key, _)| key));
         assert_eq!(keys.len(), records.len(), "a key counts twice");
         for (key, outcome) in self.copies.iter().chain(&self.snapshots).flat_map(|it| &it.index) {
             assert!(records.contains(&(*key, *outcome)), "an answer is false");
         }
-        assert!(!self.is_alone || self.copies[0].downloads == 0, "a lone copy has downloaded");
-        let paid = records.iter().filter(|(_, (_, content))| content.is_some()).count();
-        (paid, records.len() - paid)
+        // A start cannot make a batch again of which a key has been cancelled since.
+        let may_download = !self.is_alone || self.has_deadlines;
+        assert!(may_download || self.copies[0].downloads == 0, "a lone copy has downloaded");
     }
 }
 
-fn run_all(is_alone: bool) {
+fn run_all(is_alone: bool, has_deadlines: bool) {
     let seeds = std::env::var("SEEDS").map_or(100, |it| it.parse().unwrap());
-    let (mut paid, mut cancelled) = (0, 0);
+    let mut counts = Counts::default();
     for seed in 0..seeds {
         println!("seed {seed}");
         let (random, world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
         let (copies, snapshots, seen, keys, signing_key) = Default::default();
-        let mut schedule =
-            Schedule { random, world, copies, snapshots, seen, keys, signing_key, is_alone };
+        let mut schedule = Schedule {
+            random,
+            world,
+            copies,
+            snapshots,
+            seen,
+            keys,
+            signing_key,
+            is_alone,
+            has_deadlines,
+        };
         schedule.add_copy();
         (0..STEPS).for_each(|_| schedule.step());
         schedule.finish();
-        let counts = schedule.check();
-        (paid, cancelled) = (paid + counts.0, cancelled + counts.1);
+        schedule.check(&mut counts);
     }
-    println!("{paid} paid, {cancelled} cancelled");
-    assert!(paid as u64 > 20 * seeds && cancelled as u64 > seeds, "the schedules try too little");
+    println!("{counts:?}");
+    let Counts { paid, punctual, cancelled, expired, meaningless } = counts;
+    let tries_enough = match has_deadlines {
+        true => [paid, punctual, cancelled, expired, meaningless].iter().all(|it| *it > 3 * seeds),
+        false => paid > 20 * seeds && cancelled > seeds,
+    };
+    assert!(tries_enough, "the schedules try too little");
 }
 
 #[test]
 fn forked_copies_pay_each_key_once_and_give_only_true_answers() {
-    run_all(false);
+    run_all(false, false);
 }
 
 #[test]
 fn a_lone_copy_finishes_every_key_and_downloads_nothing() {
-    run_all(true);
+    run_all(true, false);
+}
+
+#[test]
+fn forked_copies_give_the_verdicts_that_a_payee_reads_in_checked_and_unchecked_blocks() {
+    run_all(false, true);
+}
+
+#[test]
+fn a_lone_copy_gives_every_deadline_and_every_cancellation_its_verdict() {
+    run_all(true, true);
 }

@@ -465,7 +465,7 @@ impl Session {
 
     pub fn state(&self) -> State {
         let (now, pending) = (self.now(), self.payer.pending());
-        let waits_since = pending.taken_at(0).unwrap_or(now);
+        let waits_since = self.payer.waits_since().unwrap_or(now);
         State {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
