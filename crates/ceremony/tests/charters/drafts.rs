@@ -180,6 +180,27 @@ fn a_change_of_retention_is_shown_and_only_a_lower_one_is_warned_of() {
 }
 
 #[test]
+fn only_a_cut_over_that_changes_no_seat_can_end_an_epoch_of_an_earlier_protocol() {
+    let firms = Consortium::under(Protocol::TIMED);
+    let to = |version, change| Change { protocol: Some(Protocol(version)), ..change };
+    let (nothing, rotation) = (Change::default, firms.rotation(1));
+    let agree = Change { agree: Some(1), ..nothing() };
+    for change in [nothing(), to(4, nothing()), to(6, nothing()), to(5, rotation), to(5, agree)] {
+        assert_refused(firms.draft(&change), "only by the cut-over to protocol 5");
+    }
+    let cut_over = firms.draft(&to(5, nothing())).unwrap();
+    assert_eq!(differences(&cut_over).last().unwrap(), "The protocol changes from 3 to 5.");
+    let cautions = cautions(&cut_over).concat();
+    assert!(cautions.contains("Each payer must confirm") && cautions.contains("charter wait"));
+
+    let other = SecretKeys { signing: [1; 32], voting: [2; 32], coin: [0; 32], archive: None };
+    assert_refused(firms.bend(|it| it.seats[1].keys = other.member()), "no change of seats");
+    assert_refused(firms.bend(|it| it.amend(Protocol::EXPELLING, |_| ())), "only by the cut-over");
+    firms.begin(&cut_over);
+    firms.draft(&firms.rotation(2)).unwrap();
+}
+
+#[test]
 fn payers_are_added_given_new_keys_and_struck_off() {
     let firms = Consortium::new();
     let enrol = |name| enrol_payer(&firms.path(name), &firms.path(""), name, 1, 1).unwrap();

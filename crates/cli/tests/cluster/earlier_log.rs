@@ -53,14 +53,18 @@ impl EarlierLog {
         Self { cluster, dealt, head, commits: Default::default() }
     }
 
-    /// The slot that the next batch gets.
-    pub fn end(&self) -> Slot {
-        self.head.block.end_slot()
-    }
-
     /// Adds a block with one batch of `transactions`, and returns its slot.
     pub fn save<T: AsRef<[u8]>>(&mut self, transactions: impl IntoIterator<Item = T>) -> Slot {
-        let (committee, slot) = (&*self.dealt.cluster.committee, self.end());
+        self.save_at(&[0, 1, 2, 3], transactions)
+    }
+
+    /// The same for a last block, which only these `nodes` have stored. All have voted for its batch.
+    pub fn save_at<T: AsRef<[u8]>>(
+        &mut self,
+        nodes: &[usize],
+        transactions: impl IntoIterator<Item = T>,
+    ) -> Slot {
+        let (committee, slot) = (&*self.dealt.cluster.committee, self.head.block.end_slot());
         let batch = Batch::of(transactions).unwrap();
         let encoding = Encoding::of(committee.thresholds(), batch.bytes());
         let opening = Header::opening(ValidatorId(0), Generation(1)).tip();
@@ -72,8 +76,8 @@ impl EarlierLog {
         self.head = self.head.child(&counting, cut, None, vec![header], tips, Bytes::new()).into();
         for (seat, commit) in committee.thresholds().validators().zip(&mut self.commits) {
             commit.put_chunk(header, encoding.chunk(seat));
-            commit.put_block(self.head.clone());
         }
+        nodes.iter().for_each(|node| self.commits[*node].put_block(self.head.clone()));
         slot
     }
 

@@ -61,7 +61,7 @@ impl Cluster {
 
     pub fn created_with_mirrors(n: usize, mirrors: usize) -> Self {
         let mut cluster = Self::empty(n);
-        cluster.processes.resize_with(n + mirrors, || None);
+        cluster.make_room_for(mirrors);
         let [n, mirrors, port] = [n, mirrors, cluster.base_port.into()].map(|it| it.to_string());
         cluster.ok(&[
             "dev",
@@ -74,6 +74,11 @@ impl Cluster {
             &port,
         ]);
         cluster
+    }
+
+    /// Takes the nodes after the validators for so many `mirrors`.
+    pub fn make_room_for(&mut self, mirrors: usize) {
+        self.processes.resize_with(self.validators + mirrors, || None);
     }
 
     /// Four validators that only vote, and so many `mirrors` that are ready. Those are the nodes from 4 on.

@@ -1,5 +1,6 @@
 //! Clusters, outboxes, receipts and state files that earlier releases really wrote open whole.
 
+mod cut_over;
 mod earlier_keys;
 mod unsigned_payments;
 
@@ -33,13 +34,15 @@ pub fn unpacked(release: &str) -> Cluster {
 
 /// The files of `release` as it has left them, but on this test's ports.
 pub fn as_stored(release: &str) -> Cluster {
-    let cluster = Cluster::empty(4);
+    let mut cluster = Cluster::empty(4);
     unpack(&cluster, release);
     let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
+    cluster.make_room_for(file.mirrors.iter().count());
     // The new ports may overlap the old, so they are written with a mark that goes at the end.
     let mut names = vec![".tidelog/cluster.toml".to_owned()];
-    for (node, addresses) in file.addresses.iter().enumerate() {
-        names.push(format!(".tidelog/node-{node}/node.toml"));
+    let mirrors = file.mirrors.iter().map(|it| &it.node.addresses);
+    for (node, addresses) in file.addresses.iter().chain(mirrors).enumerate() {
+        names.push(cluster.config(node));
         let client = addresses.client.trim_start_matches("http://");
         for (old, port) in
             [(client, cluster.client_port(node)), (&addresses.peer, cluster.peer_port(node))]

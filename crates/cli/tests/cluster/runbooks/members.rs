@@ -6,9 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
-use tidelog_core::{Digest, Protocol, Rules, ValidatorId};
-use tidelog_node::config::NodeFile;
-use tidelog_node::found::Dealt;
+use tidelog_core::Digest;
 
 use super::installing::{commands, machine, run, shell};
 use super::says;
@@ -381,19 +379,8 @@ fn after_a_seat_is_added_only_validators_that_have_their_chunks_approve_another_
 
 /// Only one release speaks this wire version so far, so it stands for both.
 #[test]
-fn a_release_is_rolled_out_rolled_back_and_given_its_protocol() {
-    let firms = Firms::dealt();
-    let rules = Rules { protocol: Protocol::UNSIGNED, ..Rules::for_size(4) };
-    let dealt = Dealt::new(firms.file().addresses, rules, rand::random()).unwrap();
-    for (id, folder) in (0..).map(ValidatorId).zip(&firms.folders) {
-        let folder = firms.cluster.path(folder);
-        let file: NodeFile = tidelog_core::read_toml(&folder.join("node.toml"), "").unwrap();
-        fs::remove_dir_all(&folder).unwrap();
-        dealt.create_node(id, &folder, &file).unwrap();
-    }
-    firms.write(".tidelog/cluster.toml", &dealt.cluster.to_toml());
-    let mut firms = firms.start();
-
+fn a_release_that_keeps_the_protocol_is_rolled_out_and_rolled_back() {
+    let mut firms = Firms::dealt().start();
     let (upgrade, back) = ("## A rolling upgrade", "**To roll back,**");
     for (seat, heading) in
         [(0, upgrade), (0, back), (0, upgrade), (1, upgrade), (2, upgrade), (3, upgrade)]
@@ -402,14 +389,19 @@ fn a_release_is_rolled_out_rolled_back_and_given_its_protocol() {
         firms.restart(seat);
         firms.until_well(0);
     }
-    firms.run(commands(MEMBERS, "**When all run the new release,**"));
-    assert!(firms.approve(&[0, 1]).contains("The protocol changes from 1 to 3."));
+    firms.assert_saves_without_seat_0();
+}
+
+#[test]
+fn the_retention_of_keys_is_lowered_by_a_quorum_that_is_told_what_that_means() {
+    let firms = Firms::dealt().start();
+    firms.run(&commands(MEMBERS, "## How long keys are kept").replace("acme", "payer-1"));
+    assert!(firms.approve(&[0, 1]).contains("(payer-1) may forget an idempotency key after 2h"));
     let refusal = firms.cluster.refusal(&["charter", "submit", "next.charter", "approvals"]);
     assert!(refusal.contains("2 of the 3") && refusal.contains("(node-3): missing"), "{refusal}");
     firms.pass();
     firms.submit();
-    assert!(firms.statuses()[..4].iter().all(|it| it["protocol"] == 3 && it["epoch"] == 1));
-    firms.assert_saves_without_seat_0();
+    assert!(firms.statuses()[..4].iter().all(|it| it["epoch"] == 1));
 }
 
 #[test]
