@@ -482,7 +482,7 @@ tests:
           - exp_labels: { instance: bad, severity: page, membership: outdated }
             exp_annotations:
               summary: "bad does not speak the charter's protocol"
-              description: "It takes no part until it is upgraded. Install the new release, and restart it."
+              description: "It takes no part. Install the release of that protocol, and restart it. Its status says which that is."
       - alertname: TidelogMaySwitchOff
         eval_time: 1m
         exp_alerts:

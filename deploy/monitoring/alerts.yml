@@ -246,7 +246,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} does not speak the charter's protocol"
-          description: It takes no part until it is upgraded. Install the new release, and restart it.
+          description: It takes no part. Install the release of that protocol, and restart it. Its status says which that is.
 
       - alert: TidelogMaySwitchOff
         expr: tidelog_membership{membership="left"} == 1
