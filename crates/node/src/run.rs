@@ -12,7 +12,6 @@ use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -469,7 +468,6 @@ impl LongLived<'_> {
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
         let (on_ordered, ordered) = watch::channel(orderer.summary().ordered);
-        let is_cut_over = Arc::new(AtomicBool::new(orderer.summary().is_cut_over));
         let (store, board) = (self.store.clone(), self.board.clone());
         let on_its_own_threads = self.clients.enter();
         tokio::spawn(epochs::hand_on(
@@ -482,7 +480,6 @@ impl LongLived<'_> {
             inputs,
             events,
             ordered,
-            is_cut_over: is_cut_over.clone(),
             epoch: self.epochs.durable(),
             keychain: self.epochs.keychain(),
             log: self.reading.reader(),
@@ -496,7 +493,6 @@ impl LongLived<'_> {
             reading: self.reading.inlet(),
             port,
             ordered: on_ordered,
-            is_cut_over,
             quota_use: board.quota_use.clone(),
         };
         let (testimony, witness) =

@@ -402,8 +402,6 @@ pub struct Summary {
     pub first_needed_block: BlockNumber,
     /// The length of the log that ends with its newest block.
     pub ordered: Slot,
-    /// Whether no later block can hold an unsigned payment that counts (rule X17).
-    pub is_cut_over: bool,
     /// The time of its newest block (rule T3).
     pub time: Option<Timestamp>,
     /// The beat of its newest block (rule T5).

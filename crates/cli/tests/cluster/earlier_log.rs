@@ -6,20 +6,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Addresses, Batch, Counting, Digest, Encoding, FullBlock, Generation, Header, Protocol, Rules,
-    Slot, ValidatorId, Verifier,
+    Addresses, Batch, Committee, Counting, Digest, Encoding, FullBlock, Generation, Header,
+    Protocol, Rules, Slot, ValidatorId, Verifier,
 };
 use tidelog_node::Config;
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::{Dealt, DealtPayers};
 use tidelog_store::{Commit, FolderDisk, Store};
 
+use crate::gateway::harness::cluster_file;
 use crate::harness::Cluster;
 
 /// Four stopped validators and two payers, as an earlier release has founded them.
 pub struct EarlierLog {
     pub cluster: Cluster,
-    dealt: Dealt,
+    committee: Arc<Committee>,
     head: Arc<FullBlock>,
     /// What each validator is to store.
     commits: [Commit; 4],
@@ -49,8 +50,15 @@ impl EarlierLog {
                 .unwrap();
         }
         dealt.write_cluster_file(&cluster.path(".tidelog/cluster.toml")).unwrap();
-        let head = Arc::new(FullBlock::genesis(dealt.cluster.thresholds()));
-        Self { cluster, dealt, head, commits: Default::default() }
+        Self::of(cluster)
+    }
+
+    /// Goes on from the newest block of such a `cluster`, which all four have stored.
+    pub fn of(cluster: Cluster) -> Self {
+        let committee = cluster_file(&cluster).committee;
+        let head = open_store(&cluster, 0).blocks().newest().unwrap();
+        let head = head.unwrap_or_else(|| FullBlock::genesis(committee.thresholds()).into());
+        Self { cluster, committee, head, commits: Default::default() }
     }
 
     /// Adds a block with one batch of `transactions`, and returns its slot.
@@ -64,12 +72,12 @@ impl EarlierLog {
         nodes: &[usize],
         transactions: impl IntoIterator<Item = T>,
     ) -> Slot {
-        let (committee, slot) = (&*self.dealt.cluster.committee, self.head.block.end_slot());
+        let (committee, slot) = (&*self.committee, self.head.block.end_slot());
         let batch = Batch::of(transactions).unwrap();
         let encoding = Encoding::of(committee.thresholds(), batch.bytes());
         let opening = Header::opening(ValidatorId(0), Generation(1)).tip();
         let mut tips = self.head.tips.clone();
-        let parent = if slot == Slot(0) { opening } else { tips[0] };
+        let parent = if tips[0].generation == Generation(0) { opening } else { tips[0] };
         let header = Header::after(&parent, &batch, encoding.commitment(), Digest(rand::random()));
         tips[0] = header.tip();
         let (counting, cut) = (Counting::of(committee), Digest(rand::random()));
@@ -84,10 +92,7 @@ impl EarlierLog {
     /// The stopped cluster, whose next block is the first of protocol 5.
     pub fn cut_over(self) -> Cluster {
         for (node, commit) in self.commits.iter().enumerate() {
-            let config = Config::load(&self.cluster.path(&self.cluster.config(node))).unwrap();
-            let disk = Arc::new(FolderDisk::open(config.data()).unwrap());
-            let archive = config.archive(disk.clone()).unwrap();
-            Store::open(disk, archive, config.store_opening()).unwrap().0.commit(commit).unwrap();
+            open_store(&self.cluster, node).commit(commit).unwrap();
         }
         self.cluster.ok(&["dev", "--no-run"]);
         self.cluster
@@ -99,4 +104,10 @@ impl EarlierLog {
         cluster.start_all();
         cluster
     }
+}
+
+fn open_store(cluster: &Cluster, node: usize) -> Store {
+    let config = Config::load(&cluster.path(&cluster.config(node))).unwrap();
+    let disk = Arc::new(FolderDisk::open(config.data()).unwrap());
+    Store::open(disk.clone(), config.archive(disk).unwrap(), config.store_opening()).unwrap().0
 }

@@ -70,7 +70,7 @@ fn status_the_metrics_and_the_log_say_when_a_leaver_may_be_switched_off() {
     assert_eq!(cluster.log(1), saved);
     let seen = cluster.ok(&["status", "--via", &url]);
     assert!(
-        row(&seen, "bank") == "1 bank voting" && seen.contains("Epoch 1, protocol 3"),
+        row(&seen, "bank") == "1 bank voting" && seen.contains("Epoch 1, protocol 5"),
         "{seen}"
     );
 }

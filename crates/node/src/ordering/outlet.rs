@@ -1,7 +1,6 @@
 //! Where a step's messages and events go.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use tidelog_core::Slot;
@@ -25,8 +24,6 @@ pub(crate) struct Outlet {
     pub port: mpsc::UnboundedSender<Event>,
     /// Tells the port how many slots are ordered.
     pub ordered: watch::Sender<Slot>,
-    /// Tells it that unsigned payments have ceased to count (rule X17).
-    pub is_cut_over: Arc<AtomicBool>,
 }
 
 impl Outlet {
@@ -57,7 +54,6 @@ impl Outlet {
                 match event {
                     Event::Block(block) => {
                         self.quota_use.on_ordered(Instant::now(), &block.headers);
-                        self.is_cut_over.fetch_or(block.block.accounts_root.is_some(), Relaxed);
                         self.ordered.send_modify(|it| *it = block.block.end_slot().max(*it));
                         self.reading.block(block);
                     }

@@ -57,11 +57,12 @@ impl Rejection {
         }
     }
 
-    /// Whether `transaction` is no payment that only a signed batch could make (rule X17).
-    pub fn check_unsigned(transaction: &Bytes, is_cut_over: bool) -> Result<(), Self> {
+    /// Whether `transaction` may be submitted as plain bytes: nobody should take its receipt for a
+    /// payment's (rule X17).
+    pub fn check_plain(transaction: &Bytes) -> Result<(), Self> {
         let what = match transaction.clone() {
             it if Envelope::is_one(&it) => "an envelope pays only in a signed batch",
-            it if is_cut_over && Payment::parse(it.clone()).is_some() => {
+            it if Payment::parse(it.clone()).is_some() => {
                 "unsigned payments no longer count in this log"
             }
             _ => return Ok(()),
@@ -70,18 +71,6 @@ impl Rejection {
             "{what}, so it was not submitted; pay through a gateway that has your payer's key \
              (`tidelog gateway --payer-key FILE`)"
         )))
-    }
-
-    /// Whether `transaction` cannot be a payment's copy that comes too early, if it gets the slot `next`
-    /// or a later one. The retry cache would answer its payer with that copy (rule E4).
-    pub fn check_start(transaction: &Bytes, next: Slot) -> Result<(), Self> {
-        let validity = Payment::parse(transaction.clone()).map(|it| it.validity());
-        match validity.filter(|it| it.contains(it.expiry)).map(|it| it.first()) {
-            Some(first) if first > next => Err(Self::Unavailable(format!(
-                "this payment is not valid before slot {first}, and the next slot here is {next}"
-            ))),
-            _ => Ok(()),
-        }
     }
 
     fn codes(&self) -> (StatusCode, Code) {

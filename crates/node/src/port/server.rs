@@ -26,7 +26,6 @@ use ed25519_dalek::SigningKey;
 use parking_lot::RwLock;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidelog_api::EPOCH_HEADER;
@@ -48,8 +47,6 @@ pub struct Backend {
     pub events: mpsc::UnboundedReceiver<Event>,
     /// How many slots are ordered here, from the first moment on.
     pub ordered: watch::Receiver<Slot>,
-    /// Whether unsigned payments have ceased to count, as far as the log is ordered here (rule X17).
-    pub is_cut_over: Arc<AtomicBool>,
     /// The node's newest durable epoch, which changes before any event of the new one.
     pub epoch: watch::Receiver<Epoch>,
     /// For the founding charter.
@@ -172,17 +169,7 @@ impl Port {
 
     /// Serves from `backend` from now on. This needs a tokio runtime.
     pub fn attach(&self, backend: Backend) {
-        let Backend {
-            inputs,
-            events,
-            ordered,
-            is_cut_over,
-            epoch,
-            keychain,
-            log,
-            store,
-            mirror_key,
-        } = backend;
+        let Backend { inputs, events, ordered, epoch, keychain, log, store, mirror_key } = backend;
         let epochs = Epochs::new(epoch.clone(), mirror_key);
         let proposals = Proposals::new(epochs.clone(), keychain, inputs.clone());
         let reader = log.clone();
@@ -209,7 +196,6 @@ impl Port {
             streams,
             epochs,
             proposals,
-            is_cut_over,
             ordered,
             receipts,
             log,

@@ -16,7 +16,7 @@ use tidelog_api::{
     MAX_REQUEST_BYTES, Numbers, PageProof, Placement, ReceiptWish, Refused, SavedCompact,
     SavedPages, SubmitRequest, SubmitResponse,
 };
-use tidelog_core::{Digest, Quota, Slot};
+use tidelog_core::{Digest, Quota};
 use tidelog_listener::{Messages, grpc};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
@@ -126,21 +126,9 @@ impl Session {
         let Quota { bytes_per_s, transactions_per_s, .. } = self.shared.quota;
         let most_bytes = (bytes_per_s / GROUPS_PER_S).min(GROUP_BYTES) as usize;
         let most_transactions = (transactions_per_s / GROUPS_PER_S) as usize;
-        let takes_early = self.shared.tamper.as_ref().is_some_and(|it| it.takes_early_payments());
-        let next_slot = if takes_early { Slot(u64::MAX) } else { *self.services.ordered.borrow() };
         let mut first = request.first;
-        let mut transactions = request
-            .transactions
-            .into_iter()
-            .map(|it| {
-                (
-                    self.services
-                        .check_plain(&it)
-                        .and_then(|()| Rejection::check_start(&it, next_slot)),
-                    it,
-                )
-            })
-            .peekable();
+        let mut transactions =
+            request.transactions.into_iter().map(|it| (Rejection::check_plain(&it), it)).peekable();
         // Payments that are refused get groups of their own, so that no other is refused with them.
         while let Some((start, head)) = transactions.next() {
             let (mut bytes, mut group) = (head.len(), vec![head]);

@@ -14,10 +14,8 @@ use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
 use crate::reading::Reader;
-use bytes::Bytes;
 use parking_lot::RwLock;
 use prost::Message;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use tidelog_api::{Handovers, Membership, Overview, Proposed, ReceiptKind, State, Status};
 use tidelog_core::{ApprovedCharter, Quota, Slot};
@@ -30,8 +28,6 @@ pub struct Services {
     pub streams: Arc<Streams>,
     pub epochs: Epochs,
     pub proposals: Proposals,
-    /// Whether unsigned payments have ceased to count (rule X17).
-    pub is_cut_over: Arc<AtomicBool>,
     /// How many slots are ordered here. Whatever is submitted from now on gets a later one.
     pub ordered: watch::Receiver<Slot>,
     pub receipts: Arc<Receipts>,
@@ -49,11 +45,6 @@ impl Services {
     /// Whether `slot` is, or will be, in this node's own log.
     pub fn downloads(&self, slot: Slot) -> bool {
         !self.log.stores().is_vote_only() && slot >= self.log.first_slot()
-    }
-
-    /// Whether `transaction` may be submitted as plain bytes: nobody should take its receipt for a payment's.
-    pub fn check_plain(&self, transaction: &Bytes) -> Result<(), Rejection> {
-        Rejection::check_unsigned(transaction, self.is_cut_over.load(Relaxed))
     }
 }
 

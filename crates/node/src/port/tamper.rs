@@ -9,10 +9,6 @@ use tidelog_api::{
 pub trait Tamper: Send + Sync {
     /// May change a group before it is admitted. One that is emptied is dropped without a word.
     fn submission(&self, request: &mut SubmitRequest);
-    /// Whether payments are ordered although their validity has not begun.
-    fn takes_early_payments(&self) -> bool {
-        false
-    }
     /// May change an answer to a submission.
     fn answer(&self, response: &mut SubmitResponse);
     /// May change an answer to `GetHead`.

@@ -309,7 +309,6 @@ impl Ordering for Follower {
             beat: head.beat(),
             clock_doubt: None,
             clock_ahead_ms: 0,
-            is_cut_over: head.accounts_root.is_some(),
             restore_block: Some(BlockNumber(0)),
             ordered: head.end_slot(),
             restore_to: Slot(0),

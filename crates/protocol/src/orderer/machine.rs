@@ -525,7 +525,6 @@ impl Ordering for Orderer {
             beat: head.block.beat(),
             clock_doubt: self.cx.clock.doubt(),
             clock_ahead_ms: self.cx.clock.ahead_ms(env),
-            is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
             restore_block: self.recovery.restore_block(self.head()),
             restore_to: self.recovery.restore_to(&self.ledger),
             chunk_losses: self.recovery.chunk_losses(),

@@ -13,7 +13,8 @@ use tidelog_node::{Config, Hooks};
 use tidelog_protocol::{Input, Ordering, Setup, Step, Summary};
 use tokio::sync::{oneshot, watch};
 
-use super::harness::{direct, insist, peak_mb, position, start_with};
+use super::harness::{direct, insist, peak_mb, position, start_with, tampered_in};
+use crate::earlier_log::EarlierLog;
 use crate::harness::Cluster;
 
 /// With their lengths, this many transactions of one byte make the largest submission.
@@ -180,12 +181,12 @@ impl Tamper for Stalling {
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_do_not_hold_a_batch_of_many_tiny_transactions_while_they_look_back() {
     let stalling = watch::Sender::new((Slot(0), 0));
-    let (cluster, _stop) = with_crowding(Some(Arc::new(Stalling(stalling.clone()))));
-    let payer = direct(&cluster, 1);
-    let validity = Validity::after(payer.head().await.unwrap(), Validity::LONGEST);
+    let mut log = EarlierLog::new();
+    let validity = Validity::after(log.save(["first"]), Validity::LONGEST);
     let repeated = Payment::new(validity, b"1", ["bob"], b"1").unwrap();
-    payer.submit(repeated.bytes().clone()).await.unwrap();
-    let from = direct(&cluster, 0).submit(repeated.bytes().clone()).await.unwrap().position.slot;
+    log.save([repeated.bytes()]);
+    let from = log.save([&repeated.bytes()[..]].into_iter().chain([&b"x"[..]].repeat(TINY - 1)));
+    let (cluster, _stop) = tampered_in(log.cut_over(), Stalling(stalling.clone()));
     let (gateway, app) = start_with(&cluster, 0, &["--via", "0"]);
     let request = ReadRequest { from: from.0, follow: true, ..all_entries() };
 

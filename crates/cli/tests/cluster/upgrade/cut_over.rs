@@ -27,9 +27,15 @@ fn entries(cluster: &Cluster, mirror: usize) -> Vec<String> {
     data
 }
 
+/// Unpacking has made copies of the folders, so their operators say that they are the newest.
+fn start_moved(cluster: &mut Cluster, intact: &[usize]) {
+    intact.iter().for_each(|node| cluster.say_moved(*node));
+    cluster.start_all();
+}
+
 /// Starts everything, and requires all that the release has left and those `later` entries, each once.
 async fn assert_nothing_is_lost(cluster: &mut Cluster, later: &[&str]) {
-    cluster.start_all();
+    start_moved(cluster, &[0, 1, 2, 3]);
     let (_first, first) = start_in(cluster, OUTBOX, 0, &[]);
     let flags = [&OTHER_FIRM[..], &["--keep-hours", "72"]].concat();
     let (_missed, missed) = start_in(cluster, ".tidelog/missed-gateway", 1, &flags);
@@ -63,7 +69,7 @@ async fn folders_go_on_from_the_handover_that_c7995528_has_ordered_even_if_they_
 fn empty_disks_come_back_with_a_cluster_file_from_before_the_cut_over() {
     let mut cluster = as_stored(AFTER);
     [3, 5].into_iter().for_each(|node| fs::remove_dir_all(cluster.data(node)).unwrap());
-    cluster.start_all();
+    start_moved(&mut cluster, &[0, 1, 2]);
     cluster.kill(0);
     cluster.submit(3, "after");
     assert_eq!(entries(&cluster, 5), ["after", "pay other", "pay settled", "plain bytes"]);

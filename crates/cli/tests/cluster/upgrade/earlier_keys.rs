@@ -8,11 +8,11 @@ use tidelog_core::{Payment, Validity};
 use tidelog_store::{FolderDisk, RecordLog};
 
 use super::{
-    OUTBOX, counted, each_once, earlier_answers, emptied, pay, unpack, unpacked, upgraded,
+    OUTBOX, as_stored, counted, each_once, earlier_answers, emptied, pay, unpack, unpacked,
+    upgraded,
 };
-use crate::gateway::harness::{
-    App, OTHER_FIRM, copy_folder, insist, logged, position, send, start_in,
-};
+use crate::earlier_log::EarlierLog;
+use crate::gateway::harness::{App, copy_folder, insist, logged, position, send, start_in};
 use crate::harness::{TIMEOUT, until};
 
 /// Requires that `key` is neither paid nor called unknown, because the folder lacks earlier keys.
@@ -161,12 +161,10 @@ async fn an_empty_folder_that_starts_before_the_outbox_pays_no_earlier_key_again
 #[tokio::test]
 async fn a_backup_whose_original_could_only_cancel_pays_none_of_its_keys() {
     for has_expired in [false, true] {
-        let cluster = upgraded("190bdfcc");
-        let slot = |text: &str| {
-            let answer = cluster.ok(&["submit", "--json", text]);
-            position(&serde_json::from_str(&answer).unwrap()).slot
-        };
-        let validity = Validity::after(slot("first"), 20);
+        let mut log = EarlierLog::of(as_stored("190bdfcc"));
+        let validity = Validity::after(log.save(["first"]), 20);
+        while has_expired && log.save(["filler"]) <= validity.expiry {}
+        let cluster = log.running();
         let sent = Payment::new(validity, b"late", ["bob"], b"pay late").unwrap();
         let disk = Arc::new(FolderDisk::open(cluster.path(OUTBOX)).unwrap());
         let mut pending = RecordLog::open(disk, "pending", u64::MAX).unwrap();
@@ -174,11 +172,8 @@ async fn a_backup_whose_original_could_only_cancel_pays_none_of_its_keys() {
         pending.push(&(kind_of_stamped, vec![sent.bytes()])).unwrap();
         pending.sync().unwrap();
         drop(pending);
-        if !has_expired {
-            let flags = [OTHER_FIRM[0], OTHER_FIRM[1], "--forget-earlier-keys"];
-            start_in(&cluster, "other", 1, &flags).1.pay("cut-over", "", "10").await;
-        }
-        (0..).find(|it| slot(&format!("filler {it}")) > validity.expiry);
+        // Slots that pass after the cut-over cannot have made it expire.
+        (0..=20).for_each(|it| _ = cluster.submit(0, &format!("filler {it}")));
 
         for _start in 0..2 {
             let (_gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
@@ -193,9 +188,10 @@ async fn a_backup_whose_original_could_only_cancel_pays_none_of_its_keys() {
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn a_backup_pays_no_key_that_its_original_could_cancel_with_a_shorter_lifetime() {
-    let cluster = upgraded("190bdfcc");
+    let mut log = EarlierLog::of(as_stored("190bdfcc"));
+    (0..3).for_each(|_| _ = log.save(["filler"]));
+    let cluster = log.running();
     copy_folder(&cluster, OUTBOX, "backup");
-    (0..3).for_each(|it| drop(cluster.ok(&["submit", &format!("filler {it}")])));
     let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
     until("it has imported", || logged(&cluster).contains("is imported"));
     let (status, _) = send(app.post("cancelled", "", "10")).await;

@@ -143,8 +143,7 @@ async fn settle(
     transaction: Bytes,
 ) -> Result<Settled, Rejection> {
     let (mailbox, mut notices) = Mailbox::new(permit.client_id());
-    services.check_plain(&transaction)?;
-    Rejection::check_start(&transaction, *services.ordered.borrow())?;
+    Rejection::check_plain(&transaction)?;
     let room = permit.room(1, transaction.len())?;
     services.submissions.submit(&mailbox, 0, vec![transaction], room).await?;
     drop(mailbox);
