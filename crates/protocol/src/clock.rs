@@ -153,7 +153,7 @@ impl Clock {
     }
 
     /// How far the wall clock is ahead of f + 1 peers, or if negative behind them, however the
-    /// delays were split. It is only for operators.
+    /// delays were split. No vote rests on it.
     pub fn ahead_ms(&self, env: &Env) -> i64 {
         let by_f_plus_1 = |gaps: &mut dyn Iterator<Item = Duration>| {
             let mut gaps = Vec::from_iter(gaps);

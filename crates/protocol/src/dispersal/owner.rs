@@ -25,7 +25,7 @@ use super::disperser::Disperser;
 use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
-use crate::clock::FAR_AHEAD;
+use crate::clock::{FAR_AHEAD, MOST_AHEAD};
 use crate::context::Context;
 use crate::step::{Event, Refusal, Storage, Ticket, Unreadable, Write};
 use crate::wire::{Key, Record, SignedHeader};
@@ -590,7 +590,9 @@ impl Owner {
 
     /// Seals a tick that names `beat`, if the quota allows it (rule T5).
     pub fn seal_tick(&mut self, cx: &mut Context, head: &FullBlock, beat: Beat) -> Option<Header> {
-        let timestamp = cx.clock.believed().unwrap_or(Timestamp::NONE);
+        // Voters would wait for a fast clock's timestamp, and so would all that follows the tick.
+        let is_fast = cx.clock.ahead_ms(&cx.env) > (MOST_AHEAD / 2).as_millis() as i64;
+        let timestamp = cx.clock.believed().filter(|_| !is_fast).unwrap_or(Timestamp::NONE);
         self.seal_part(cx, head, HeaderPart::Tick { beat, timestamp })
     }
 

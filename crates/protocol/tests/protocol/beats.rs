@@ -122,3 +122,14 @@ fn a_validator_in_doubt_ticks_without_a_timestamp() {
     solo.wait(11 * SECOND);
     assert_eq!(ticks_for(&mut solo, &OTHERS, 5).map(|it| it.timestamp()), Some(None));
 }
+
+#[test]
+fn a_validator_whose_clock_is_ahead_of_its_peers_ticks_without_a_timestamp() {
+    let mut solo = at_beat(4);
+    solo.wait(11 * SECOND);
+    let nonce = crate::leaders::next_ping(&mut solo);
+    let clock = ClockReport { time: Some(noon().minus(SECOND)), beat: Beat(5) };
+    OTHERS.into_iter().for_each(|id| solo.send(id, LinkMessage::Pong { nonce, clock }));
+    let tick = solo.wait(MOMENT).offered().pop().unwrap();
+    assert_eq!((tick.beat(), tick.timestamp()), (Some(Beat(5)), None));
+}

@@ -240,3 +240,11 @@ fn a_slow_answer_does_not_make_a_clock_look_fast() {
     assert_eq!(ahead_ms(Duration::ZERO, 3 * SECOND), 0);
     assert!((2900..=3000).contains(&ahead_ms(3 * SECOND, Duration::ZERO)));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_start_does_not_believe_a_clock_that_is_20_minutes_ahead() {
+    let offered = started_at(noon().plus(20 * MINUTE)).submit(1, &[b"plain"]).offered();
+    let is_ahead = offered.iter().any(|it| it.timestamp() > Some(noon().plus(MINUTE)));
+    assert!(!is_ahead, "known issue: an outage of 20 minutes looks the same");
+}
