@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use tidelog_core::{BatchId, FullBlock, Header};
+use tidelog_core::{BatchId, FullBlock, Header, Height};
 
 use super::links::Links;
 use super::parameters::ordering::batch_limit::OFFER_FRAME_BYTES;
@@ -40,6 +40,11 @@ pub(super) struct BatchTimer {
     /// When each unordered batch was sealed. The lane's quota bounds them.
     unordered: VecDeque<(BatchId, Duration)>,
     quota: QuotaLimiter,
+}
+
+/// Whether `header` is a tick, or an opening, which a lane's first tick needs below it.
+fn comes_from_idle_lanes_too(header: &Header) -> bool {
+    header.beat().is_some() || header.height == Height(1)
 }
 
 impl BatchTimer {
@@ -69,7 +74,7 @@ impl BatchTimer {
         if has_only_ticks {
             return;
         }
-        for header in block.headers.iter().filter(|it| it.beat().is_none()) {
+        for header in block.headers.iter().filter(|it| !comes_from_idle_lanes_too(it)) {
             self.busy_until[header.lane.index()] = env.now + BUSY;
         }
         let weight = |lane| env.loads.share(lane).sqrt().max(f64::EPSILON);
