@@ -6,18 +6,18 @@
 //! | kinds | a reader's leaf has another kind than the model gives its slot |
 //! | carried once | an honest lane orders a batch more often than it was sent there and not dropped |
 //! | pays once | two envelopes with one key count in an account |
+//! | remembered | a gateway lacks a key that an application may still send |
 //! | deadlines | a payment with a deadline pays in a block that is unchecked or later, or readers give it another verdict |
 //! | true answers | a gateway gives a key another outcome than readers find |
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use tidelog_chain::{ContentHash, KeyHash, Link, Request};
+use tidelog_chain::{ContentHash, KeyHash, Link, Request, Stated};
 use tidelog_core::{
-    Account, Batch, BlockNumber, ChainTip, CountedBatch, Counting, Digest, Envelope, FullBlock,
-    Header, KeyNumber, Leaf, Meaning, PayerHeader, Position, Slot, SlotKind, Timestamp,
-    ValidatorId, ValidatorSet, Verifier,
+    Account, Batch, Block, BlockNumber, ChainTip, CountedBatch, Counting, Digest, Envelope,
+    FullBlock, Header, KeyNumber, KeyRetention, Leaf, Meaning, PayerHeader, Position, Slot,
+    SlotKind, Timestamp, ValidatorId, ValidatorSet, Verifier,
 };
 
 use crate::clocks::check_not_backdated;
@@ -44,10 +44,11 @@ pub(crate) struct Chains {
     taken_in: BTreeMap<(ValidatorId, Digest), u64>,
     read: BTreeMap<(Account, KeyHash), Outcome>,
     answered: BTreeSet<(Account, KeyHash, Position, Option<[u8; 16]>)>,
-    /// When each key was first offered.
-    offered: BTreeMap<(Account, KeyHash), Duration>,
-    /// The true time at which each key was first offered.
-    sent: BTreeMap<(Account, KeyHash), Timestamp>,
+    /// The true time at which each key was first offered, and the place in `retentions` of the
+    /// newest charter then.
+    offered: BTreeMap<(Account, KeyHash), (Timestamp, usize)>,
+    /// What each charter states, with the first slot of its epoch.
+    retentions: Vec<(Slot, KeyRetention)>,
     /// The accounts that have had a gateway with a late clock.
     pub were_late: BTreeSet<Account>,
     /// How often each thing has happened that a history is meant to bring about.
@@ -74,11 +75,11 @@ impl Chains {
         let (signed, stolen, blocks, modelled, chains) = Default::default();
         let (kinds, sendings, read, answered, seen) = Default::default();
         Self {
+            retentions: vec![(Slot(0), verifier.rules().key_retention.clone())],
             verifier,
             later: BTreeMap::new(),
             taken_in: BTreeMap::new(),
             offered: BTreeMap::new(),
-            sent: BTreeMap::new(),
             were_late: BTreeSet::new(),
             liars,
             signed,
@@ -98,8 +99,9 @@ impl Chains {
         *self.seen.entry(what).or_default() += 1;
     }
 
-    pub fn on_epoch(&mut self, first_block: BlockNumber, verifier: Arc<dyn Verifier>) {
-        self.later.insert(first_block, verifier);
+    pub fn on_epoch(&mut self, first: &Block, verifier: Arc<dyn Verifier>) {
+        self.retentions.push((first.first_slot, verifier.rules().key_retention.clone()));
+        self.later.insert(first.number, verifier);
     }
 
     pub fn on_signed(&mut self, header: PayerHeader) {
@@ -236,7 +238,7 @@ impl Chains {
             let outcome = (Position { slot: leaf.slot, index }, is_paid.then(|| request.content()));
             let earlier = self.read.insert((account, request.key()), outcome);
             assert_eq!(earlier, None, "pays once: a key of account {account} is also {outcome:?}");
-            if let Some(sent) = self.sent.get(&(account, request.key()))
+            if let Some((sent, _)) = self.offered.get(&(account, request.key()))
                 && !self.were_late.contains(&account)
             {
                 check_not_backdated(leaf, *sent);
@@ -244,14 +246,8 @@ impl Chains {
         }
     }
 
-    pub fn on_offered(
-        &mut self,
-        account: Account,
-        key: KeyHash,
-        (now, time): (Duration, Timestamp),
-    ) {
-        self.sent.entry((account, key)).or_insert(time);
-        self.offered.entry((account, key)).or_insert(now);
+    pub fn on_offered(&mut self, account: Account, key: KeyHash, now: Timestamp) {
+        self.offered.entry((account, key)).or_insert((now, self.retentions.len() - 1));
     }
 
     /// What readers have found under `key`.
@@ -259,15 +255,27 @@ impl Chains {
         self.read.get(&(account, key)).copied()
     }
 
-    /// Whether an application may send `key`, if the charter states this `retention`.
-    pub fn may_send(
-        &self,
-        account: Account,
-        key: KeyHash,
-        now: Duration,
-        retention: Duration,
-    ) -> bool {
-        self.offered.get(&(account, key)).is_none_or(|since| now < *since + retention)
+    /// What the charters so far say of the retention of `account`.
+    pub fn stated(&self, account: Account) -> Stated {
+        Stated(self.retentions.iter().map(|(slot, it)| (*slot, it.of(account))).collect())
+    }
+
+    /// Whether an application may send `key`. It has the least retention of any charter since it
+    /// was first offered (rule T6).
+    pub fn may_send(&self, account: Account, key: KeyHash, now: Timestamp) -> bool {
+        self.offered.get(&(account, key)).is_none_or(|(since, charter)| {
+            self.retentions[*charter..].iter().all(|(_, it)| now < since.plus(it.of(account)))
+        })
+    }
+
+    /// A gateway of `account` has no batch from before `first_slot`, and takes keys all the same.
+    pub fn check_forgotten(&self, account: Account, first_slot: Slot, now: Timestamp) {
+        for ((owner, key), (position, _)) in &self.read {
+            let is_lacking = *owner == account && position.slot < first_slot;
+            let is_promised =
+                self.offered.contains_key(&(account, *key)) && self.may_send(account, *key, now);
+            assert!(!is_lacking || !is_promised, "remembered: the key at {position} is forgotten");
+        }
     }
 
     /// A gateway of `account` will answer the keys of `link` from now on.

@@ -86,10 +86,17 @@ pub(super) fn shape_with_kept_archives(seed: u64, rng: &mut ChaCha8Rng) -> Shape
     }
 }
 
+/// For how many seconds keys are kept. Most are forgotten after two beats.
+pub(super) fn key_retention(rng: &mut ChaCha8Rng) -> u32 {
+    one_of(rng, [2, 2, 4, 10, 10, 20, 60])
+}
+
 /// A cluster with so many `accounts`.
 pub(super) fn shape_with_payers(seed: u64, accounts: u16, rng: &mut ChaCha8Rng) -> Shape {
     let n = one_of(rng, [4, 4, 4, 5, 7, 7]);
-    self::shape(seed, Some(n), rng).with_payers(accounts)
+    let mut shape = self::shape(seed, Some(n), rng).with_payers(accounts);
+    shape.rules.key_retention.seconds = key_retention(rng);
+    shape
 }
 
 /// A cluster with room for a lost disk beside its liars. At first at least a quorum downloads.

@@ -10,7 +10,9 @@ use tidelog_chain::{Action, CallId, Request, Role};
 use tidelog_core::{Account, ChainQuery, Digest, Envelope, KeyNumber, ValidatorId};
 use tidelog_node::ordering::list_chain;
 
+use super::draw::one_of;
 use crate::Cluster;
+use crate::clocks::shifted;
 use crate::counting::TOPICS;
 use crate::payers::{FIRST_KEY, SPARE_KEY, is_listed, signer};
 use crate::world::{GatewayId, World};
@@ -20,6 +22,8 @@ const MOST_GATEWAYS: usize = 4;
 /// Keys are drawn from so few that many are retried, also at other gateways and with other data.
 const KEYS: u32 = 400;
 const DEADLINE: Duration = Duration::from_secs(3);
+/// How far ahead the deadlines of payments are.
+const NOT_AFTER_MS: [i64; 6] = [-1000, 100, 500, 2000, 5000, 30_000];
 
 /// One thing that an application, an operator, a stranger or a thief might do.
 pub(super) fn act(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
@@ -35,6 +39,7 @@ pub(super) fn act(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
         2..4 => (world.resume_gateway(world.gateways[&id].clone()), "fork-gateway").1,
         4 => (start(world, account, key, rng), "empty-gateway").1,
         5 if rng.random() => (world.restart_gateway(id, SPARE_KEY), "spare-key").1,
+        16 => (world.reopen_folder(id, key, true), "lost-history").1,
         5..8 if is_listed(world.verifier(), account, FIRST_KEY) => {
             world.audit.chains.stolen.insert((account, FIRST_KEY));
             world.liars.steal(signer(world.verifier(), account, FIRST_KEY));
@@ -63,14 +68,21 @@ fn pay(world: &mut World, id: GatewayId, rng: &mut ChaCha8Rng) {
     let (key, data) =
         (rng.random_range(0..KEYS), vec![0; *[1, 1, 2, 3000].choose(rng).unwrap_or(&1)]);
     let (topic, account) = (TOPICS.choose(rng), world.gateways[&id].config.signer.account());
+    let now = world.audit.clocks.true_time();
+    let deadline = rng.random_ratio(1, 4).then(|| shifted(now, one_of(rng, NOT_AFTER_MS)));
     // A key that may have been forgotten gives way to a new one.
     let mut requests = (key..).step_by(KEYS as usize).map(|key| {
-        Request::new(Envelope::payment(&key.to_be_bytes(), topic, &data).expect("within limits"))
+        Request::new(
+            Envelope::payment_by(deadline, &key.to_be_bytes(), topic, &data)
+                .expect("within limits"),
+        )
     });
-    let retention = world.verifier().rules().key_retention.of(account);
-    let request =
-        requests.find(|it| world.audit.chains.may_send(account, it.key(), world.now, retention));
-    world.offer_key(id, &request.expect("one is new"));
+    let request = requests.find(|it| world.audit.chains.may_send(account, it.key(), now));
+    let request = request.expect("one is new");
+    world.offer_key(id, &request);
+    if rng.random_ratio(1, 20) {
+        world.cancel_key(id, request.key());
+    }
 }
 
 /// Sends a few batches that were overheard to two validators, in any order, and perhaps hangs up at once.

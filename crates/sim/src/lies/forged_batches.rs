@@ -115,12 +115,14 @@ pub(crate) fn invented_payments() -> Batch {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tidelog_chain::{Request, Role};
     use tidelog_core::{Envelope, Thresholds, ValidatorId};
 
     use super::*;
     use crate::lies::Lie;
-    use crate::payers::{self, FIRST_KEY};
+    use crate::payers::{self, FIRST_KEY, SPARE_KEY};
     use crate::{Cluster, Shape};
 
     /// Its five chunks of padding are zeros under any n, and their holders and the liars are a quorum. If it
@@ -147,7 +149,10 @@ mod tests {
         let batch = Batch::of([payment(2).bytes()]).unwrap();
         let counting = Counting { thresholds: larger, ..Counting::of(world.verifier()) };
         let signer = payers::signer(world.verifier(), account, FIRST_KEY);
-        let placement = Placement::takeover(tip.term.unwrap().counter, tip.hash);
+        let placement = Placement {
+            timestamp: world.audit.clocks.true_time(),
+            ..Placement::takeover(tip.term.unwrap().counter, tip.hash)
+        };
         let header = signer.sign(&counting, placement, &batch).header;
         world.liars.plant(header, Miscoding::of(larger, &batch, &Flaws::default()));
         cluster.lie(0, [Lie::ForgeBatches]);
@@ -156,6 +161,33 @@ mod tests {
         pay(cluster.lie(0, []), 2);
         let chain = cluster.world.audit.chains.chain(account);
         assert!(chain.len() == 3 && chain.iter().all(|it| it.header != header));
+    }
+
+    /// The audit fails as soon as a folder lacks a key that may still be sent.
+    #[test]
+    fn liars_that_step_through_an_outage_and_a_thief_make_no_folder_forget_a_key() {
+        for (retention, outage) in [(30 * 86_400, 7 * 86_400), (600, 300)] {
+            let (mut shape, account) = (Shape::of(4).with_liar(0).with_payers(1), Account(0));
+            shape.rules.key_retention.seconds = retention;
+            let mut cluster = Cluster::of(shape);
+            let first = cluster.start_gateway(0, 1);
+            let answer = cluster.run_until("a payment", |it| it.pay(first, 1)).answer(first, 1);
+            cluster.world.audit.chains.stolen.insert((account, FIRST_KEY));
+            cluster.world.liars.steal(payers::signer(cluster.verifier(), account, FIRST_KEY));
+            cluster.lie(0, [Lie::ForgeBatches, Lie::FalseClock]).run_for(Duration::from_secs(60));
+            assert!(cluster.world.audit.chains.seen.contains_key("thief's-batch"));
+
+            (1..4).fold(&mut cluster, Cluster::kill).skip_time(Duration::from_secs(outage));
+            (1..4).fold(cluster.lie(0, [Lie::FalseTicks]), |it, id| it.start(id).confirm_clock(id));
+            let world = &mut cluster.run_for(Duration::from_secs(120)).world;
+            let empty = world.start_gateway((account, SPARE_KEY), ValidatorId(2), None);
+            for id in [world.restart_gateway(first, SPARE_KEY), empty] {
+                assert_eq!(
+                    cluster.run_until("an answer", |it| it.pay(id, 1)).answer(id, 1),
+                    answer
+                );
+            }
+        }
     }
 
     #[test]

@@ -42,6 +42,9 @@ use crate::clocks::WallClocks;
 use crate::keys::Keys;
 use crate::witness::Watched;
 
+/// No instance this far beyond the newest block is open, with any window.
+const FAR_AHEAD: u64 = 32;
+
 pub(crate) struct Truth {
     pub signed: Arc<Signed>,
     pub epochs: Epochs,
@@ -121,7 +124,8 @@ impl Truth {
     pub fn overhear(&mut self, message: &Message) {
         match message {
             Message::Agreement(AgreementMessage { instance, body, .. }) => match body {
-                ViewMessage::Propose(it) => {
+                // A flood of proposals for the far future must not fill the memory here.
+                ViewMessage::Propose(it) if *instance <= self.newest.0.plus(FAR_AHEAD) => {
                     let known = self.instances.entry(*instance).or_default();
                     if let Some(compact) = &it.compact {
                         known.timestamps.entry(it.cut).or_default().insert(compact.timestamp);

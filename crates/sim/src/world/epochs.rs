@@ -58,7 +58,7 @@ impl World {
                 Ordering::Greater => self.audit.chains.note("more-seats"),
                 Ordering::Equal => {}
             }
-            self.audit.chains.on_epoch(epoch.first_block.block.number, keys.verifier);
+            self.audit.chains.on_epoch(&epoch.first_block.block, keys.verifier);
         }
         if self.epoch.as_ref().is_none_or(|it| it.number() < epoch.number()) {
             self.epoch = Some(epoch.clone());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tidelog_chain::{
     Action, Age, Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Preceding, Reach,
-    Request, Retention, Role, Signing, Stated, Tip,
+    Request, Retention, Role, Signing, Tip,
 };
 use tidelog_core::{
     Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, ValidatorId,
@@ -72,13 +72,12 @@ impl World {
         deadline: Option<Duration>,
     ) -> GatewayId {
         let validators = self.seats_from(home);
-        let retention = self.verifier().rules().key_retention.of(account);
         let config = Config {
             cluster: self.newest_verifier().clone(),
             signer: signer(self.verifier(), account, number),
             validators,
             retention: Retention {
-                stated: Stated(vec![(Slot(0), retention)]),
+                stated: self.audit.chains.stated(account),
                 ..Retention::default()
             },
             deadline,
@@ -120,6 +119,16 @@ impl World {
 
     /// Starts a gateway again from its folder, with the key of that `number`.
     pub fn restart_gateway(&mut self, id: GatewayId, number: KeyNumber) -> GatewayId {
+        self.reopen_folder(id, number, false)
+    }
+
+    /// The same if the folder has kept its pending keys, and perhaps `has_lost_history`.
+    pub fn reopen_folder(
+        &mut self,
+        id: GatewayId,
+        number: KeyNumber,
+        has_lost_history: bool,
+    ) -> GatewayId {
         let mut it = self.stop_gateway(id);
         let reach = it.machine.reach();
         it.config.cluster = self.newest_verifier().clone();
@@ -138,6 +147,9 @@ impl World {
             requests: pending.ranges().into_iter().flatten().filter_map(request).collect(),
             absent_before: it.tip.unwrap_or(Tip::FIRST).next_slot,
         };
+        if has_lost_history {
+            (it.tip, it.outcomes, it.links) = Default::default();
+        }
         it.machine =
             Payer::new(self.now, it.config.clone(), it.tip.map(|tip| (tip, reach)), backlog);
         self.resume_gateway(it)
@@ -157,10 +169,17 @@ impl World {
             it.tip.filter(|_| takes_keys && !it.outcomes.contains_key(&request.key()))
         {
             let (account, now) = (it.config.signer.account(), self.audit.clocks.true_time());
-            self.audit.chains.on_offered(account, request.key(), (self.now, now));
+            self.audit.chains.on_offered(account, request.key(), now);
             it.machine.handle_request(self.now, request, tip.hash);
             self.poll_gateway(id);
         }
+    }
+
+    /// Has a gateway cancel `key`, if that is pending there.
+    pub fn cancel_key(&mut self, id: GatewayId, key: KeyHash) {
+        let Some(it) = self.gateways.get_mut(&id) else { return };
+        drop(it.machine.handle_cancellation(self.now, key));
+        self.poll_gateway(id);
     }
 
     pub(super) fn tell_gateway(&mut self, id: GatewayId, reply: Reply) {
@@ -174,6 +193,12 @@ impl World {
             config.cluster = cluster.clone();
             machine.handle_resize(self.now, cluster, validators);
         }
+        // The driver asks for a proven beat now and then, and follows the charters before it.
+        if has_proof || matches!(reply, Reply::Timeout) {
+            config.retention.stated = self.audit.chains.stated(config.signer.account());
+            machine.handle_charters(self.now, config.retention.stated.clone());
+            machine.handle_beat(self.now, self.audit.clocks.beat());
+        }
         match reply {
             Reply::Event(call, event) => machine.handle_event(self.now, call, event),
             Reply::Answer(call, answer) => machine.handle_answer(self.now, call, answer),
@@ -185,10 +210,11 @@ impl World {
 
     fn poll_gateway(&mut self, id: GatewayId) {
         while let Some(it) = self.gateways.get_mut(&id) {
-            match it.machine.poll_output(shifted(self.audit.clocks.true_time(), it.clock_error)) {
+            let (account, now) = (it.config.signer.account(), self.audit.clocks.true_time());
+            match it.machine.poll_output(shifted(now, it.clock_error)) {
                 Some(Output::Act(action)) => {
                     if let Action::Send(_, batch) = &action
-                        && batch.bytes.is_empty()
+                        && batch.header.part.context.is_some_and(|it| it.height == 0)
                     {
                         it.takeovers.entry(batch.header).or_insert(it.machine.role());
                     }
@@ -202,12 +228,18 @@ impl World {
                     self.audit.chains.note("refilled-folder");
                 }
                 Some(Output::Postponed(_)) => {}
-                Some(Output::Begin(tip)) => it.tip = Some(tip),
+                Some(Output::Begin(tip)) => {
+                    it.tip = Some(tip);
+                    self.audit.chains.check_forgotten(account, tip.next_slot, now);
+                    if tip.next_slot > Slot(0) {
+                        self.audit.chains.note("late-folder");
+                    }
+                }
                 Some(Output::Link(link)) => {
                     let (role, pending) = (it.machine.role(), it.machine.pending().len());
                     let (slot, keys, is_own) = (link.proof.slot, link.keys.len(), link.tip.is_own);
                     tracing::debug!(at = ?self.now, %slot, keys, is_own, ?role, pending, "gateway {id} has a link");
-                    self.audit.chains.on_link(it.config.signer.account(), &link);
+                    self.audit.chains.on_link(account, &link);
                     let place = |index| Position { slot: link.proof.slot, index };
                     it.outcomes
                         .extend(link.keys.iter().map(|it| (it.key, (place(it.index), it.content))));
@@ -216,6 +248,7 @@ impl World {
                 }
                 None if it.has_old_link() => {
                     (0..it.forget(self.now)).for_each(|_| self.audit.chains.note("forgotten-key"));
+                    self.audit.chains.check_forgotten(account, it.machine.reach().first_slot, now);
                 }
                 None => {
                     let due =

@@ -42,8 +42,10 @@ fn has_a_gap(cluster: &Cluster) -> bool {
     cluster.stores(3).store().blocks().get(FIRST.plus(10)).unwrap().is_none()
 }
 
-fn has_everything(cluster: &mut Cluster) -> bool {
-    cluster.retrieved(3) == cluster.ordered()
+/// Whether validator 3 gets all that is ordered now. Ticks go on making the log longer.
+fn gets_everything(cluster: &mut Cluster) -> bool {
+    let end = cluster.ordered();
+    drift_away(cluster, |it| it.retrieved(3) >= end)
 }
 
 #[test]
@@ -59,20 +61,20 @@ fn a_validator_whose_delays_keep_growing_gets_the_blocks_that_it_has_missed() {
 
 #[test]
 fn it_downloads_their_batches() {
-    assert!(drift_away(&mut having_missed(3), has_everything));
+    assert!(gets_everything(&mut having_missed(3)));
 }
 
 #[test]
 fn it_does_so_beside_a_peer_that_never_answers() {
     for silent in 0..3 {
         let mut cluster = having_missed(3);
-        assert!(drift_away(cluster.run_for(SECOND).kill(silent), has_everything), "{silent}");
+        assert!(gets_everything(cluster.run_for(SECOND).kill(silent)), "{silent}");
     }
 }
 
 #[test]
 fn it_fills_the_gap_that_a_fast_forward_has_left() {
-    assert!(drift_away(&mut with_a_gap(), has_everything));
+    assert!(gets_everything(&mut with_a_gap()));
 }
 
 /// All that validator 3 is owed arrives each time that it has given up on the last of its three peers. If it

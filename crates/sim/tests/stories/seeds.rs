@@ -74,7 +74,10 @@ fn histories_in_which_gateways_pay_keep_every_promise() {
         "batch-ahead-of-log",
         "fork-gateway",
         "forgotten-key",
-        "refilled-folder",
+        "lost-history",
+        "late-folder",
+        "expired-key",
+        "unchecked-deadline",
     ];
     for what in batches.iter().map(String::as_str).chain(others) {
         assert!(tally.troubles.get(what) > Some(&20), "{what} is rare");

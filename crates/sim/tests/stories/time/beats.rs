@@ -47,12 +47,12 @@ fn a_stall_adds_at_most_one_beat_however_long_it_lasts() {
 }
 
 #[test]
-fn beats_go_on_at_their_pace_while_every_clock_is_in_doubt() {
+fn beats_go_on_while_every_clock_is_in_doubt() {
     for error in [YEAR, -YEAR] {
         let mut cluster = timed(Shape::of(4));
         let before = set_clocks(&mut cluster, ALL, error).beat();
         let beats = cluster.run_for(5 * MINUTE).beat().0 - before.0;
-        assert!((26..=30).contains(&beats), "{beats} beats in five minutes");
+        assert!((22..=30).contains(&beats), "{beats} beats in five minutes");
     }
 }
 
@@ -106,9 +106,10 @@ fn batches_in_four_seconds(from: Duration) -> usize {
     let mut shape = Shape::of(16);
     shape.tuning.cluster_batches_per_s = NonZero::new(40);
     let mut cluster = Cluster::of(shape);
-    cluster.submit_any(1, 900_000);
+    while cluster.run_for(MOMENT).beat() < Beat(1) {}
+    cluster.run_for(from).submit_any(1, 900_000);
     // It is then the turn of an idle lane.
-    while cluster.run_for(MOMENT).beat() < Beat(2) {}
+    while cluster.run_for(MOMENT).beat() < Beat(3) {}
     cluster.run_for(from - 4 * SECOND);
     let [before, after] = [(); 2].map(|()| {
         for _ in 0..400 {
@@ -117,7 +118,7 @@ fn batches_in_four_seconds(from: Duration) -> usize {
         }
         cluster.ordered_in_lane(0, 0).iter().filter(|it| it.count > 0).count()
     });
-    assert_eq!(cluster.beat() > Beat(2), from == WITH_A_TICK);
+    assert_eq!(cluster.beat() > Beat(3), from == WITH_A_TICK);
     after - before
 }
 

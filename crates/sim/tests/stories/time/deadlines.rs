@@ -62,17 +62,13 @@ fn stall_at_each_step(lies: &[Lie]) {
         assert!(!has_paid || time.get() <= Some(stalled_at.plus(SECOND)), "step {step}: {time:?}");
         seen.insert((has_paid, was_known));
         assert_paid(&mut cluster, (gateway, 3), sent, 2 * STALL);
-        if crate::time::deadlines::LANDED {
-            assert!(verdict(&mut cluster, gateway, 2, far).0, "step {step}");
-            let paid = cluster.run_until_quiet().payments_read();
-            assert_eq!(paid, 3 + u64::from(has_paid), "step {step}");
-        }
+        assert!(verdict(&mut cluster, gateway, 2, far).0, "step {step}");
+        let paid = cluster.run_until_quiet().payments_read();
+        assert_eq!(paid, 3 + u64::from(has_paid), "step {step}");
     }
     // Some expire, and some that were locked before the stall count and are learned after it.
     assert!(seen.contains(&(false, false)) && seen.contains(&(true, false)), "{seen:?}");
 }
-
-const LANDED: bool = false;
 
 #[test]
 fn a_stall_at_any_step_makes_no_payment_count_late_under_an_honest_leader() {
@@ -128,7 +124,6 @@ fn deadlines_expire_once_they_have_passed_while_no_block_is_checked() {
         shape.rules.leader_views = if has_leaders { 3 } else { 0 };
         let (mut cluster, gateway) = paying(shape);
         let deadline = set_clocks(&mut cluster, ALL, YEAR).true_time().plus(LIMIT);
-        let deadline = if LANDED { deadline } else { deadline.minus(2 * LIMIT) };
         let (has_paid, time) = verdict(&mut cluster, gateway, 1, deadline);
         assert!(!has_paid && time.exact().is_some_and(|it| !it.checked));
         assert!(cluster.true_time() < deadline.plus(3 * LIMIT));

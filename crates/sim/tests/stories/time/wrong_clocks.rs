@@ -200,7 +200,7 @@ fn validators_that_start_with_clocks_far_ahead_pause_until_those_are_set_right()
 #[test]
 fn a_validator_that_stops_with_a_wrong_clock_leaves_no_false_timestamp_behind() {
     let mut cluster = timed(Shape::of(4));
-    insist(&mut cluster, &[0, 3], YEAR).submit_any(0, 100);
+    insist(&mut cluster, &[0], YEAR).set_clock(3, YEAR).submit_any(0, 100);
     cluster.run_for(50 * SECOND).kill(0).set_clock(1, YEAR).run_for(3 * MINUTE);
     set_clocks(&mut cluster, ALL, 0).start(0).run_until_quiet().run_until_on_time();
 }
