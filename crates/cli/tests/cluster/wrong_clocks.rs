@@ -10,12 +10,14 @@ use std::sync::atomic::{self, AtomicI64};
 use std::thread::JoinHandle;
 use std::time::{Duration, UNIX_EPOCH};
 
+use serde_json::Value;
 use tidelog_core::Timestamp;
 use tidelog_node::{Config, Hooks};
 use tidelog_protocol::{Input, Ordering, Step, Summary};
 use tokio::sync::oneshot;
 
-use crate::harness::{Cluster, until};
+use crate::gateway::harness::{counted, send, start};
+use crate::harness::{Cluster, TIMEOUT, until};
 
 const HOUR_S: i64 = 3600;
 
@@ -203,4 +205,30 @@ fn a_needed_validator_whose_clock_is_seconds_late_says_so_and_the_log_goes_on() 
     (0..3).for_each(|node| cluster.until_voting(node));
     saves_with_the_true_time(&cluster, 1, "slowly");
     until("it names its lag", || cluster.detail(0).contains("s behind its peers' clocks"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_whose_clock_is_ahead_of_the_validators_names_both_and_pays_once_they_agree() {
+    let cluster = Cluster::created(4);
+    let validators = [0, 1, 2, 3].map(|node| Skewed::start(&cluster, node, -HOUR_S));
+    (0..4).for_each(|node| cluster.until_voting(node));
+    let (_gateway, app) = start(&cluster, &[]);
+    let names_a_clock = |(_, problem): &(u16, Value)| problem.to_string().contains("clock shows");
+    let refused = async {
+        loop {
+            match send(app.post("k", "", "10")).await {
+                answer if names_a_clock(&answer) => return answer,
+                (status, problem) => assert!(matches!(status, 503 | 504), "{problem}"),
+            }
+        }
+    };
+    let (status, problem) = tokio::time::timeout(TIMEOUT, refused).await.unwrap();
+    let words = problem["detail"].as_str().unwrap().split([' ', ',']);
+    let clocks = Vec::from_iter(words.filter_map(|it| Timestamp::parse_deadline(it).ok()));
+    assert_eq!((status, clocks.len()), (503, 2), "{problem}");
+    assert!(clocks[0].since(clocks[1]).as_secs().abs_diff(3600) < 600, "{problem}");
+
+    validators.iter().for_each(|it| it.set(0));
+    app.pay("k", "", "10").await;
+    assert!(counted(&cluster, 0).await.keys().eq(["k"]));
 }

@@ -142,7 +142,7 @@ async fn a_spare_key_cuts_a_thief_off_unasked_and_knows_what_was_paid() {
     let cluster = Cluster::running(4);
     let (_thief, thief) = start_in(&cluster, "thief", 1, &["--node", "1"]);
     let paid = position(&thief.pay("1", "", "10").await);
-    let (_gateway, app) = start(&cluster, &[SPARE[0], SPARE[1], "--stolen-since", "0"]);
+    let (_gateway, app) = start(&cluster, &SPARE);
     thief.until_metric("cut_off", 1).await;
     for request in [thief.post("2", "", "10"), thief.get("/readyz")] {
         let (status, problem) = send(request).await;

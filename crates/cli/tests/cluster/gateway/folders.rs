@@ -146,11 +146,10 @@ async fn a_full_folder_answers_its_keys_and_forgets_none_until_they_are_old_enou
     assert_eq!(states(&app, requests).await, [[saved], [unavailable], [saved]]);
     drop(gateway);
 
-    let flags = ["--disk-mb", "8", "--keep-hours", "0", "--lower-keep-hours"];
-    let (gateway, app) = start(&cluster, &flags[..4]);
+    // No flag shortens what the charter states.
+    let (_gateway, app) = start(&cluster, &["--disk-mb", "8", "--keep-hours", "0"]);
     assert_eq!(send(app.post("new", "", "10")).await.0, 429);
-    drop(gateway);
-    let (_gateway, app) = start(&cluster, &flags);
+    cluster.change_charter(&["--key-retention", "1s"]);
     assert_eq!(insist(app.get("/readyz")).await.0, 200);
     app.pay("new", "", "10").await;
 }

@@ -229,6 +229,20 @@ impl App {
     }
 }
 
+/// Waits for two more beats, which prove that all earlier keys are 10 s old (rule T6).
+pub async fn until_all_keys_have_beaten_for_10_s(cluster: &Cluster) {
+    let client = direct(cluster, 0);
+    let beat = async || {
+        let head = client.chains().fetch_order(client.fresh_head().await.unwrap()).await;
+        head.unwrap().block.beat().0
+    };
+    let (start, first) = (Instant::now(), beat().await);
+    while beat().await < first + 2 {
+        assert!(start.elapsed() < TIMEOUT, "the log does not beat");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
 pub fn position(answer: &Value) -> Position {
     let slot = Slot(answer["slot"].as_u64().unwrap());
     Position { slot, index: answer["index"].as_u64().unwrap() as u32 }

@@ -41,14 +41,17 @@ async fn a_stream_ends_when_a_starting_or_busy_gateway_cannot_take_its_request()
     assert!(counted(&cluster, 0).await.keys().eq(["later 1", "later 2", "pending 1", "pending 2"]));
 }
 
-/// With no hours to keep, a few batches stand for the day for which a machine may be paused.
+/// With a retention of a second, a few beats stand for the day for which a machine may be paused.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_that_has_waited_for_a_start_is_not_taken_if_the_history_begins_after_it() {
-    let (cluster, flags) = (Cluster::running(4), ["--keep-hours", "0", "--via", "0"]);
+    let (cluster, flags) = (Cluster::running(4), ["--via", "0"]);
+    cluster.change_charter(&["--key-retention", "1s"]);
     let (_gateway, app) = start(&cluster, &flags);
     for key in 0..40 {
         app.pay(&key.to_string(), "?topic=to%2010", "10").await;
     }
+    until_all_keys_have_beaten_for_10_s(&cluster).await;
+    app.pay("last", "", "10").await;
     cluster.log(0);
     pause(cluster.process_id(0));
     let (_empty, empty) = start_in(&cluster, "empty", 1, &flags);
@@ -60,5 +63,5 @@ async fn a_request_that_has_waited_for_a_start_is_not_taken_if_the_history_begin
     assert_eq!(refusal.code(), tonic::Code::Unavailable);
     assert!(refusal.message().contains("while this request waited"), "{refusal}");
     empty.pay("new", "", "10").await;
-    assert_eq!(counted(&cluster, 1).await.len(), 41);
+    assert_eq!(counted(&cluster, 1).await.len(), 42);
 }

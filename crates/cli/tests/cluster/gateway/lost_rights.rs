@@ -43,21 +43,18 @@ async fn an_idle_gateway_is_not_ready_without_its_right_or_its_validator() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_that_may_not_read_further_back_answers_the_keys_that_it_has() {
-    let (cluster, briefly) = (granting("submit"), ["--via", "1", "--keep-hours", "0"]);
-    let (first, app) = start_in(&cluster, "first", 0, &briefly);
-    for key in 0..40 {
-        app.pay(&key.to_string(), "", "10").await;
-    }
-    drop(first);
-    cluster.log(1);
-    let (gateway, app) = start(&cluster, &briefly);
+async fn a_gateway_that_may_not_read_what_another_has_paid_answers_the_keys_that_it_has() {
+    let (cluster, freely) = (granting("submit"), ["--via", "1"]);
+    let (gateway, app) = start(&cluster, &freely);
     let paid = app.pay("known", "", "10").await;
     drop(gateway);
+    let (other, app) = start_in(&cluster, "other", 0, &freely);
+    app.pay("0", "", "10").await;
+    drop(other);
 
     let (_gateway, app) = start(&cluster, &LISTED);
     assert_eq!(send(app.post("known", "", "10")).await, (200, paid));
-    let (status, problem) = send(app.post("0", "", "10")).await;
+    let (status, problem) = send(app.get("/v1/transactions/0")).await;
     assert!(status == 503 && problem.to_string().contains("lets it read"), "{problem}");
 }
 

@@ -1,6 +1,6 @@
 //! A thief has the account's first key, and signs what no gateway would.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use tidelog_core::{
@@ -32,7 +32,7 @@ async fn steal(cluster: &Cluster, batches: Vec<Vec<Bytes>>) -> Vec<Slot> {
                 counter: u64::MAX,
                 previous,
                 elapsed: u64::MAX,
-                timestamp: Timestamp::NONE,
+                timestamp: Timestamp::at(UNIX_EPOCH.elapsed().unwrap()),
                 height: 0,
             },
             &batch,
@@ -82,8 +82,7 @@ async fn odd_batches_change_no_answer_and_do_not_stop_the_spare() {
     let slots = steal(&cluster, batches.collect()).await;
 
     for folder in ["outbox", "empty"] {
-        let flags = [SPARE[0], SPARE[1], "--stolen-since", "0"];
-        let (_gateway, app) = start_in(&cluster, folder, 0, &flags);
+        let (_gateway, app) = start_in(&cluster, folder, 0, &SPARE);
         assert_eq!(position(&app.pay("before", "?topic=bob", "10").await), before);
         let twice = app.pay("twice", "?topic=bob", "10").await;
         assert_eq!(position(&twice), Position { slot: slots[0], index: 1 });
@@ -150,7 +149,7 @@ async fn pay_after_miscoded_batches(cluster: Cluster) -> Vec<serde_json::Value> 
                     counter: u64::MAX,
                     previous: newest.after(&*committee),
                     elapsed: 0,
-                    timestamp: Timestamp::NONE,
+                    timestamp: Timestamp::at(UNIX_EPOCH.elapsed().unwrap()),
                     height: 0,
                 },
                 &batch,
