@@ -99,7 +99,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The folder of {{ $labels.instance }} is full of young keys, and refuses new payments"
-          description: Restart it with a higher --disk-mb, or with fewer --keep-hours and --lower-keep-hours.
+          description: Restart it with a higher --disk-mb, or have a charter state a shorter --key-retention for its account.
 
       - alert: GatewayStuck
         expr: tidelog_gateway_longest_wait_seconds > 60
@@ -134,7 +134,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The folder of {{ $labels.instance }} fills faster than its keys grow old"
-          description: Once it is full of young keys it refuses payments. Raise --disk-mb, or give fewer --keep-hours and --lower-keep-hours.
+          description: Once it is full of young keys it refuses payments. Raise --disk-mb, or have a charter state a shorter --key-retention for its account.
 
       - alert: GatewayPaymentsCancelled
         expr: increase(tidelog_gateway_settled_total{outcome="cancelled"}[1h]) > 0

@@ -65,7 +65,7 @@ pub struct Args {
     /// For how long its applications may retry. It takes no new key while the charter keeps the account's keys for less
     #[arg(long, value_name = "HOURS")]
     keep_hours: Option<u32>,
-    /// In a cluster from before 0.3.0: your word that the account has no key of that time which will be retried
+    /// In a cluster from before 0.3.0: your word that no key of that time will be retried which this folder lacks
     #[arg(long, requires = "payer_key")]
     forget_earlier_keys: bool,
     /// The memory for payments that have no outcome yet

@@ -43,7 +43,7 @@ pub struct PayerPart {
     pub term: Term,
     /// The chain hash that the batch extends. In a takeover it is random.
     pub previous: Digest,
-    /// The writer's running time since the batch before, in milliseconds (rule X11).
+    /// The writer's running time since the batch before, in milliseconds (rule T6).
     pub elapsed: u64,
     /// What the payer says is the root of the batch's topic index (rule X15).
     pub topics: Digest,

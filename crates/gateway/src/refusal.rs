@@ -73,8 +73,8 @@ pub enum Refusal {
     TooSmall,
     #[error(
         "this account may have keys from before the cluster's upgrade to signed payments, which this folder \
-         lacks. Use the gateway that has the whole outbox, or a copy of its folder, until the account has \
-         signed for {0} more minutes. If it has no such key, or none will be retried, restart with \
+         lacks, and which may be retried for {0} more minutes. If the account has no such key, or none will \
+         be retried, or this folder has the true outbox and not a backup of it, restart with \
          --forget-earlier-keys"
     )]
     LacksEarlier(u64),

@@ -86,7 +86,7 @@ class Gateway:
     def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
         """Waits until the payment is saved. Calling this again with the same key is safe.
 
-        That holds for the gateway's `--keep-hours`, which is 24 by default.
+        That holds for the retention that the charter states, which is 24 hours by default.
         It raises `Expired` if the gateway has cancelled it, and `Refused` with the status 422 if the key
         was used for other data, or without one of these topics. A key has 1 to 255 bytes in UTF-8, no
         ASCII control character, and no space at either end. Any other is refused with the status 400.

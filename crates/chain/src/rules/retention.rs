@@ -125,7 +125,8 @@ impl Horizon {
 
     /// Whether a history may lack all batches before the slot `end`, if those have this `age`.
     pub fn may_lack(&self, end: Slot, age: Age) -> bool {
-        self.life_left(end, age).is_zero()
+        let has_no_keys = end == Slot(0) && !self.retention.has_earlier;
+        has_no_keys || self.life_left(end, age).is_zero()
     }
 
     /// Whether that holds as far as their `running` age goes.

@@ -76,7 +76,7 @@ fn a_key_has_the_least_retention_that_any_charter_has_stated_since_it_counted() 
         };
         (0..).find(has_expired).unwrap()
     };
-    assert_eq!([0, 100, 101, 200, 300, 301].map(retention_before), [30, 30, 60, 60, 60, 120]);
+    assert_eq!([1, 100, 101, 200, 300, 301].map(retention_before), [30, 30, 60, 60, 60, 120]);
     assert_eq!(copy.payer.horizon().retention(), seconds(120));
 }
 

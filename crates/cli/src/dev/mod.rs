@@ -74,9 +74,8 @@ impl Args {
     fn gateway(&self, cluster: &Cluster) -> Option<Child> {
         let payer = cluster.committee.rules().payers.iter().next()?;
         let folder = self.dir.join("dev-gateway");
-        // Its account has had no other gateway, and so has no earlier keys without this one's outbox.
-        let word = matches!(folder.join("identity").try_exists(), Ok(false));
-        let word = word.then(|| "--forget-earlier-keys".into());
+        // Its account has had no other gateway, and its outbox is as old as the validators' folders.
+        let word = ["--forget-earlier-keys".into()];
         let flags = [
             ("--cluster", self.cluster_file().into()),
             ("--listen", gateway_address(cluster)?.into()),

@@ -86,7 +86,7 @@ fn counted(cluster: &Cluster) -> Vec<String> {
     names
 }
 
-/// What [`counted`] must give once the import has ended.
+/// What [`counted`] must give once the pending keys have been retried.
 fn each_once(cluster: &Cluster) -> Vec<String> {
     let settled = earlier_answers(cluster).into_iter().map(|(key, _)| format!("{key} -"));
     let pending = ["in-the-log -", "lost payer-0", "never-sent payer-0"].map(String::from);
@@ -106,7 +106,7 @@ async fn every_key_of_an_earlier_outbox_is_answered_as_before_and_counts_once() 
         let cluster = upgraded(release);
         let mut pending = Vec::new();
         for _start in 0..2 {
-            let (_gateway, app) = gateway(&cluster);
+            let (_gateway, app) = assured_gateway(&cluster);
             for (key, answer) in earlier_answers(&cluster) {
                 assert_eq!(pay(&app, &key).await, answer, "{release}");
                 assert!(verify(&cluster, &answer).contains(&format!("pay {key}")));
@@ -131,15 +131,19 @@ async fn every_key_of_an_earlier_outbox_is_answered_as_before_and_counts_once() 
     }
 }
 
-#[test]
-fn the_pending_payments_of_an_earlier_outbox_are_paid_though_nobody_asks_again() {
+/// Even a true outbox may be a backup whose original has cancelled them.
+#[tokio::test]
+async fn the_pending_payments_of_an_earlier_outbox_wait_for_the_operators_word_and_a_retry() {
     for release in RELEASES {
         let cluster = upgraded(release);
-        let _gateway = gateway(&cluster);
-        crate::harness::until("they count", || {
-            counted(&cluster).len() >= each_once(&cluster).len()
-        });
-        assert_eq!(counted(&cluster), each_once(&cluster));
+        let (killed, app) = gateway(&cluster);
+        for (key, answer) in earlier_answers(&cluster) {
+            assert_eq!(pay(&app, &key).await, answer, "{release}");
+        }
+        earlier_keys::assert_lacks(&app, "lost").await;
+        drop(killed);
+        assert!(counted(&cluster).iter().all(|it| it.ends_with(" -")));
+        assert_retries_count_once(&cluster).await;
         let refusal = cluster.refusal(&["read", "--current", "--topic", "bob"]);
         assert!(refusal.contains("--unsigned"), "{refusal}");
     }
@@ -154,7 +158,7 @@ async fn an_import_that_began_with_no_validator_answers_settled_keys_and_ends_af
     drop(killed);
 
     cluster.start_all();
-    let (_gateway, app) = gateway(&cluster);
+    let (_gateway, app) = assured_gateway(&cluster);
     for key in ["in-the-log", "lost", "never-sent"] {
         pay(&app, key).await;
     }

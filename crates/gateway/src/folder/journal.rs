@@ -41,8 +41,8 @@ struct Entry {
     signings: Vec<Signing>,
 }
 
-/// The predecessors of the keys that the next entry takes. They have a record of their own, which 0.3.0 passes over.
-/// Without it, a key that has predecessors waits for all earlier keys, as it did there.
+/// The predecessors of the keys that the next entry takes. Journals of ec3b636a lack this record.
+/// Without it, a key that has predecessors waits for all earlier keys.
 #[derive(Serialize, Deserialize)]
 struct Order {
     /// No entry begins with this, since its last bytes are no account.

@@ -8,11 +8,11 @@ use tidelog_core::{Payment, Validity};
 use tidelog_store::{FolderDisk, RecordLog};
 
 use super::{
-    OUTBOX, as_stored, counted, each_once, earlier_answers, emptied, pay, unpack, unpacked,
+    OUTBOX, as_stored, assured_gateway, counted, each_once, earlier_answers, emptied, pay, unpack, unpacked,
     upgraded,
 };
 use crate::earlier_log::EarlierLog;
-use crate::gateway::harness::{App, copy_folder, insist, logged, position, send, start_in};
+use crate::gateway::harness::{App, copy_folder, insist, logged, position, send, start_in, until_all_keys_have_beaten_for_10_s};
 use crate::harness::{TIMEOUT, until};
 
 /// Requires that `key` is neither paid nor called unknown, because the folder lacks earlier keys.
@@ -28,10 +28,16 @@ pub async fn assert_lacks(app: &App, key: &str) {
     }
 }
 
+async fn retry_pending_keys(app: &App) {
+    for key in ["in-the-log", "lost", "never-sent"] {
+        pay(app, key).await;
+    }
+}
+
 #[tokio::test]
-async fn a_standby_takes_no_key_until_it_has_the_outbox_or_the_operators_word() {
+async fn a_standby_takes_no_key_until_it_has_the_operators_word_or_a_copy_of_a_folder_that_had_it() {
     let cluster = upgraded("190bdfcc");
-    let (first, app) = start_in(&cluster, OUTBOX, 0, &[]);
+    let (first, app) = assured_gateway(&cluster);
     let paid = position(&pay(&app, "new").await);
     drop(first);
 
@@ -46,8 +52,10 @@ async fn a_standby_takes_no_key_until_it_has_the_outbox_or_the_operators_word() 
     pay(&app, "newer").await;
     drop(copy);
 
-    let (_standby, app) = start_in(&cluster, "standby", 0, &["--forget-earlier-keys"]);
-    pay(&app, "newest").await;
+    for flags in [&["--forget-earlier-keys"][..], &[]] {
+        let (_standby, app) = start_in(&cluster, "standby", 0, flags);
+        pay(&app, &format!("with {} flags", flags.len())).await;
+    }
 }
 
 /// The log has no trace of a key that got 410, so any key that a backup lacks may be one.
@@ -67,25 +75,32 @@ async fn a_backup_of_an_outbox_pays_no_key_that_its_original_may_have_cancelled(
 
 #[tokio::test]
 async fn a_backup_from_the_upgrade_does_not_pay_its_pending_keys_again_after_the_retention() {
-    let (cluster, flags) = (upgraded("190bdfcc"), ["--keep-hours", "0"]);
+    let cluster = upgraded("190bdfcc");
+    cluster.change_charter(&["--key-retention", "1s"]);
     copy_folder(&cluster, OUTBOX, "backup");
-    for (imports, folder) in [(1, OUTBOX), (2, "backup")] {
-        let (_gateway, app) = start_in(&cluster, folder, 0, &flags);
-        until("it has imported", || logged(&cluster).matches("is imported").count() == imports);
-        // The 32 batches behind a key do not age it.
-        for key in (0..40).filter(|_| folder == OUTBOX) {
-            app.pay(&key.to_string(), "", "10").await;
-        }
-        assert_eq!(counted(&cluster), each_once(&cluster));
+    // Without the operator's word, it pays once the keys that it may lack have expired.
+    let (original, app) = start_in(&cluster, OUTBOX, 0, &[]);
+    retry_pending_keys(&app).await;
+    // The 32 batches behind a key do not age it.
+    for key in 0..80 {
+        app.pay(&key.to_string(), "", "10").await;
     }
+    until_all_keys_have_beaten_for_10_s(&cluster).await;
+    app.pay("last", "", "10").await;
+    drop(original);
+
+    let (_backup, app) = start_in(&cluster, "backup", 0, &[]);
+    until("it has imported", || logged(&cluster).matches("is imported").count() == 2);
+    app.pay("by the backup", "", "10").await;
+    assert_eq!(counted(&cluster), each_once(&cluster));
 }
 
 #[tokio::test]
 async fn no_damage_to_an_outbox_stops_the_start_or_has_a_key_paid_twice() {
     let cluster = upgraded("190bdfcc");
     copy_folder(&cluster, OUTBOX, "backup");
-    let (gateway, _) = start_in(&cluster, OUTBOX, 0, &[]);
-    until("it has imported", || logged(&cluster).contains("is imported"));
+    let (gateway, app) = assured_gateway(&cluster);
+    retry_pending_keys(&app).await;
     drop(gateway);
     for (from, parts) in [(OUTBOX, 4), ("backup", 3)] {
         for part in &["identity", "pending", "settled", "imported"][..parts] {
@@ -123,7 +138,7 @@ async fn a_key_that_waits_for_an_import_is_refused_and_counted() {
 #[tokio::test]
 async fn a_receipt_that_the_outbox_lacked_is_fetched_once() {
     let mut cluster = upgraded("190bdfcc");
-    let (gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
+    let (gateway, app) = assured_gateway(&cluster);
     let answer = pay(&app, "in-the-log").await;
     assert_eq!(insist(app.get("/readyz")).await.0, 200);
     until("it has imported", || logged(&cluster).contains("is imported"));
@@ -145,8 +160,8 @@ async fn gateway_folders_of_ec3b636a_open_whole_also_in_the_middle_of_an_import(
     drop(imported);
 
     cluster.start_all();
-    let (_gateway, _) = start_in(&cluster, "importing", 0, &[]);
-    until("it has imported", || logged(&cluster).contains("is imported"));
+    let (_gateway, app) = start_in(&cluster, "importing", 0, &["--forget-earlier-keys"]);
+    retry_pending_keys(&app).await;
     assert_eq!(counted(&cluster), each_once(&cluster));
 }
 
@@ -178,7 +193,7 @@ async fn a_backup_whose_original_could_only_cancel_pays_none_of_its_keys() {
         for _start in 0..2 {
             let (_gateway, app) = start_in(&cluster, OUTBOX, 0, &[]);
             for key in ["late", "new"] {
-                if has_expired { assert_lacks(&app, key).await } else { drop(pay(&app, key).await) }
+                assert_lacks(&app, key).await;
             }
         }
     }
@@ -186,7 +201,6 @@ async fn a_backup_whose_original_could_only_cancel_pays_none_of_its_keys() {
 
 /// Had the original gone on with a lifetime of one slot, and answered this key with 410, the log would be the same.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_backup_pays_no_key_that_its_original_could_cancel_with_a_shorter_lifetime() {
     let mut log = EarlierLog::of(as_stored("190bdfcc"));
     (0..3).for_each(|_| _ = log.save(["filler"]));
@@ -194,6 +208,5 @@ async fn a_backup_pays_no_key_that_its_original_could_cancel_with_a_shorter_life
     copy_folder(&cluster, OUTBOX, "backup");
     let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
     until("it has imported", || logged(&cluster).contains("is imported"));
-    let (status, _) = send(app.post("cancelled", "", "10")).await;
-    assert_eq!(status, 503, "known issue: it passes for the true outbox");
+    assert_lacks(&app, "cancelled").await;
 }
