@@ -1,7 +1,5 @@
 //! Logs that no gateway would write: signed batches made by hand, and unsigned payments.
 
-use std::time::UNIX_EPOCH;
-
 use bytes::Bytes;
 use tidelog_client::{Client, Options};
 use tidelog_core::{
@@ -77,7 +75,7 @@ impl Writer {
                     counter: 1,
                     previous,
                     elapsed: self.elapsed,
-                    timestamp: Timestamp::at(UNIX_EPOCH.elapsed().unwrap()),
+                    timestamp: Timestamp::NONE,
                     height: 0,
                 },
                 batch,

@@ -8,11 +8,13 @@ use tidelog_core::{Payment, Validity};
 use tidelog_store::{FolderDisk, RecordLog};
 
 use super::{
-    OUTBOX, as_stored, assured_gateway, counted, each_once, earlier_answers, emptied, pay, unpack, unpacked,
-    upgraded,
+    OUTBOX, as_stored, assured_gateway, counted, each_once, earlier_answers, emptied, pay, unpack,
+    unpacked, upgraded,
 };
 use crate::earlier_log::EarlierLog;
-use crate::gateway::harness::{App, copy_folder, insist, logged, position, send, start_in, until_all_keys_have_beaten_for_10_s};
+use crate::gateway::harness::{
+    App, copy_folder, insist, logged, position, send, start_in, until_all_keys_have_beaten_for_10_s,
+};
 use crate::harness::{TIMEOUT, until};
 
 /// Requires that `key` is neither paid nor called unknown, because the folder lacks earlier keys.
@@ -35,7 +37,8 @@ async fn retry_pending_keys(app: &App) {
 }
 
 #[tokio::test]
-async fn a_standby_takes_no_key_until_it_has_the_operators_word_or_a_copy_of_a_folder_that_had_it() {
+async fn a_standby_takes_no_key_until_it_has_the_operators_word_or_a_copy_of_a_folder_that_had_it()
+{
     let cluster = upgraded("190bdfcc");
     let (first, app) = assured_gateway(&cluster);
     let paid = position(&pay(&app, "new").await);
