@@ -9,7 +9,18 @@ from pathlib import Path
 
 import pytest
 
-from tidelog import Client, Expired, Gateway, Refused, SignedPayment, Status, verify_payment
+from tidelog import (
+    Cancellation,
+    Client,
+    Expired,
+    Gateway,
+    Refused,
+    SignedPayment,
+    Status,
+    Unproven,
+    verify_cancellation,
+    verify_payment,
+)
 
 KEYS = Path(__file__).parents[3] / "crates/cli/tests/cluster/gateway/keys.json"
 
@@ -84,9 +95,48 @@ def test_a_payment_that_is_cancelled_is_told_apart_from_other_refusals(local):
         local.start_gateway("--deadline=1s")
         for node in range(4):
             local.start(node)
-        with pytest.raises(Expired):
+        with pytest.raises(Expired) as gone:
             late.result()
-    assert gateway.status("late") == Status("cancelled")
+    assert gateway.status("late") == Status(
+        "cancelled", None, None, gone.value.receipt, "cancellation"
+    )
+    assert verify_cancellation(local.cluster, gone.value.receipt).key == b"late"
+
+
+def test_a_payment_counts_by_its_deadline_or_has_a_receipt_that_it_never_does(local):
+    local.start_gateway()
+    gateway, now, hour = Gateway(local.gateway), datetime.now(UTC), timedelta(hours=1)
+    paid = gateway.pay("punctual", b"10", not_after=now + hour)
+    assert paid.time < paid.not_after == verify_payment(local.cluster, paid.receipt).not_after
+    assert gateway.pay("punctual", b"10", not_after=now - hour).not_after == paid.not_after
+    with pytest.raises(Unproven, match="no cancellation"):
+        verify_cancellation(local.cluster, paid.receipt)
+
+    # Its receipt is larger than any other refusal may be.
+    with pytest.raises(Expired) as gone:
+        gateway.pay("late", b"1" * 500_000, not_after="2000-01-01T00:00:00Z")
+    assert gone.value.reason == gateway.status("late").reason == "late"
+    assert verify_cancellation(local.cluster, gone.value.receipt) == Cancellation(
+        "payer-0", 0, b"late", "late"
+    )
+    with pytest.raises(Unproven, match="after its deadline"):
+        verify_payment(local.cluster, gone.value.receipt)
+    with pytest.raises(ValueError, match="names no zone"):
+        gateway.pay("naive", b"10", not_after=now.replace(tzinfo=None))
+    assert [it.key for it in gateway.read(current=True)] == ["punctual"]
+
+
+def test_a_key_is_cancelled_unless_it_is_saved(local):
+    local.start_gateway()
+    gateway = Gateway(local.gateway)
+    gateway.pay("paid", b"10")
+    assert gateway.cancel("paid") == gateway.status("paid")
+    cancelled = gateway.cancel("a/b")
+    assert (gateway.status("paid").state, cancelled.state) == ("saved", "cancelled")
+    assert verify_cancellation(local.cluster, cancelled.receipt).reason == "cancellation"
+    with pytest.raises(Expired) as gone:
+        gateway.pay("a/b", b"10")
+    assert gone.value.receipt == cancelled.receipt
 
 
 def test_a_key_is_paid_as_it_is_or_refused_and_never_called_unknown(local):

@@ -51,9 +51,9 @@ impl Request {
         )
     }
 
-    /// Whether its key, whose record has `content`, has paid another envelope.
-    pub fn differs_from(&self, content: Option<ContentHash>) -> bool {
-        content.is_some_and(|paid| paid != self.content)
+    /// Whether its key, which has got this `verdict`, has paid another envelope.
+    pub fn differs_from(&self, verdict: Verdict) -> bool {
+        verdict.content().is_some_and(|paid| paid != self.content)
     }
 
     /// What is to be paid.
@@ -72,6 +72,27 @@ impl Request {
     }
 }
 
+/// How a key was used up. Folders store it, and those from before protocol 5 have the first two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// By a cancellation (rule X10).
+    Cancelled,
+    /// By a payment that counts.
+    Paid(ContentHash),
+    /// By a payment that was ordered after its deadline (rule T7).
+    Expired,
+}
+
+impl Verdict {
+    /// What the key has paid, if anything.
+    pub fn content(self) -> Option<ContentHash> {
+        match self {
+            Self::Paid(content) => Some(content),
+            Self::Cancelled | Self::Expired => None,
+        }
+    }
+}
+
 /// One key of a batch that counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyRecord {
@@ -79,8 +100,8 @@ pub struct KeyRecord {
     pub key: KeyHash,
     /// Its place in the batch.
     pub index: u32,
-    /// What it has paid, or `None` if it was cancelled.
-    pub content: Option<ContentHash>,
+    /// How it was used up.
+    pub verdict: Verdict,
 }
 
 /// The end of what a copy knows of its account's chain.

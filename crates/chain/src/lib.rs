@@ -32,7 +32,7 @@ mod policy;
 mod rules;
 
 pub use calls::{Action, Answer, CallId, Question};
-pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip};
+pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip, Verdict};
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
     Admission, Age, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Horizon, LONGEST_STEP, Lists,

@@ -43,7 +43,8 @@ pub struct Args {
     /// Its folder, in which it remembers keys. An empty one is filled from the log
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Cancel a payment once it has been pending for this long, such as 3s or 500ms
+    /// Cancel a payment once it has been pending for this long, such as 3s or 500ms. One that is on its
+    /// way can still be saved later than that: for a limit that the log keeps, send `Tidelog-Not-After`
     // Gains a final "no" for a payment that is late. Off because only the application knows whether a late
     // payment is still wanted, and a takeover delays all others by one save. Turn it on where an answer is
     // due by a fixed time. See journal/gateway-chain.md.

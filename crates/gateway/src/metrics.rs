@@ -19,6 +19,7 @@ pub struct Metrics {
     pub refused: Counter,
     pub saved: Counter,
     pub cancelled: Counter,
+    pub expired: Counter,
     pub takeovers: Counter,
     pub moves: Counter,
     pub batches_read: Counter,
@@ -65,7 +66,10 @@ impl Metrics {
         let help =
             "Payments from applications: accepted, recognised as a retry, in conflict or refused";
         let payments = family("payments", help);
-        let settled = family("settled", "Keys that this gateway's batches have saved or cancelled");
+        let settled = family(
+            "settled",
+            "Keys that this gateway's batches have saved, cancelled or let expire",
+        );
 
         let mut counter = |name, help| {
             let counter = Counter::default();
@@ -93,6 +97,7 @@ impl Metrics {
             refused: payments("refused"),
             saved: settled("saved"),
             cancelled: settled("cancelled"),
+            expired: settled("expired"),
             takeovers,
             moves,
             batches_read,

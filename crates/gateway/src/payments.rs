@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::gauge::Gauge;
-use tidelog_chain::{KeyHash, Request, Role};
+use serde::Serialize;
+use tidelog_chain::{KeyHash, Request, Role, Verdict};
 use tidelog_client::check_key;
-use tidelog_core::{Envelope, Position, Receipt, Slot};
+use tidelog_core::{Envelope, Position, Receipt, Slot, Timestamp};
 use tidelog_daemon::DiskWatch;
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use crate::Refusal;
 use crate::chain_end::ChainEnd;
@@ -22,6 +23,9 @@ use crate::request::{self, repeats};
 
 /// How long a single request waits for the chain to be read.
 const READ_WAIT: Duration = Duration::from_secs(5);
+
+/// How long a cancellation waits for its outcome, which leaves time to answer that it is pending.
+const CANCEL_WAIT: Duration = Duration::from_secs(10);
 
 /// The pause before an import that has failed goes on.
 const IMPORT_AGAIN: Duration = Duration::from_secs(5);
@@ -42,16 +46,69 @@ pub struct Payments {
 /// What has become of a key, for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// A key of an earlier release's outbox has no record.
-    Saved(Position, Option<Record>),
-    Cancelled,
+    Recorded(Record),
+    /// It is saved there, as an earlier release's outbox has it.
+    SavedEarlier(Position),
+    /// That release has answered that it never counts.
+    CancelledEarlier,
+}
+
+/// Why a key pays nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reason {
+    Late,
+    Cancellation,
+}
+
+impl Reason {
+    /// `None` for a key that has paid.
+    pub fn of(verdict: Verdict) -> Option<Self> {
+        match verdict {
+            Verdict::Paid(_) => None,
+            Verdict::Expired => Some(Self::Late),
+            Verdict::Cancelled => Some(Self::Cancellation),
+        }
+    }
+
+    pub fn detail(self) -> &'static str {
+        match self {
+            Self::Late => {
+                "this payment was ordered after its deadline, and will never count; to try again, use a new key"
+            }
+            Self::Cancellation => {
+                "this payment was cancelled, and will never count; to try again, use a new key"
+            }
+        }
+    }
 }
 
 /// What has become of a key so far.
 pub enum Status {
     Pending,
     Saved(Box<Receipt>),
-    Cancelled,
+    /// Only a key of an earlier release's outbox has no receipt.
+    Cancelled(Reason, Option<Box<Receipt>>),
+}
+
+impl Status {
+    pub fn receipt(&self) -> Option<&Receipt> {
+        match self {
+            Self::Pending => None,
+            Self::Saved(receipt) => Some(receipt),
+            Self::Cancelled(_, receipt) => receipt.as_deref(),
+        }
+    }
+
+    /// The time of its block, in RFC 3339.
+    pub fn time(&self) -> Option<String> {
+        Some(self.receipt()?.time()?.to_string())
+    }
+
+    /// The deadline with which it was ordered, in RFC 3339.
+    pub fn not_after(&self) -> Option<String> {
+        Some(Envelope::parse(self.receipt()?.transaction.clone())?.not_after()?.to_string())
+    }
 }
 
 /// The outcome of one payment, or why it gets none. A refusal is rare and large, and so is boxed.
@@ -86,9 +143,15 @@ impl Accepted {
 
 impl Payments {
     /// Checks what an application asks for, and puts it in an envelope.
-    pub fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Request, Refusal> {
+    pub fn draft(
+        &self,
+        key: &str,
+        topics: &[String],
+        data: &[u8],
+        not_after: Option<Timestamp>,
+    ) -> Result<Request, Refusal> {
         self.check_key(key)?;
-        request::draft(key, topics, data)
+        request::draft(key, topics, data, not_after)
     }
 
     /// Whether an earlier release has taken just this text as a key.
@@ -124,11 +187,18 @@ impl Payments {
                 |known: earlier::Known| known.answers(request.envelope()).then_some(known.fate);
             match known.map(|known| known.map(answers)) {
                 Ok(None) => offered.push(request),
-                Ok(Some(Some(Fate::Signed(envelope)))) => offered.push(Request::new(envelope)),
-                Ok(Some(Some(Fate::Saved(at)))) => {
-                    earlier.push((place, Ok(Outcome::Saved(at, None))))
+                Ok(Some(Some(Fate::Signed(envelope)))) => {
+                    match request::redraft(&envelope, request.envelope()) {
+                        Ok(request) => offered.push(request),
+                        Err(refusal) => earlier.push((place, Err(refusal.into()))),
+                    }
                 }
-                Ok(Some(Some(Fate::Expired))) => earlier.push((place, Ok(Outcome::Cancelled))),
+                Ok(Some(Some(Fate::Saved(at)))) => {
+                    earlier.push((place, Ok(Outcome::SavedEarlier(at))))
+                }
+                Ok(Some(Some(Fate::Expired))) => {
+                    earlier.push((place, Ok(Outcome::CancelledEarlier)))
+                }
                 Ok(Some(Some(Fate::Undecided))) => unreachable!("it has waited for the search"),
                 Ok(Some(None)) => earlier.push((place, Err(Refusal::Conflict.into()))),
                 Err(refusal) => earlier.push((place, Err(refusal.into()))),
@@ -151,10 +221,7 @@ impl Payments {
             return Ok(Accepted::nothing());
         }
         let (since, requests) = (Instant::now(), Arc::new(requests));
-        let started = self.driver.condition().ok().filter(|it| it.role != Role::Starting);
-        let read_until = started.map_or(Slot(0), |it| it.next_slot);
-        let offer = || self.driver.offer(requests.clone(), sequence.cloned(), read_until);
-        let offered = self.patiently(wait, offer).await;
+        let offered = self.hand_over(&requests, wait, sequence).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
         let Offered { answers, taken, contested, settled } = offered.inspect_err(refuse_all)?;
         let (mut replies, mut failure) = (Vec::with_capacity(answers.len()), None);
@@ -171,6 +238,51 @@ impl Payments {
         self.metrics.conflicts.inc_by(contested as u64);
         self.count(replies.iter().flatten(), replies.len() - taken - contested);
         Ok(Accepted { replies, settled, since, earlier: Vec::new() })
+    }
+
+    async fn hand_over(
+        &self,
+        requests: &Arc<Vec<Request>>,
+        wait: Wait,
+        sequence: Option<&Sequence>,
+    ) -> Result<Offered, Refusal> {
+        let started = self.driver.condition().ok().filter(|it| it.role != Role::Starting);
+        let read_until = started.map_or(Slot(0), |it| it.next_slot);
+        let offer = || self.driver.offer(requests.clone(), sequence.cloned(), read_until);
+        self.patiently(wait, offer).await
+    }
+
+    /// Uses up `key` unless it is saved (rule X10), and says what has become of it. If that is
+    /// still pending, its cancellation is on the disk.
+    pub async fn cancel(&self, key: &str) -> Result<Status, Refusal> {
+        let give_up_at = tokio::time::Instant::now() + CANCEL_WAIT;
+        if let Some(name) = self.name_in_chain(key).await? {
+            let requests = Arc::new(vec![request::cancellation(&name)?]);
+            let Offered { mut answers, settled, .. } =
+                self.hand_over(&requests, Wait::Briefly, None).await?;
+            answers.remove(0).map_err(|refusal| *refusal)?;
+            if let Ok(Err(_)) = timeout_at(give_up_at, settled).await {
+                return Err(self.driver.why_dropped());
+            }
+        }
+        self.status(key).await
+    }
+
+    /// The key under which the chain has the outcome of `key`, unless an earlier outbox has that.
+    async fn name_in_chain(&self, key: &str) -> Result<Option<Vec<u8>>, Refusal> {
+        self.check_key(key)?;
+        let Some(import) = &self.import else { return Ok(Some(key.into())) };
+        match import.look_up(key.as_bytes(), None).await?.map(|known| known.fate) {
+            // Nothing may be called unpaid that a retry could still find saved.
+            None if import.has_stray(key) => {
+                let known = self.driver.status(KeyHash::of(key.as_bytes())).await?;
+                known.map(|_| Some(key.into())).ok_or(Refusal::Stray)
+            }
+            None => Ok(Some(key.into())),
+            Some(Fate::Signed(envelope)) => Ok(Some(envelope.key().into())),
+            Some(Fate::Saved(_) | Fate::Expired) => Ok(None),
+            Some(Fate::Undecided) => Err(Refusal::Importing),
+        }
     }
 
     /// Counts the `replies` to some requests, `untaken` of which have added no key.
@@ -196,13 +308,13 @@ impl Payments {
                 }
                 // The request itself was not kept, since nothing would bound such requests' memory.
                 (Some(_), Some(_)) => {
-                    Err(Refusal::Interrupted("another gateway has paid this key meanwhile".into())
+                    Err(Refusal::Interrupted("another request has paid this key meanwhile".into())
                         .into())
                 }
-                (Some(Record { content: Some(_), .. }), None) if fit == Fit::Other => {
+                (Some(Record { verdict: Verdict::Paid(_), .. }), None) if fit == Fit::Other => {
                     Err(Refusal::Conflict.into())
                 }
-                (Some(record), None) => Ok(record.into()),
+                (Some(record), None) => Ok(Outcome::Recorded(record)),
             });
         }
         self.metrics.answer_seconds.observe(since.elapsed().as_secs_f64());
@@ -220,8 +332,8 @@ impl Payments {
     /// receipt too is made from the disk, so that all later ones are the same.
     pub async fn status_after(&self, key: &str, outcome: Outcome) -> Result<Status, Refusal> {
         match outcome {
-            Outcome::Saved(_, Some(record)) => self.status_of(Known::Settled(record)).await,
-            Outcome::Saved(_, None) | Outcome::Cancelled => self.status(key).await,
+            Outcome::Recorded(record) => self.status_of(Known::Settled(record)).await,
+            Outcome::SavedEarlier(_) | Outcome::CancelledEarlier => self.status(key).await,
         }
     }
 
@@ -245,7 +357,7 @@ impl Payments {
         };
         match known.fate.clone() {
             Fate::Saved(at) => Ok(Status::Saved(Box::new(import.receipt(known, at).await?))),
-            Fate::Expired => Ok(Status::Cancelled),
+            Fate::Expired => Ok(Status::Cancelled(Reason::Cancellation, None)),
             Fate::Undecided => Ok(Status::Pending),
             Fate::Signed(envelope) => self.status_in_chain(envelope.key()).await,
         }
@@ -256,10 +368,11 @@ impl Payments {
     }
 
     async fn status_of(&self, known: Known) -> Result<Status, Refusal> {
-        Ok(match known {
-            Known::Pending => Status::Pending,
-            Known::Settled(Record { content: None, .. }) => Status::Cancelled,
-            Known::Settled(record) => Status::Saved(Box::new(self.receipts.of(record).await?)),
+        let Known::Settled(record) = known else { return Ok(Status::Pending) };
+        let receipt = Box::new(self.receipts.of(record).await?);
+        Ok(match Reason::of(record.verdict) {
+            None => Status::Saved(receipt),
+            Some(reason) => Status::Cancelled(reason, Some(receipt)),
         })
     }
 
@@ -350,20 +463,14 @@ impl Payments {
         request: &Request,
         failure: &mut Option<Refusal>,
     ) -> Reply {
-        if !request.differs_from(record.content) {
-            return Ok(record.into());
+        if !request.differs_from(record.verdict) {
+            return Ok(Outcome::Recorded(record));
         }
         failure.clone().map_or(Ok(()), Err)?;
         let receipt =
             self.receipts.of(record).await.inspect_err(|it| *failure = Some(it.clone()))?;
         let paid = Envelope::parse(receipt.transaction);
         let is_retry = paid.is_some_and(|paid| repeats(request.envelope(), &paid));
-        if is_retry { Ok(record.into()) } else { Err(Box::new(Refusal::Conflict)) }
-    }
-}
-
-impl From<Record> for Outcome {
-    fn from(record: Record) -> Self {
-        record.content.map_or(Self::Cancelled, |_| Self::Saved(record.position, Some(record)))
+        if is_retry { Ok(Outcome::Recorded(record)) } else { Err(Box::new(Refusal::Conflict)) }
     }
 }

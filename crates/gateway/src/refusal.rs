@@ -17,7 +17,9 @@ pub enum Refusal {
     Invalid(String),
     #[error("a message is flagged as compressed, and its call names no `grpc-encoding`")]
     Misframed,
-    #[error("a payment may have {MAX_TRANSACTION_BYTES} bytes, with its key, topics and 12 more")]
+    #[error(
+        "a payment may have {MAX_TRANSACTION_BYTES} bytes, with its key, topics and 12 more, or 20 with a deadline"
+    )]
     TooLarge,
     #[error("this key belongs to a payment with other data or topics; give each its own key")]
     Conflict,
@@ -26,8 +28,11 @@ pub enum Refusal {
          taken; if it is still wanted, send it again on a new stream"
     )]
     Skipped,
-    #[error("this payment was cancelled, and will never count; to try again, use a new key")]
-    Cancelled,
+    #[error(
+        "the charter has no leader views, so no payment could be shown to have kept its deadline; send it \
+         without one, and cancel its key if that takes too long"
+    )]
+    NoDeadlines,
     #[error("this gateway knows no payment with that key")]
     UnknownKey,
     #[error("there is no such path; docs/gateway.md lists them")]
@@ -163,13 +168,12 @@ pub enum Refusal {
 impl Refusal {
     fn codes(&self) -> (StatusCode, Code) {
         match self {
-            Self::Invalid(_) | Self::BeforeCutOver => {
+            Self::Invalid(_) | Self::BeforeCutOver | Self::NoDeadlines => {
                 (StatusCode::BAD_REQUEST, Code::InvalidArgument)
             }
             Self::Misframed => (StatusCode::BAD_REQUEST, Code::Internal),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
             Self::Conflict => (StatusCode::UNPROCESSABLE_ENTITY, Code::AlreadyExists),
-            Self::Cancelled => (StatusCode::GONE, Code::Aborted),
             Self::UnknownKey | Self::UnknownPath => (StatusCode::NOT_FOUND, Code::NotFound),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use prost::Message;
 use tidelog_chain::Request;
-use tidelog_core::{Envelope, PaymentError};
+use tidelog_core::{Envelope, PaymentError, Timestamp};
 use tidelog_listener::grpc::{count, decode};
 
 use crate::{Refusal, api};
@@ -49,12 +49,36 @@ fn check_topic_count(count: usize) -> Result<(), Refusal> {
 }
 
 /// Checks the topics and data that an application gives, and puts them in an envelope.
-pub(crate) fn draft(key: &str, topics: &[String], data: &[u8]) -> Result<Request, Refusal> {
+pub(crate) fn draft(
+    key: &str,
+    topics: &[String],
+    data: &[u8],
+    not_after: Option<Timestamp>,
+) -> Result<Request, Refusal> {
     check_topic_count(topics.len())?;
     if data.is_empty() {
         return Err(Refusal::Invalid("a payment must have at least one byte of data".into()));
     }
-    match Envelope::payment(key.as_bytes(), topics, data) {
+    request(Envelope::payment_by(not_after, key.as_bytes(), topics, data))
+}
+
+/// The request to pay what an earlier outbox has under its key, by the deadline of this `retry`.
+pub(crate) fn redraft(earlier: &Envelope, retry: &Envelope) -> Result<Request, Refusal> {
+    request(Envelope::payment_by(
+        retry.not_after(),
+        earlier.key(),
+        earlier.topics(),
+        &earlier.data(),
+    ))
+}
+
+/// The request to use up `key`, and to pay nothing.
+pub(crate) fn cancellation(key: &[u8]) -> Result<Request, Refusal> {
+    request(Envelope::cancellation(key))
+}
+
+fn request(envelope: Result<Envelope, PaymentError>) -> Result<Request, Refusal> {
+    match envelope {
         Ok(envelope) => Ok(Request::new(envelope)),
         Err(PaymentError::Size(_)) => Err(Refusal::TooLarge),
         Err(error) => Err(Refusal::Invalid(error.to_string())),
@@ -62,6 +86,7 @@ pub(crate) fn draft(key: &str, topics: &[String], data: &[u8]) -> Result<Request
 }
 
 /// Whether what is true of `earlier` answers `retry` too: it has the same data, and every topic of the retry.
+/// Their deadlines may differ, and the first to be ordered holds.
 pub(crate) fn repeats(retry: &Envelope, earlier: &Envelope) -> bool {
     retry.data() == earlier.data()
         && retry.topics().all(|topic| earlier.topics().any(|it| it == topic))

@@ -51,5 +51,5 @@ pub use self::error::{Denial, Error, UnusablePem};
 pub use self::messages::Messages;
 pub use self::metrics::PortMetrics;
 pub use self::pace::{Pace, Stalled};
-pub use self::problem::problem;
+pub use self::problem::{problem, problem_with};
 pub use self::tls::Tls;

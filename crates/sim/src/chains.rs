@@ -282,7 +282,7 @@ impl Chains {
     pub fn on_link(&mut self, account: Account, link: &Link) {
         self.answered.extend(link.keys.iter().map(|it| {
             let position = Position { slot: link.proof.slot, index: it.index };
-            (account, it.key, position, it.content.map(|content| content.0))
+            (account, it.key, position, it.verdict.content().map(|content| content.0))
         }));
     }
 

@@ -3,14 +3,15 @@
 from .client import Client
 from .cluster import Cluster
 from .entries import Counted
-from .envelopes import SignedPayment
+from .envelopes import Cancellation, SignedPayment
 from .errors import Expired, LaterEpoch, Refused, RetiredKeys, UnknownPayer, Unproven
 from .gateway import Gateway, Paid, Status
-from .proofs import Entry, Saved, verify, verify_payment
+from .proofs import Entry, Saved, verify, verify_cancellation, verify_payment
 from .statements import Statement, verify_statement
 from .unsigned import UnsignedPayment
 
 __all__ = [
+    "Cancellation",
     "Client",
     "Cluster",
     "Counted",
@@ -29,6 +30,7 @@ __all__ = [
     "UnknownPayer",
     "Unproven",
     "verify",
+    "verify_cancellation",
     "verify_payment",
     "verify_statement",
 ]

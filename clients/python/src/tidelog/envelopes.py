@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from datetime import datetime
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from .times import LAST_MILLIS, SlotTime
 
@@ -74,6 +74,16 @@ class SignedPayment:
     data: bytes
     account: int = field(kw_only=True)
     not_after: datetime | None = field(default=None, kw_only=True)
+
+
+@dataclass(frozen=True, slots=True)
+class Cancellation:
+    """A `key` that has been used up in an `account` of the `payer`, and has paid nothing."""
+
+    payer: str
+    account: int
+    key: bytes
+    reason: Literal["late", "cancellation"]
 
 
 def key_topics_and_data(

@@ -1,5 +1,7 @@
 """What can go wrong, besides the built-in `TimeoutError`."""
 
+from typing import Any, Literal
+
 # Longer than any honest reason.
 REASON_CHARACTERS = 1000
 
@@ -38,4 +40,10 @@ class Refused(Exception):
 
 
 class Expired(Refused):
-    """The payment is cancelled, and will never count. It is safe to pay under a new key."""
+    """The payment will never count. It is safe to pay under a new key.
+
+    Its `reason` is "late" or "cancellation", and `verify_cancellation` checks its `receipt`.
+    """
+
+    reason: Literal["late", "cancellation"] = "cancellation"
+    receipt: dict[str, Any] | None = None

@@ -12,7 +12,7 @@ from urllib.parse import quote, urlencode
 from .cluster import Cluster
 from .entries import Counted
 from .envelopes import Envelope, SignedPayment
-from .errors import Expired, Refused
+from .errors import Refused
 from .port import PAUSE_SECONDS, Port
 from .times import Time, in_rfc_3339
 from .unsigned import UnsignedPayment
@@ -43,23 +43,53 @@ def _one_topic(topic: object) -> str | bytes:
     return topic
 
 
+def _times(answer: Json) -> dict[str, datetime | None]:
+    """The `time` and the `not_after` of an answer."""
+    return {
+        name: datetime.fromisoformat(answer[name]) if name in answer else None
+        for name in ["time", "not_after"]
+    }
+
+
 @dataclass(frozen=True)
 class Paid:
-    """The position of a payment that counts, and the receipt to hand to its payee."""
+    """The position of a payment that counts, and the receipt to hand to its payee.
+
+    `time` is that of its block, and `not_after` is the deadline that it has kept, if it had one.
+    """
 
     slot: int
     index: int
     receipt: Json = field(repr=False)
+    time: datetime | None = field(default=None, kw_only=True, compare=False)
+    not_after: datetime | None = field(default=None, kw_only=True, compare=False)
 
 
 @dataclass(frozen=True)
 class Status:
-    """What has become of a payment. Only a saved one has a position and a receipt."""
+    """What has become of a payment.
+
+    Only a saved one has a position, and only a cancelled one a `reason`. Both have a receipt, whose
+    `time` and `not_after` are as in `Paid`.
+    """
 
     state: Literal["pending", "saved", "cancelled"]
     slot: int | None = None
     index: int | None = None
     receipt: Json | None = field(default=None, repr=False)
+    reason: Literal["late", "cancellation"] | None = None
+    time: datetime | None = field(default=None, kw_only=True, compare=False)
+    not_after: datetime | None = field(default=None, kw_only=True, compare=False)
+
+
+def _status(answer: Any) -> Status:
+    slot, index, receipt, reason = map(answer.get, ["slot", "index", "receipt", "reason"])
+    return Status(answer["state"], slot, index, receipt, reason, **_times(answer))
+
+
+def _path_of(key: str) -> str:
+    """A proxy may rewrite a path, but passes a query on as it is."""
+    return f"/v1/transactions?key={quote(key, safe='')}"
 
 
 class Gateway:
@@ -83,11 +113,16 @@ class Gateway:
         address = address if "://" in address else f"{'https' if tls else 'http'}://{address}"
         self._port, self._timeout = Port(address, token, tls, timeout), timeout
 
-    def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
+    def pay(
+        self, key: str, data: bytes, *, topics: Iterable[str] = (), not_after: Time | None = None
+    ) -> Paid:
         """Waits until the payment is saved. Calling this again with the same key is safe.
 
         That holds for the retention that the charter states, which is 24 hours by default.
-        It raises `Expired` if the gateway has cancelled it, and `Refused` with the status 422 if the key
+        With `not_after` it counts by that time or never. A retry with another deadline, or with none,
+        is the same payment, and the first to be ordered holds.
+
+        It raises `Expired` if it was late or is cancelled, and `Refused` with the status 422 if the key
         was used for other data, or without one of these topics. A key has 1 to 255 bytes in UTF-8, no
         ASCII control character, and no space at either end. Any other is refused with the status 400.
         """
@@ -102,25 +137,25 @@ class Gateway:
         path = "/v1/transactions?" + urlencode([("topic", _one_topic(topic)) for topic in topics])
 
         def paid(answer: Any) -> Paid:
-            return Paid(answer["slot"], answer["index"], answer["receipt"])
+            return Paid(answer["slot"], answer["index"], answer["receipt"], **_times(answer))
 
         headers = {"Idempotency-Key": _in_header(key).decode("latin-1")}
-        try:
-            return self._port.ask(path.rstrip("?"), paid, data, headers, key=key)
-        except Refused as refusal:
-            if refusal.status == 410:
-                raise Expired(refusal.status, refusal.detail) from None
-            raise
+        if (deadline := in_rfc_3339(not_after)) is not None:
+            headers["Tidelog-Not-After"] = deadline
+        return self._port.ask(path.rstrip("?"), paid, data, headers, key=key)
+
+    def cancel(self, key: str) -> Status:
+        """Cancels `key` unless it is saved, also if the gateway does not know it yet.
+
+        Only the state "cancelled" says that it pays nothing. While the log stands still the state is
+        "pending": the gateway keeps the cancellation, and the payment may still be saved.
+        """
+        return self._port.ask(_path_of(key), _status, key=key, method="DELETE")
 
     def status(self, key: str) -> Status | None:
         """What has become of the payment with `key`, or None if the gateway knows no such key."""
-
-        def status(answer: Any) -> Status:
-            return Status(answer["state"], *map(answer.get, ["slot", "index", "receipt"]))
-
         try:
-            # A proxy may rewrite a path, but passes a query on as it is.
-            return self._port.ask(f"/v1/transactions?key={quote(key, safe='')}", status, key=key)
+            return self._port.ask(_path_of(key), _status, key=key)
         except Refused as refusal:
             if refusal.status == 404:
                 return None
@@ -223,10 +258,7 @@ class Gateway:
 
         def entry(it: Json) -> Counted:
             data, payment = b64decode(it["data"]), None
-            agreed, not_after = (
-                datetime.fromisoformat(it[name]) if name in it else None
-                for name in ["time", "not_after"]
-            )
+            agreed, not_after = _times(it).values()
             if "payer" in it:
                 fields = it["payer"], it["key"].encode(), tuple(map(str.encode, it["topics"])), data
                 payment = SignedPayment(*fields, account=it["account"], not_after=not_after)

@@ -19,7 +19,7 @@ from urllib3 import BaseHTTPResponse, PoolManager, ProxyManager, Timeout, make_h
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 from urllib3.util import parse_url
 
-from .errors import Refused, harmless
+from .errors import Expired, Refused, harmless
 from .untrusted import require, untrusted
 
 PAUSE_SECONDS = 0.2
@@ -85,11 +85,14 @@ class Port:
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
         key: str | None = None,
+        method: str | None = None,
     ) -> T:
         """What `read` makes of the JSON at `path`, which must be about `key` if that is given.
 
-        Once a `body` may have arrived, the refusal of a later attempt leaves the outcome unknown.
+        The `method` is POST if there is a `body`, and GET by default. Once any other than a GET may
+        have arrived, the refusal of a later attempt leaves the outcome unknown.
         """
+        method = method or ("GET" if body is None else "POST")
         deadline, trouble, may_have_arrived = time.monotonic() + self._timeout, "none", False
         while time.monotonic() < deadline:
             pause, end = PAUSE_SECONDS, deadline
@@ -97,7 +100,7 @@ class Port:
                 upload = len(body or b"") / THINNEST_BYTES_PER_SECOND
                 end = min(end, time.monotonic() + upload + KEY_SECONDS)
             try:
-                answer, text = self._exchange(path, body, headers or {}, end)
+                answer, text = self._exchange(method, path, body, headers or {}, end)
             except (HTTPError, OSError) as error:
                 trouble = harmless(str(error))
                 may_have_arrived |= not _is_unconnected(error)
@@ -113,7 +116,7 @@ class Port:
                         return read(json.loads(text))
                 refusal = _refusal(answer, text)
                 if not _may_pass(answer):
-                    if body is None or not may_have_arrived or refusal.status in VERDICTS:
+                    if method == "GET" or not may_have_arrived or refusal.status in VERDICTS:
                         raise refusal
                     raise TimeoutError(
                         "an earlier attempt may have been saved, so the outcome is unknown; "
@@ -130,12 +133,17 @@ class Port:
         )
 
     def _exchange(
-        self, path: str, body: bytes | None, headers: Mapping[str, str], deadline: float
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        headers: Mapping[str, str],
+        deadline: float,
     ) -> tuple[BaseHTTPResponse, bytearray]:
         """One attempt. An answer that is still arriving at the `deadline` is waited for."""
         began, text = time.monotonic(), bytearray()
         with self._connections().urlopen(
-            "GET" if body is None else "POST",
+            method,
             self._address + path,
             body=body,
             headers={**self._headers, **headers},
@@ -145,7 +153,7 @@ class Port:
             redirect=False,
             preload_content=False,
         ) as answer:
-            most = MOST_ANSWER_BYTES if answer.status == 200 else MOST_PROBLEM_BYTES
+            most = MOST_ANSWER_BYTES if answer.status in (200, 410) else MOST_PROBLEM_BYTES
             while part := answer.read1(1 << 16, decode_content=False):
                 text += part
                 require(len(text) <= most, "the answer is too long")
@@ -192,10 +200,14 @@ def _is_unconnected(error: Exception) -> bool:
 
 
 def _refusal(answer: BaseHTTPResponse, text: bytearray) -> Refused:
-    detail = answer.reason or ""
+    kind = Expired if answer.status == 410 else Refused
+    refusal = kind(answer.status, answer.reason or "")
     with suppress(LookupError, TypeError, ValueError, RecursionError):
-        detail = str(json.loads(text)["detail"])
-    return Refused(answer.status, detail)
+        problem = json.loads(text)
+        refusal = kind(answer.status, str(problem["detail"]))
+        if isinstance(refusal, Expired):
+            refusal.reason, refusal.receipt = problem["reason"], problem.get("receipt")
+    return refusal
 
 
 def _may_pass(answer: BaseHTTPResponse) -> bool:

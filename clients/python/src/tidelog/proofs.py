@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from .batch import transactions
 from .cluster import Cluster
-from .envelopes import Envelope, SignedPayment
+from .envelopes import Cancellation, Envelope, SignedPayment
 from .errors import Unproven
 from .hashing import ZERO, Branch, join, path_root, whole_branch
 from .kinds import COUNTED, LEGACY, kind_in, meaning
@@ -130,6 +130,21 @@ def verify_payment(
             require(saved.counts, f"the payment is not valid in slot {saved.slot}")
             return unsigned
     raise Unproven("the transaction is plain, and no payment")
+
+
+def verify_cancellation(cluster: Cluster, receipt: Json | str | bytes) -> Cancellation:
+    """The key that a receipt shows to pay nothing, since it was cancelled or its payment was late.
+
+    Raises `Unproven` also for a true receipt of anything else.
+    """
+    saved = verified(cluster, receipt)
+    match meaning(saved.kind, saved.slot_time, saved.data):
+        case Envelope() as envelope if envelope.is_cancellation or not saved.counts:
+            it = signed_payment(cluster, saved.kind, envelope)
+            if envelope.is_cancellation:
+                return Cancellation(it.payer, it.account, it.key, "cancellation")
+            return Cancellation(it.payer, it.account, it.key, "late")
+    raise Unproven("the transaction is no cancellation, and no payment that was late")
 
 
 def signed_payment(cluster: Cluster, kind: int, envelope: Envelope) -> SignedPayment:

@@ -223,11 +223,15 @@ impl Pending {
             let now = Vec::from_iter(now.flat_map(|(_, numbers)| numbers.clone()));
             predecessors.retain(|it| it.end > self.first);
             predecessors.extend(now);
-            let Some(Entry { request, taken_at }) = self.entry(from).cloned() else {
+            let Some(Entry { mut request, taken_at }) = self.entry(from).cloned() else {
                 moved.insert(from, predecessors);
                 continue;
             };
-            let request = if cancelled.contains(&from) { request.cancellation() } else { request };
+            if cancelled.contains(&from) {
+                // No conflict may withdraw a cancellation, so the rest of its list waits in its stead.
+                moved.insert(from, std::mem::take(&mut predecessors));
+                request = request.cancellation();
+            }
             self.take_out([request.key()]);
             let to = self.push(request.clone(), taken_at);
             self.lists.insert(to, predecessors.clone());
@@ -243,7 +247,7 @@ impl Pending {
     pub(super) fn withdraw_behind_conflict(&mut self, records: &[KeyRecord]) {
         let conflict = |record: &KeyRecord| {
             let number = self.number_of(record.key)?;
-            self.get(number)?.differs_from(record.content).then_some(number)
+            self.get(number)?.differs_from(record.verdict).then_some(number)
         };
         let failed = self.lists.with_successors(records.iter().filter_map(conflict).collect());
         self.settle(Vec::from_iter(failed.into_iter().filter_map(|it| Some(self.get(it)?.key()))));

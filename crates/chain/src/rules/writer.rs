@@ -26,7 +26,7 @@ use super::ages::WINDOW;
 use super::lists::Predecessors;
 use super::pending::{Backlog, Pending, Postponed};
 use super::reader::Proven;
-use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip, is_takeover};
+use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip, Verdict, is_takeover};
 
 /// What gRPC's libraries take by default, less a page's own fields. A payee that does not ask for parts gets each
 /// batch in one page, so none is made larger.
@@ -462,14 +462,16 @@ fn keys_of<'a>(
     let (kind, time) = (proof.kind(), proof.block.slot_time());
     let record = |(transaction, index): (&[u8], u32)| {
         let known = own.next();
-        let (envelope, pays) = match Meaning::of(kind, time, &batch.bytes().slice_ref(transaction))?
-        {
-            Meaning::Payment(_, envelope) => (envelope, true),
-            Meaning::Cancellation(_, envelope) | Meaning::Expired(_, envelope) => (envelope, false),
+        let meaning = Meaning::of(kind, time, &batch.bytes().slice_ref(transaction))?;
+        let (envelope, unpaid) = match meaning {
+            Meaning::Payment(_, envelope) => (envelope, None),
+            Meaning::Cancellation(_, envelope) => (envelope, Some(Verdict::Cancelled)),
+            Meaning::Expired(_, envelope) => (envelope, Some(Verdict::Expired)),
             Meaning::Plain | Meaning::Unsigned(_) => return None,
         };
         let request = known.map_or_else(|| Cow::Owned(Request::new(envelope)), Cow::Borrowed);
-        Some(KeyRecord { key: request.key(), index, content: pays.then(|| request.content()) })
+        let verdict = unpaid.unwrap_or(Verdict::Paid(request.content()));
+        Some(KeyRecord { key: request.key(), index, verdict })
     };
     batch.transactions().zip(0..).filter_map(record).collect()
 }

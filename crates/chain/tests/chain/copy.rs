@@ -47,7 +47,7 @@ pub struct Stream {
 pub struct Copy {
     pub config: Config,
     pub payer: Payer,
-    pub index: BTreeMap<KeyHash, (Position, Option<ContentHash>)>,
+    pub index: BTreeMap<KeyHash, (Position, Verdict)>,
     pub streams: BTreeMap<CallId, Stream>,
     pub questions: BTreeMap<CallId, (ValidatorId, Question)>,
     /// All that it has put on the network.
@@ -140,12 +140,12 @@ impl Copy {
         admission
     }
 
-    pub fn outcome(&self, key: &str) -> Option<(Position, Option<ContentHash>)> {
+    pub fn outcome(&self, key: &str) -> Option<(Position, Verdict)> {
         self.index.get(&KeyHash::of(key.as_bytes())).copied()
     }
 
     pub fn is_saved(&self, key: &str) -> bool {
-        self.outcome(key).is_some_and(|(_, content)| content.is_some())
+        self.outcome(key).is_some_and(|(_, verdict)| verdict.content().is_some())
     }
 
     pub fn drain(&mut self) {
@@ -155,9 +155,9 @@ impl Copy {
                 Output::Begin(tip) => self.tip = Some(tip),
                 Output::Link(link) => {
                     assert_eq!(link.proof.before, self.tip.map(|it| it.hash), "a gap");
-                    for KeyRecord { key, index, content } in link.keys {
+                    for KeyRecord { key, index, verdict } in link.keys {
                         let position = Position { slot: link.proof.slot, index };
-                        self.index.entry(key).or_insert((position, content));
+                        self.index.entry(key).or_insert((position, verdict));
                     }
                     self.tip = Some(link.tip);
                 }

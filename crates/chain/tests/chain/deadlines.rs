@@ -1,6 +1,6 @@
 //! Payments with deadlines (rule T7), and keys that are cancelled on request (rule X10).
 
-use tidelog_chain::{Admission, Config, KeyHash, Role};
+use tidelog_chain::{Admission, Config, KeyHash, Role, Verdict};
 use tidelog_core::{Timestamp, ValidatorId};
 
 use crate::copy::{Copy, config, today};
@@ -194,4 +194,20 @@ fn the_rest_of_a_list_stays_behind_an_entry_that_is_cancelled() {
     settle(&mut world, &mut other);
     settle(&mut world, &mut outdated);
     assert!(outdated.is_saved("list/1") && !outdated.index.contains_key(&KeyHash::of(b"list/2")));
+}
+
+#[test]
+fn a_conflict_earlier_in_its_list_does_not_withdraw_a_cancellation() {
+    let (mut world, mut copy) = writer(config(0));
+    let mut other = world.start(config(0));
+    other.pay(world.now, "list/0", "other data");
+    settle(&mut world, &mut other);
+    for key in ["list/0", "list/1", "list/2"] {
+        let Some(Admission::New(number)) = copy.pay(world.now, key, "data") else { panic!() };
+        copy.payer.place_behind(number, Vec::from_iter(std::iter::once(number - 1..number)));
+    }
+    copy.cancel(world.now, "list/1");
+    settle(&mut world, &mut copy);
+    assert_eq!(copy.outcome("list/1").map(|it| it.1), Some(Verdict::Cancelled));
+    assert_eq!(copy.outcome("list/2"), None);
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use tidelog_chain::{Answer, Config, Question, Request};
+use tidelog_chain::{Answer, Config, Question, Request, Verdict};
 use tidelog_core::{CarryEvent, Digest, DropReason, Meaning, SignedBatch};
 
 use crate::copy::{Copy, KEEP, config, today};
@@ -208,13 +208,15 @@ impl Schedule {
     fn check(&self, counts: &mut Counts) {
         let mut records = Vec::new();
         for (position, meaning, _) in self.world.log.meanings() {
-            let (envelope, count, is_paid) = match meaning {
+            let (envelope, count, unpaid) = match meaning {
                 Some(Meaning::Payment(_, it)) if it.not_after().is_some() => {
-                    (it, &mut counts.punctual, true)
+                    (it, &mut counts.punctual, None)
                 }
-                Some(Meaning::Payment(_, it)) => (it, &mut counts.paid, true),
-                Some(Meaning::Cancellation(_, it)) => (it, &mut counts.cancelled, false),
-                Some(Meaning::Expired(_, it)) => (it, &mut counts.expired, false),
+                Some(Meaning::Payment(_, it)) => (it, &mut counts.paid, None),
+                Some(Meaning::Cancellation(_, it)) => {
+                    (it, &mut counts.cancelled, Some(Verdict::Cancelled))
+                }
+                Some(Meaning::Expired(_, it)) => (it, &mut counts.expired, Some(Verdict::Expired)),
                 _ => {
                     counts.meaningless += 1;
                     continue;
@@ -222,7 +224,10 @@ impl Schedule {
             };
             *count += 1;
             let request = Request::new(envelope);
-            records.push((request.key(), (position, is_paid.then(|| request.content()))));
+            records.push((
+                request.key(),
+                (position, unpaid.unwrap_or(Verdict::Paid(request.content()))),
+            ));
         }
         let keys = BTreeSet::from_iter(records.iter().map(|(key, _)| key));
         assert_eq!(keys.len(), records.len(), "a key counts twice");

@@ -133,7 +133,7 @@ fn a_burst_on_a_slow_lane_only_waits() {
     let before = copy.sent.len();
     burst(&world, &mut copy, "burst", 600);
     assert!(world.run_until(&mut copy, is_done) <= 10 * TICK * 202);
-    assert!(copy.index.values().all(|(_, content)| content.is_some()));
+    assert!(copy.index.values().all(|(_, verdict)| verdict.content().is_some()));
     assert_eq!((copy.payer.moves(), copy.sent.len() - before), (0, 201));
 }
 

@@ -57,7 +57,7 @@ pub async fn grpc(app: &App, load: Load) -> Answers {
 /// HTTP/1, with a connection for each unanswered request.
 pub async fn http(app: &App, load: Load) -> Answers {
     let answers = load.requests().map(|(due, mut payments)| {
-        let (Payment { key, data, topics }, app) = (payments.remove(0), app.clone());
+        let (Payment { key, data, topics, .. }, app) = (payments.remove(0), app.clone());
         tokio::spawn(async move {
             let request = app.post(&key, &format!("?topic={}", topics[0]), data);
             let body = request.send().await.unwrap().error_for_status().unwrap().bytes().await;

@@ -267,8 +267,15 @@ impl Call {
                 let (sender, requests) = unbounded();
                 self.unanswered.iter().for_each(|it| drop(sender.unbounded_send(it.clone())));
                 let (mut stub, requests) = (gateway.stub.clone(), gateway.request(requests));
-                let open =
-                    async move { stub.submit_in_order(requests).await.map(Response::into_inner) };
+                // A list takes no deadlines, and a payment that has one is sent by itself.
+                let is_list = self.unanswered[0].payments.iter().all(|it| it.not_after_ms == 0);
+                let open = async move {
+                    let call = match is_list {
+                        true => stub.submit_in_order(requests).await,
+                        false => stub.submit(requests).await,
+                    };
+                    call.map(Response::into_inner)
+                };
                 closed.insert((sender, stream::once(open).try_flatten().boxed()))
             }
         };

@@ -63,6 +63,15 @@ impl Output {
         self.flush()
     }
 
+    /// Reports that the only payment never counts. The file of receipts has only those that do.
+    pub fn never(mut self, reason: &str, receipt: Option<Receipt>) -> Result<()> {
+        if self.json {
+            let line = json!({"cancelled": true, "reason": reason, "receipt": receipt});
+            writeln!(self.lines, "{line}")?;
+        }
+        self.flush()
+    }
+
     /// Reports that the line with this `number`, counted among those that are not blank, is saved.
     pub fn saved(
         &mut self,

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_client::check_key;
-use tidelog_core::{Cluster, Envelope, Meaning, Position, Receipt, Slot};
-use tidelog_gateway::api::{Outcome, Payment, State};
+use tidelog_core::{Cluster, Envelope, Meaning, Position, Receipt, Slot, Timestamp};
+use tidelog_gateway::api::{Outcome, Payment, Reason, State};
 use tokio::sync::Mutex;
 
 use super::earlier_keys::EarlierKeys;
@@ -41,8 +41,17 @@ pub struct Terms {
     /// Make it a payment that `read --topic T` finds; up to 8 times. Without --key, each run is a new one
     #[arg(long = "topic", value_name = "T")]
     topics: Vec<String>,
+    /// Make it count by this time or never, as in 2027-01-09T23:14:12.000Z. If the same key is sent with
+    /// another deadline, the first to be ordered holds
+    #[arg(long, value_name = "TIME", requires = "key", conflicts_with = "lines", value_parser = deadline)]
+    not_after: Option<Timestamp>,
     #[command(flatten)]
     address: Address,
+}
+
+fn deadline(text: &str) -> Result<Timestamp> {
+    let time = Timestamp::parse_deadline(text).ok().and_then(Timestamp::known);
+    time.context("write a time after 1970 in RFC 3339, with its seconds and its zone")
 }
 
 impl Terms {
@@ -66,11 +75,12 @@ pub(super) struct Payer {
     /// Whether the user chose the key, and so may have run this command before.
     is_repeatable: bool,
     topics: Vec<String>,
+    not_after: Option<Timestamp>,
 }
 
 impl Payer {
     pub fn new(terms: Terms, cluster: Cluster, timeout: Duration) -> Result<Self> {
-        let Terms { key, topics, address } = terms;
+        let Terms { key, topics, not_after, address } = terms;
         Ok(Self {
             gateway: Gateway::new(address, &cluster, timeout)?,
             earlier: EarlierKeys::load(cluster.committee.id())?,
@@ -78,6 +88,7 @@ impl Payer {
             key: key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
             cluster: Mutex::new(cluster),
             topics,
+            not_after,
         })
     }
 
@@ -97,10 +108,7 @@ impl Payer {
         submissions.push(vec![self.request(&envelope)]);
         let outcomes = submissions.next(&self.gateway).await.map_err(|it| self.in_doubt(it))?;
         let Some(position) = position(&envelope, &outcomes[0])? else {
-            bail!(
-                "the key {} is cancelled, and will never count\nremedy: pay under a new --key",
-                self.key
-            )
+            return self.report_cancelled(&outcomes[0], output).await;
         };
         let receipt = self.receipt(&envelope, position).await?;
         let cluster = self.cluster.lock().await;
@@ -110,8 +118,29 @@ impl Payer {
                 && let Some(payer) = cluster.payers().name(account)
             {
                 describe(payer, account, &paid, line);
+                receipt.time().inspect(|time| line["time"] = time.to_string().into());
             }
         })
+    }
+
+    /// Fails with the reason why the only payment never counts, once its receipt has proven that.
+    async fn report_cancelled(&self, outcome: &Outcome, output: Output) -> Result<()> {
+        let (reason, why) = match outcome.reason() {
+            Reason::Late => ("late", "has missed its deadline"),
+            _ => ("cancellation", "is cancelled"),
+        };
+        let fetch = async {
+            let receipt = self.verified_receipt(&self.key).await?;
+            let is_unpaid = |it: &Receipt| {
+                matches!(it.meaning(), Ok(Meaning::Cancellation(..) | Meaning::Expired(..)))
+            };
+            ensure!(receipt.as_ref().is_none_or(is_unpaid), "its receipt is that of a payment");
+            Ok(receipt)
+        };
+        let receipt =
+            fetch.await.context("the gateway says it is cancelled, but gives no receipt")?;
+        output.never(reason, receipt)?;
+        bail!("the key {} {why}, and will never count\nremedy: pay under a new --key", self.key)
     }
 
     async fn pay_lines(&self, mut groups: Groups, output: &mut Output) -> Result<()> {
@@ -213,20 +242,22 @@ impl Payer {
     fn envelope(&self, key: &str, data: &[u8]) -> Result<Envelope> {
         self.earlier.refuse(key)?;
         check_key(key)?;
-        Ok(Envelope::payment(key.as_bytes(), &self.topics, data)?)
+        Ok(Envelope::payment_by(self.not_after, key.as_bytes(), &self.topics, data)?)
     }
 
     fn request(&self, envelope: &Envelope) -> Payment {
-        Payment { key: key(envelope).into(), data: envelope.data(), topics: self.topics.clone() }
+        Payment {
+            key: key(envelope).into(),
+            data: envelope.data(),
+            topics: self.topics.clone(),
+            not_after_ms: envelope.not_after().map_or(0, Timestamp::millis),
+        }
     }
 
     /// The verified receipt of a payment that the gateway has called saved.
     async fn receipt(&self, envelope: &Envelope, position: Position) -> Result<Receipt> {
         let fetch = async {
-            let found =
-                self.gateway.look_up(key(envelope)).await?.context("it does not know the key")?;
-            let receipt: Receipt = serde_json::from_str(&found.receipt)?;
-            self.verify(&receipt).await.context("is it a gateway of this --cluster?")?;
+            let receipt = self.verified_receipt(key(envelope)).await?.context("it has none")?;
             ensure!(pays(&receipt, envelope), "its receipt is for another payment");
             ensure!(receipt.position() == position, "its receipt is for another position");
             Ok(receipt)
@@ -234,6 +265,17 @@ impl Payer {
         fetch.await.with_context(|| {
             format!("the gateway says it is saved at {position}, but gives no receipt")
         })
+    }
+
+    /// The gateway's receipt for `key`. A key that an earlier release has cancelled has none.
+    async fn verified_receipt(&self, key: &str) -> Result<Option<Receipt>> {
+        let found = self.gateway.look_up(key).await?.context("it does not know the key")?;
+        if found.receipt.is_empty() {
+            return Ok(None);
+        }
+        let receipt: Receipt = serde_json::from_str(&found.receipt)?;
+        self.verify(&receipt).await.context("is it a gateway of this --cluster?")?;
+        Ok(Some(receipt))
     }
 
     async fn verify(&self, receipt: &Receipt) -> Result<()> {

@@ -56,7 +56,8 @@ pub struct Offered {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fit {
     Same,
-    FewerTopics,
+    /// It is the same payment, with fewer topics or another deadline.
+    Retry,
     Other,
 }
 
@@ -65,7 +66,7 @@ impl Fit {
         if pending.content() == request.content() {
             Self::Same
         } else if repeats(request.envelope(), pending.envelope()) {
-            Self::FewerTopics
+            Self::Retry
         } else {
             Self::Other
         }

@@ -55,7 +55,8 @@ impl Handle {
         Ok(Self { messages, condition })
     }
 
-    /// Takes those of `requests` that have new keys. It takes none if it says that it is busy or starting.
+    /// Takes those of `requests` that have new keys, and puts a cancellation in the place of a pending payment.
+    /// It takes none if it says that it is busy or starting.
     /// When they came, the history was whole and had been `read_until` that slot.
     pub async fn offer(
         &self,

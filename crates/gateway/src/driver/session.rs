@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use humantime::format_duration;
 use tidelog_chain::{
-    Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Stated,
+    Admission, CallId, Config, KeyHash, Link, Number, Output, Payer, Pending, Postponed, Request,
+    Role, Stated, Verdict,
 };
 use tidelog_client::{Chains, Client};
-use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId};
+use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId, Verifier};
 use tidelog_store::Disk;
 use tokio::sync::{mpsc, watch};
 
@@ -277,8 +278,14 @@ impl Session {
         let absent_at = self.folder.tip().map_or(Digest::ZERO, |tip| tip.hash);
         let (mut answers, mut waiters, mut taken, mut contested) =
             (Vec::with_capacity(requests.len()), Vec::new(), 0, 0);
+        let checks_times = self.client.cluster().charter().signers().rules().leader_views > 0;
         sequence.iter().for_each(|it| it.forget_settled(self.payer.pending()));
         for (place, request) in requests.iter().enumerate() {
+            if request.envelope().is_cancellation() {
+                let postponed = self.payer.handle_cancellation(now, request.key());
+                let numbers = postponed.into_iter().map(|it| self.store_again(it)).collect();
+                self.waiting.renumber(&numbers);
+            }
             if self.payer.pending().number_of(request.key()).is_none() {
                 let answer = match (self.look_up(request.key())?, &obstacle) {
                     (Ok(None), _) if sequence.as_ref().is_some_and(Sequence::is_stopped) => {
@@ -293,11 +300,16 @@ impl Session {
                         let why = "the gateway has read the log while this request waited";
                         return Ok(Err(Refusal::Interrupted(why.into())));
                     }
+                    (Ok(None), None)
+                        if !checks_times && request.envelope().not_after().is_some() =>
+                    {
+                        Some(Err(Refusal::NoDeadlines))
+                    }
                     (Ok(None), obstacle) => obstacle.clone().map(Err),
                     (found, _) => found.transpose(),
                 };
                 if let Some(answer) = answer {
-                    let is_own = matches!(answer, Ok(Known::Settled(it)) if !request.differs_from(it.content));
+                    let is_own = matches!(answer, Ok(Known::Settled(it)) if !request.differs_from(it.verdict));
                     sequence.iter().filter(|_| !is_own).for_each(Sequence::stop);
                     answers.push(answer.map_err(Box::new));
                     continue;
@@ -320,14 +332,21 @@ impl Session {
             sequence.iter().for_each(|it| it.push(number));
             let pending = self.payer.pending().get(number).expect("it is pending");
             let fit = Fit::of(request, pending);
-            if fit == Fit::Other {
+            // A payment with a deadline may be signed again, and would then count behind the list.
+            if fit == Fit::Other || pending.envelope().not_after().is_some() {
                 sequence.iter().for_each(Sequence::stop);
-                contested += 1;
             }
+            contested += usize::from(fit == Fit::Other && !pending.envelope().is_cancellation());
             waiters.push(Waiter { place, number, pending: pending.clone(), fit });
             answers.push(Ok(Known::Pending));
         }
         Ok(Ok(Offered { answers, taken, contested, settled: self.waiting.add(waiters, sequence) }))
+    }
+
+    /// Returns the key's former number and its new one.
+    fn store_again(&mut self, key: Postponed) -> (Number, Number) {
+        self.folder.take(&key.request, key.predecessors);
+        (key.from, key.to)
     }
 
     fn status(&mut self, key: KeyHash) -> Result<Result<Option<Known>, Refusal>, Error> {
@@ -374,10 +393,7 @@ impl Session {
                     records.extend(self.folder.push(running, *link)?);
                 }
                 Output::Signed(signing) => self.folder.sign(*signing),
-                Output::Postponed(key) => {
-                    self.folder.take(&key.request, key.predecessors);
-                    postponed.insert(key.from, key.to);
-                }
+                Output::Postponed(key) => postponed.extend([self.store_again(*key)]),
                 Output::Act(action) => actions.push(action),
             }
         }
@@ -451,11 +467,13 @@ impl Session {
     }
 
     fn count(&self, link: &Link) {
-        let Metrics { saved, cancelled, takeovers, batches_read, .. } = &self.metrics;
+        let Metrics { saved, cancelled, expired, takeovers, batches_read, .. } = &self.metrics;
         if link.tip.is_own {
-            let paid = link.keys.iter().filter(|it| it.content.is_some()).count();
+            let paid = link.keys.iter().filter(|it| it.verdict.content().is_some()).count();
+            let late = link.keys.iter().filter(|it| it.verdict == Verdict::Expired).count();
             saved.inc_by(paid as u64);
-            cancelled.inc_by((link.keys.len() - paid) as u64);
+            expired.inc_by(late as u64);
+            cancelled.inc_by((link.keys.len() - paid - late) as u64);
             takeovers.inc_by(link.is_takeover().into());
         } else {
             // A takeover of its own from before a restart looks like another's, and is no download.

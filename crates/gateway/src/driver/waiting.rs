@@ -73,7 +73,7 @@ impl Waiting {
                     Some((_, record)) => Some(record),
                     None => folder.get(request.key())?,
                 };
-                let differs = record.is_none_or(|it| request.differs_from(it.content));
+                let differs = record.is_none_or(|it| request.differs_from(it.verdict));
                 group.sequence.iter().filter(|_| differs).for_each(Sequence::stop);
                 group.settled.push(Settled {
                     place,

@@ -480,9 +480,9 @@ impl StoredLink {
     }
 
     fn entries(&self, segment: u32, offset: u64) -> impl Iterator<Item = Entry> {
-        self.keys.iter().map(move |&KeyRecord { key, index, content }| {
+        self.keys.iter().map(move |&KeyRecord { key, index, verdict }| {
             let position = Position { slot: self.proof.slot, index };
-            (key, Record { position, content, place: (segment, offset as u32) })
+            (key, Record { position, verdict, place: (segment, offset as u32) })
         })
     }
 }

@@ -198,7 +198,7 @@ impl Folder {
         for (number, request) in std::mem::take(&mut backlog.requests) {
             match folder.get(request.key())? {
                 Some(record) => {
-                    conflicts.extend(request.differs_from(record.content).then_some(number))
+                    conflicts.extend(request.differs_from(record.verdict).then_some(number))
                 }
                 None => backlog.requests.push((number, request)),
             }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{ContentHash, KeyHash};
+use tidelog_chain::{ContentHash, KeyHash, Verdict};
 use tidelog_core::{Digest, Position, Slot, codec};
 
 use super::frames::{Files, checksum, parse_number};
@@ -28,15 +28,17 @@ const PAGE_BLOCKS: u64 = ((BODY_BYTES - FILTER_HEAD_BYTES) / BLOCK_BYTES) as u64
 const BLOCK_KEYS: u64 = 16;
 /// How many pages are read or written at once, when a whole run is.
 const BULK_PAGES: u64 = 256;
+/// The bits of an entry's index that say why its key has paid nothing. No batch has so many keys.
 const CANCELLED: u32 = 1 << 31;
+const EXPIRED: u32 = 1 << 30;
 
 /// What has become of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record {
     /// Where its envelope counts.
     pub position: Position,
-    /// What it has paid, or `None` if it was cancelled.
-    pub content: Option<ContentHash>,
+    /// How it was used up.
+    pub verdict: Verdict,
     /// The segment and the offset of its link.
     pub(super) place: (u32, u32),
 }
@@ -240,11 +242,16 @@ fn scale(fraction: u64, whole: u64) -> u64 {
     ((u128::from(fraction) * u128::from(whole)) >> 64) as u64
 }
 
-fn encode_entry(key: KeyHash, Record { position, content, place }: Record, mut bytes: &mut [u8]) {
+fn encode_entry(key: KeyHash, Record { position, verdict, place }: Record, mut bytes: &mut [u8]) {
+    let (content, flag) = match verdict {
+        Verdict::Paid(content) => (content.0, 0),
+        Verdict::Cancelled => ([0; 16], CANCELLED),
+        Verdict::Expired => ([0; 16], EXPIRED),
+    };
     bytes.put_slice(&key.0);
-    bytes.put_slice(&content.map_or([0; 16], |it| it.0));
+    bytes.put_slice(&content);
     bytes.put_u64(position.slot.0);
-    bytes.put_u32(position.index | if content.is_none() { CANCELLED } else { 0 });
+    bytes.put_u32(position.index | flag);
     bytes.put_u32(place.0);
     bytes.put_u32(place.1);
 }
@@ -253,10 +260,15 @@ fn decode_entry(bytes: &[u8; ENTRY_BYTES]) -> Entry {
     let mut bytes = &bytes[..];
     let [key, content] = [(); 2].map(|()| bytes.get_u128().to_be_bytes());
     let (slot, index) = (Slot(bytes.get_u64()), bytes.get_u32());
-    let content = (index & CANCELLED == 0).then_some(ContentHash(content));
+    let flags = index & (CANCELLED | EXPIRED);
+    let verdict = match flags {
+        0 => Verdict::Paid(ContentHash(content)),
+        EXPIRED => Verdict::Expired,
+        _ => Verdict::Cancelled,
+    };
     let (position, place) =
-        (Position { slot, index: index & !CANCELLED }, (bytes.get_u32(), bytes.get_u32()));
-    (KeyHash(key), Record { position, content, place })
+        (Position { slot, index: index & !flags }, (bytes.get_u32(), bytes.get_u32()));
+    (KeyHash(key), Record { position, verdict, place })
 }
 
 /// Writes consecutive pages of a run.

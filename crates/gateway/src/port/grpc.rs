@@ -33,7 +33,7 @@ use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::api::{self, DESCRIPTORS};
 use crate::driver::Sequence;
-use crate::payments::{Outcome, Status};
+use crate::payments::Status;
 use crate::reads::{self, Cursor, Page};
 use crate::rights::Right;
 
@@ -57,6 +57,7 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
             post(|shared, permit, call| submit(shared, permit, call, Some(Sequence::default()))),
         )
         .route(&method("GetTransaction"), post(get_transaction))
+        .route(&method("CancelTransaction"), post(cancel_transaction))
         .route(&method("GetHandovers"), post(get_handovers))
         .route(&method("Read"), post(read))
         .route(&method("{*other}"), post(async || Failed(Refusal::Method)))
@@ -76,16 +77,21 @@ async fn submit(
     sequence: Option<Sequence>,
 ) -> Result<Response, Failed> {
     require(&permit, Right::Pay)?;
+    check_cluster(&shared, &call)?;
+    let place = permit.role().streams.try_charge(1).ok_or(Refusal::Busy)?;
+    Ok(respond(intake::respond_to(call.into_body(), shared.payments()?.clone(), place, sequence)))
+}
+
+fn check_cluster(shared: &Shared, call: &Request) -> Result<(), Refusal> {
     let own = shared.cluster_id().to_string();
     if call.headers().get_all(api::CLUSTER_METADATA).iter().any(|meant| *meant != own) {
         let problem = format!(
             "these payments are meant for another cluster than this gateway's, which is {own}; \
              send them to a gateway of that cluster"
         );
-        return Err(Refusal::Invalid(problem).into());
+        return Err(Refusal::Invalid(problem));
     }
-    let place = permit.role().streams.try_charge(1).ok_or(Refusal::Busy)?;
-    Ok(respond(intake::respond_to(call.into_body(), shared.payments()?.clone(), place, sequence)))
+    Ok(())
 }
 
 async fn get_transaction(
@@ -95,16 +101,34 @@ async fn get_transaction(
 ) -> Result<Response, Failed> {
     require(&permit, Right::Pay)?;
     let api::TransactionRequest { key } = only_message(permit.messages(body)).await?;
-    let (outcome, receipt) = match shared.payments()?.status(&key).await? {
-        Status::Pending => (without_position(api::State::Pending, String::new()), String::new()),
-        Status::Cancelled => (Outcome::Cancelled.into(), String::new()),
-        Status::Saved(receipt) => {
-            check_room_for_receipt(&permit, &receipt)?;
-            let json = serde_json::to_string(&receipt).expect("a receipt can be JSON");
-            (Outcome::Saved(receipt.position(), None).into(), json)
-        }
+    transaction(&permit, &shared.payments()?.status(&key).await?)
+}
+
+async fn cancel_transaction(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    call: Request,
+) -> Result<Response, Failed> {
+    require(&permit, Right::Pay)?;
+    check_cluster(&shared, &call)?;
+    let api::TransactionRequest { key } = only_message(permit.messages(call.into_body())).await?;
+    transaction(&permit, &shared.payments()?.cancel(&key).await?)
+}
+
+fn transaction(permit: &Permit, status: &Status) -> Result<Response, Failed> {
+    status.receipt().map_or(Ok(()), |it| check_room_for_receipt(permit, it))?;
+    let outcome = match status {
+        Status::Pending => without_position(api::State::Pending, String::new()),
+        Status::Saved(receipt) => intake::saved(receipt.position(), false),
+        Status::Cancelled(reason, _) => intake::cancelled(*reason),
     };
-    Ok(respond_with(api::Transaction { outcome: Some(outcome), receipt }))
+    let json = |receipt| serde_json::to_string(receipt).expect("a receipt can be JSON");
+    Ok(respond_with(api::Transaction {
+        outcome: Some(outcome),
+        receipt: status.receipt().map(json).unwrap_or_default(),
+        time: status.time().unwrap_or_default(),
+        not_after: status.not_after().unwrap_or_default(),
+    }))
 }
 
 async fn get_handovers(

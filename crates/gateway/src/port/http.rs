@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, State};
-use axum::http::{HeaderMap, Uri, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Json};
@@ -15,8 +15,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
+use serde_json::{Value, json};
 use tidelog_client::Select;
-use tidelog_core::{Receipt, Slot, Timestamp};
+use tidelog_core::{Position, Receipt, Slot, Timestamp};
+use tidelog_listener::problem_with;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::listener::{Permit, require};
@@ -24,7 +26,7 @@ use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::key_header::idempotency_key;
-use crate::payments::{Status, Wait};
+use crate::payments::{Reason, Status, Wait};
 use crate::reads::{self, Page};
 use crate::rights::Right;
 
@@ -35,13 +37,14 @@ const SEARCH_TIME: Duration = Duration::from_secs(10);
 const DEFAULT_LIMIT: u64 = 1000;
 /// The header in which an answer names its key, with all but the unreserved characters of RFC 3986 percent-encoded.
 const KEY_HEADER: &str = "tidelog-key";
+const DEADLINE_HEADER: &str = "tidelog-not-after";
 const ENCODED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const OPENAPI: &str = include_str!("../../openapi.json");
 
 fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 8] {
     [
-        ("/v1/transactions", post(submit).get(transaction_in_query)),
-        ("/v1/transactions/{*key}", get(transaction_in_path)),
+        ("/v1/transactions", post(submit).get(transaction_in_query).delete(transaction_in_query)),
+        ("/v1/transactions/{*key}", get(transaction_in_path).delete(transaction_in_path)),
         ("/v1/log", get(read)),
         ("/v1/handovers", get(handovers)),
         ("/livez", get(async || "alive\n")),
@@ -52,34 +55,45 @@ fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 8] {
 }
 
 pub fn routes(shared: Arc<Shared>) -> axum::Router {
+    let lost = async || lost_key();
     described_routes()
         .into_iter()
         .fold(axum::Router::new(), |all, (path, route)| all.route(path, route))
-        .route("/v1/transactions/", get(async || lost_key()))
-        .route("/v1/", get(async || lost_key()))
+        .route("/v1/transactions/", get(lost).delete(lost))
+        .route("/v1/", get(lost).delete(lost))
         .method_not_allowed_fallback(async || Refusal::Method)
         .with_state(shared)
 }
 
+/// What has become of a key.
 #[derive(Serialize)]
-struct Saved {
-    slot: Slot,
-    index: u32,
-    receipt: Box<Receipt>,
+struct Transaction<'a> {
+    /// The answer to a payment that is saved has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state: Option<&'static str>,
+    #[serde(flatten)]
+    position: Option<Position>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<Reason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    not_after: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    receipt: Option<&'a Receipt>,
 }
 
-impl From<Box<Receipt>> for Saved {
-    fn from(receipt: Box<Receipt>) -> Self {
-        Self { slot: receipt.slot, index: receipt.index, receipt }
+impl<'a> Transaction<'a> {
+    fn new(permit: &Permit, status: &'a Status) -> Result<Self, Refusal> {
+        let (state, position, reason) = match status {
+            Status::Pending => ("pending", None, None),
+            Status::Saved(receipt) => ("saved", Some(receipt.position()), None),
+            Status::Cancelled(reason, _) => ("cancelled", None, Some(*reason)),
+        };
+        let (time, not_after, receipt) = (status.time(), status.not_after(), status.receipt());
+        receipt.map_or(Ok(()), |it| check_room_for_receipt(permit, it))?;
+        Ok(Self { state: Some(state), position, reason, time, not_after, receipt })
     }
-}
-
-#[derive(Serialize)]
-#[serde(tag = "state", rename_all = "lowercase")]
-enum Transaction {
-    Pending,
-    Saved(Saved),
-    Cancelled,
 }
 
 #[derive(Serialize)]
@@ -124,24 +138,37 @@ async fn submit(
     let payments = shared.payments()?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
     let topics = Parameters::new(query, &["topic"])?.all("topic");
-    let draft = payments.draft(&key, &topics, &data)?;
+    let draft = payments.draft(&key, &topics, &data, not_after(&headers)?)?;
     drop((data, headers));
 
     let pay = async {
         let accepted = payments.accept(vec![draft], Wait::Briefly, None).await?;
         drop(room);
         let outcome = payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
-        match payments.status_after(&key, outcome).await? {
-            Status::Saved(receipt) => {
-                // It is paid, so the refusal must not say that nothing was done.
-                check_room_for_receipt(&permit, &receipt).map_err(|_| Refusal::Timeout)?;
-                Ok(Json(Saved::from(receipt)))
-            }
-            Status::Cancelled => Err(Refusal::Cancelled),
+        let status = payments.status_after(&key, outcome).await?;
+        // It has its outcome, so the refusal must not say that nothing was done.
+        let answer = Transaction::new(&permit, &status).map_err(|_| Refusal::Timeout)?;
+        match status {
             Status::Pending => Err(Refusal::Timeout),
+            Status::Saved(_) => Ok(Json(Transaction { state: None, ..answer }).into_response()),
+            Status::Cancelled(reason, _) => {
+                let Value::Object(members) = json!(answer) else { unreachable!("it has fields") };
+                Ok(problem_with(StatusCode::GONE, reason.detail(), members))
+            }
         }
     };
     Ok(about(&key, timeout(TIMEOUT, pay).await.unwrap_or(Err(Refusal::Timeout))))
+}
+
+/// The deadline of the payment that has these `headers`, if it has one.
+fn not_after(headers: &HeaderMap) -> Result<Option<Timestamp>, Refusal> {
+    let mut values = headers.get_all(DEADLINE_HEADER).iter();
+    let Some(value) = values.next() else { return Ok(None) };
+    let text = value.to_str().ok().filter(|_| values.next().is_none());
+    let problem = "`Tidelog-Not-After` must be one time in RFC 3339, with its seconds and its zone, \
+                   as in 2027-01-09T23:14:12.000Z";
+    let time = text.and_then(|it| Timestamp::parse_deadline(it).ok());
+    time.map(Some).ok_or_else(|| Refusal::Invalid(problem.into()))
 }
 
 /// Names the `key` in its `answer`, so that a client can tell that from another server's, and from one about a key
@@ -153,16 +180,18 @@ fn about(key: &str, answer: Result<impl IntoResponse, Refusal>) -> Response {
 async fn transaction_in_query(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
+    method: Method,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Refusal> {
     require(&permit, Right::Pay)?;
     let key = Parameters::new(query, &["key"])?.one::<String>("key")?.ok_or_else(lost_key)?;
-    Ok(about(&key, transaction(&shared, &permit, &key).await))
+    Ok(about(&key, transaction(&shared, &permit, &method, &key).await))
 }
 
 async fn transaction_in_path(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
+    method: Method,
     uri: Uri,
     key: Result<Path<String>, PathRejection>,
 ) -> Result<Response, Refusal> {
@@ -171,32 +200,31 @@ async fn transaction_in_path(
     // A proxy that decodes slashes also merges them, and so turns one key into another.
     if uri.path().strip_prefix("/v1/transactions/").is_some_and(|it| it.contains('/')) {
         let problem = "the key has a slash that is not percent-encoded, so a proxy may have changed it; \
-                       ask with `GET /v1/transactions?key=K`";
+                       name it as in `/v1/transactions?key=K`";
         return Err(Refusal::Invalid(problem.into()));
     }
-    Ok(about(&key, transaction(&shared, &permit, &key).await))
+    Ok(about(&key, transaction(&shared, &permit, &method, &key).await))
 }
 
+/// What has become of `key`, which the method `DELETE` cancels first.
 async fn transaction(
     shared: &Shared,
     permit: &Permit,
+    method: &Method,
     key: &str,
-) -> Result<Json<Transaction>, Refusal> {
-    let status = timeout(TIMEOUT, shared.payments()?.status(key)).await;
+) -> Result<Response, Refusal> {
+    let payments = shared.payments()?;
+    let status = match *method {
+        Method::DELETE => timeout(TIMEOUT, payments.cancel(key)).await,
+        _ => timeout(TIMEOUT, payments.status(key)).await,
+    };
     let too_slow = |_| Refusal::Interrupted("the disk or the log has not answered in time".into());
-    Ok(Json(match status.map_err(too_slow)?? {
-        Status::Pending => Transaction::Pending,
-        Status::Saved(receipt) => {
-            check_room_for_receipt(permit, &receipt)?;
-            Transaction::Saved(receipt.into())
-        }
-        Status::Cancelled => Transaction::Cancelled,
-    }))
+    Ok(Json(Transaction::new(permit, &status.map_err(too_slow)??)?).into_response())
 }
 
 /// Many HTTP libraries resolve the keys `.` and `..` in a path. A 404 would call those keys unknown.
 fn lost_key() -> Refusal {
-    Refusal::Invalid("the URL names no key; ask with `GET /v1/transactions?key=K`".into())
+    Refusal::Invalid("the URL names no key; name it as in `/v1/transactions?key=K`".into())
 }
 
 async fn read(
@@ -272,7 +300,7 @@ async fn handovers(
     let after = Parameters::new(query, &["after"])?.one("after")?;
     check_room(&permit)?;
     let (epoch, tables) = shared.handovers(after.unwrap_or(0));
-    Ok(Json(serde_json::json!({"epoch": epoch, "tables": tables})))
+    Ok(Json(json!({"epoch": epoch, "tables": tables})))
 }
 
 async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refusal> {
@@ -338,7 +366,7 @@ mod tests {
     /// No request can find a path that the description lacks. The tests of the real port check all else.
     #[test]
     fn the_openapi_description_has_every_path() {
-        let description: serde_json::Value = serde_json::from_str(OPENAPI).unwrap();
+        let description: Value = serde_json::from_str(OPENAPI).unwrap();
         let described = description["paths"].as_object().unwrap().keys().cloned();
         let served = described_routes().map(|(path, _)| path.replace('*', ""));
         assert_eq!(BTreeSet::from_iter(described), BTreeSet::from(served));

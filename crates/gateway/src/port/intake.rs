@@ -10,6 +10,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tidelog_chain::ContentHash;
+use tidelog_core::{Position, Timestamp};
 use tidelog_listener::{Budget, Charge, Messages};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 use crate::Refusal;
 use crate::api::{self, State};
 use crate::driver::Sequence;
-use crate::payments::{Accepted, Outcome, Payments, Reply, Wait};
+use crate::payments::{Accepted, Outcome, Payments, Reason, Reply, Wait};
 use crate::request::{self, REQUEST_BYTES, REQUEST_PAYMENTS};
 
 /// The payments of one stream that can wait for their answers.
@@ -186,7 +187,15 @@ impl Drafter<'_> {
     }
 
     fn draft(&self, payment: &api::Payment) -> Result<tidelog_chain::Request, Refusal> {
-        let draft = self.payments.draft(&payment.key, &payment.topics, &payment.data)?;
+        let api::Payment { key, data, topics, not_after_ms } = payment;
+        let not_after = Timestamp::try_from(*not_after_ms)
+            .map_err(|why| Refusal::Invalid(format!("`not_after_ms`: {why}")))?
+            .known();
+        if self.is_in_order && not_after.is_some() {
+            let problem = "a payment in a list can have no deadline; send it with Submit";
+            return Err(Refusal::Invalid(problem.into()));
+        }
+        let draft = self.payments.draft(key, topics, data, not_after)?;
         if self.is_in_order && self.has_refused {
             return Err(Refusal::Skipped);
         }
@@ -213,11 +222,12 @@ async fn answer(
 /// That of a payment that has asked for `content`.
 fn outcome(content: ContentHash, reply: Reply) -> api::Outcome {
     match reply {
-        Ok(saved @ Outcome::Saved(_, record)) => {
-            let differs = record.is_none_or(|it| it.content != Some(content));
-            api::Outcome { differs, ..saved.into() }
-        }
-        Ok(other) => other.into(),
+        Ok(Outcome::Recorded(record)) => match Reason::of(record.verdict) {
+            None => saved(record.position, record.verdict.content() != Some(content)),
+            Some(reason) => cancelled(reason),
+        },
+        Ok(Outcome::SavedEarlier(position)) => saved(position, true),
+        Ok(Outcome::CancelledEarlier) => cancelled(Reason::Cancellation),
         Err(refusal) => refused(&refusal),
     }
 }
@@ -236,7 +246,7 @@ fn response(outcomes: impl Iterator<Item = api::Outcome>) -> api::SubmitResponse
 
 fn refused(refusal: &Refusal) -> api::Outcome {
     let state = match refusal {
-        Refusal::Invalid(_) | Refusal::TooLarge => State::Invalid,
+        Refusal::Invalid(_) | Refusal::TooLarge | Refusal::NoDeadlines => State::Invalid,
         Refusal::Conflict => State::Conflict,
         _ => State::Unavailable,
     };
@@ -247,16 +257,15 @@ pub fn without_position(state: State, detail: String) -> api::Outcome {
     api::Outcome { state: state.into(), detail, ..api::Outcome::default() }
 }
 
-impl From<Outcome> for api::Outcome {
-    fn from(outcome: Outcome) -> Self {
-        match outcome {
-            Outcome::Cancelled => {
-                without_position(State::Cancelled, Refusal::Cancelled.to_string())
-            }
-            Outcome::Saved(position, _) => {
-                let (slot, index) = (position.slot.0, position.index);
-                Self { state: State::Saved.into(), slot, index, ..Self::default() }
-            }
-        }
-    }
+pub fn saved(Position { slot, index }: Position, differs: bool) -> api::Outcome {
+    api::Outcome { slot: slot.0, index, differs, ..without_position(State::Saved, String::new()) }
+}
+
+pub fn cancelled(reason: Reason) -> api::Outcome {
+    let outcome = without_position(State::Cancelled, reason.detail().into());
+    let reason = match reason {
+        Reason::Late => api::Reason::Late,
+        Reason::Cancellation => api::Reason::Cancellation,
+    };
+    api::Outcome { reason: reason.into(), ..outcome }
 }

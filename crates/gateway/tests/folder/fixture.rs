@@ -137,7 +137,7 @@ impl Log {
             let keys = keys.zip(0..).map(|(key, index)| KeyRecord {
                 key: hash(key),
                 index,
-                content: None,
+                verdict: tidelog_chain::Verdict::Cancelled,
             });
             let tip = tidelog_chain::Tip { hash: end, next_slot, term, is_own, height: None };
             Link {

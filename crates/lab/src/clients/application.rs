@@ -213,6 +213,7 @@ fn payments(traffic: &Traffic, arrivals: &[Arrival]) -> Vec<Payment> {
         key: traffic.key(arrival.label),
         topics: traffic.topic(arrival.label).map(topic_name).into_iter().collect(),
         data,
+        not_after_ms: 0,
     };
     traffic.make(arrivals).into_iter().zip(arrivals).map(payment).collect()
 }

@@ -241,8 +241,11 @@ impl World {
                     tracing::debug!(at = ?self.now, %slot, keys, is_own, ?role, pending, "gateway {id} has a link");
                     self.audit.chains.on_link(account, &link);
                     let place = |index| Position { slot: link.proof.slot, index };
-                    it.outcomes
-                        .extend(link.keys.iter().map(|it| (it.key, (place(it.index), it.content))));
+                    it.outcomes.extend(
+                        link.keys
+                            .iter()
+                            .map(|it| (it.key, (place(it.index), it.verdict.content()))),
+                    );
                     it.tip = Some(link.tip);
                     it.links.push_back((link.tip.next_slot, it.machine.running_time(), link.age));
                 }

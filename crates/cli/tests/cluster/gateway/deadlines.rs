@@ -4,6 +4,7 @@ use tidelog_gateway::api::State;
 
 use super::grpc::{payment, states};
 use super::harness::*;
+use super::not_after::assert_unpaid;
 use crate::harness::Cluster;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -21,7 +22,7 @@ async fn a_payment_that_misses_its_deadline_is_cancelled_for_good_and_at_every_c
 
     for folder in ["outbox", "empty"] {
         let (_gateway, app) = start_in(&cluster, folder, 0, &[]);
-        assert_eq!(app.state("late").await, serde_json::json!({"state": "cancelled"}));
+        assert_unpaid(&cluster, &app.state("late").await, "late", "cancellation");
         assert_eq!(insist(app.post("late", "", "10")).await.0, 410);
         let payments = vec![payment("late", "other data"), payment(folder, "10")];
         assert_eq!(states(&app, [payments]).await, [[State::Cancelled, State::Saved]]);

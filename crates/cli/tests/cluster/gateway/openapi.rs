@@ -12,7 +12,9 @@ use futures::future::join_all;
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 
+use super::cancellations::delete;
 use super::harness::*;
+use super::not_after::NOT_AFTER;
 use crate::harness::{Cluster, TIMEOUT};
 
 struct Description {
@@ -153,7 +155,8 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
             "/v1/log",
             "/metrics",
         ]);
-        paths.map(|path| app.get(path)).chain([app.post("k", "", "")])
+        let others = [app.post("k", "", ""), delete(&app, "/k"), delete(&app, "?key=k")];
+        paths.map(|path| app.get(path)).chain(others)
     };
     expect_all(guarded().map(|it| (401, it)).collect()).await;
     expect_all(guarded().skip(2).map(|it| (403, it.bearer_auth("none"))).collect()).await;
@@ -169,10 +172,14 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     upload.peek(&mut [0]).unwrap();
     expect_all(guarded().map(|it| (429, it.bearer_auth("busy"))).collect()).await;
 
-    api.expect(200, post("paid", "10")).await;
+    api.expect(200, post("paid", "10").header(NOT_AFTER, "9999-01-01T00:00:00Z")).await;
     expect_all(vec![
         (200, get("/v1/transactions/paid")),
         (200, get("/v1/transactions?key=paid")),
+        (200, delete(&app, "/paid").bearer_auth("all")),
+        (200, delete(&app, "?key=paid").bearer_auth("all")),
+        (400, delete(&app, "/%ff").bearer_auth("all")),
+        (410, post("expired", "10").header(NOT_AFTER, "2000-01-01T00:00:00Z")),
         (200, get("/v1/log?current=true")),
         (200, get("/metrics")),
         (200, app.get("/v1/handovers?after=0").bearer_auth("none")),
@@ -196,6 +203,8 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
         (503, empty.post("k", "", "10")),
         (503, empty.get("/v1/transactions/k")),
         (503, empty.get("/v1/transactions?key=k")),
+        (503, delete(&empty, "/k")),
+        (503, delete(&empty, "?key=k")),
         (503, empty.get("/v1/log")),
         (503, empty.get("/readyz")),
     ])

@@ -39,7 +39,8 @@ async fn questions_about_many_keys_at_once_hold_few_batches() {
     let (gateway, app) = start(&cluster, &[]);
     for batch in 0..BATCHES {
         let data = vec![b'x'; 700_000].into();
-        let filler = Payment { key: format!("filler {batch}"), data, topics: vec![] };
+        let filler =
+            Payment { key: format!("filler {batch}"), data, topics: vec![], not_after_ms: 0 };
         let payments = vec![payment(&batch.to_string(), "10"), filler];
         assert_eq!(states(&app, [payments]).await, [[State::Saved; 2]]);
     }
