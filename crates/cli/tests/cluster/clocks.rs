@@ -1,10 +1,10 @@
-//! Validators that run in this process, on clocks that a test sets, so that it need not wait for a minute to pass.
+//! Validators that run in this process, on clocks that a test sets, so that a day passes in seconds.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidelog_client::{Error, PeriodError, Reached};
-use tidelog_core::Minute;
+use tidelog_core::Timestamp;
 use tidelog_node::Hooks;
 use tidelog_protocol::{ClockReading, Input, Ordering, Step, Summary};
 use tokio::sync::oneshot;
@@ -15,22 +15,22 @@ use crate::signing::block_on;
 
 /// A time of one day, given as `09:00`.
 pub fn at(time: &str) -> String {
-    format!("2027-01-08T{time}:00Z")
+    format!("2027-01-08T{time}:00.000Z")
 }
 
-fn minute_at(time: &str) -> Minute {
-    Minute::at(at(time).parse::<tidelog_core::Timestamp>().unwrap().unix_time())
+pub fn timestamp_at(time: &str) -> Timestamp {
+    at(time).parse().unwrap()
 }
 
 /// Four validators whose clocks stand still. They show 09:00 at first.
 pub struct Clocked {
-    shown: Arc<Mutex<Minute>>,
+    shown: Arc<Mutex<Timestamp>>,
     _validators: [oneshot::Sender<()>; 4],
 }
 
 impl Clocked {
     pub fn start(cluster: &Cluster) -> Self {
-        let shown = Arc::new(Mutex::new(minute_at("09:00")));
+        let shown = Arc::new(Mutex::new(timestamp_at("09:00")));
         let _validators = [0, 1, 2, 3].map(|node| {
             let shown = shown.clone();
             let wrap =
@@ -41,13 +41,17 @@ impl Clocked {
         Self { shown, _validators }
     }
 
+    pub fn set(&self, time: Timestamp) {
+        *self.shown.lock().unwrap() = time;
+    }
+
     /// Sets all clocks, and waits until the log has that time. The barriers of those questions wake the validators.
     pub fn reach(&self, cluster: &Cluster, time: &str) {
-        let minute = minute_at(time);
-        *self.shown.lock().unwrap() = minute;
+        let time = timestamp_at(time);
+        self.set(time);
         let find = || async {
             tidelog_client::Client::of(cluster_file(cluster), Default::default())?
-                .find_time(minute.into())
+                .find_time(time)
                 .await
         };
         until("the log has that time", || {
@@ -61,14 +65,13 @@ impl Clocked {
 
 struct OnClock {
     orderer: Box<dyn Ordering>,
-    shown: Arc<Mutex<Minute>>,
+    shown: Arc<Mutex<Timestamp>>,
 }
 
 impl Ordering for OnClock {
     fn handle(&mut self, now: Duration, mut input: Input) {
         if let Input::Clock(reading) = &mut input {
-            let time = self.shown.lock().unwrap().start() + Duration::from_secs(1);
-            let wall = tidelog_core::Timestamp::at(time);
+            let wall = *self.shown.lock().unwrap();
             *reading = ClockReading { wall, is_confirmed: true, ..*reading };
         }
         self.orderer.handle(now, input);

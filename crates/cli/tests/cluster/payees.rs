@@ -1,17 +1,19 @@
-//! A payee learns the payer and the key of each payment, in every interface (rule X14).
+//! A payee learns the payer, the account and the key of each payment, in every interface (rule X14).
 
 use std::fs;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
 use serde_json::{Value, json};
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::{Position, Slot};
+use tidelog_core::{Envelope, Position, Slot, Timestamp};
 use tidelog_gateway::api;
 use tidelog_node::port::Tamper;
 
 use crate::earlier_log::EarlierLog;
-use crate::gateway::harness::{App, direct, insist, start, tampered};
+use crate::gateway::harness::{App, direct, insist, send, start, tampered};
 use crate::harness::{Cluster, until};
 use crate::signing::{Writer, block_on, cancellation, payment, unsigned};
 
@@ -34,11 +36,11 @@ impl Story {
 
     /// What a read has in JSON.
     fn entries(&self, cluster: &Cluster) -> Vec<Value> {
-        let entry = |(payer, &slot)| {
+        let entry = |(account, &slot)| {
             let receipt =
                 block_on(async { direct(cluster, 1).receipt(Position { slot, index: 0 }).await });
-            let (payer, data) = (format!("payer-{payer}"), STANDARD.encode("1000"));
-            let mut entry = json!({"slot": slot, "index": 0, "payer": payer, "key": KEY, "topics": ["bravo"], "data": data});
+            let (payer, data) = (format!("payer-{account}"), STANDARD.encode("1000"));
+            let mut entry = json!({"slot": slot, "index": 0, "payer": payer, "account": account, "key": KEY, "topics": ["bravo"], "data": data});
             receipt.unwrap().time().inspect(|time| entry["time"] = time.to_string().into());
             entry
         };
@@ -82,20 +84,115 @@ fn validator(cluster: &Cluster) -> App {
 fn every_read_names_the_payer_and_the_key_and_passes_over_cancellations_and_stale_batches() {
     let cluster = Cluster::running(4);
     let story = Story::told(&cluster);
-    let (_gateway, app) = start(&cluster, &[]);
-    assert_eq!(read(&cluster, &[]), story.entries(&cluster));
-    assert_eq!(read(&cluster, &["--topic", "bravo"]), story.entries(&cluster));
-    for app in [&app, &validator(&cluster)] {
-        assert_eq!(over_http(app, "from=0"), story.entries(&cluster));
-        assert_eq!(over_http(app, "topic=bravo"), story.entries(&cluster));
-    }
-    let entries = over_grpc(&app, api::ReadRequest::default()).unwrap();
-    let named = Vec::from_iter(entries.iter().map(|it| (&*it.payer, &*it.key, &it.data[..])));
-    assert_eq!(named, [("payer-0", KEY, &b"1000"[..]), ("payer-1", KEY, b"1000")]);
+    assert_eq!(in_every_interface(&cluster), story.entries(&cluster));
 
     let copies = read(&cluster, &["--copies"]);
     let kinds = Vec::from_iter(copies.into_iter().map(|mut it| it["kind"].take()));
     assert_eq!(json!(kinds), json!([{"counted": 0}, {"counted": 0}, "stale", {"counted": 1}]));
+}
+
+/// The entries of the log and of the topic in JSON, which must be the same in every interface.
+fn in_every_interface(cluster: &Cluster) -> Vec<Value> {
+    let ((_gateway, app), entries) = (start(cluster, &[]), read(cluster, &[]));
+    assert_eq!(read(cluster, &["--topic", "bravo"]), entries);
+    for app in [&app, &validator(cluster)] {
+        assert_eq!(over_http(app, "from=0"), entries);
+        assert_eq!(over_http(app, "topic=bravo"), entries);
+    }
+    let sent = over_grpc(&app, api::ReadRequest::default()).unwrap().into_iter().map(|it| {
+        let api::Entry { slot, index, data, topics, payer, key, time, account, not_after } = it;
+        let mut entry = json!({
+            "slot": slot, "index": index, "data": STANDARD.encode(data), "topics": topics, "payer": payer,
+            "key": key, "time": time, "account": account, "not_after": not_after,
+        });
+        entry.as_object_mut().unwrap().retain(|_, value| value != "");
+        entry
+    });
+    assert_eq!(Vec::from_iter(sent), entries);
+    entries
+}
+
+/// What `verify` says of the receipt of a position.
+fn verify(cluster: &Cluster, slot: Slot, index: u32, flags: &[&str]) -> String {
+    let (status, receipt) = get(&validator(cluster), &format!("/v1/receipts/{slot}/{index}"));
+    assert_eq!(status, 200, "{receipt}");
+    cluster.piped(&[&["verify", "-"], flags].concat(), receipt.to_string().as_bytes())
+}
+
+#[test]
+fn two_accounts_of_one_payer_that_use_one_key_are_told_apart_in_every_interface() {
+    let mut cluster = Cluster::created(4);
+    cluster.edit(".tidelog/cluster.toml", "\"payer-1\"", "\"payer-0\"");
+    cluster.start_all();
+    let invoice = [payment("invoice-1", "bravo", "1000")];
+    let [first, second] = [0, 1].map(|number| Writer::new(&cluster, number).extend(&invoice));
+    let entries = in_every_interface(&cluster);
+    let named = Vec::from_iter(entries.iter().map(|it| [&it["payer"], &it["account"]]));
+    assert_eq!(json!(named), json!([["payer-0", 0], ["payer-0", 1]]));
+    assert_eq!(
+        cluster.log(1),
+        [
+            format!("{first}.0@payer-0/invoice-1 1000"),
+            format!("{second}.0@payer-0#1/invoice-1 1000")
+        ]
+    );
+    assert!(verify(&cluster, second, 0, &[]).starts_with("valid: paid by payer-0#1 under"));
+    assert!(verify(&cluster, second, 0, &["--json"]).contains(r#""account":1"#));
+}
+
+#[test]
+fn every_interface_shows_a_kept_deadline_and_none_calls_an_expired_payment_paid() {
+    const PAST: &str = "2020-01-01T00:00:00.000Z";
+    const DISTANT: &str = "2999-01-01T00:00:00.123Z";
+    let cluster = Cluster::running(4);
+    let due = |(key, time): (&str, &str)| {
+        let envelope = Envelope::payment_by(time.parse().ok(), key.as_bytes(), ["bravo"], b"1");
+        envelope.unwrap().bytes().clone()
+    };
+    let [late, kept] = [("late", PAST), ("kept", DISTANT)].map(due);
+    let sealed = Bytes::from([&b"\xfftidekey\x03\x01\x05bravo"[..], &[0x5e; 69]].concat());
+    let (mut acme, mut slot) = (Writer::new(&cluster, 0), Slot(0));
+    // In an unchecked block it means nothing, and a gateway too would sign it again.
+    until("it counts", || {
+        slot = acme.extend(&[late.clone(), sealed.clone(), kept.clone()]);
+        !read(&cluster, &[]).is_empty()
+    });
+    let [entry] = &in_every_interface(&cluster)[..] else { panic!("another has counted") };
+    assert_eq!(json!([entry["key"], entry["not_after"]]), json!(["kept", DISTANT]));
+    let time = entry["time"].as_str().unwrap();
+    let line = format!("{time}<={DISTANT} {slot}.2@payer-0/kept 1\n");
+    assert_eq!(cluster.ok(&["read", "--current", "--times"]), line);
+    let end = time.parse::<Timestamp>().unwrap().plus(Duration::from_millis(1)).to_string();
+    let statement = cluster.ok(&["statement", "--topic=bravo", "--since", PAST, "--until", &end]);
+    let said = cluster.piped(&["verify", "-"], statement.as_bytes());
+    assert!(said.starts_with(&line) && said.contains("has 1 payment from"), "{said}");
+
+    let said = verify(&cluster, slot, 2, &[]);
+    assert!(said.contains(&format!("kept, ordered at {time}, by its deadline of {DISTANT}")));
+    let said = verify(&cluster, slot, 0, &[]);
+    let start =
+        format!("cancelled: payer-0 pays nothing under the key late, ordered at {time}, after");
+    assert!(said.starts_with(&start), "{said}");
+    for (index, expected) in
+        [(2, json!([null, null, DISTANT, ["bravo"]])), (0, json!([true, "late", PAST, []]))]
+    {
+        let said: Value =
+            serde_json::from_str(&verify(&cluster, slot, index, &["--json"])).unwrap();
+        assert_eq!(
+            json!(["cancelled", "reason", "not_after", "topics"].map(|it| &said[it])),
+            expected
+        );
+    }
+
+    let port = validator(&cluster);
+    assert_eq!(get(&port, &format!("/v1/receipts/{slot}/1")).0, 404);
+    for envelope in [kept, sealed] {
+        let refusal = cluster.run(&["submit", "-"], &envelope).stderr;
+        assert!(String::from_utf8_lossy(&refusal).contains("pay through a gateway"));
+        let post = reqwest::Client::new().post(format!("{}/v1/transactions", port.address));
+        let (status, problem) = block_on(send(post.body(envelope)));
+        assert!(status == 400 && problem.to_string().contains("signed batch"), "{problem}");
+    }
 }
 
 #[test]
@@ -112,11 +209,7 @@ fn a_plain_transaction_is_printed_too_and_cannot_pass_for_a_payment() {
 fn verify_names_the_payer_and_says_what_a_cancellation_is_and_a_stale_batch_has_no_receipt() {
     let cluster = Cluster::running(4);
     let (story, port) = (Story::told(&cluster), validator(&cluster));
-    let verify = |slot, index, flags: &[&str]| {
-        let (status, receipt) = get(&port, &format!("/v1/receipts/{slot}/{index}"));
-        assert_eq!(status, 200, "{receipt}");
-        cluster.piped(&[&["verify", "-"], flags].concat(), receipt.to_string().as_bytes())
-    };
+    let verify = |slot, index, flags: &[&str]| verify(&cluster, slot, index, flags);
     for (payer, slot) in story.paid.into_iter().enumerate() {
         let said = verify(slot, 0, &[]);
         let start = format!("valid: paid by payer-{payer} under the key invoice%201/%C3%A9, saved");

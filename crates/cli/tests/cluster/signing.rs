@@ -1,5 +1,7 @@
 //! Logs that no gateway would write: signed batches made by hand, and unsigned payments.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidelog_client::{Client, Options};
 use tidelog_core::{
@@ -75,7 +77,8 @@ impl Writer {
                     counter: 1,
                     previous,
                     elapsed: self.elapsed,
-                    timestamp: Timestamp::NONE,
+                    // The earliest there is, so that it waits for no clock that a test has set.
+                    timestamp: Timestamp::at(Duration::ZERO),
                     height: 0,
                 },
                 batch,

@@ -1,11 +1,13 @@
-//! The end of day: reads by time, and statements (rules X16 and X20).
+//! The end of day: reads by time, and statements (rules T8 and X20).
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::Value;
+use tidelog_core::{Minute, Protocol, Timestamp};
 use tidelog_gateway::api::ReadRequest;
 
-use crate::clocks::{Clocked, at};
+use crate::clocks::{Clocked, at, timestamp_at};
 use crate::earlier_log::EarlierLog;
 use crate::gateway::harness::{insist, send, start_with};
 use crate::harness::Cluster;
@@ -78,7 +80,9 @@ fn commands_and_a_gateway_read_exactly_the_entries_of_a_period() {
     assert_eq!(bob(&["--since", &at("12:01"), "--until", tomorrow, "--current"]), ["1700 17:00"]);
     assert_eq!([read(&["--since", tomorrow]), read(&["--until", "2027-01-08"])], [[""; 0]; 2]);
     assert!(
-        cluster.ok(&["read", "--since", since, "--until", until, "--times"]).starts_with(since)
+        cluster
+            .ok(&["read", "--since", since, "--until", until, "--times"])
+            .starts_with(&since[..17])
     );
     assert!(
         cluster
@@ -115,9 +119,9 @@ fn commands_and_a_gateway_read_exactly_the_entries_of_a_period() {
     }
     let mut followed = Vec::new();
     while let Some(page) = runtime.block_on(follower.message()).unwrap() {
-        followed.extend(page.entries.into_iter().map(|it| (it.key, it.time)));
+        followed.extend(page.entries.into_iter().map(|it| (it.key, it.time[..17].to_owned())));
     }
-    assert_eq!(followed, [("17:30".into(), at("17:30"))]);
+    assert_eq!(followed, [("17:30".into(), at("17:30")[..17].into())]);
 }
 
 /// A gateway keeps the reader of each request for the next. Python's current read begins with this one.
@@ -143,7 +147,9 @@ fn a_statement_across_a_handover_verifies_offline_and_not_without_any_of_its_lin
     let clocks = Clocked::start(&cluster);
     a_day(&cluster, &clocks, |_| cluster.change_charter(&[]));
     let open = ["statement", "--topic", "bob", "--since", "2027-01-08", "--until", "2027-01-09"];
-    assert!(cluster.refusal(&open).contains(&format!("the log's time is only {}", at("17:00"))));
+    assert!(
+        cluster.refusal(&open).contains(&format!("the log's time is only {}", &at("17:00")[..17]))
+    );
 
     statement(&cluster, "06:00", "07:00");
     assert!(cluster.ok(&["verify", "statement"]).contains("has 0 payments"), "before the founding");
@@ -227,11 +233,75 @@ fn a_payee_whose_file_has_another_agree_than_the_founders_gets_its_statement() {
 }
 
 #[test]
-fn a_log_without_time_is_refused_with_a_remedy_that_works() {
-    let cluster = EarlierLog::new().cut_over();
+fn a_statement_has_exact_bounds_and_waits_for_no_minute_to_end() {
+    let mut cluster = Cluster::created_with_mirrors(4, 2);
     let clocks = Clocked::start(&cluster);
+    (4..6).for_each(|node| cluster.start(node));
+    (4..6).for_each(|node| cluster.until_ready(node));
     let mut acme = Writer::new(&cluster, 0);
-    let from = acme.extend(&[payment("before", "bob", "10")]).to_string();
+    for (key, time) in [("one", "09:01"), ("two", "09:02")] {
+        clocks.reach(&cluster, time);
+        acme.extend(&[payment(key, "bob", "10")]);
+    }
+    let read = cluster.ok(&["read", "--current", "--times"]);
+    let times = Vec::from_iter(read.lines().map(|it| it[..24].parse::<Timestamp>().unwrap()));
+    let later = |time: Timestamp| time.plus(Duration::from_millis(1));
+    // The clocks stand still from here on, in the middle of a minute that the log has yet to see.
+    let now = timestamp_at("09:03").plus(Duration::from_millis(30_123));
+    clocks.set(now);
+    go_offline(&cluster);
+    for (period, expected) in [
+        (later(times[0])..now, &["two 09:02"][..]),
+        (times[0]..times[1], &["one 09:01"]),
+        (times[0]..later(times[1]), &["one 09:01", "two 09:02"]),
+    ] {
+        let (since, until) = (period.start.to_string(), period.end.to_string());
+        let selection = ["--topic", "bob", "--since", &since, "--until", &until];
+        let text = cluster.ok(&[&["statement"], &selection[..]].concat());
+        fs::write(cluster.path("statement"), text).unwrap();
+        assert_eq!(printed(&cluster, &VERIFY), expected);
+        assert_eq!(printed(&cluster, &[&["read"], &selection[..]].concat()), expected);
+    }
+}
+
+#[test]
+fn a_period_can_span_the_cut_over_and_an_old_slot_has_the_start_of_its_minute() {
+    let mut log = EarlierLog::under(Protocol::TIMED);
+    log.pay(&[]);
+    for time in ["08:58", "08:59"] {
+        log.tick(Minute::at(timestamp_at(time).unix_time()));
+        log.pay(&[payment(time, "bob", "10")]);
+    }
+    let cluster = log.cut_over();
+    let clocks = Clocked::start(&cluster);
+    clocks.reach(&cluster, "09:00");
+    Writer::new(&cluster, 0).extend(&[payment("new", "bob", "10")]);
+    clocks.reach(&cluster, "09:01");
+    let read = cluster.ok(&["read", "--current", "--times"]);
+    assert!(read.starts_with(&at("08:58")), "{read}");
+    for (since, expected) in [
+        ("2027-01-08", &["08:58 08:58", "08:59 08:59", "new 09:00"][..]),
+        ("2027-01-08T08:59:00.000Z", &["08:59 08:59", "new 09:00"]),
+        ("2027-01-08T08:59:00.001Z", &["new 09:00"]),
+    ] {
+        let selection = ["--topic", "bob", "--since", since, "--until", &at("09:01")];
+        assert_eq!(printed(&cluster, &[&["read"], &selection[..]].concat()), expected);
+        let text = cluster.ok(&[&["statement"], &selection[..]].concat());
+        fs::write(cluster.path("statement"), text).unwrap();
+        assert_eq!(printed(&cluster, &["verify", "statement"]), expected);
+    }
+}
+
+#[test]
+fn a_period_from_before_a_log_had_time_is_refused_with_a_remedy_that_works() {
+    let mut log = EarlierLog::under(Protocol::SIGNED);
+    log.pay(&[]);
+    log.pay(&[payment("before", "bob", "10")]);
+    let cluster = log.cut_over();
+    let clocks = Clocked::start(&cluster);
+    ["09:00", "09:01"].into_iter().for_each(|time| clocks.reach(&cluster, time));
+    Writer::new(&cluster, 0).extend(&[payment("after", "bob", "10")]);
+    clocks.reach(&cluster, "09:02");
     let (_gateway, app) = start_with(&cluster, 0, &[]);
     let (status, problem) = block_on(send(app.get("/v1/log?since=2027-01-08")));
     assert_eq!(status, 400);
@@ -240,28 +310,19 @@ fn a_log_without_time_is_refused_with_a_remedy_that_works() {
         cluster.refusal(&["read", "--until", "2027-01-08", "--follow"]),
         cluster.refusal(&[
             "statement",
-            "--topic",
-            "bob",
-            "--since",
-            "2027-01-07",
+            "--topic=bob",
+            "--since=2027-01-08",
             "--until",
-            "2027-01-08",
+            &at("09:02"),
         ]),
     ] {
-        assert!(refusal.contains("tidelog charter draft --protocol 3"), "{refusal}");
+        let has_remedy = refusal.contains("give only later times than that");
+        assert!(
+            has_remedy && refusal.contains("has a time only from 2027-01-08T09:00"),
+            "{refusal}"
+        );
     }
-
-    cluster.change_charter(&["--protocol", "3"]);
-    ["09:00", "09:01"].into_iter().for_each(|time| clocks.reach(&cluster, time));
-    acme.extend(&[payment("after", "bob", "10")]);
-    clocks.reach(&cluster, "09:02");
-    assert_eq!(
-        printed(&cluster, &["read", "--current", "--from", &from]),
-        ["before -", "after 09:01"]
-    );
-    let refusal = cluster.refusal(&["read", "--since", &at("09:00")]);
-    assert!(refusal.contains(&format!("got its time during the minute of {}", at("09:00"))));
+    assert_eq!(printed(&cluster, &["read", "--current"]), ["before -", "after 09:01"]);
     statement(&cluster, "09:01", "09:02");
-    go_offline(&cluster);
-    assert_eq!(printed(&cluster, &VERIFY), ["after 09:01"]);
+    assert_eq!(printed(&cluster, &["verify", "statement"]), ["after 09:01"]);
 }

@@ -8,9 +8,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{self as api, Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::{
-    Account, AttestedStream, Batch, Claim, Slot, SlotKind, SlotTime, TopicIndex, TopicProof,
-};
+use tidelog_core::{AttestedStream, Batch, Claim, Slot, TopicIndex, TopicProof};
 use tidelog_node::Hooks;
 use tidelog_node::config::{MirrorKey, read_secret};
 use tidelog_node::port::{AttestingKey, Tamper};
@@ -89,11 +87,7 @@ impl Plot {
     fn lie(&self, liars: &[usize], slot: Slot, transactions: &[Bytes]) {
         *self.lie.lock().unwrap() = None;
         let (topic, mut page) = (TOPIC.as_bytes(), self.true_page(slot));
-        let index = TopicIndex::of(
-            &Batch::of(transactions).unwrap(),
-            SlotKind::Counted(Account(0)),
-            SlotTime::Unknown,
-        );
+        let index = TopicIndex::signed(&Batch::of(transactions).unwrap());
         let sent = &mut page.parts[0].slots[0];
         let truth = TopicProof::try_from(sent.topic.replace(index.prove(topic).into()).unwrap());
         sent.signed.get_or_insert(truth.unwrap().root(topic).unwrap().0.to_vec().into());
@@ -193,7 +187,8 @@ fn a_lying_payer_misleads_a_payee_only_with_as_many_mirrors_as_must_agree() {
 
     plot.lie(&[4, 5], slot, &shown);
     let (data, succeeds, said) = read(cluster, &["--signers", "4,5,6"]);
-    assert!(data.is_empty() && !succeeds && said.contains("attests to other contents"), "{said}");
+    let blames_a_liar = said.contains("mirror-4 is proven faulty") && !said.contains("6 is proven");
+    assert!(data.is_empty() && !succeeds && blames_a_liar, "{said}");
     assert!(cluster.ok(&["read", "--current"]).ends_with("/invoice 1\n"));
 }
 

@@ -8,7 +8,7 @@ use tidelog_core::{
 };
 use tidelog_node::config::{KeyFile, read_secret};
 
-use crate::clocks::{Clocked, at};
+use crate::clocks::{Clocked, at, timestamp_at};
 use crate::gateway::harness::committee;
 use crate::harness::{Cluster, until};
 use crate::signing::{Writer, payment};
@@ -128,7 +128,7 @@ fn a_statement_of_retired_keys_counts_only_once_the_present_members_confirm_it()
         if let StatementLine::Attested { page, attestations, .. } = &mut line {
             let mut parent = page.blocks[0].parent;
             for block in &mut page.blocks {
-                if block.time() == at("09:00").parse().ok() {
+                if block.time().is_some_and(|it| it < timestamp_at("09:01")) {
                     block.timing.as_mut().unwrap().time = "2027-01-07".parse().unwrap();
                 }
                 block.parent = parent;
