@@ -29,6 +29,10 @@ const SILENCE: Duration = Duration::from_secs(30);
 /// How many proven blocks are remembered.
 const PROVEN_BLOCKS: usize = 4096;
 
+/// The hashes of blocks that descendants have proven, by the epoch of the acks. It is held while
+/// more are asked for.
+pub(crate) type ProvenBlocks = Arc<tokio::sync::Mutex<BTreeMap<(u64, BlockNumber), Digest>>>;
+
 /// What one slot holds, as the client has judged it (rule F6).
 #[derive(Clone, Debug)]
 pub struct JudgedBatch {
@@ -45,20 +49,19 @@ pub struct JudgedBatch {
 #[derive(Clone)]
 pub struct Chains {
     validators: Validators,
-    /// The hashes of blocks that descendants have proven, by the epoch of the acks. It is held while more are asked for.
-    proven: Arc<tokio::sync::Mutex<BTreeMap<(u64, BlockNumber), Digest>>>,
+    proven: ProvenBlocks,
 }
 
 impl Chains {
     pub(crate) fn new(validators: Validators) -> Self {
         let mut validators = validators.separate();
         validators.recent = Some(Arc::default());
-        Self::sharing(validators)
+        Self::sharing(validators, ProvenBlocks::default())
     }
 
     /// The same calls on the connections that `validators` has.
-    pub(crate) fn sharing(validators: Validators) -> Self {
-        Self { validators, proven: Arc::default() }
+    pub(crate) fn sharing(validators: Validators, proven: ProvenBlocks) -> Self {
+        Self { validators, proven }
     }
 
     /// The validators that this client may use: home, and then the others in random order.
@@ -161,22 +164,41 @@ impl Chains {
 
     /// Succeeds only if the block of `order` is an ancestor of one that has f + 1 acks.
     async fn prove_block(&self, validator: ValidatorId, order: &OrderProof) -> Result<(), Error> {
+        let ask = |stub| descendants(&self.validators.epochs, validator, stub, order.slot);
+        let holds = self.has_block(order, self.ask(validator, ask)).await?;
+        holds.then_some(()).ok_or_else(|| Lie::from(ProofError::BrokenChain).by(validator))
+    }
+
+    /// Whether the newest epoch's keys prove the block of `order`, by the word of whichever node
+    /// answers first. One answer serves for hundreds of blocks.
+    pub(crate) async fn confirms(&self, order: &OrderProof) -> Result<bool, Error> {
+        let epochs = &self.validators.epochs;
+        let ask = |source, stub| descendants(epochs, numbered(source), stub, order.slot);
+        self.has_block(
+            order,
+            first_answer(&self.validators, || self.validators_then_mirrors(), ask),
+        )
+        .await
+    }
+
+    /// Whether the log has the block of `order`. It awaits the `descendants` of its slot only if
+    /// that block is not proven yet.
+    async fn has_block(
+        &self,
+        OrderProof { block, .. }: &OrderProof,
+        descendants: impl Future<Output = Result<(u64, Vec<Block>), Error>>,
+    ) -> Result<bool, Error> {
         let mut proven = self.proven.lock().await;
         let mut epoch = self.validators.epochs.newest();
-        if !proven.contains_key(&(epoch, order.block.number)) {
-            let request =
-                BatchRequest { slot: order.slot.0, descendants: true, ..BatchRequest::default() };
-            let answer = self.ask(validator, |stub| get_batch(validator, stub, request)).await?;
-            let committee = self.validators.epochs.committee()?;
-            let blocks = verify_descendants(&committee, answer).map_err(|lie| lie.by(validator))?;
+        if !proven.contains_key(&(epoch, block.number)) {
+            let blocks;
+            (epoch, blocks) = descendants.await?;
             if proven.len() > PROVEN_BLOCKS {
                 proven.clear();
             }
-            epoch = committee.epoch();
             proven.extend(blocks.iter().map(|it| ((epoch, it.number), it.hash())));
         }
-        let holds = proven.get(&(epoch, order.block.number)) == Some(&order.block.hash());
-        holds.then_some(()).ok_or_else(|| Lie::from(ProofError::BrokenChain).by(validator))
+        Ok(proven.get(&(epoch, block.number)) == Some(&block.hash()))
     }
 
     async fn ask<T, F>(&self, validator: ValidatorId, call: impl Fn(Stub) -> F) -> Result<T, Error>
@@ -200,9 +222,27 @@ impl Chains {
     }
 }
 
-fn verify_descendants(committee: &Committee, answer: api::OrderedBatch) -> Result<Vec<Block>, Lie> {
+/// Asks `source` once for the block of `slot` and those after it. They come with the epoch of their acks.
+async fn descendants(
+    epochs: &Epochs,
+    source: ValidatorId,
+    stub: Stub,
+    slot: Slot,
+) -> Result<(u64, Vec<Block>), Error> {
+    let request = BatchRequest { slot: slot.0, descendants: true, ..BatchRequest::default() };
+    let answer = get_batch(source, stub, request).await?;
+    let committee = epochs.committee()?;
+    let blocks = verify_descendants(&committee, slot, answer).map_err(|lie| lie.by(source))?;
+    Ok((committee.epoch(), blocks))
+}
+
+fn verify_descendants(
+    committee: &Committee,
+    slot: Slot,
+    answer: api::OrderedBatch,
+) -> Result<Vec<Block>, Lie> {
     let (blocks, acks) = answer.into_descendants()?;
-    if blocks.len() > PROVEN_BLOCKS {
+    if blocks.len() > PROVEN_BLOCKS || !blocks.iter().any(|it| it.contains(slot)) {
         return Err(ProofError::BrokenChain.into());
     }
     verify_acks(committee, &Block::last_of_chain(&blocks)?.statement(), &acks)?;

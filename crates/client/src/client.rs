@@ -14,7 +14,7 @@ use tidelog_core::{
 };
 use tokio::time::timeout;
 
-use crate::chains::Chains;
+use crate::chains::{Chains, ProvenBlocks};
 use crate::connection::{Stub, answered};
 use crate::members::numbered;
 use crate::race::first_answer;
@@ -41,13 +41,15 @@ pub enum Right {
 pub struct Client {
     validators: Validators,
     head: Head,
+    confirmed: ProvenBlocks,
 }
 
 impl Client {
     /// A client of `cluster`, which follows its handovers from the newest epoch that it knows. It connects to
     /// nobody yet.
     pub fn of(cluster: Cluster, options: Options) -> Result<Self, Error> {
-        Ok(Self { validators: Validators::new(cluster, options)?, head: Head::default() })
+        let (head, confirmed) = Default::default();
+        Ok(Self { validators: Validators::new(cluster, options)?, head, confirmed })
     }
 
     /// The same, given the founders' `committee`. It finds founder `i` at `addresses[i]`: a URL or `host:port`.
@@ -191,12 +193,18 @@ impl Client {
     }
 
     /// Succeeds if the keys of the newest epoch prove all that `receipt` says. Unlike renewing, that needs no checkpoint.
+    /// Many page receipts are confirmed fastest in the order of the log, since one answer then serves hundreds of blocks.
     pub async fn confirm(&self, receipt: &Receipt) -> Result<(), Error> {
-        let fresh = match receipt.proof {
-            Proof::Compact { .. } => self.receipt(receipt.position()).await?,
-            _ => self.renew(receipt.clone()).await?,
+        let holds = match &receipt.proof {
+            Proof::Compact { .. } => {
+                fresh_acks::agree(receipt, &self.receipt(receipt.position()).await?)
+            }
+            Proof::Pages { order, .. } | Proof::Whole { order, .. } => {
+                let chains = Chains::sharing(self.validators.clone(), self.confirmed.clone());
+                chains.confirms(order).await? && self.cluster().verify(receipt).is_ok()
+            }
         };
-        fresh_acks::agree(receipt, &fresh).then_some(()).ok_or(Error::Forged(receipt.position()))
+        holds.then_some(()).ok_or(Error::Forged(receipt.position()))
     }
 
     async fn find_receipt(

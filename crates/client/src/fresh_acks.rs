@@ -20,7 +20,9 @@ pub(crate) async fn renew(validators: &Validators, mut receipt: Receipt) -> Resu
     let claimed = receipt.clone();
     match &mut receipt.proof {
         Proof::Pages { order, .. } | Proof::Whole { order, .. } => {
-            *order = Chains::sharing(validators.clone()).fetch_order(receipt.slot).await?;
+            *order = Chains::sharing(validators.clone(), Default::default())
+                .fetch_order(receipt.slot)
+                .await?;
         }
         Proof::Compact { log, .. } => {
             let TopicPage { path, checkpoint, acks, .. } =

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidelog_api::{BatchRequest, OrderedBatch};
-use tidelog_client::{Chains, Error};
-use tidelog_core::{Ack, Block, Body, Digest, OrderProof, Slot, SlotProof, ValidatorId};
+use tidelog_client::{Chains, Client, Error};
+use tidelog_core::{
+    Ack, Block, Body, Digest, OrderProof, Proof, Receipt, Slot, SlotProof, ValidatorId, WholeBatch,
+};
 
 use crate::assert_false;
 use crate::log::acks;
@@ -16,7 +18,7 @@ use crate::validator::Script;
 fn sparing(
     forge_order: fn(&mut OrderProof),
     forge_descendants: fn(&mut Vec<Block>, &mut Vec<Ack>),
-) -> (Chains, Arc<AtomicUsize>) {
+) -> (Client, Arc<AtomicUsize>) {
     let asked = Arc::new(AtomicUsize::new(0));
     let counter = asked.clone();
     let answer = move |request: BatchRequest| {
@@ -33,7 +35,7 @@ fn sparing(
         let body = Some((&SlotProof { chain: None, header: order.header, body }).into());
         OrderedBatch { order: Some((&order).into()), body, ..OrderedBatch::default() }
     };
-    (Script::Batch(Box::new(answer)).client(false).chains(), asked)
+    (Script::Batch(Box::new(answer)).client(false), asked)
 }
 
 async fn fetch(chains: &Chains, slot: usize) -> Result<(), Error> {
@@ -44,7 +46,8 @@ async fn fetch(chains: &Chains, slot: usize) -> Result<(), Error> {
 
 #[tokio::test]
 async fn one_set_of_acks_proves_the_batches_of_many_blocks_but_makes_no_receipt() {
-    let (chains, asked) = sparing(|_| (), |_, _| ());
+    let (client, asked) = sparing(|_| (), |_, _| ());
+    let chains = client.chains();
     for slot in [PAID, REPLAYED, LOG.batches.len() - 1] {
         fetch(&chains, slot).await.unwrap();
     }
@@ -64,6 +67,33 @@ async fn a_forged_block_or_mark_is_refused_however_its_descendants_are_bent() {
         (sparing(|_| (), |blocks, _| _ = blocks.pop()), "ack"),
         (sparing(|_| (), |_, acks| _ = acks.pop()), "acks"),
     ] {
-        assert_false(fetch(&validator.0, PAID).await, why);
+        assert_false(fetch(&validator.0.chains(), PAID).await, why);
     }
+}
+
+/// The receipt of the first transaction of `slot`.
+fn receipt(slot: usize) -> Receipt {
+    let (order, batch) = (LOG.order(slot), &LOG.batches[slot]);
+    let transaction = batch.bytes().slice_ref(batch.transactions().next().unwrap());
+    let proof = Proof::Whole { order, body: WholeBatch::Batch(batch.bytes().clone()) };
+    Receipt { slot: Slot(slot as u64), index: 0, transaction, proof }
+}
+
+#[tokio::test]
+async fn one_answer_confirms_the_receipts_of_many_blocks_and_no_forged_one() {
+    let (client, asked) = sparing(|_| (), |_, _| ());
+    for slot in [PAID, LOG.batches.len() - 1, PAID] {
+        client.confirm(&receipt(slot)).await.unwrap();
+    }
+    let mut other_block = receipt(PAID);
+    let Proof::Whole { order, .. } = &mut other_block.proof else { unreachable!() };
+    order.block.cut = Digest::of(b"forged");
+    order.acks = acks(order.block.statement());
+    for forged in [other_block, Receipt { transaction: "more".into(), ..receipt(PAID) }] {
+        assert!(matches!(client.confirm(&forged).await, Err(Error::Forged(_))));
+    }
+    assert_eq!(asked.load(Relaxed), 1);
+
+    let (client, _) = sparing(|_| (), |blocks, _| _ = blocks.remove(0));
+    assert_false(client.confirm(&receipt(PAID)).await, "chain");
 }
