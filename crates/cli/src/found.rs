@@ -198,9 +198,10 @@ pub fn run(Args { dir, exchange, without, charter, step }: Args) -> Result<()> {
             println!("{}", cluster.committee.id());
             eprintln!(
                 "Compare it with every member, by another way than the files took. If all agree, \
-                 delete {}/founding.* and run: tidelog node --config {}",
+                 delete {}/founding.*, name a witness in {config}, run `tidelog witness --config \
+                 {config} --first` once, and then run: tidelog node --config {config}",
                 dir.display(),
-                config.display()
+                config = config.display()
             );
         }
     }

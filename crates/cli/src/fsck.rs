@@ -132,7 +132,7 @@ pub fn open_stopped(config: &Config, path: &Path, will_write: bool) -> Result<Ar
 }
 
 /// Root may write to any folder, and the validator could then not write to the files that it leaves.
-fn require_its_user(data: &Path) -> Result<()> {
+pub fn require_its_user(data: &Path) -> Result<()> {
     let Ok(user) = data.metadata().map(|folder| folder.uid()) else { return Ok(()) };
     ensure!(
         user == 0 || !rustix::process::geteuid().is_root(),

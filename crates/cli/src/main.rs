@@ -24,6 +24,7 @@ mod strict_json;
 mod submit;
 mod token;
 mod verify;
+mod witness;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -49,6 +50,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one validator
     Node(node::Args),
+    /// Tell a validator's new or emptied witness which witness came before it
+    Witness(witness::Args),
     /// Run one mirror, which follows the log without a vote and serves reads
     Mirror(mirror::Args),
     /// Run the daemon through which applications pay exactly once, and read
@@ -116,6 +119,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Node(args) => node::run(args),
+        Command::Witness(args) => witness::run(args),
         Command::Mirror(args) => mirror::run(args),
         Command::Gateway(args) => block_on_threads(gateway::workers(), gateway::run(args)),
         Command::Submit(args) => block_on(submit::run(args)),

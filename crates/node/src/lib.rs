@@ -30,5 +30,5 @@ mod witnessing;
 pub use config::Config;
 pub use error::Error;
 pub use hooks::Hooks;
-pub use run::{run, run_mirror, run_until, stop_signal};
-pub use witnessing::{Gate, take_word};
+pub use run::{load, run, run_mirror, run_until, stop_signal};
+pub use witnessing::{Appointment, Gate, Surroundings, appoint, appoint_founders, take_word};

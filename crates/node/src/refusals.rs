@@ -2,18 +2,12 @@
 
 use std::sync::Arc;
 
-use tidelog_store::{Disk, Store};
+use tidelog_store::Disk;
 
 use crate::{Config, Error, witnessing};
 
-/// A start has no `store` yet, and checks what that says of its witnesses once it is open.
-pub(crate) async fn check(
-    config: &Config,
-    disk: &Arc<dyn Disk>,
-    store: Option<&Store>,
-) -> Result<(), Error> {
+pub(crate) async fn check(config: &Config, disk: &Arc<dyn Disk>) -> Result<(), Error> {
     config.check_no_archive_is_left_behind(disk.clone())?;
     witnessing::check(config).await?;
-    let archive = config.archive(disk.clone())?;
-    store.map_or(Ok(()), |store| witnessing::check_former(config, Some(archive), store))
+    Ok(config.archive(disk.clone()).map(drop)?)
 }

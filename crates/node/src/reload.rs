@@ -55,8 +55,7 @@ impl Reloader {
         if changed.iter().any(|key| ["`witness`", "`archive`"].contains(&&**key))
             || new.is_witness_local() != self.started.is_witness_local()
         {
-            let store = self.board.log_stores().map(|it| it.store());
-            Handle::current().block_on(refusals::check(new, &self.disk, store))?;
+            Handle::current().block_on(refusals::check(new, &self.disk))?;
         }
         Ok(changed)
     }

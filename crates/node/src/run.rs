@@ -71,7 +71,8 @@ pub fn run_mirror(
     run_with_signals(|| load(path, charter)?.of_mirror(from), hooks)
 }
 
-fn load(path: &Path, charter: Option<&Path>) -> Result<Config, FileError> {
+/// The configuration at `path`. A newcomer needs the file of its `charter` until that has been passed.
+pub fn load(path: &Path, charter: Option<&Path>) -> Result<Config, FileError> {
     match charter.map(CharterFile::open) {
         Some(Ok((coming, handovers))) => Config::load_newcomer(path, coming, handovers),
         // This succeeds only if a charter in force lists the node.
@@ -183,7 +184,7 @@ async fn serve(
     if let Some(wrap) = hooks.disk {
         disk = wrap(disk);
     }
-    refusals::check(config, &disk, None).await?;
+    refusals::check(config, &disk).await?;
     let (epochs, inboxes) =
         Epochs::start(config, hooks.wire_versions.unwrap_or(tidelog_net::WIRE_VERSIONS))?;
     let (mesh, committee) = (epochs.mesh.clone(), &config.cluster.committee);
@@ -243,6 +244,7 @@ async fn serve(
         config,
         bucket.clone(),
         &store,
+        &found,
         board.clone(),
     )?);
     tokio::spawn(archive_size::measure(archive, Arc::downgrade(&store)));

@@ -86,4 +86,4 @@ pub use safety::{Found, OwnBatch};
 pub use settings::{Opening, Retention, Settings};
 pub use store::{Maintenance, Store};
 pub use turns::Turns;
-pub use witness::Witness;
+pub use witness::{Lineage, Witness};

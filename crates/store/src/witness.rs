@@ -6,6 +6,8 @@
 //! A write fails unless the note is the one that this process last saw. That shows a witness which was emptied or
 //! unmounted, and stops a process that was resumed from a snapshot of its memory. In a folder the note is the name
 //! of an empty file, since a rename cannot be torn, and fails if the old name is gone.
+//!
+//! Beside its note a witness keeps its [`Lineage`], which leads to the validator's other witnesses.
 
 use std::{
     collections::BTreeSet,
@@ -27,13 +29,12 @@ use crate::{
     Archive, ArchiveKey, Owner, Store,
     disk::if_present,
     durable,
-    format::default_if_absent,
     safety::journal::{Site, Witnessed},
 };
 
 const MAC_BYTES: usize = 32;
-/// What a list of former witnesses begins with, so that its MAC is good for no stamp.
-const LIST_TAG: &str = "former witnesses";
+/// What a lineage begins with, so that its MAC is good for no stamp.
+const LINEAGE_TAG: &str = "lineage";
 
 /// A validator's witness. A call may take any time.
 pub struct Witness {
@@ -41,17 +42,46 @@ pub struct Witness {
     /// It names the cluster and the validator, so that any number of witnesses can share a place.
     name: String,
     key: ArchiveKey,
-    /// Its list of former witnesses, as that was last read or written.
-    list: Option<Bytes>,
+    /// Its lineage, as that was last read or written.
+    lineage: Option<Bytes>,
 }
 
-/// The former witnesses, as the present one lists them.
-#[derive(Default, Serialize, Deserialize)]
-struct List {
+/// What a witness knows of the validator's other witnesses. A place without one is no witness yet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Where it was when it last took over. In a copy, that is where the original is.
+    pub site: Option<Site>,
+    /// The witnesses that it must retire before it takes over.
+    pub former: BTreeSet<Site>,
+    /// The witness that has retired it.
+    pub successor: Option<Site>,
+    /// The witnesses that an operator has declared gone, so that no start waits for them.
+    pub gone: BTreeSet<Site>,
+    /// Whether the newest stamp may have been lost with one of those.
+    pub has_gap: bool,
+    /// Whether it has had a note, so that a missing one may have been the newest.
+    pub has_had_note: bool,
+}
+
+impl Lineage {
+    /// All the witnesses that it leads to.
+    pub fn links(&self) -> impl Iterator<Item = &Site> {
+        self.site.iter().chain(&self.former).chain(&self.successor)
+    }
+
+    /// Whether it has taken over, and has not been retired since.
+    pub fn is_in_charge(&self) -> bool {
+        self.site.is_some() && self.former.is_empty() && self.successor.is_none()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredLineage {
     tag: String,
-    sites: BTreeSet<Site>,
-    #[serde(deserialize_with = "default_if_absent")]
+    /// An earlier put may still be on its way, and a bucket's tag may depend on the content alone.
+    /// So no two writes have the same content.
     writes: u64,
+    lineage: Lineage,
 }
 
 /// Each has the notes that were last read or written there.
@@ -87,7 +117,7 @@ impl Witness {
     }
 
     fn new(place: Place, Owner { cluster, node }: Owner, key: ArchiveKey) -> Self {
-        Self { place, name: format!("witness-{node}.{cluster}"), key, list: None }
+        Self { place, name: format!("witness-{node}.{cluster}"), key, lineage: None }
     }
 
     /// Where it is.
@@ -135,7 +165,7 @@ impl Witness {
             Place::Folder(folder, seen) => {
                 let note = folder.join(format!("{}.{stamp}.{}", self.name, self.mac(stamp)));
                 let seen = seen.as_ref().ok_or_else(changed)?;
-                self.replace(folder, seen, &note, stamp).map_err(|cause| naming(folder, cause))?;
+                self.replace::<T>(folder, seen, &note).map_err(|cause| naming(folder, cause))?;
                 if let Place::Folder(_, Some(seen)) = &mut self.place {
                     seen.notes = vec![note];
                 }
@@ -144,68 +174,53 @@ impl Witness {
         }
     }
 
-    /// The former witnesses that are listed here, for a validator that loses its disk.
-    pub fn former(&mut self) -> io::Result<BTreeSet<Site>> {
-        self.list = match &self.place {
-            Place::Archive(archive, _) => archive.get(&self.list_name())?,
-            Place::Folder(folder, _) => if_present(fs::read(folder.join(self.list_name())))
+    /// Its lineage, unless that is missing, damaged or forged.
+    pub fn read_lineage(&mut self) -> io::Result<Option<Lineage>> {
+        self.lineage = match &self.place {
+            Place::Archive(archive, _) => archive.get(&self.lineage_name())?,
+            Place::Folder(folder, _) => if_present(fs::read(folder.join(self.lineage_name())))
                 .map_err(|cause| naming(folder, cause))?
                 .map(Bytes::from),
         };
-        Ok(self.listed().sites)
+        Ok(self.stored_lineage().map(|it| it.lineage))
     }
 
-    /// Makes `sites` that list, durably, once it has been [read](Self::former). After an error, read it again.
-    ///
-    /// An earlier put may still be on its way. So this writes even sites that are listed already, and each write has
-    /// a new number, since a bucket's tag may depend on the content alone.
-    pub fn list_former(&mut self, sites: &BTreeSet<Site>) -> io::Result<()> {
-        let listed = self.listed();
-        if sites.is_empty() && listed.sites.is_empty() {
-            return Ok(());
-        }
-        let list = List { tag: LIST_TAG.into(), sites: sites.clone(), writes: listed.writes + 1 };
-        let (name, list) = (self.list_name(), Bytes::from(self.encode(&list)));
+    /// Replaces its lineage, durably. That and the note must have been read, and again after any error.
+    pub fn write_lineage(&mut self, lineage: &Lineage) -> io::Result<()> {
+        let writes = self.stored_lineage().map_or(0, |it| it.writes) + 1;
+        let stored = StoredLineage { tag: LINEAGE_TAG.into(), writes, lineage: lineage.clone() };
+        let (name, bytes) = (self.lineage_name(), Bytes::from(self.encode(&stored)));
         match &self.place {
             Place::Archive(archive, _) => archive
-                .replace(&name, self.list.as_ref(), list.clone())?
+                .replace(&name, self.lineage.as_ref(), bytes.clone())?
                 .then_some(())
                 .ok_or_else(changed)?,
             Place::Folder(folder, seen) => (seen.as_ref().ok_or_else(changed)?.check(folder))
-                .and_then(|()| durable::write_file(&folder.join(name), &list, 0o666))
+                .and_then(|()| durable::write_file(&folder.join(name), &bytes, 0o666))
                 .map_err(|cause| naming(folder, cause))?,
         }
-        self.list = Some(list);
+        self.lineage = Some(bytes);
         Ok(())
     }
 
-    fn listed(&self) -> List {
-        let list = self.list.as_ref().and_then(|it| self.decode::<List>(it));
-        list.filter(|it| it.tag == LIST_TAG).unwrap_or_default()
+    fn stored_lineage(&self) -> Option<StoredLineage> {
+        self.decode(self.lineage.as_ref()?).filter(|it: &StoredLineage| it.tag == LINEAGE_TAG)
     }
 
-    fn list_name(&self) -> String {
-        format!("former-{}", self.name)
+    fn lineage_name(&self) -> String {
+        format!("lineage-{}", self.name)
     }
 
-    fn replace<T>(&self, folder: &Path, seen: &Seen, new: &Path, stamp: &T) -> io::Result<()>
+    fn replace<T>(&self, folder: &Path, seen: &Seen, new: &Path) -> io::Result<()>
     where
         T: Serialize + DeserializeOwned + FromStr,
     {
         let Seen { opened, notes: old } = seen;
         seen.check(folder)?;
-        // A note in the form of 0.3.0 stays, and is renewed once, so it exposes a disk that is rolled back with the program.
-        let with_content = folder.join(&self.name);
-        let is_named = |it: &PathBuf| *it != with_content;
-        if !old.iter().all(is_named) {
-            durable::write_file(&with_content, &self.encode(stamp), 0o666)?;
-        }
-        let mut old = old.iter().filter(|it| is_named(it));
+        let mut old = old.iter();
         match old.next() {
             Some(first) => if_present(fs::rename(first, new))?.ok_or_else(changed)?,
-            None if !self.notes_in::<T>(folder)?.iter().any(|(it, _)| is_named(it)) => {
-                drop(File::create_new(new)?)
-            }
+            None if self.notes_in::<T>(folder)?.is_empty() => drop(File::create_new(new)?),
             None => return Err(changed()),
         }
         opened.sync_all()?;
@@ -271,7 +286,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_note_in_the_form_of_0_3_0_is_read_and_then_renewed() {
+    fn a_note_in_the_form_of_0_3_0_is_read_and_then_replaced() {
         let (folder, cluster) = (tempfile::tempdir().unwrap(), Digest::ZERO);
         let (owner, key) =
             (Owner { cluster, node: NodeId(0) }, ArchiveKey::derive(&[1; 32], cluster));
@@ -280,19 +295,6 @@ mod tests {
         fs::write(&note, witness.encode(&7_u64)).unwrap();
         assert_eq!(witness.read::<u64>().unwrap(), [7]);
         witness.write(&8_u64).and_then(|()| witness.write(&9_u64)).unwrap();
-        assert_eq!(witness.decode(&fs::read(note).unwrap()), Some(8_u64));
-        assert_eq!(witness.read::<u64>().unwrap().into_iter().max(), Some(9));
-    }
-
-    #[test]
-    fn a_list_without_a_count_of_its_writes_is_read() {
-        let (folder, cluster) = (tempfile::tempdir().unwrap(), Digest::ZERO);
-        let owner = Owner { cluster, node: NodeId(0) };
-        let mut witness =
-            Witness::in_folder(folder.path().into(), owner, ArchiveKey::derive(&[1; 32], cluster));
-        let sites = BTreeSet::from([Site::Folder("/mnt/former".into())]);
-        fs::write(folder.path().join(witness.list_name()), witness.encode(&(LIST_TAG, &sites)))
-            .unwrap();
-        assert_eq!(witness.former().unwrap(), sites);
+        assert_eq!(witness.read::<u64>().unwrap(), [9]);
     }
 }

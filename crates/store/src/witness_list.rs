@@ -1,8 +1,8 @@
 //! The places in which this validator may have left a note that vouches for a disk (rule X18).
 //!
-//! The list is a file of its own, so that it outlasts a lost journal, and a rollback to a release that rewrites the journal.
+//! The list is a file of its own, so that it outlasts a lost journal.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt, path::Path};
 
 use crate::{Result, Site, Store, format::note};
 
@@ -17,8 +17,20 @@ impl Store {
         Ok(sites)
     }
 
+    /// Whether the data `folder`, which may be in use, has such a list.
+    pub fn has_had_a_witness(folder: &Path) -> bool {
+        folder.join(PATH).exists()
+    }
+
     /// Makes `sites` that list, durably.
     pub fn list_witnesses(&self, sites: &BTreeSet<Site>) -> Result<()> {
         note::ensure(&self.files, PATH, sites)
+    }
+}
+
+impl fmt::Display for Site {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self::Folder(place) | Self::Bucket(place)) = self;
+        f.write_str(place)
     }
 }

@@ -183,6 +183,10 @@ fn enrol(Enrol { name, peer, client, mirror, contact, cluster, dir, out }: Enrol
             "Take the leaver's share of the coin: tidelog charter inherit next.charter approvals/ --config {}",
             made.config.display()
         );
+        eprintln!(
+            "Name its witness, and run once: tidelog witness --config {} --charter next.charter --first",
+            made.config.display()
+        );
     }
     eprintln!(
         "Start it before the charter is submitted: tidelog {} --config {} --charter next.charter",

@@ -153,6 +153,7 @@ fn create(args: &Args) -> Result<Cluster> {
             &NodeFile::new(listen(id.0)),
         )?;
     }
+    tidelog_node::appoint_founders(&dealt, &args.cluster_file())?;
     dealt.write_cluster_file(&args.cluster_file())?;
     Ok(dealt.cluster)
 }

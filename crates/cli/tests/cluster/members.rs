@@ -17,7 +17,8 @@ fn approve(cluster: &Cluster, changes: &[&str], configs: &[String]) {
     }
 }
 
-const SUBMIT: [&str; 6] = ["charter", "submit", "next.charter", "approvals", "--timeout", "120s"];
+pub const SUBMIT: [&str; 6] =
+    ["charter", "submit", "next.charter", "approvals", "--timeout", "120s"];
 
 fn founders(cluster: &Cluster) -> Vec<String> {
     (0..4).map(|node| cluster.config(node)).collect()
@@ -196,7 +197,7 @@ fn a_leaver_whose_last_write_to_its_witness_failed_does_not_stay_halted() {
     until("it is well", || !status(&cluster).contains("witness"));
 }
 
-fn approve_a_successor_of_1(cluster: &Cluster) {
+pub fn approve_a_successor_of_1(cluster: &Cluster) {
     let port = cluster.spare_port();
     let [client, peer] =
         [format!("--client=http://127.0.0.1:{port}"), format!("--peer=127.0.0.1:{}", port + 1)];

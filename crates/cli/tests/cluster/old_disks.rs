@@ -1,7 +1,9 @@
 //! Validators' folders that are put back or moved (rules X18 and X19). The default witness lies in such a
 //! folder, and so goes back with it.
 
+mod backing;
 mod first_witness;
+mod succession;
 mod witnesses;
 
 use std::fs;
@@ -48,6 +50,21 @@ fn configure(cluster: &Cluster, node: usize, table: &str) {
     fs::write(cluster.path(&config(node)), format!("{rest}[witness]\n{table}\n")).unwrap();
 }
 
+/// Runs `tidelog witness` for `node`.
+fn appoint(cluster: &Cluster, node: usize, word: &[&str]) {
+    cluster.ok(&[&["witness", "--config", &config(node)], word].concat());
+}
+
+/// Takes back the word that `tidelog dev` has given, so that the cluster is as after a true founding.
+fn without_first_witness(cluster: Cluster) -> Cluster {
+    fs::remove_dir_all(cluster.path(".tidelog/first-witness")).unwrap();
+    cluster
+}
+
+fn awaits_its_operator(cluster: &Cluster, node: usize) -> bool {
+    cluster.detail(node).contains("it needs the command `tidelog witness`")
+}
+
 fn until_exposed(cluster: &Cluster, node: usize) {
     until("it finds out", || cluster.status(node)["disk_was_old"] == true);
 }
@@ -56,7 +73,8 @@ fn until_exposed(cluster: &Cluster, node: usize) {
 fn trusts_its_disk(cluster: &mut Cluster) -> bool {
     (1..4).for_each(|node| cluster.start(node));
     let is = |state| cluster.status(3)["state"] == state;
-    until("it has judged its disk", || is("voting") || is("recovering"));
+    let has_judged = || is("voting") || is("recovering") || awaits_its_operator(cluster, 3);
+    until("it has judged its disk", has_judged);
     is("voting")
 }
 
@@ -257,7 +275,8 @@ fn when_all_witnesses_are_put_back_nobody_votes_until_the_operators_vouch() {
     let mut cluster = running(true);
     let mut log = pay_and_stop(&mut cluster, "before");
     cp("-a", &cluster.path("witnesses"), &cluster.path("backup"));
-    assert_eq!(fs::read_dir(cluster.path("backup")).unwrap().count(), 4);
+    // Each validator has one note there, and its lineage.
+    assert_eq!(fs::read_dir(cluster.path("backup")).unwrap().count(), 8);
     cluster.start_all();
     log.extend(pay_and_stop(&mut cluster, "after"));
     replace(&cluster.path("witnesses"), &cluster.path("backup"));
@@ -376,11 +395,20 @@ fn a_validator_whose_witness_is_on_a_dead_mount_says_so_stops_and_can_be_given_a
     fs::create_dir(cluster.path("witnesses")).unwrap();
     fs::create_dir(cluster.path("new")).unwrap();
     let _dead = DeadMount::at(cluster.path("witnesses"));
-    (0..3).for_each(|node| cluster.edit(&config(node), "witnesses", "rescued"));
+    let dead = |node| format!(".tidelog/node-{node}/../../witnesses");
+    for node in 0..3 {
+        cluster.edit(&config(node), "witnesses", "rescued");
+        appoint(&cluster, node, &["--gone", &dead(node)]);
+        cluster.say_moved(node);
+    }
     ALL.into_iter().for_each(|node| cluster.start(node));
     until("it says so", || cluster.detail(3).contains("cannot use its witness"));
     assert!(cluster.terminate(3).success());
     cluster.edit(&config(3), "witnesses", "new");
+    cluster.start(3);
+    until("it names the former", || cluster.logged(3).contains("witnesses, is out of reach"));
+    assert!(cluster.terminate(3).success());
+    appoint(&cluster, 3, &["--gone", &dead(3)]);
     cluster.start(3);
     cluster.until_voting(3);
     pay_and_stop(&mut cluster, "goes on");
@@ -416,7 +444,6 @@ fn a_reload_refuses_a_witness_or_a_bucket_that_a_start_would_refuse() {
     let mistakes = [
         ("allow_http", "alow_http", "correct `archive.bucket`"),
         ("same_disk = false", "same_disk = false\nfolder = '..'", "the data folder's file system"),
-        ("s3://logs/3", "s3://logs/other", "its witness was s3://logs/3"),
     ];
     for (count, (old, new, reason)) in (1..).zip(mistakes) {
         fs::write(cluster.path(&config(3)), original.replace(old, new)).unwrap();

@@ -47,7 +47,7 @@ pub struct Config {
     pub(crate) me: Identity,
     /// What a mirror's operator has given as `--from`.
     pub(crate) from: Option<Slot>,
-    is_on_loopback: bool,
+    pub(crate) is_on_loopback: bool,
 }
 
 impl Config {

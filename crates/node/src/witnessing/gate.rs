@@ -8,88 +8,117 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use tidelog_core::BlockNumber;
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Commit, Error, Site, Store, Witness, Witnessed};
+use tidelog_store::{Commit, Error, Lineage, Site, Store, Witness, Witnessed};
+
+use super::succession::{Appointment, Succession, Surroundings, reach, word_for};
 
 /// A witness, in the way of all that a validator sends.
 pub struct Gate {
     witness: Witness,
+    surroundings: Surroundings,
+    /// What was read, until the first stamp is to be covered.
+    succession: Option<Succession>,
     /// The counter of the last stamp that was written since the witness was read.
     covered: Option<u64>,
-    /// The former witnesses that were written to the disk and the witness since their lists were read.
-    listed: Option<BTreeSet<Site>>,
+    gone: BTreeSet<Site>,
 }
 
 impl Gate {
     /// It must be [consulted](Self::consult) before it covers anything, and again after any error.
-    pub fn new(witness: Witness) -> Self {
-        Self { witness, covered: None, listed: None }
+    pub fn new(witness: Witness, surroundings: Surroundings) -> Self {
+        Self { witness, surroundings, succession: None, covered: None, gone: BTreeSet::new() }
     }
 
-    /// Reads the witness, and holds it against what the journal of `store` knows of it.
-    pub fn consult(&mut self, store: &Store) -> io::Result<Testimony> {
-        self.covered = None;
-        let stamps = self.witness.read()?;
-        let newest = stamps.iter().copied().max_by_key(|it: &WitnessStamp| it.counter);
-        // A bucket also has a note while votes wait for a folder, and that one trails.
-        let trails = |named| matches!((self.site(), named), (Site::Bucket(_), Site::Folder(_)));
-        let is_lost =
-            store.witnessed().is_some_and(|it| trails(it.site) || !reach(&stamps, it.counter));
-        Ok(Testimony { stamps, is_lost, for_a_copy: newest, needs_all_peers: false })
-    }
-
-    pub(super) fn site(&self) -> Site {
+    /// Where the witness is.
+    pub fn site(&self) -> Site {
         self.witness.site()
     }
 
-    /// Whether the journal of `store` names this as its present witness.
-    pub(super) fn is_that_of(&self, store: &Store) -> bool {
-        store.witnessed().is_some_and(|it| it.site == self.site())
+    /// Reads the witness and all former ones, and holds them against what the journal of `store` knows.
+    /// It fails while one of them is unknown or out of reach.
+    pub fn consult(&mut self, store: &Store) -> io::Result<Testimony> {
+        (self.succession, self.covered) = (None, None);
+        let all = Succession::trace(&mut self.witness, store, &self.surroundings)?;
+        let is_lost = match store.witnessed() {
+            Some(known) => !self.vouches_for(&known, &all),
+            None => all.has_gap(),
+        };
+        let for_a_copy = all.stamps.iter().copied().max_by_key(|it| it.counter);
+        let former = all.former.iter().flat_map(|it| &it.stamps);
+        let stamps = all.stamps.iter().chain(former).copied().collect();
+        self.succession = Some(all);
+        Ok(Testimony { stamps, is_lost, for_a_copy, needs_all_peers: false })
     }
 
-    /// The other witnesses that may not be retired. Both `store` and this witness list them, since either may be lost.
-    pub(super) fn former(&mut self, store: &Store) -> Result<BTreeSet<Site>, Error> {
-        self.listed = None;
-        let mut sites = &self.witness.former().map_err(Error::Witness)? | &store.witnesses()?;
-        sites.remove(&self.site());
-        Ok(sites)
-    }
-
-    /// Has both list just these, once [their lists](Self::former) have been read. The disk also lists this witness.
-    pub(super) fn list(&mut self, store: &Store, former: BTreeSet<Site>) -> Result<(), Error> {
-        if self.listed.as_ref() != Some(&former) {
-            store.list_witnesses(&(&former | &[self.site()].into()))?;
-            self.witness.list_former(&former).map_err(Error::Witness)?;
-            self.listed = Some(former);
+    /// Whether this witness, or the one that a journal names, has come as far as is `known` there.
+    fn vouches_for(&self, known: &Witnessed, all: &Succession) -> bool {
+        // A bucket also has a note while votes wait for a folder, and that one trails.
+        let trails = matches!((self.site(), &known.site), (Site::Bucket(_), Site::Folder(_)));
+        let named = all.former.iter().filter(|it| it.witness.site() == known.site);
+        let mut notes = named.map(|it| &it.stamps).chain((!trails).then_some(&all.stamps));
+        match all.has_gap() {
+            true => notes.any(|it| it.contains(&word_for(known.counter))),
+            false => notes.any(|it| reach(it, known.counter)),
         }
-        Ok(())
     }
 
-    /// Gives a former witness a `stamp` of its successor. It then exposes every backup from before the change, where
-    /// it would have vouched for the last. The two may be one place under different names.
-    ///
-    /// Returns whether it had a note. If not, the true folder may only be waiting for its mount.
-    pub(super) fn retire(&mut self, stamp: WitnessStamp) -> io::Result<bool> {
-        let stamps = self.witness.read()?;
-        if !stamps.is_empty() && !reach(&stamps, stamp.counter) {
-            self.witness.write(&stamp)?;
+    /// Takes an operator's word on the witness before this one. It is kept at the witness, since on the
+    /// disk it would stay good in every backup. The next stamp that is covered uses it up.
+    pub fn appoint(mut self, word: Appointment) -> io::Result<()> {
+        let has_note = !self.witness.read::<WitnessStamp>()?.is_empty();
+        let mut lineage = self.witness.read_lineage()?.unwrap_or_default();
+        match word {
+            Appointment::First if has_note || lineage != Lineage::default() => {
+                let problem = "shows that this validator has run before, so it is not its first";
+                return Err(io::Error::other(format!("the witness, {}, {problem}", self.site())));
+            }
+            Appointment::First => {}
+            Appointment::Former(site) => {
+                let mut former = (self.surroundings.open)(&site)?;
+                if former.read::<WitnessStamp>()?.is_empty() && former.read_lineage()?.is_none() {
+                    return Err(io::Error::other(format!("{site} has no note of this validator")));
+                }
+                lineage.gone.remove(&site);
+                lineage.former.insert(site);
+            }
+            Appointment::Gone(site) => {
+                lineage.gone.insert(site);
+                lineage.has_gap = true;
+            }
         }
-        Ok(!stamps.is_empty())
+        self.witness.write_lineage(&lineage)
     }
 
-    /// Takes the operator's word that `store` is the newest disk, and has `commit` make this its witness. The word is
-    /// kept at the witness, since on the disk it would stay good in every backup.
+    /// Takes the operator's word that `store` is the newest disk, and has `commit` make this its witness.
+    /// That word too is kept at the witness. The newest disk lists all witnesses that are left to retire.
     ///
     /// It stands for the stamp after the disk's `last`, so it vouches for no disk from another moment.
     pub fn take_word(mut self, store: &Store, last: u64, commit: &mut Commit) -> Result<(), Error> {
+        let (site, mut listed) = (self.site(), store.witnesses()?);
         let stamps = self.witness.read().map_err(Error::Witness)?;
-        let known = store.witnessed().map(|it| it.counter);
-        let counter = known.filter(|it| reach(&stamps, *it)).unwrap_or(last.saturating_add(1));
+        let stored = self.witness.read_lineage().map_err(Error::Witness)?;
+        let mut lineage = stored.clone().unwrap_or_default();
+        if lineage.site.is_none() && listed.is_empty() {
+            listed.extend(self.surroundings.first_witness.clone());
+        }
+        lineage.former.extend(listed.iter().filter(|it| **it != site).cloned());
+        lineage.site.get_or_insert(site.clone());
+        lineage.has_had_note = true;
+
+        let has_no_doubt = lineage.links().all(|it| *it == site) && !lineage.has_gap;
+        let known = store.witnessed().filter(|it| has_no_doubt && it.site == site);
+        let known = known.map(|it| it.counter).filter(|it| reach(&stamps, *it));
+        let counter = known.unwrap_or(last.saturating_add(1));
         if !reach(&stamps, counter) {
             self.witness.write(&word_for(counter)).map_err(Error::Witness)?;
         }
+        if stored.as_ref() != Some(&lineage) {
+            self.witness.write_lineage(&lineage).map_err(Error::Witness)?;
+        }
+        listed.insert(site);
+        store.list_witnesses(&listed)?;
         self.covered = Some(counter);
         self.stage(commit);
         Ok(())
@@ -102,22 +131,25 @@ impl Gate {
 
     /// Writes a `stamp` that is durable in `store`. What it stands for may leave once this has succeeded.
     pub fn cover(&mut self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
-        self.witness.write(&stamp).map_err(Error::Witness)?;
-        if self.covered.replace(stamp.counter).is_none() && !self.is_that_of(store) {
+        if self.covered.is_some() {
+            self.witness.write(&stamp).map_err(Error::Witness)?;
+            self.covered = Some(stamp.counter);
+            return Ok(());
+        }
+        let unread = || io::Error::other("it has not been read");
+        let all = self.succession.take().ok_or_else(unread).map_err(Error::Witness)?;
+        self.gone = all.complete(&mut self.witness, stamp).map_err(Error::Witness)?;
+        self.covered = Some(stamp.counter);
+        if store.witnessed().is_none_or(|it| it.site != self.site()) {
             let mut commit = Commit::default();
             self.stage(&mut commit);
             store.commit(&commit)?;
         }
-        Ok(())
+        store.list_witnesses(&(&self.gone | &[self.site()].into()))
     }
-}
 
-/// Whether `stamps` are enough for a journal which knows that its witness has had this `counter`.
-fn reach(stamps: &[WitnessStamp], counter: u64) -> bool {
-    stamps.iter().any(|it| it.counter >= counter || *it == word_for(counter))
-}
-
-/// The operator's word for such a journal. True stamps count from 1, so no disk takes this for one that it has lost.
-fn word_for(counter: u64) -> WitnessStamp {
-    WitnessStamp { incarnation: counter, counter: 0, block: BlockNumber(0) }
+    /// The former witnesses that it has taken over from without retiring them.
+    pub(super) fn gone(&self) -> &BTreeSet<Site> {
+        &self.gone
+    }
 }

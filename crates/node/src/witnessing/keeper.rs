@@ -1,33 +1,32 @@
 //! A running validator's [`Gate`], which the commit thread writes to, and which is read while nothing vouches for the disk.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidelog_core::Protocol;
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Commit, Error, Store};
+use tidelog_store::{Commit, Error, Site, Store};
 use tokio::sync::watch;
 
 use super::evidence::Evidence;
-use super::former::Former;
 use super::gate::Gate;
-use super::gates::{Gates, LeftBehind};
+use super::gone::Lookout;
 use super::place::{Folder, HANGS_AFTER, prepare};
+use super::sites::Sites;
+use super::succession::{Obstacle, Surroundings};
 use crate::status::StatusBoard;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Keeper {
     state: Mutex<State>,
-    health: Mutex<Health>,
+    health: Arc<Mutex<Health>>,
     /// `None` for a bucket.
     folder: Option<Folder>,
-    gates: Gates,
-    /// Whether 0.3.0 can run the cluster. That release needs no witness, and may have voted on the original of a copy.
-    can_roll_back: bool,
+    sites: Arc<Sites>,
     store: Weak<Store>,
     evidence: Arc<Evidence>,
     board: Arc<StatusBoard>,
@@ -37,7 +36,7 @@ pub(crate) struct Keeper {
 
 struct State {
     gate: Gate,
-    former: Vec<Former>,
+    lookouts: BTreeMap<Site, Lookout>,
     standing: Standing,
 }
 
@@ -55,34 +54,37 @@ struct Health {
     waited: Option<Duration>,
     /// Whether that call is a write, which the commit thread is in.
     holds_up_votes: bool,
+    /// The former witness that this call has last turned to.
+    former: Option<Site>,
     failure: Option<String>,
+    /// The operator's command that the last call lacked, and the one that was last logged.
+    lacks: Option<Obstacle>,
+    logged: Option<Obstacle>,
     /// Why the last write has failed. A read that works says nothing against that.
     failed_write: Option<String>,
 }
 
 impl Keeper {
+    /// `last_counter` is that of the last stamp on the disk.
     pub(super) fn new(
-        gates: Gates,
-        protocol: Protocol,
+        sites: Arc<Sites>,
         folder: Option<Folder>,
         store: &Arc<Store>,
+        last_counter: Option<u64>,
         evidence: Arc<Evidence>,
         board: Arc<StatusBoard>,
     ) -> Self {
-        let gate = gates.present(folder.as_ref());
-        let state = State { gate, former: Vec::new(), standing: Standing::Open }.into();
-        let (health, covered) = Default::default();
-        Self {
-            state,
-            health,
-            folder,
-            gates,
-            can_roll_back: protocol <= Protocol::TIMED,
-            store: Arc::downgrade(store),
-            evidence,
-            board,
-            covered,
-        }
+        let (health, covered): (Arc<Mutex<Health>>, _) = Default::default();
+        let (its_health, its_sites) = (health.clone(), sites.clone());
+        let open = Box::new(move |site: &Site| {
+            its_health.lock().former = Some(site.clone());
+            its_sites.at(site)
+        });
+        let surroundings = Surroundings { open, last_counter, ..sites.surroundings() };
+        let gate = Gate::new(sites.present(folder.as_ref()), surroundings);
+        let state = State { gate, lookouts: BTreeMap::new(), standing: Standing::Open }.into();
+        let store = Arc::downgrade(store);
+        Self { state, health, folder, sites, store, evidence, board, covered }
     }
 
     /// Reads the witness, unless there is no question left for it to answer.
@@ -98,24 +100,12 @@ impl Keeper {
         }
     }
 
-    fn read(&self, state: &mut State, store: &Arc<Store>) -> io::Result<Testimony> {
+    fn read(&self, state: &mut State, store: &Store) -> io::Result<Testimony> {
         prepare(self.folder.as_ref(), store)?;
         let mut testimony = state.gate.consult(store)?;
         testimony.for_a_copy.take_if(|_| self.folder.as_ref().is_some_and(|it| !it.is_named));
         // A rehearsal's witness may go back with its disk anyway, and must need no set-up.
-        testimony.needs_all_peers = (store.witnessed().is_none()
-            || self.can_roll_back && store.is_copy())
-            && !self.folder.as_ref().is_some_and(|it| it.may_share_the_disk);
-        for site in state.gate.former(store).map_err(io::Error::other)? {
-            if state.former.iter().all(|it| it.site != site) {
-                let refusal = |it| io::Error::other(format!("{it}: {}", LeftBehind::REMEDY));
-                state.former.push(Former::ask(self.gates.at(&site).map_err(refusal)?, store));
-            }
-        }
-        for said in state.former.iter_mut().filter_map(Former::testimony) {
-            testimony.stamps.extend(&said.stamps);
-            testimony.is_lost &= said.is_lost;
-        }
+        testimony.needs_all_peers = store.witnessed().is_none() && !self.sites.is_rehearsal;
         Ok(testimony)
     }
 
@@ -127,18 +117,21 @@ impl Keeper {
     /// See [`Gate::cover`]. After an error the next incarnation of ordering judges the witness anew, as a start does.
     pub fn cover(&self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
         let mut state = self.state.lock();
-        let former = state.former.iter().filter_map(Former::unretired).collect();
-        let outcome = self.watched(true, || {
-            state.gate.list(store, former)?;
-            state.gate.cover(store, stamp)
-        });
+        let outcome = self.watched(true, || state.gate.cover(store, stamp));
         if outcome.is_err() {
             state.standing = Standing::Open;
             self.evidence.update(|it| it.witness = None);
             return outcome;
         }
         if std::mem::replace(&mut state.standing, Standing::Covers) != Standing::Covers {
-            state.former.iter().for_each(|it| it.retire(stamp));
+            let State { gate, lookouts, .. } = &mut *state;
+            for site in gate.gone() {
+                if !lookouts.contains_key(site)
+                    && let Ok(witness) = self.sites.at(site)
+                {
+                    lookouts.insert(site.clone(), Lookout::post(witness, gate.site(), stamp));
+                }
+            }
             let vouch = |it: &mut Testimony| (it.is_lost, it.needs_all_peers) = (false, false);
             self.evidence.update(|it| it.witness.iter_mut().for_each(vouch));
         }
@@ -151,7 +144,7 @@ impl Keeper {
         self.health.lock().failure.is_some()
     }
 
-    fn watched<T, E: ToString>(
+    fn watched<T, E: Failure>(
         &self,
         holds_up_votes: bool,
         call: impl FnOnce() -> Result<T, E>,
@@ -163,11 +156,12 @@ impl Keeper {
             self.board.resume();
         }
         let failure = outcome.as_ref().err().map(E::to_string);
+        health.lacks = outcome.as_ref().err().and_then(E::obstacle).cloned();
         if holds_up_votes {
             health.failed_write = failure.clone();
             self.board.set_uncovered(failure.clone());
         }
-        (health.waited, health.failure) = (None, failure);
+        (health.waited, health.former, health.failure) = (None, None, failure);
         outcome
     }
 
@@ -185,14 +179,27 @@ impl Keeper {
             self.board.set_uncovered(None);
         }
         health.waited = health.waited.map(|it| it + LOOK_EVERY);
-        let hang = health.hangs().then(|| format!("it has not answered for {HANGS_AFTER:?}"));
+        let silent = health.former.clone().filter(|_| health.hangs()).map(Obstacle::OutOfReach);
+        let hang = health.hangs().then(|| match &silent {
+            Some(obstacle) => obstacle.to_string(),
+            None => format!("it has not answered for {HANGS_AFTER:?}"),
+        });
         if let Some(hang) = hang.clone().filter(|_| health.holds_up_votes) {
             self.board.halt(&Error::Witness(io::Error::other(hang)));
         }
         let failure = hang.or(health.failure.clone()).or(health.failed_write.clone());
-        let warning = failure.is_some().then(|| "it cannot use its witness".into());
-        match (failure, self.board.set_warning("witness", warning)) {
-            (Some(why), false) => tracing::error!("cannot use the witness: {why}"),
+        let lacks = silent.or(health.lacks.clone());
+        let warning = match lacks {
+            Some(_) => "it needs the command `tidelog witness`, and its log says why",
+            None => "it cannot use its witness",
+        };
+        let has_warned =
+            self.board.set_warning("witness", failure.as_ref().map(|_| warning.into()));
+        let is_news = std::mem::replace(&mut health.logged, lacks) != health.logged;
+        match (failure, has_warned) {
+            (Some(why), _) if is_news || !has_warned => {
+                tracing::error!("cannot use the witness: {why}")
+            }
             (None, true) => tracing::info!("the witness answers again"),
             _ => {}
         }
@@ -202,5 +209,22 @@ impl Keeper {
 impl Health {
     fn hangs(&self) -> bool {
         self.waited.is_some_and(|it| it > HANGS_AFTER)
+    }
+}
+
+/// How a call to the witness has failed.
+trait Failure: ToString {
+    fn obstacle(&self) -> Option<&Obstacle>;
+}
+
+impl Failure for io::Error {
+    fn obstacle(&self) -> Option<&Obstacle> {
+        Obstacle::behind(self)
+    }
+}
+
+impl Failure for Error {
+    fn obstacle(&self) -> Option<&Obstacle> {
+        if let Self::Witness(cause) = self { cause.obstacle() } else { None }
     }
 }

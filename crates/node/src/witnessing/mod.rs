@@ -4,32 +4,38 @@
 //! releases anything. The trail, and a bucket beside a folder, get a stamp each second from threads of their own.
 //! A start reads all of them, and the orderer judges what they say before it hands out a stamp to write.
 
+mod backing;
 mod evidence;
-mod former;
 mod gate;
-mod gates;
+mod gone;
 mod keeper;
 mod place;
+mod sites;
+mod succession;
 mod trail;
 mod trailing;
+mod words;
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 use tidelog_protocol::Testimony;
-use tidelog_store::{Archive, Commit, Store};
+use tidelog_protocol::wire::last_counter;
+use tidelog_store::{Archive, Found, Store};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use self::evidence::{Evidence, Parts};
 pub use self::gate::Gate;
-use self::gates::{Gates, LeftBehind};
 pub(crate) use self::keeper::Keeper;
 use self::place::{Folder, HANGS_AFTER};
+use self::sites::Sites;
+pub use self::succession::{Appointment, Surroundings};
 use self::trail::Trail;
 use self::trailing::{INTERVAL, Note, stops_within};
+pub use self::words::{appoint, appoint_founders, take_word};
 use crate::status::StatusBoard;
 use crate::{Config, Error};
 
@@ -48,42 +54,6 @@ pub(crate) async fn check(config: &Config) -> Result<(), Error> {
     Ok(())
 }
 
-/// Refuses a validator that would leave behind a bucket which is, or was, its witness.
-pub(crate) fn check_former(
-    config: &Config,
-    bucket: Option<Arc<dyn Archive>>,
-    store: &Store,
-) -> Result<(), Error> {
-    let gates = Gates::new(config, bucket);
-    // The keeper reads the list again, and waits while it cannot.
-    for site in store.witnesses().unwrap_or_default() {
-        gates.at(&site).map_err(|it| config.refuse(it, LeftBehind::REMEDY))?;
-    }
-    Ok(())
-}
-
-/// See [`Gate::take_word`].
-pub fn take_word(
-    config: &Config,
-    archive: Arc<dyn Archive>,
-    store: &Store,
-    last: u64,
-    commit: &mut Commit,
-) -> Result<(), Error> {
-    let folder = Folder::of(config)?;
-    place::prepare(folder.as_ref(), store).map_err(tidelog_store::Error::Witness)?;
-    let gates = Gates::new(config, Some(archive));
-    let mut gate = gates.present(folder.as_ref());
-    let mut former = gate.former(store)?;
-    let warn = |it: &LeftBehind| {
-        tracing::warn!("{it}: delete the object `witness-…` there, unless that bucket is gone")
-    };
-    former.retain(|site| gates.at(site).inspect_err(warn).is_ok());
-    gate.consult(store).map_err(tidelog_store::Error::Witness)?;
-    gate.list(store, former)?;
-    Ok(gate.take_word(store, last, commit)?)
-}
-
 /// Dropping this writes the last trailing notes, and waits for that.
 pub(crate) struct Witnessing {
     /// `None` while the orderer is to wait.
@@ -98,6 +68,7 @@ impl Witnessing {
         config: &Config,
         bucket: Option<Arc<dyn Archive>>,
         store: &Arc<Store>,
+        found: &Found,
         board: Arc<StatusBoard>,
     ) -> Result<Self, Error> {
         let (testify, testimony) = watch::channel(None);
@@ -106,10 +77,9 @@ impl Witnessing {
             return Ok(witnessing);
         }
         let (folder, cluster) = (Folder::of(config)?, config.store_settings().owner().cluster);
-        check_former(config, bucket.clone(), store)?;
-        let gates = Gates::new(config, bucket);
+        let sites = Arc::new(Sites::new(config, bucket));
 
-        let trailing = folder.as_ref().and_then(|_| gates.in_bucket());
+        let trailing = folder.as_ref().and_then(|_| sites.in_bucket());
         let awaits_bucket = trailing.is_some() && config.file.witness.wait;
         let parts = Parts { bucket: (!awaits_bucket).then(Vec::new), ..Parts::default() };
         let evidence = Arc::new(Evidence::new(parts, testify));
@@ -122,9 +92,13 @@ impl Witnessing {
             });
         }
 
-        let protocol = config.cluster.charter().terms().protocol;
+        let last_counter = match found {
+            Found::Intact(records) => last_counter(&Vec::from_iter(records.values().cloned())),
+            Found::Empty | Found::Damaged => None,
+        };
         let keeper =
-            Arc::new(Keeper::new(gates, protocol, folder, store, evidence.clone(), board.clone()));
+            Keeper::new(sites, folder, store, last_counter, evidence.clone(), board.clone());
+        let keeper = Arc::new(keeper);
         tokio::spawn(Keeper::report(Arc::downgrade(&keeper)));
         let mut keep = |note: Note, part: fn(&mut Parts) -> &mut Option<_>| {
             let (evidence, board, newest) =

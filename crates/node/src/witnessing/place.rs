@@ -1,13 +1,14 @@
 //! Where a validator's witness is, and whether it may be there (rule X18).
 
-use std::os::unix::fs::MetadataExt;
+use std::io;
 use std::path::{self, PathBuf};
+use std::sync::Once;
 use std::time::Duration;
-use std::{fs, io};
 
 use tidelog_core::FileError;
 use tidelog_store::{Store, durable};
 
+use super::backing::{Shared, shared};
 use crate::Config;
 
 /// A call to a mount whose server is gone never returns, so one counts as failed while it lasts longer.
@@ -55,12 +56,23 @@ impl Folder {
         let (folder, data) = (self.path.canonicalize().map_err(naming)?, self.data.canonicalize()?);
         let fault = if folder.starts_with(&data) {
             "is inside the data folder"
-        } else if !self.may_share_the_disk
-            && fs::metadata(folder)?.dev() == fs::metadata(data)?.dev()
-        {
-            "is on the data folder's file system, or is not mounted"
-        } else {
+        } else if self.may_share_the_disk {
             return Ok(None);
+        } else {
+            match shared(&folder, &data)? {
+                Shared::FileSystem => "is on the data folder's file system, or is not mounted",
+                Shared::Device => {
+                    static WARNING: Once = Once::new();
+                    WARNING.call_once(|| {
+                        tracing::warn!(
+                            "the witness, {shown}, shares a device with the data folder: never put \
+                             back a snapshot of that whole device, or else move the witness"
+                        )
+                    });
+                    return Ok(None);
+                }
+                Shared::Nothing => return Ok(None),
+            }
         };
         Ok(Some(Misplaced(format!("the witness, {shown}, {fault}"))))
     }

@@ -7,3 +7,4 @@ mod members;
 mod payers;
 mod port;
 mod slow_disk;
+mod succession;

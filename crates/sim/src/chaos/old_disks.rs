@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
+use tidelog_node::Appointment;
 use tidelog_store::MemoryDisk;
 
 use super::draw::one_of;
@@ -107,7 +108,11 @@ fn strike(
             "witness-damage"
         }
     };
-    // A lost witness vouches for nothing, which leaves the disk in the same doubt as a copy.
+    // A lost witness vouches for nothing, which leaves the disk in the same doubt as a copy. One that
+    // has lost its lineage too is not used until its operator has said so.
+    if kind >= 5 {
+        cluster.appoint_witness(id, Appointment::Gone);
+    }
     if kind >= 5 && cluster.world.shape.liars.is_empty() {
         unannounced.insert(id);
     } else if kind >= 5 {

@@ -104,6 +104,7 @@ impl Cluster {
         *host.held_keys().keys.lock() = vec![terms.seats[host.id.index()].keys.clone()];
         if host.off_disk.is_some() {
             self.replace_witness(seat, tidelog_store::MemoryDisk::new(0));
+            self.appoint_witness(seat, |_| tidelog_node::Appointment::First);
         }
         self
     }

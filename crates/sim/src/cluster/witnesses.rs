@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use tidelog_node::Appointment;
 use tidelog_node::ordering::note_moved;
-use tidelog_store::{FolderArchive, MemoryDisk};
+use tidelog_store::{FolderArchive, MemoryDisk, Site};
 
 use super::Cluster;
 use crate::world::OffDisk;
@@ -21,6 +22,15 @@ impl Cluster {
     /// Puts another bucket in the place of a validator's witness.
     pub fn replace_witness(&mut self, of: u16, bucket: MemoryDisk) -> &mut Self {
         self.off_disk(of).bucket = Arc::new(bucket);
+        self
+    }
+
+    /// Runs `tidelog witness` for a validator. The `word` is given the place of its witness.
+    pub fn appoint_witness(&mut self, of: u16, word: fn(Site) -> Appointment) -> &mut Self {
+        let (host, shape) = (self.host(of), &self.world.shape);
+        let gate = host.off_disk.as_ref().expect("the shape has witnesses").gate(shape, host.id);
+        let word = word(gate.site());
+        gate.appoint(word).expect("the word fits the witness");
         self
     }
 

@@ -102,7 +102,7 @@ impl Host {
         Self {
             id,
             disk,
-            off_disk: shape.has_witnesses.then(|| OffDisk::new(shape)),
+            off_disk: shape.has_witnesses.then(|| OffDisk::new(shape, id)),
             sync_time: shape.sync_time,
             stall: None,
             vote_only: shape.vote_only.contains(&id),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::ValidatorId;
-use tidelog_node::Gate;
+use tidelog_node::{Appointment, Gate, Surroundings};
 use tidelog_protocol::Input;
 use tidelog_store::{Commit, Error, FolderArchive, MemoryDisk, Witness};
 
@@ -24,13 +24,17 @@ pub(crate) struct OffDisk {
 }
 
 impl OffDisk {
-    pub fn new(shape: &Shape) -> Self {
-        Self { bucket: Arc::new(MemoryDisk::new(shape.seed)), is_reachable: true }
+    /// The witness of a validator that has never run, as its operator has said.
+    pub fn new(shape: &Shape, id: ValidatorId) -> Self {
+        let new = Self { bucket: Arc::new(MemoryDisk::new(shape.seed)), is_reachable: true };
+        new.gate(shape, id).appoint(Appointment::First).expect("a new bucket takes writes");
+        new
     }
 
     pub fn gate(&self, shape: &Shape, id: ValidatorId) -> Gate {
         let archive = Arc::new(FolderArchive::new(self.bucket.clone()));
-        Gate::new(Witness::in_archive(archive, shape.settings(id).owner(), Shape::archive_key(id)))
+        let (owner, key) = (shape.settings(id).owner(), Shape::archive_key(id));
+        Gate::new(Witness::in_archive(archive, owner, key), Surroundings::default())
     }
 
     /// Makes the steps that `process` has staged in `commit` durable, and covers their stamps. As with a
@@ -76,7 +80,8 @@ impl World {
             return;
         };
         let mut gate = off_disk.gate(&self.shape, *id);
-        let testimony = gate.consult(&process.store).expect("the bucket can be read");
+        // The bucket can be read, so this fails only while it waits for its operator.
+        let Ok(testimony) = gate.consult(&process.store) else { return };
         (process.gate, process.testimony) =
             (Some((gate, off_disk.bucket.clone())), Some(testimony.clone()));
         self.tell_orderer(host, Input::Witness(testimony));

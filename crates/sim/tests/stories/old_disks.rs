@@ -4,6 +4,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::BlockNumber;
+use tidelog_node::Appointment;
 use tidelog_protocol::VotingState;
 use tidelog_protocol::wire::RecoveryMessage;
 use tidelog_sim::{Cluster, Shape};
@@ -135,36 +136,41 @@ fn when_all_disks_are_put_back_nobody_votes_until_the_newest_return() {
     }
 }
 
+fn note_in(witness: &MemoryDisk) -> String {
+    witness.files().into_keys().find(|it| it.contains("/witness-")).unwrap()
+}
+
 #[test]
 fn witnesses_that_are_all_old_empty_or_forged_vouch_for_nothing_until_the_operators_do() {
     let mut cluster = Cluster::of(four(true));
     let old = ALL.map(|id| cluster.run_for(SECOND).witness(id).snapshot());
     pay(&mut cluster, 0);
-    let restart_all = |cluster: &mut Cluster| {
+    // Without a lineage it does not even ask for a horizon.
+    let restart_all = |cluster: &mut Cluster, state: VotingState| {
         ALL.into_iter().for_each(|id| _ = cluster.kill(id));
         start_all(cluster);
-        assert_eq!(states(cluster), [ASKING; 4]);
+        assert_eq!(states(cluster), [state; 4]);
         ALL.into_iter().for_each(|id| _ = cluster.say_moved(id));
         start_all(cluster);
         assert_eq!(states(cluster), [VotingState::Voting; 4]);
         pay(cluster, 0);
     };
     ALL.into_iter().zip(old).for_each(|(id, it)| _ = cluster.replace_witness(id, it));
-    restart_all(&mut cluster);
+    restart_all(&mut cluster, ASKING);
 
     ALL.into_iter().for_each(|id| _ = cluster.replace_witness(id, MemoryDisk::new(0)));
-    restart_all(&mut cluster);
+    restart_all(&mut cluster, VotingState::Checking);
 
     // Another incarnation's name, with a counter that is high enough to count.
     for id in ALL {
         let witness = cluster.witness(id);
-        witness.flip_bit(witness.files().keys().next().unwrap(), 0);
+        witness.flip_bit(&note_in(witness), 0);
     }
-    restart_all(&mut cluster);
+    restart_all(&mut cluster, ASKING);
 
     // Each gets its neighbour's stamp, under its own name.
     let objects = ALL.map(|id| {
-        let path = cluster.witness(id).files().into_keys().next().unwrap();
+        let path = note_in(cluster.witness(id));
         (cluster.witness(id).read(&path, 0, usize::MAX).unwrap(), path)
     });
     for id in ALL {
@@ -172,11 +178,11 @@ fn witnesses_that_are_all_old_empty_or_forged_vouch_for_nothing_until_the_operat
         cluster.witness(id).truncate(&own.1, 0).unwrap();
         cluster.witness(id).write(&own.1, 0, &next.0).unwrap();
     }
-    restart_all(&mut cluster);
+    restart_all(&mut cluster, ASKING);
 }
 
 #[test]
-fn one_validator_whose_witness_is_lost_recovers_unaided() {
+fn one_validator_whose_witness_is_lost_recovers_once_its_operator_has_said_so() {
     for restarts in [false, true] {
         let mut cluster = Cluster::of(four(true));
         pay(&mut cluster, 3);
@@ -185,7 +191,9 @@ fn one_validator_whose_witness_is_lost_recovers_unaided() {
             cluster.restart(3);
         }
         pay(&mut cluster, 0);
-        cluster.run_until("the cue", |it| it.is_restored(3));
+        assert!(cluster.run_for(10 * SECOND).summary(3).awaits_witness);
+        assert!(cluster.witness(3).files().is_empty());
+        cluster.appoint_witness(3, Appointment::Gone).run_until("the cue", |it| it.is_restored(3));
         assert_ne!(cluster.summary(3).restore_block, Some(BlockNumber(0)), "it has not recovered");
         pay(cluster.kill(2).restart(3), 3);
     }

@@ -2,15 +2,13 @@
 //!
 //! `docs/storage.md` says what is asked of the server.
 
+mod trial;
+
 use std::{
     env,
     error::Error as _,
     io, iter,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc,
-    },
+    sync::{Arc, OnceLock, mpsc},
     time::{Duration, Instant},
 };
 
@@ -34,8 +32,6 @@ use crate::{Error, Result, format::MAGIC};
 
 /// More than any pack or listing has.
 const LARGEST_ANSWER: usize = 16_000_000;
-/// The object on which the server's conditional puts are tried.
-const TRIAL: &str = "conditions";
 
 /// An [`Archive`] in a bucket. Each validator needs a prefix of its own.
 pub struct BucketArchive {
@@ -47,8 +43,9 @@ pub struct BucketArchive {
     patience: Patience,
     /// What was last put by [`Archive::replace`], and the version that the server gave it.
     replaced: Mutex<Option<(Bytes, PutResult)>>,
-    /// Whether the server has been seen to keep the conditions of puts. No replacement then goes without one.
-    keeps_conditions: AtomicBool,
+    /// Whether the server keeps the conditions of puts, once a [`trial`] has settled that. If it does,
+    /// no replacement goes without one.
+    verdict: OnceLock<Result<(), trial::Flaw>>,
     /// Whether the operator has set `timeout`, which then takes the place of the limits here.
     has_timeout: bool,
     /// A runtime of its own, so that callers need none. It is `None` only while this is dropped.
@@ -113,7 +110,7 @@ impl BucketArchive {
             location,
             patience,
             replaced,
-            keeps_conditions: AtomicBool::new(false),
+            verdict: OnceLock::new(),
             has_timeout,
             runtime: Some(runtime),
         })
@@ -230,7 +227,7 @@ impl Archive for BucketArchive {
         }
         let answer = match self.put_if(name, &new, unchanged)? {
             Some(answer) => answer,
-            None if self.keeps_conditions.load(Relaxed) || self.get(name)?.as_ref() != old => {
+            None if self.verdict.get() == Some(&Ok(())) || self.get(name)?.as_ref() != old => {
                 return Ok(false);
             }
             // Some servers refuse even a true condition.
@@ -241,22 +238,21 @@ impl Archive for BucketArchive {
     }
 
     fn require_conditions(&self) -> io::Result<()> {
-        let takes = |condition| {
-            self.put_if(TRIAL, &Bytes::from_static(MAGIC), condition).map(|it| it.is_some())
+        let verdict = match self.verdict.get() {
+            Some(verdict) => *verdict,
+            None => trial::run(self)?,
         };
-        if self.keeps_conditions.load(Relaxed)
-            || takes(self.download(TRIAL)?.1)?
-                && !takes(PutMode::Create)?
-                && !takes(if_tagged("\"0\"".into()))?
-                && takes(self.download(TRIAL)?.1)?
-        {
-            self.keeps_conditions.store(true, Relaxed);
-            return Ok(());
+        // A lost answer can look like a flaw, so a trial that has left nothing behind is repeated.
+        if matches!(verdict, Ok(()) | Err(trial::Flaw::CreatesOnIfMatch)) {
+            _ = self.verdict.set(verdict);
         }
-        Err(io::Error::other(
-            "the bucket does not keep the conditions If-Match and If-None-Match, so a late put could \
-             undo its note: name a `witness.folder`",
-        ))
+        verdict.map_err(|flaw| {
+            io::Error::other(format!(
+                "the bucket does not keep the conditions of puts, so an old process or a late put \
+                 could undo its note: it {flaw}. Upgrade its server, or name a `witness.folder`, \
+                 and restart this validator"
+            ))
+        })
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {

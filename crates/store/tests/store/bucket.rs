@@ -4,7 +4,11 @@ use std::{
     io::Write,
     iter,
     net::TcpListener,
-    sync::{Arc, Barrier, mpsc},
+    sync::{
+        Arc, Barrier,
+        atomic::{AtomicBool, Ordering::SeqCst},
+        mpsc,
+    },
     thread,
     time::Duration,
 };
@@ -12,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use tidelog_core::{Digest, NodeId, ValidatorId};
 use tidelog_store::{
-    Archive, ArchiveKey, BucketArchive, MemoryDisk, Owner, Settings, Site, Store, Witness,
+    Archive, ArchiveKey, BucketArchive, Lineage, MemoryDisk, Owner, Settings, Site, Store, Witness,
 };
 
 use crate::{
@@ -150,11 +154,11 @@ fn a_replacement_that_lands_late_undoes_no_later_one() {
 }
 
 #[test]
-fn a_list_of_former_witnesses_that_lands_late_undoes_no_later_one() {
+fn a_lineage_that_lands_late_undoes_no_later_one() {
     let (objects, (hold, held)) = (Arc::new(Objects::default()), mpsc::channel());
     let server = objects.clone();
     let endpoint = serve(move |mut request| {
-        // A proxy gives up on each put of an empty list, which the server still has.
+        // A proxy gives up on each put of one without former witnesses, which the server still has.
         if request.line().0 == "put" && !String::from_utf8_lossy(&request.body).contains("/mnt") {
             request.begin_answer(504, "server: proxy", 0);
             return hold.send(request).unwrap();
@@ -167,16 +171,55 @@ fn a_list_of_former_witnesses_that_lands_late_undoes_no_later_one() {
             ArchiveKey::derive(&[1; 32], Digest::ZERO),
         );
         let mut witness = Witness::in_archive(Arc::new(bucket_at(&endpoint)), owner, key);
-        (witness.former().unwrap(), witness)
+        (witness.read_lineage().unwrap(), witness)
     };
-    let list = |folder: &str| [Site::Folder(folder.into())].into();
-    start().1.list_former(&list("/mnt/a")).unwrap();
+    let after = |folder: &str| Lineage {
+        former: [Site::Folder(folder.into())].into(),
+        ..Lineage::default()
+    };
+    start().1.write_lineage(&after("/mnt/a")).unwrap();
     // The same folder may have been its witness again meanwhile.
     for folder in ["/mnt/b", "/mnt/b"] {
-        start().1.list_former(&[].into()).unwrap_err();
-        start().1.list_former(&list(folder)).unwrap();
+        start().1.write_lineage(&Lineage::default()).unwrap_err();
+        start().1.write_lineage(&after(folder)).unwrap();
         iter::once(held.recv().unwrap()).chain(held.try_iter()).for_each(|it| objects.serve(it));
-        assert_eq!(start().0, list(folder));
+        assert_eq!(start().0, Some(after(folder)));
+    }
+}
+
+#[test]
+fn a_server_that_ignores_if_match_for_missing_objects_fails_every_trial_until_it_is_mended() {
+    let (objects, is_mended) = (Arc::new(Objects::default()), Arc::new(AtomicBool::new(false)));
+    let (server, keeps_them) = (objects.clone(), is_mended.clone());
+    let endpoint = serve(move |request| match keeps_them.load(SeqCst) || server.has(&request) {
+        true => server.serve(request),
+        false => server.serve(request.without("if-match")),
+    });
+    // The object that the first trial has left behind does not let the second pass.
+    for bucket in [bucket_at(&endpoint), bucket_at(&endpoint)] {
+        let failure = bucket.require_conditions().unwrap_err().to_string();
+        assert!(failure.contains("ignores If-Match for a missing object"), "{failure}");
+        let puts = *objects.puts.lock().unwrap();
+        bucket.require_conditions().unwrap_err();
+        assert_eq!(*objects.puts.lock().unwrap(), puts, "each retry leaves another object");
+    }
+    is_mended.store(true, SeqCst);
+    bucket_at(&endpoint).require_conditions().unwrap();
+}
+
+#[test]
+fn a_server_that_stores_a_put_which_it_refuses_fails_the_trial() {
+    for header in ["if-match", "if-none-match"] {
+        let objects = Objects::default();
+        let bucket = bucket_at(&serve(move |request| {
+            if request.header(header).is_some() && !objects.would_take(&request) {
+                objects.store(&request);
+                return request.answer(412, "");
+            }
+            objects.serve(request)
+        }));
+        let failure = bucket.require_conditions().unwrap_err().to_string();
+        assert!(failure.to_lowercase().contains(&format!("ignores {header}")), "{failure}");
     }
 }
 

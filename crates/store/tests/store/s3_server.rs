@@ -70,6 +70,10 @@ impl Request {
         self.answer_with(200, &header, "");
     }
 
+    fn key(&self) -> &str {
+        self.line().1.splitn(3, '/').nth(2).unwrap_or_default()
+    }
+
     /// Whether its conditions, if it has any, hold for this `object`.
     fn applies_to(&self, object: Option<&Vec<u8>>) -> bool {
         (self.header("if-none-match").is_none() || object.is_none())
@@ -105,9 +109,24 @@ pub struct Objects {
 }
 
 impl Objects {
+    /// Whether the object that `request` is about exists.
+    pub fn has(&self, request: &Request) -> bool {
+        self.objects.lock().unwrap().contains_key(request.key())
+    }
+
+    /// Whether the conditions of `request` hold.
+    pub fn would_take(&self, request: &Request) -> bool {
+        request.applies_to(self.objects.lock().unwrap().get(request.key()))
+    }
+
+    /// Stores the body of `request`, whatever its conditions.
+    pub fn store(&self, request: &Request) {
+        self.objects.lock().unwrap().insert(request.key().to_owned(), request.body.clone());
+    }
+
     pub fn serve(&self, request: Request) {
         let ((method, target), mut objects) = (request.line(), self.objects.lock().unwrap());
-        let key = target.splitn(3, '/').nth(2).unwrap_or_default();
+        let key = request.key();
         match (method, target.split_once("prefix=")) {
             ("put", _) if !request.applies_to(objects.get(key)) => request.answer(412, ""),
             ("put", _) => {

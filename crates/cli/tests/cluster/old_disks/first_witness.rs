@@ -4,16 +4,17 @@ use std::fs;
 use std::sync::{Arc, Mutex};
 
 use super::{
-    ALL, Restore, back_up, configure, folder, give_bucket_to, pay_and_stop, replace,
-    trusts_its_disk, until_exposed,
+    ALL, Restore, appoint, awaits_its_operator, back_up, configure, folder, give_bucket_to,
+    pay_and_stop, replace, trusts_its_disk, until_exposed, until_recovering, without_first_witness,
 };
 use crate::harness::{Cluster, until};
 use crate::s3_server::{Objects, serve};
-use crate::upgrade::unpacked;
 
-/// Four validators that have never run, each with a bucket for its witness.
+/// Four validators that have never run, each with a bucket that it has been told is its first witness.
 fn founded() -> (Cluster, [Arc<Mutex<Objects>>; 4]) {
-    with_buckets(Cluster::created(4))
+    let (cluster, buckets) = with_buckets(without_first_witness(Cluster::created(4)));
+    ALL.into_iter().for_each(|node| appoint(&cluster, node, &["--first"]));
+    (cluster, buckets)
 }
 
 fn with_buckets(cluster: Cluster) -> (Cluster, [Arc<Mutex<Objects>>; 4]) {
@@ -28,7 +29,27 @@ fn with_buckets(cluster: Cluster) -> (Cluster, [Arc<Mutex<Objects>>; 4]) {
 }
 
 #[test]
-fn a_founding_needs_no_operator_once_all_run_and_later_starts_need_only_a_quorum() {
+fn founders_wait_until_their_witnesses_are_appointed_and_need_no_restart_for_that() {
+    let (mut cluster, _) = with_buckets(without_first_witness(Cluster::created(4)));
+    ALL.into_iter().for_each(|node| cluster.start(node));
+    for node in ALL {
+        until("it waits", || awaits_its_operator(&cluster, node));
+        until("it names the command", || cluster.logged(node).contains("with `--first` if"));
+        assert_eq!(cluster.status(node)["state"], "starting");
+    }
+    ALL.into_iter().for_each(|node| appoint(&cluster, node, &["--first"]));
+    cluster.submit(0, "first");
+    ALL.into_iter().for_each(|node| cluster.until_voting(node));
+
+    let again = ["witness", "--config", &cluster.config(0), "--first"];
+    assert!(cluster.refusal(&again).contains("its data folder has had a witness"));
+    cluster.kill(0);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    assert!(cluster.refusal(&again).contains("shows that this validator has run before"));
+}
+
+#[test]
+fn a_founding_needs_all_validators_to_run_and_later_starts_need_only_a_quorum() {
     let (mut cluster, _) = founded();
     assert!(!trusts_its_disk(&mut cluster));
     assert!(cluster.detail(3).contains("first start with a witness"));
@@ -103,6 +124,8 @@ fn founding_folders_that_are_put_back_beside_empty_witnesses_do_not_vote() {
     for (node, backup) in backups {
         replace(&folder(&cluster, node), &backup);
         *buckets[node].lock().unwrap() = Objects::default();
+        // The script that installs a machine repeats this, though it is no longer true.
+        appoint(&cluster, node, &["--first"]);
     }
     assert!(!trusts_its_disk(&mut cluster));
 
@@ -151,50 +174,29 @@ fn the_operators_word_for_one_disk_vouches_for_no_snapshot_from_before_the_first
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn founding_folders_do_not_vote_if_all_are_put_back_and_all_witnesses_emptied() {
-    let (mut cluster, buckets) = founded();
-    let backups = ALL.map(|node| back_up(&cluster, node, Restore::ByCp));
-    cluster.start_all();
-    cluster.submit(0, "saved");
-    ALL.into_iter().for_each(|node| cluster.kill(node));
-    for node in ALL {
-        replace(&folder(&cluster, node), &backups[node]);
-        *buckets[node].lock().unwrap() = Objects::default();
-        cluster.start(node);
+    // `tidelog dev` has appointed the second cluster's witnesses itself.
+    for (mut cluster, buckets) in [founded(), with_buckets(Cluster::created(4))] {
+        let backups = ALL.map(|node| back_up(&cluster, node, Restore::ByCp));
+        cluster.start_all();
+        cluster.submit(0, "saved");
+        ALL.into_iter().for_each(|node| cluster.kill(node));
+        for node in ALL {
+            replace(&folder(&cluster, node), &backups[node]);
+            *buckets[node].lock().unwrap() = Objects::default();
+            cluster.start(node);
+        }
+        let votes = || ALL.iter().any(|it| cluster.status(*it)["state"] == "voting");
+        until("all wait", || votes() || ALL.iter().all(|it| awaits_its_operator(&cluster, *it)));
+        cluster.refusal(&["submit", "pay mallory", "--timeout", "1"]);
+        assert!(!votes());
+
+        // The truth about their witnesses does not let them begin again either.
+        for node in ALL {
+            appoint(&cluster, node, &["--gone", &format!("s3://logs/{node}")]);
+        }
+        ALL.into_iter().for_each(|node| until_recovering(&cluster, node));
+        cluster.refusal(&["submit", "pay mallory", "--timeout", "1"]);
+        assert!(!votes());
     }
-    let (votes, knows) = (
-        |it| cluster.status(it)["state"] == "voting",
-        |it| cluster.status(it)["disk_was_old"] == true,
-    );
-    until("they have judged their disks", || {
-        ALL.into_iter().any(votes) || ALL.into_iter().all(knows)
-    });
-    assert!(ALL.into_iter().all(knows), "known issue: nothing tells this from the founding");
-}
-
-/// A stopped cluster with an earlier protocol, whose validator 3 has been put back to its last stamp. If 0.3.0 had
-/// voted since then without a witness, only peers would know.
-fn put_back_to_its_last_stamp(how: Restore) -> Cluster {
-    let (mut cluster, _) = with_buckets(unpacked("190bdfcc"));
-    cluster.start_all();
-    pay_and_stop(&mut cluster, "before");
-    replace(&folder(&cluster, 3), &back_up(&cluster, 3, how));
-    cluster
-}
-
-#[test]
-fn a_copy_needs_the_word_of_all_peers_while_0_3_0_can_run_the_cluster() {
-    let mut cluster = put_back_to_its_last_stamp(Restore::ByCp);
-    assert!(!trusts_its_disk(&mut cluster));
-    cluster.start(0);
-    cluster.submit(0, "after");
-    cluster.until_voting(3);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_snapshot_from_before_a_rollback_without_a_witness_does_not_vote() {
-    let mut cluster = put_back_to_its_last_stamp(Restore::InPlace);
-    assert!(!trusts_its_disk(&mut cluster), "known issue: nothing tells this from a restart");
 }

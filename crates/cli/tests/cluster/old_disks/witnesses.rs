@@ -1,5 +1,6 @@
 //! Where a witness may be, and witnesses that are away, lost or changed (rule X18).
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,8 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use rustix::process::Signal;
 
 use super::{
-    ALL, Restore, assert_goes_on_without_a_recovery, back_up, configure, cp, folder, give_bucket,
-    pay_and_stop, replace, running, trusts_its_disk, until_exposed, until_recovering,
+    ALL, Restore, assert_goes_on_without_a_recovery, awaits_its_operator, back_up, configure, cp,
+    folder, give_bucket, pay_and_stop, replace, running, trusts_its_disk, until_exposed,
+    until_recovering,
 };
 use crate::harness::{Cluster, until};
 use crate::s3_server::{Objects, serve};
@@ -219,7 +221,7 @@ fn a_former_witness_that_comes_back_late_still_vouches() {
     hangs.store(true, SeqCst);
     configure(&cluster, 3, "folder = '../..'");
     (1..4).for_each(|node| cluster.start(node));
-    until_recovering(&cluster, 3);
+    until("it waits for the former", || awaits_its_operator(&cluster, 3));
     hangs.store(false, SeqCst);
     cluster.until_voting(3);
 }
@@ -288,15 +290,24 @@ fn note(cluster: &Cluster) -> PathBuf {
     notes.find(|it| it.to_string_lossy().contains("/witness-3.")).unwrap()
 }
 
+/// Moves all that validator 3 has in the folder `from` to the folder `to`, and its note last.
+fn move_files(cluster: &Cluster, from: &str, to: &str) {
+    fs::create_dir_all(cluster.path(to)).unwrap();
+    let names = fs::read_dir(cluster.path(from)).unwrap().map(|it| it.unwrap().file_name());
+    for name in BTreeSet::from_iter(names.filter(|it| it.to_string_lossy().contains("witness-3.")))
+    {
+        fs::rename(cluster.path(from).join(&name), cluster.path(to).join(&name)).unwrap();
+    }
+}
+
 #[test]
 fn a_former_witness_is_retired_after_the_operators_word_however_late_it_is_in_reach() {
     for is_away in [false, true] {
         let mut cluster = running(true);
         pay_and_stop(&mut cluster, "before");
         let (backup, note) = (back_up(&cluster, 3, Restore::ByCp), note(&cluster));
-        let away = cluster.path("away");
         if is_away {
-            fs::rename(&note, &away).unwrap();
+            move_files(&cluster, "witnesses", "away");
         }
         configure(&cluster, 3, "");
         cluster.say_moved(3);
@@ -304,7 +315,7 @@ fn a_former_witness_is_retired_after_the_operators_word_however_late_it_is_in_re
         pay_and_stop(&mut cluster, "after");
         cluster.start_all();
         if is_away {
-            fs::rename(away, &note).unwrap();
+            move_files(&cluster, "away", "witnesses");
         }
         until("the note is replaced", || !note.exists());
         ALL.into_iter().for_each(|node| cluster.kill(node));
@@ -331,7 +342,7 @@ fn a_former_witness_is_retired_though_the_disk_or_the_new_witness_was_lost_meanw
         let mut cluster = running(true);
         pay_and_stop(&mut cluster, "before");
         let (backup, note) = (back_up(&cluster, 3, Restore::ByCp), note(&cluster));
-        fs::rename(&note, cluster.path("away")).unwrap();
+        move_files(&cluster, "witnesses", "away");
         configure(&cluster, 3, "");
         cluster.start_all();
         pay_and_stop(&mut cluster, "after");
@@ -339,27 +350,13 @@ fn a_former_witness_is_retired_though_the_disk_or_the_new_witness_was_lost_meanw
         fs::remove_dir_all(folder(&cluster, 3).join(lost)).unwrap();
         fs::create_dir(folder(&cluster, 3).join(lost)).unwrap();
         cluster.start_all();
-        fs::rename(cluster.path("away"), &note).unwrap();
+        move_files(&cluster, "away", "witnesses");
         until("the note is replaced", || !note.exists());
         ALL.into_iter().for_each(|node| cluster.kill(node));
         replace(&folder(&cluster, 3), &backup);
         cluster.start(3);
         until_exposed(&cluster, 3);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_witness_that_is_replaced_together_with_the_disk_is_retired() {
-    let mut cluster = running(true);
-    pay_and_stop(&mut cluster, "before");
-    let note = note(&cluster);
-    configure(&cluster, 3, "");
-    fs::remove_dir_all(cluster.data(3)).unwrap();
-    fs::create_dir(cluster.data(3)).unwrap();
-    cluster.start_all();
-    pay_and_stop(&mut cluster, "after");
-    assert!(!note.exists(), "known issue: nothing that it has names that witness");
 }
 
 #[test]
@@ -371,39 +368,6 @@ fn the_operators_word_holds_if_another_witness_is_named_before_the_start() {
     cluster.say_moved(3);
     configure(&cluster, 3, "folder = '../..'");
     assert!(trusts_its_disk(&mut cluster));
-}
-
-#[test]
-fn a_validator_does_not_leave_the_bucket_that_is_its_witness_unasked() {
-    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
-    give_bucket(&cluster, &serve(move |request| objects.serve(request)));
-    configure(&cluster, 3, "same_disk = false");
-    cluster.start_all();
-    let log = pay_and_stop(&mut cluster, "before");
-    cluster.edit(&config(3), "s3://logs/3", "s3://logs/other");
-    cluster.start(3);
-    until("it says what to delete", || cluster.logged(3).contains("s3://logs/3 at http"));
-    assert!(cluster.refusal(&["node", "--config", &config(3)]).contains("delete the object"));
-    cluster.kill(3);
-    cluster.say_moved(3);
-    assert_goes_on_without_a_recovery(&mut cluster, log);
-}
-
-#[test]
-fn a_validator_without_a_journal_does_not_leave_its_bucket_unasked_either() {
-    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
-    give_bucket(&cluster, &serve(move |request| objects.serve(request)));
-    configure(&cluster, 3, "same_disk = false");
-    cluster.start_all();
-    pay_and_stop(&mut cluster, "before");
-    cluster.edit(&config(3), "s3://logs/3", "s3://logs/other");
-    fs::remove_file(cluster.data(3).join("safety/journal")).unwrap();
-    cluster.start(3);
-    until("it says what to delete", || cluster.logged(3).contains("`witnesses/list`"));
-    cluster.kill(3);
-    fs::remove_file(cluster.data(3).join("witnesses/list")).unwrap();
-    cluster.start_all();
-    cluster.submit(3, "after");
 }
 
 #[test]

@@ -89,6 +89,7 @@ fn an_installed_validator_keeps_its_genesis_record_and_votes() {
         format!("[witness]\nfolder = {:?}\n[limits]", cluster.path("mnt/tidelog-witness/notes"));
     cluster.edit("etc/tidelog/node.toml", "[limits]", &witness);
     let validator = start(&cluster, "tidelog.service", "");
+    run(&cluster, self::commands(OPERATIONS, "waits until you have appointed"));
 
     // With one more away, the cluster never starts unless this one knows that it is new.
     (0..2).for_each(|node| cluster.start(node));

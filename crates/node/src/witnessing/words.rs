@@ -1,0 +1,72 @@
+//! The commands with which an operator says what a validator cannot find out (rules X18 and X19).
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidelog_core::NodeId;
+use tidelog_store::{Archive, ArchiveKey, BucketArchive, Commit, Owner, Store, Witness, durable};
+
+use super::gate::Gate;
+use super::place::{self, Folder};
+use super::sites::{Sites, first_witness};
+use super::succession::{Appointment, Surroundings};
+use crate::found::{Dealt, cannot_write};
+use crate::{Config, Error};
+
+/// `tidelog witness`: see [`Gate::appoint`]. It writes only to the witness, so the validator may be running.
+pub fn appoint(config: &Config, word: Appointment<String>) -> Result<(), Error> {
+    let folder = Folder::of(config)?;
+    if let Some(fault) = folder.as_ref().map_or(Ok(None), Folder::fault).map_err(unusable)? {
+        return Err(fault.refusal(config).into());
+    }
+    let options = config.file.archive.options.iter().map(|(key, value)| (&**key, &**value));
+    let bucket = config.file.archive.bucket.as_ref().map(|url| BucketArchive::new(url, options));
+    let bucket = bucket.transpose()?.map(|it| Arc::new(it) as Arc<dyn Archive>);
+    let sites = Arc::new(Sites::new(config, bucket));
+    let word = match word {
+        Appointment::First if Store::has_had_a_witness(config.data()) => {
+            let problem = "its data folder has had a witness, so this is not its first";
+            let remedy =
+                "name that witness with `--former`, or with `--gone` if it is lost for good";
+            return Err(config.refuse(problem, remedy).into());
+        }
+        Appointment::First => Appointment::First,
+        Appointment::Former(place) => Appointment::Former(sites.named(&place).map_err(unusable)?),
+        Appointment::Gone(place) => Appointment::Gone(sites.named(&place).map_err(unusable)?),
+    };
+    Gate::new(sites.present(folder.as_ref()), sites.surroundings()).appoint(word).map_err(unusable)
+}
+
+/// Says for `tidelog dev` that the validators which it has `dealt` have never voted. Their witnesses are
+/// not named yet, so the word goes to a first one beside the `cluster_file`, which those take over from.
+pub fn appoint_founders(dealt: &Dealt, cluster_file: &Path) -> Result<(), Error> {
+    let (folder, cluster) = (first_witness(cluster_file)?, dealt.cluster.committee.id());
+    let failed = |error| cannot_write(&folder, error);
+    durable::create_folders(&folder).map_err(failed)?;
+    for (node, secrets) in (0..).map(NodeId).zip(dealt.secrets()) {
+        let (owner, key) = (Owner { cluster, node }, ArchiveKey::of(secrets, cluster));
+        let witness = Witness::in_folder(folder.clone(), owner, key);
+        Gate::new(witness, Surroundings::default()).appoint(Appointment::First).map_err(failed)?;
+    }
+    Ok(())
+}
+
+/// `tidelog node --moved`: see [`Gate::take_word`].
+pub fn take_word(
+    config: &Config,
+    archive: Arc<dyn Archive>,
+    store: &Store,
+    last: u64,
+    commit: &mut Commit,
+) -> Result<(), Error> {
+    let folder = Folder::of(config)?;
+    place::prepare(folder.as_ref(), store).map_err(unusable)?;
+    let sites = Arc::new(Sites::new(config, Some(archive)));
+    let gate = Gate::new(sites.present(folder.as_ref()), sites.surroundings());
+    Ok(gate.take_word(store, last, commit)?)
+}
+
+fn unusable(cause: io::Error) -> Error {
+    tidelog_store::Error::Witness(cause).into()
+}

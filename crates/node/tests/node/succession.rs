@@ -1,0 +1,218 @@
+//! Random histories of one validator's disks and witnesses, on the real [`Gate`] (rule X18).
+//!
+//! Disks are put back and lost. Witnesses are changed, emptied and copied, and the process dies
+//! between any two writes to them. The operator tells only the truth, and only when a start waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{BlockNumber, Digest, NodeId, Thresholds, ValidatorId};
+use tidelog_node::{Appointment, Gate, Surroundings};
+use tidelog_protocol::wire::WitnessStamp;
+use tidelog_store::{
+    Archive, ArchiveKey, Commit, FolderArchive, MemoryDisk, Owner, Settings, Site, Store, Witness,
+};
+
+/// The objects of every place that has been a witness, or is about to be.
+#[derive(Default)]
+struct Places {
+    objects: Vec<BTreeMap<String, Bytes>>,
+    /// How many more puts the process lives for, if it is to die.
+    puts_left: Option<u32>,
+}
+
+struct Place(Arc<Mutex<Places>>, usize);
+
+impl Archive for Place {
+    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let mut places = self.0.lock();
+        if let Some(left) = &mut places.puts_left {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        }
+        places.objects[self.1].insert(name.into(), bytes);
+        Ok(())
+    }
+
+    fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
+        Ok(self.0.lock().objects[self.1].get(name).cloned())
+    }
+
+    fn location(&self) -> String {
+        self.1.to_string()
+    }
+
+    fn put_if_absent(&self, _: &str, _: Bytes) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn list(&self, _: &str) -> io::Result<Vec<String>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn sizes(&self, _: &str) -> io::Result<Vec<(String, u64)>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+/// A disk, with the counters of the stamps that it has made or has recovered from.
+struct Disk {
+    files: Arc<MemoryDisk>,
+    counters: BTreeSet<u64>,
+}
+
+impl Disk {
+    fn founded() -> Self {
+        let files = Arc::new(MemoryDisk::new(0));
+        Store::create(files.clone(), &settings()).unwrap();
+        Self { files, counters: BTreeSet::new() }
+    }
+
+    fn snapshot(&self) -> Self {
+        Self { files: Arc::new(self.files.snapshot()), counters: self.counters.clone() }
+    }
+}
+
+fn settings() -> Settings {
+    Settings::new(Digest::ZERO, ValidatorId(0), Thresholds::of(4))
+}
+
+fn site(place: usize) -> Site {
+    Site::Bucket(place.to_string())
+}
+
+struct History {
+    rng: ChaCha8Rng,
+    places: Arc<Mutex<Places>>,
+    /// The place that the configuration names.
+    present: usize,
+    disk: Disk,
+    backups: Vec<Disk>,
+    last_counter: u64,
+    /// The stamp of the last vote that has left, and the place that has covered it.
+    last_vote: Option<(u64, usize)>,
+    /// How often a start has trusted its disk with another witness than the last.
+    smooth_changes: u32,
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let places = Places { objects: vec![BTreeMap::new(); 3], puts_left: None };
+        let mut history = Self {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            places: Arc::new(places.into()),
+            present: 0,
+            disk: Disk::founded(),
+            backups: Vec::new(),
+            last_counter: 0,
+            last_vote: None,
+            smooth_changes: 0,
+        };
+        history.gate().appoint(Appointment::First).unwrap();
+        history.run(None);
+        history
+    }
+
+    fn gate(&self) -> Gate {
+        let places = self.places.clone();
+        let open = move |site: &Site| {
+            let place = Arc::new(Place(places.clone(), site.to_string().parse().unwrap()));
+            let owner = Owner { cluster: Digest::ZERO, node: NodeId(0) };
+            Ok(Witness::in_archive(place, owner, ArchiveKey::derive(&[1; 32], Digest::ZERO)))
+        };
+        let witness = open(&site(self.present)).unwrap();
+        Gate::new(witness, Surroundings { open: Box::new(open), ..Surroundings::default() })
+    }
+
+    /// All that is true, with what must be said first at the end.
+    fn true_words(&mut self) -> Vec<Appointment> {
+        let (places, last) = (self.places.lock(), self.last_vote.map_or(0, |it| it.1));
+        let is_gone = |place: &usize| places.objects[*place].is_empty();
+        let gone = (0..places.objects.len()).filter(|it| is_gone(it) && *it != last);
+        let mut words = Vec::from_iter(gone.map(|it| Appointment::Gone(site(it))));
+        words.shuffle(&mut self.rng);
+        words
+            .push(if is_gone(&last) { Appointment::Gone } else { Appointment::Former }(site(last)));
+        words
+    }
+
+    /// One start and two votes, unless the process dies after so many `puts`.
+    fn run(&mut self, mut puts: Option<u32>) {
+        let archive = Arc::new(FolderArchive::new(self.disk.files.clone()));
+        let (store, _) = Store::open(self.disk.files.clone(), archive, settings()).unwrap();
+        let (mut gate, mut words) = (self.gate(), self.true_words());
+        let testimony = loop {
+            match gate.consult(&store) {
+                Ok(testimony) => break testimony,
+                Err(why) => {
+                    let word = words.pop().unwrap_or_else(|| panic!("no true word helps: {why}"));
+                    self.gate().appoint(word).unwrap();
+                    // A word must still be true when it is taken up.
+                    puts = None;
+                }
+            }
+        };
+        let is_known = |it: &WitnessStamp| self.disk.counters.contains(&it.counter);
+        if testimony.is_lost || !testimony.stamps.iter().all(is_known) {
+            self.disk.counters.extend(1..=self.last_counter);
+        } else if let Some((counter, place)) = self.last_vote {
+            assert!(self.disk.counters.contains(&counter), "it trusts a disk that lacks a vote");
+            self.smooth_changes += u32::from(place != self.present);
+        }
+
+        self.places.lock().puts_left = puts;
+        for _ in 0..2 {
+            self.last_counter += 1;
+            let (counter, mut commit) = (self.last_counter, Commit::default());
+            commit.put_record("counter", counter.to_string());
+            gate.stage(&mut commit);
+            store.commit(&commit).unwrap();
+            self.disk.counters.insert(counter);
+            self.backups.push(self.disk.snapshot());
+            let stamp = WitnessStamp { incarnation: 1, counter, block: BlockNumber(0) };
+            if gate.cover(&store, stamp).is_err() {
+                assert!(puts.is_some(), "a write fails though the process lives");
+                break;
+            }
+            self.last_vote = Some((counter, self.present));
+        }
+        self.places.lock().puts_left = None;
+    }
+
+    fn step(&mut self) {
+        let places = self.places.clone();
+        let place = self.rng.random_range(0..places.lock().objects.len());
+        match self.rng.random_range(0..16) {
+            0..=3 => self.present = place,
+            4..=6 => self.disk = self.backups.choose(&mut self.rng).unwrap().snapshot(),
+            7 => self.disk = Disk::founded(),
+            8 => places.lock().objects[place].clear(),
+            9 => places.lock().objects[place].retain(|name, _| !name.starts_with("witness-")),
+            10 => {
+                let objects = &mut places.lock().objects;
+                objects.push(objects[place].clone());
+            }
+            _ => {
+                let puts = self.rng.random_bool(0.5).then(|| self.rng.random_range(0..7));
+                self.run(puts);
+            }
+        }
+    }
+}
+
+#[test]
+fn no_history_of_disks_and_witnesses_lets_a_start_trust_a_disk_that_lacks_a_vote() {
+    let mut smooth_changes = 0;
+    for seed in 0..500 {
+        println!("seed {seed}");
+        let mut history = History::new(seed);
+        (0..60).for_each(|_| history.step());
+        smooth_changes += history.smooth_changes;
+    }
+    assert!(smooth_changes > 100, "only {smooth_changes} changes of witness needed no recovery");
+}
