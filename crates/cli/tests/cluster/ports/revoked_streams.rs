@@ -47,15 +47,15 @@ const FATES: [Fate; 7] = [
 ];
 
 struct Holder {
-    /// It is the token too.
     name: String,
+    token: String,
     port: Port,
     fate: Fate,
     writes: bool,
     certificate: Option<rcgen::CertifiedKey<rcgen::KeyPair>>,
 }
 
-fn holders() -> Vec<Holder> {
+fn holders(cluster: &Cluster) -> Vec<Holder> {
     let mut all = Vec::new();
     for (port, fate) in PORTS.into_iter().flat_map(|port| FATES.map(|fate| (port, fate))) {
         for (writes, has_certificate) in
@@ -64,7 +64,11 @@ fn holders() -> Vec<Holder> {
             let name = format!("holder-{}", all.len());
             let certificate = has_certificate
                 .then(|| rcgen::generate_simple_self_signed([name.clone()]).unwrap());
-            all.push(Holder { name, port, fate, writes, certificate });
+            let token = match port {
+                MIRROR => cluster.ok(&["token", "--config", &cluster.config(4)]).trim().into(),
+                _ => name.clone(),
+            };
+            all.push(Holder { name, token, port, fate, writes, certificate });
         }
     }
     all.retain(|it| !matches!((it.port, it.fate), (Port::Gateway, Fate::LosesMember(_))));
@@ -89,7 +93,7 @@ impl Holder {
         };
         let (kind, secret) = match &self.certificate {
             Some(it) => ("certificate", &it.cert.der()[..]),
-            None => ("token", self.name.as_bytes()),
+            None => ("token", self.token.as_bytes()),
         };
         let hash = Digest::of(&secret[usize::from(is(Fate::GetsAnotherCredential))..]);
         let right = [if self.writes { writing } else { "read" }];
@@ -105,7 +109,7 @@ impl Holder {
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
-        let (mut request, token) = (Request::new(message), format!("Bearer {}", self.name));
+        let (mut request, token) = (Request::new(message), format!("Bearer {}", self.token));
         if self.certificate.is_none() {
             request.metadata_mut().insert("authorization", token.parse().unwrap());
         }
@@ -191,7 +195,8 @@ fn list(cluster: &Cluster, holders: &[Holder], are_revoked: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_revocation_ends_its_holders_streams_and_no_others_and_outlasts_a_restart() {
-    let (mut cluster, holders) = (Cluster::created_with_mirrors(4, 2), holders());
+    let mut cluster = Cluster::created_with_mirrors(4, 2);
+    let holders = holders(&cluster);
     let port = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     fs::write(cluster.path("port.pem"), port.cert.pem() + &port.signing_key.serialize_pem())
         .unwrap();
