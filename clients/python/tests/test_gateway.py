@@ -123,7 +123,9 @@ def test_a_payment_counts_by_its_deadline_or_has_a_receipt_that_it_never_does(lo
         verify_payment(local.cluster, gone.value.receipt)
     with pytest.raises(ValueError, match="names no zone"):
         gateway.pay("naive", b"10", not_after=now.replace(tzinfo=None))
-    assert [it.key for it in gateway.read(current=True)] == ["punctual"]
+    [entry] = gateway.read(current=True)
+    assert (entry.key, entry.not_after) == ("punctual", paid.not_after)
+    assert next(Client(local.cluster, timeout=120).entries()) == entry
 
 
 def test_a_key_is_cancelled_unless_it_is_saved(local):
@@ -197,3 +199,21 @@ def test_entries_have_a_time_by_which_they_can_be_read(local):
         next(client.entries(since=paid.time, until=paid.time))
     with pytest.raises(ValueError, match="no zone"):
         client.entries(since=paid.time.replace(tzinfo=None))
+
+
+def test_every_reader_names_the_account_and_keeps_to_exact_bounds(local):
+    key = "--payer-key=.tidelog/payer-1/payer.key"
+    local.spawn("gateway", "gateway", "--dir=outbox", f"--listen={local.gateway}", key)
+    gateway, client = Gateway(local.gateway, timeout=120), Client(local.cluster, timeout=120)
+    receipt = gateway.pay("k", b"10", topics=["bob"]).receipt
+    [paid] = gateway.read(current=True)
+    assert (paid.payer, paid.account, paid.not_after) == ("payer-1", 1, None)
+    assert paid.payment == verify_payment(local.cluster, receipt)
+    later = paid.time + timedelta(milliseconds=1)
+    path = local.folder / "statement"
+    period = f"--since={paid.time.isoformat()}", f"--until={later.isoformat()}"
+    path.write_text(local.run("statement", "--topic=bob", *period))
+    stated = []
+    client.verify_statement(path, stated.append)
+    assert stated == [*client.entries(since=paid.time, until=later)] == [paid]
+    assert not [*gateway.read(since=later, current=True)]

@@ -61,7 +61,7 @@ def test_proofs_of_retired_keys_need_the_present_members(local: Local) -> None:
 
     backdated = old.receipt
     order, founders = backdated["proof"]["pages"]["order"], local.cluster
-    order["block"]["minute"] = 1000
+    order["block"]["timing"]["time"] = 1000
     message = founders.ack_messages(founders.statement(ORDER_ACK, block_hash(order["block"])))[0]
     order["acks"] = [
         {"signer": node, "signature": key.sign(message).signature.hex()}

@@ -554,6 +554,9 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::VoteOnly { .. } => {
             "leave --node out, or name one that `tidelog status` shows reading, or add --mirror NAME"
         }
+        Error::Misled(_) => {
+            "read those slots again without --topic or with other --signers, and tell the members which mirrors have lied"
+        }
         Error::Unattested(_) => {
             "have the missing mirrors started and let this client read there, or name other --signers"
         }

@@ -70,11 +70,7 @@ impl CrossCheck {
         if claimed.eq(self.true_payments(slots.clone()).await?) {
             return Ok(());
         }
-        Err(Error::Unattested(format!(
-            "the batches from slot {} on have other payments than the signers attest to, so those \
-             signers lie together with a payer",
-            slots.start
-        )))
+        Err(Error::Misled(slots.start))
     }
 
     async fn true_payments(&mut self, slots: Range<Slot>) -> Result<Vec<(Position, Bytes)>, Error> {

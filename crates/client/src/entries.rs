@@ -360,6 +360,7 @@ impl EntryReader {
                     }
                     return Ok(Some(page));
                 }
+                Some(Err(error @ Error::Misled(_))) => return Err(error),
                 // The second source has proven that the log goes on, and the signers do not attest to that.
                 Some(Err(error @ Error::Unattested(_))) if self.from < self.proven_length() => {
                     return Err(error);

@@ -145,6 +145,13 @@ pub enum Error {
     /// A read by topic lacks the attestations that it needs. The text says where each signer stands.
     #[error("{0}")]
     Unattested(String),
+    /// Signers have lied together with a payer, and that came out only after a read by topic had
+    /// taken their word. [`Alerts::faulty`](crate::Alerts::faulty) names them.
+    #[error(
+        "discard what this read has given from slot {0} on: it rested on signers that have lied \
+         together with a payer"
+    )]
+    Misled(Slot),
     /// The log cannot be read by that period.
     #[error(transparent)]
     Period(#[from] PeriodError),

@@ -197,6 +197,10 @@ impl Reader {
             error = vetting.failure(follows) => Err(error),
         };
         vetting.advance_to(self.next);
+        if matches!(page, Ok(None)) {
+            // A dissent that has come since the last page must be judged before the read succeeds.
+            vetting.hear_all(Duration::ZERO).await?;
+        }
         page
     }
 

@@ -150,22 +150,23 @@ impl Vetting {
             return;
         }
         (*self.held.lock(), *self.alert.lock()) = (None, None);
-        let oldest = self.accepted.lock().front().map(|(claim, _)| claim.block().first_slot);
+        let oldest = self.accepted.lock().iter().map(|(claim, _)| claim.block().first_slot).min();
         self.received.send_modify(|it| it.advance_to(next, oldest.unwrap_or(next)));
     }
 
-    /// Waits for up to `patience` until every signer that is not proven faulty agrees to all
-    /// accepted claims, and returns whether they do. It does not wait for a signer that is down, and
-    /// waits as long as it takes for a dissent to be judged.
+    /// Waits for up to `patience` until every signer that is not proven faulty agrees to the
+    /// slots that the read has given, and returns whether they do. It does not wait for a signer that
+    /// is down, and waits as long as it takes for a dissent to be judged.
     pub async fn hear_all(&self, patience: Duration) -> Result<bool, Error> {
         let (mut received, mut findings) = (self.received.subscribe(), self.findings.subscribe());
-        let began = Instant::now();
+        let (began, next) = (Instant::now(), self.received.borrow().next());
         loop {
             self.review()?;
-            let is_all = self.accepted.lock().is_empty();
+            let is_all = self.accepted.lock().iter().all(|(it, _)| it.block().first_slot >= next);
             if !self.findings.borrow().is_contested() {
                 if is_all || began.elapsed() >= patience || !self.may_hear_more() {
-                    self.accepted.lock().clear();
+                    // Later claims are of a page that another source has yet to give.
+                    self.accepted.lock().retain(|(it, _)| it.end() > next);
                     return Ok(is_all);
                 }
             } else if self.cannot_judge_since(began) {
@@ -252,13 +253,7 @@ impl Vetting {
             surplus = surplus.saturating_sub(1);
             has(Stance::Dissents) || (has(Stance::Silent) && !is_old)
         });
-        self.misled_at.get().map_or(Ok(()), |slot| {
-            let faulty = self.findings.borrow().alerts().faulty.join(", ");
-            Err(Error::Unattested(format!(
-                "discard what this read has given from slot {slot} on: it rested on signers that \
-                 have since been proven faulty ({faulty})"
-            )))
-        })
+        self.misled_at.get().map_or(Ok(()), |slot| Err(Error::Misled(*slot)))
     }
 
     /// Whether an accepted claim lacks the attestation of a signer that is neither down nor faulty.

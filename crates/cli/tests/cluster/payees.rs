@@ -8,14 +8,14 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::{Envelope, Position, Slot, Timestamp};
+use tidelog_core::{Position, Slot, Timestamp};
 use tidelog_gateway::api;
 use tidelog_node::port::Tamper;
 
 use crate::earlier_log::EarlierLog;
 use crate::gateway::harness::{App, direct, insist, send, start, tampered};
 use crate::harness::{Cluster, until};
-use crate::signing::{Writer, block_on, cancellation, payment, unsigned};
+use crate::signing::{Writer, block_on, cancellation, due, payment, unsigned};
 
 const KEY: &str = "invoice 1/é";
 
@@ -145,11 +145,7 @@ fn every_interface_shows_a_kept_deadline_and_none_calls_an_expired_payment_paid(
     const PAST: &str = "2020-01-01T00:00:00.000Z";
     const DISTANT: &str = "2999-01-01T00:00:00.123Z";
     let cluster = Cluster::running(4);
-    let due = |(key, time): (&str, &str)| {
-        let envelope = Envelope::payment_by(time.parse().ok(), key.as_bytes(), ["bravo"], b"1");
-        envelope.unwrap().bytes().clone()
-    };
-    let [late, kept] = [("late", PAST), ("kept", DISTANT)].map(due);
+    let [late, kept] = [due("late", "bravo", PAST), due("kept", "bravo", DISTANT)];
     let sealed = Bytes::from([&b"\xfftidekey\x03\x01\x05bravo"[..], &[0x5e; 69]].concat());
     let (mut acme, mut slot) = (Writer::new(&cluster, 0), Slot(0));
     // In an unchecked block it means nothing, and a gateway too would sign it again.

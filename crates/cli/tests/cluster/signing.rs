@@ -21,6 +21,12 @@ pub fn payment(key: &str, topic: &str, data: &str) -> Bytes {
     Envelope::payment(key.as_bytes(), [topic], data.as_bytes()).unwrap().bytes().clone()
 }
 
+/// A payment of 1 that must count by `not_after`.
+pub fn due(key: &str, topic: &str, not_after: &str) -> Bytes {
+    let not_after = Some(not_after.parse().unwrap());
+    Envelope::payment_by(not_after, key.as_bytes(), [topic], b"1").unwrap().bytes().clone()
+}
+
 pub fn cancellation(key: &str) -> Bytes {
     Envelope::cancellation(key.as_bytes()).unwrap().bytes().clone()
 }

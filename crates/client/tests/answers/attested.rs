@@ -228,6 +228,20 @@ async fn a_follower_that_hears_an_honest_mirror_late_says_what_to_discard() {
 }
 
 #[tokio::test]
+async fn a_read_fails_at_its_end_if_its_last_page_has_been_refuted_meanwhile() {
+    let (log, hiding) = hidden_payment();
+    let (gate, honest) = gated(two_faced(dead(), reporting(&truth(&log))));
+    let (client, _) =
+        client(&log, [reporting(&hiding), reporting(&hiding), honest], Options::default());
+    let mut reader = client.entries(Select { topic: Some(TOPIC.into()), ..Select::default() });
+    assert_eq!(reader.next().await.unwrap().unwrap().next, Slot(2));
+    // Another read of this client hears the honest mirror, while the first one is not polled.
+    gate.send_replace(true);
+    read_with(&client, Select { follow: true, ..Select::default() }).await;
+    assert!(matches!(reader.next().await, Some(Err(Error::Misled(Slot(1))))));
+}
+
+#[tokio::test]
 async fn a_lying_payer_costs_one_download_however_often_it_lies() {
     let (log, _) = cheating_log();
     let (client, fetched) =

@@ -82,7 +82,7 @@ async fn two_mirrors_and_a_payer_hide_nothing_from_a_statement_whatever_keeps_th
     for third in [reporting(&truth(&log)), dead(), silent()] {
         let mirrors = [reporting(&hiding), reporting(&hiding), two_faced(dead(), third)];
         let outcome = stated(&payee(&log, mirrors).0, time_of(1)..time_of(3)).await;
-        assert!(matches!(outcome, Err(Error::Unattested(_))), "{outcome:?}");
+        assert!(matches!(outcome, Err(Error::Unattested(_) | Error::Misled(_))), "{outcome:?}");
     }
 }
 

@@ -1,11 +1,11 @@
-//! The columns `payer`, `account` and `time`.
+//! The columns `payer`, `account`, `time` and `not_after`.
 
 use super::migrations::with_old_payments;
 use super::postgres::Postgres;
 use super::{Exporter, adopt_as_they_are, create, database, export, refusal};
 use crate::earlier_log::EarlierLog;
 use crate::harness::{Cluster, until};
-use crate::signing::{Writer, cancellation, payment};
+use crate::signing::{Writer, cancellation, due, payment};
 
 pub fn rows(postgres: &Postgres, table: &str) -> Vec<String> {
     let columns = "payer, encode(key, 'escape'), expiry, encode(data, 'escape')";
@@ -34,6 +34,22 @@ fn each_signed_payment_has_one_row_with_its_payer_its_account_and_its_key() {
     create(&cluster, &postgres, &bravo);
     export(&cluster, &postgres, &bravo);
     assert_eq!(rows(&postgres, "bravo"), paid);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_row_has_the_deadline_that_it_has_kept_and_an_expired_payment_has_no_row() {
+    const DISTANT: &str = "2999-01-01T00:00:00.123Z";
+    let cluster = Cluster::running(4);
+    let (postgres, mut acme) = (database(&cluster), Writer::new(&cluster, 0));
+    let batch = [due("late", "bravo", "2020-01-01"), due("kept", "bravo", DISTANT)];
+    until("it counts in a checked block", || {
+        acme.extend(&batch);
+        !cluster.log(1).is_empty()
+    });
+    export(&cluster, &postgres, &[]);
+    let query = format!("SELECT encode(key, 'escape'), not_after = '{DISTANT}' FROM tidelog");
+    assert_eq!(postgres.query(&query), "kept|t");
 }
 
 #[test]
