@@ -66,6 +66,12 @@ number! {
     /// The log's running time, in steps of at least 10 s that no clock can hurry (rule T5).
     Beat(u64)
 }
+
+impl Beat {
+    /// The least time from one beat to the next.
+    pub const LENGTH: std::time::Duration = std::time::Duration::from_secs(10);
+}
+
 number! {
     /// One attempt of an agreement instance to decide, from 0.
     View(u32)

@@ -24,7 +24,7 @@ pub const LARGEST_STEP: Duration = Duration::from_secs(60);
 /// The longest for which a validator can be off or suspended, and still believe its clock unaided.
 pub const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 60);
 /// The least running time from one beat to the next.
-pub const BEAT: Duration = Duration::from_secs(10);
+pub const BEAT: Duration = Beat::LENGTH;
 /// For how long the time that a peer has named counts. Pings are more frequent in any cluster.
 const RECENT: Duration = Duration::from_secs(30);
 

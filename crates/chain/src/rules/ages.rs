@@ -11,8 +11,6 @@ use tidelog_core::{Beat, Block, PayerHeader};
 
 /// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
 pub const WINDOW: usize = 32;
-/// The least time from one beat to the next (rule T5).
-const BEAT: Duration = Duration::from_secs(10);
 /// The most by which running time grows between two readings of the monotonic clock. A longer step
 /// is a pause of the process or a leap of that clock.
 pub const LONGEST_STEP: Duration = Duration::from_secs(20);
@@ -46,7 +44,7 @@ impl Age {
     /// may have been about to end, and so does not count.
     pub(super) fn least(self, proven: Beat) -> Duration {
         let beats = proven.0.saturating_sub(self.beat.0).saturating_sub(1);
-        let by_beats = BEAT.saturating_mul(beats.try_into().unwrap_or(u32::MAX));
+        let by_beats = Beat::LENGTH.saturating_mul(beats.try_into().unwrap_or(u32::MAX));
         self.running.min(by_beats.max(self.watched.unwrap_or_default()))
     }
 }

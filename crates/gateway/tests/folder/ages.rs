@@ -107,12 +107,15 @@ fn a_spare_on_an_empty_folder_that_cannot_hold_the_whole_chain_pays_at_once() {
 
 #[test]
 fn a_folder_that_has_missed_more_keys_than_it_holds_catches_up_at_once() {
-    let (disk, mut log) = (memory(1), Log::new());
-    Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 900_000..900_001, 1).unwrap();
-    long_used(&mut log);
-    let mut standby = Gateway::open(&disk, SMALL).unwrap();
-    standby.run_until(&mut log, |it| it.now >= HOUR / 10).unwrap();
-    assert!((50_000..60_000).all(|key| standby.position(key).unwrap().is_some()));
+    // The larger number closes segments, which its own clock has dated as young.
+    for own_keys in [1, 3000] {
+        let (disk, mut log) = (memory(1), Log::new());
+        Gateway::open(&disk, SMALL).unwrap().pay(&mut log, 900_000..900_000 + own_keys, 1).unwrap();
+        long_used(&mut log);
+        let mut standby = Gateway::open(&disk, SMALL).unwrap();
+        standby.run_until(&mut log, |it| it.now >= HOUR / 10).unwrap();
+        assert!((50_000..60_000).all(|key| standby.position(key).unwrap().is_some()));
+    }
 }
 
 #[test]
@@ -151,16 +154,18 @@ fn the_writers_own_folder_forgets_no_young_key_after_its_clock_has_leapt_or_race
     }
 }
 
-/// Each run takes 60% of the folder, so two do not fit. The writer's folder alone has seen the quiet time.
+/// Each run takes 60% of the folder, so two do not fit. Only one folder has seen the quiet time.
 #[test]
-fn an_empty_folder_holds_one_run_although_the_writer_was_restarted_between_two() {
-    let (disk, mut log) = (memory(0), Log::new());
-    let mut writer = Gateway::open(&disk, SMALL).unwrap();
-    writer.pay(&mut log, 0..20_000, 1).unwrap();
-    writer.wait(&mut log, HOUR + HOUR / 10).unwrap();
-    drop(writer);
-    for key in [0, 1] {
-        let (disk, mut log) = (Arc::new(disk.snapshot()), log.clone());
+fn an_empty_folder_holds_one_run_although_the_gateway_was_restarted_between_two() {
+    for (is_standby, key) in [(false, 0), (false, 1), (true, 0)] {
+        let (disk, mut log) = (memory(0), Log::new());
+        let first = if is_standby { memory(2) } else { disk.clone() };
+        Gateway::open(&first, SMALL).unwrap().pay(&mut log, 0..20_000, 1).unwrap();
+        let mut quiet = Gateway::open(&disk, SMALL).unwrap();
+        quiet.finish(&mut log).unwrap();
+        quiet.wait(&mut log, HOUR + HOUR / 10).unwrap();
+        drop(quiet);
+
         let mut writer = Gateway::open_with_key(&disk, SMALL, key).unwrap();
         (20..40).for_each(|it| writer.pay(&mut log, it * 1000..(it + 1) * 1000, 1).unwrap());
         let mut empty = Gateway::open_with_key(&memory(1), SMALL, key).unwrap();
