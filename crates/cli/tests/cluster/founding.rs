@@ -18,7 +18,8 @@ fn seven_firms_found_a_cluster_without_one_who_sends_garbage_and_it_saves() {
         let peer = format!("127.0.0.1:{}", cluster.peer_port(place));
         let client = format!("http://127.0.0.1:{}", cluster.client_port(place));
         let (contact, mb) = (format!("extension {place}"), (place + 1).to_string());
-        let terms = ["--contact", &contact, "--mb-per-s", &mb, "--tx-per-s", "1000"];
+        let retention = if place == 2 { "--key-retention=3d" } else { "--key-retention=1h" };
+        let terms = ["--contact", &contact, "--mb-per-s", &mb, "--tx-per-s", "1000", retention];
         step(&[&["enrol", firm, "--peer", &peer, "--client", &client], &terms[..]].concat(), firm);
     }
     step(&["payer", "acme"], "payer");
@@ -54,6 +55,8 @@ fn seven_firms_found_a_cluster_without_one_who_sends_garbage_and_it_saves() {
         Some((Account(0), KeyNumber(2)))
     );
     assert!(shown.contains("  acme\n"), "{shown}");
+    assert!(shown.contains("each idempotency key for 3days"), "{shown}");
+    assert_eq!(file.committee.rules().key_retention.seconds, 3 * 24 * 3600);
     assert_eq!(file.operators[id].contact, "extension 4");
     assert_eq!(file.committee.rules().quota(ValidatorId(id as u16)).bytes_per_s, 5_000_000);
     for (place, firm) in firms.iter().enumerate() {
@@ -62,6 +65,21 @@ fn seven_firms_found_a_cluster_without_one_who_sends_garbage_and_it_saves() {
     (0..7).for_each(|node| cluster.until_voting(node));
     let payment = cluster.submit(0, "pay alice 10");
     assert_eq!(cluster.log(6), [payment]);
+}
+
+#[test]
+fn dev_founds_with_a_retention_of_keys_and_refuses_to_reopen_with_another() {
+    let cluster = Cluster::empty(4);
+    for malformed in ["0s", "1500ms", "200years", "72"] {
+        let refused = cluster.run(&["dev", "--no-run", "--key-retention", malformed], b"");
+        assert!(String::from_utf8(refused.stderr).unwrap().contains("invalid value"));
+    }
+    cluster.ok(&["dev", "--no-run", "--key-retention", "72h"]);
+    let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
+    assert_eq!(file.committee.rules().key_retention.seconds, 72 * 3600);
+    cluster.ok(&["dev", "--no-run"]);
+    let refusal = cluster.refusal(&["dev", "--no-run", "--key-retention", "1h"]);
+    assert!(refusal.contains("keeps idempotency keys for 3days"), "{refusal}");
 }
 
 /// A folder with a cluster file that lists no payers, and the files of three payers.
