@@ -59,6 +59,8 @@ pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError>
 pub fn at_most<'de, const N: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
 ) -> Result<Vec<T>, D::Error> {
+    /// The most items for which it makes room on the word of the length alone.
+    const FIRST_ROOM: usize = 1024;
     struct Bounded<const N: usize, T>(PhantomData<T>);
 
     impl<'de, const N: usize, T: Deserialize<'de>> Visitor<'de> for Bounded<N, T> {
@@ -69,10 +71,13 @@ pub fn at_most<'de, const N: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
         }
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Vec<T>, A::Error> {
-            let mut items = Vec::with_capacity(seq.size_hint().unwrap_or(0).min(N));
+            let mut items = Vec::with_capacity(seq.size_hint().unwrap_or(0).min(N).min(FIRST_ROOM));
             while let Some(item) = seq.next_element()? {
                 if items.len() == N {
                     return Err(Error::invalid_length(N + 1, &self));
+                }
+                if items.len() == items.capacity() {
+                    items.reserve_exact(items.len() / 4 + 1);
                 }
                 items.push(item);
             }
@@ -81,6 +86,14 @@ pub fn at_most<'de, const N: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
     }
 
     deserializer.deserialize_seq(Bounded::<N, T>(PhantomData))
+}
+
+/// The same for a list that only its bytes bound, such as one of headers. Its room grows by a quarter
+/// at a time, since doubling it could take more than [`most_memory`] allows.
+pub fn of_large_items<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    at_most::<{ usize::MAX }, D, T>(deserializer)
 }
 
 /// For `#[serde(with)]` on a byte array: hex in text, and bare bytes otherwise.

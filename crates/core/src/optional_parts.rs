@@ -249,12 +249,15 @@ impl FullBlock {
     }
 
     fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        type Head = (Block, Vec<Header>, Vec<Tip>, Fences, Bytes);
+        #[derive(Deserialize)]
+        #[serde(transparent)]
+        struct Headers(#[serde(deserialize_with = "crate::codec::of_large_items")] Vec<Header>);
+        type Head = (Block, Headers, Vec<Tip>, Fences, Bytes);
         type Tail = (Accounts, BTreeMap<u32, Digest>);
         let has_tails =
             |(block, ..): &Head| [block.accounts_root.is_some(), block.minute.is_some(), false];
         let (head, (tail, offsets, _)) = read_three::<_, _, Tail, _, ()>(deserializer, has_tails)?;
-        let ((block, headers, tips, fences, decision), (accounts, counted)) =
+        let ((block, Headers(headers), tips, fences, decision), (accounts, counted)) =
             (head, tail.unwrap_or_default());
         let clocks =
             Clocks::from_offsets(block.minute.unwrap_or_default(), offsets.unwrap_or_default())

@@ -23,7 +23,7 @@ pub enum LedgerMessage {
     /// Send me the decisions from this instance on, up to [`Self::DECISIONS`] of them.
     WantDecisions(BlockNumber),
     /// An instance is decided, and these are the headers that its block ordered.
-    Decided(Box<Decision>, Vec<Header>),
+    Decided(Box<Decision>, #[serde(deserialize_with = "codec::of_large_items")] Vec<Header>),
     /// Send me the cut with this digest, which was decided in this instance.
     WantCut(BlockNumber, Digest),
     /// A cut that you asked for.
@@ -31,7 +31,7 @@ pub enum LedgerMessage {
     /// Send me the headers of these tips and of those before them, for this block.
     WantHeaders(BlockNumber, Vec<Tip>),
     /// Headers that you asked for.
-    Headers(BlockNumber, Vec<Header>),
+    Headers(BlockNumber, #[serde(deserialize_with = "codec::of_large_items")] Vec<Header>),
     /// Send me the W blocks that end with this one, so that I can fast-forward to it.
     WantRecentBlocks(BlockNumber),
     /// One of those blocks.

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use tidelog_client::{Error, Read, Status};
 use tidelog_core::{
     Batch, BlockNumber, Chunk, Commitment, Digest, Encoding, Fingerprinter, Generation, Header,
-    Layout, OrderProof, Position, Proof, Receipt, Slot, Thresholds, ValidatorId, Verifier, Vote,
-    WholeBatch, chunk_tree, row_tree,
+    HeaderPart, Layout, OrderProof, Position, Proof, Receipt, Slot, Thresholds, Timestamp,
+    ValidatorId, Verifier, Vote, WholeBatch, chunk_tree, row_tree,
 };
 use tidelog_node::Hooks;
 use tidelog_protocol::wire::{
@@ -51,7 +51,8 @@ fn miscoded(false_chunk: bool, false_row: bool) -> (Header, Vec<Chunk>) {
     let chunk = |(at, data)| Chunk { data, path: tree.path(at), row_path: rows.path(at) };
     let chunks = codeword.into_iter().take(3).enumerate().map(chunk).collect();
     let header = Header::after(&parent, &Batch::default(), commitment, Digest::ZERO);
-    (Header { length: layout.length, count: 3, ..header }, chunks)
+    let part = Some(HeaderPart::Plain(Timestamp::at(UNIX_EPOCH.elapsed().unwrap())));
+    (Header { length: layout.length, count: 3, part, ..header }, chunks)
 }
 
 /// An honest orderer that also gets one batch certified behind its own back.

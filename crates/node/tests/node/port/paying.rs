@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use tidelog_client::{Client, Error, Select};
@@ -50,7 +51,7 @@ pub async fn pay_all(cluster: &Cluster, carrier: u16, payments: &[Bytes]) -> Vec
                 counter: term,
                 previous: chain,
                 elapsed: 0,
-                timestamp: Timestamp::NONE,
+                timestamp: Timestamp::at(UNIX_EPOCH.elapsed().unwrap()),
                 height: 0,
             },
             &Batch::of(it).unwrap(),
