@@ -32,7 +32,7 @@ def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_ver
     paid = gateway.pay(key, b"\0pay bob 10", topics=["bob", "a&b é"])
     payment = verify_payment(local.cluster, paid.receipt)
     topics = "a&b é".encode(), b"bob"
-    assert payment == SignedPayment("payer-0", key.encode(), topics, b"\0pay bob 10")
+    assert payment == SignedPayment("payer-0", key.encode(), topics, b"\0pay bob 10", account=0)
 
     local.kill("gateway")
     local.start_gateway()
