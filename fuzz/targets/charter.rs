@@ -1,4 +1,5 @@
-//! A bent charter is refused, or else has those very bytes. A bent approval or handover proof is refused,
+//! A bent charter is refused, or else has those very bytes, and its settings have one extension.
+//! A bent approval or handover proof is refused,
 //! or else proves what the true one does, and leads to the same first block.
 #![no_main]
 
@@ -10,7 +11,7 @@ use std::sync::LazyLock;
 
 use epochs::{Epochs, approved, handover};
 use tidelog_core::{
-    ApprovedCharter, Charter, Epoch, Handover, HandoverProof, OwnKeys, Rules, codec,
+    Account, ApprovedCharter, Charter, Epoch, Handover, HandoverProof, NodeId, OwnKeys, Protocol, Rules, codec,
 };
 use tidelog_fuzz::{Edit, bend, bend_value};
 
@@ -39,6 +40,17 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
         );
     }
     let (present, next, approved, proof) = &*TRUTH;
+    let mut terms = next.terms().clone();
+    terms.amend(Protocol::CURRENT, |settings| {
+        settings.expelled.insert(NodeId(1));
+        settings.key_retention.accounts.extend([(Account(0), 60), (Account(7), 90)]);
+    });
+    terms.extension = bend(&terms.extension, &edits).into();
+    if let Ok(bent) = Charter::new(terms) {
+        let mut again = bent.terms().clone();
+        again.amend(Protocol::CURRENT, |_| ());
+        assert_eq!(again.extension, bent.terms().extension);
+    }
     let bytes = bend(next.bytes(), &edits);
     if let Ok(bent) = Charter::parse(&bytes) {
         assert_eq!(bent.bytes(), &bytes);

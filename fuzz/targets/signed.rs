@@ -1,5 +1,6 @@
 //! Signed batches, their blocks and their receipts, bent. A bent batch is neither carried nor counted, a
-//! bent block is not consistent under its old hash, and a bent receipt does not verify.
+//! bent block is not consistent under its old hash, and a bent receipt does not verify. A bent
+//! envelope of any kind is refused, or is the only one of its request.
 #![no_main]
 
 #[allow(dead_code)]
@@ -9,7 +10,7 @@ mod signed_log;
 use std::sync::LazyLock;
 
 use signed_log::{ACME, SignedLog};
-use tidelog_core::{Envelope, FullBlock, Slot};
+use tidelog_core::{Envelope, FullBlock, Slot, Timestamp};
 use tidelog_fuzz::{Edit, bend, bend_value};
 
 static LOG: LazyLock<SignedLog> = LazyLock::new(SignedLog::of_every_kind);
@@ -30,11 +31,24 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
             assert!(bent == *head || bent.block != head.block || !bent.is_consistent(), "{bent:?}");
         }
         2 => {
-            let bent = bend(&signed_log::payment("invoice-17", "bob"), &edits);
+            let (key, data) = (b"invoice-17", b"pay 10");
+            let truths = [
+                Envelope::payment(key, ["bob"], data),
+                Envelope::cancellation(key),
+                Envelope::payment_by(Some(Timestamp::LAST), key, ["bob", "carol"], data),
+            ];
+            let truths = truths.map(|it| it.unwrap().bytes().to_vec());
+            let sealed = [&b"\x03\x01\x03bob"[..], b"\x04\0", b"\x05\0\0\0\0\0\0\0\x09\x01\x03bob"];
+            let sealed = sealed.map(|clear| [b"\xfftidekey", clear, &[0x5e; 69]].concat());
+            let truths = [truths, sealed].concat();
+            let bent = bend(&truths[usize::from(choice / 5) % truths.len()], &edits);
+            let is_one = Envelope::is_one(&bent);
             let Some(envelope) = Envelope::parse(bent.into()) else { return };
+            assert!(is_one, "a port would take {envelope:?} as plain bytes");
+            let (key, topics) = (envelope.key(), envelope.topics());
             let again = match envelope.is_cancellation() {
-                true => Envelope::cancellation(envelope.key()),
-                false => Envelope::payment(envelope.key(), envelope.topics(), &envelope.data()),
+                true => Envelope::cancellation(key),
+                false => Envelope::payment_by(envelope.not_after(), key, topics, &envelope.data()),
             };
             assert_eq!(again.as_ref(), Ok(&envelope), "one request has two envelopes");
         }

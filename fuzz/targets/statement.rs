@@ -18,7 +18,7 @@ mod timed_log;
 use std::sync::LazyLock;
 
 use signed_log::SignedLog;
-use tidelog_core::{Cluster, Minute, StatementLine};
+use tidelog_core::{Cluster, StatementLine};
 use tidelog_fuzz::{Edit, bend_value};
 use timed_log::{at, keys_in};
 
@@ -29,18 +29,15 @@ static TRUTH: LazyLock<(Cluster, Vec<StatementLine>)> = LazyLock::new(|| {
     (log.cluster(), [log.heading(1..4)].into_iter().chain(pages).collect())
 });
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<Edit>, Vec<(u8, Vec<Edit>)>, &str)| {
-    let ((cluster, truth), (heading, rest, time)) = (&*TRUTH, input);
-    if let Ok(minute) = time.parse::<Minute>() {
-        assert_eq!(minute.to_string().parse(), Ok(minute));
-    }
+libfuzzer_sys::fuzz_target!(|input: (Vec<Edit>, Vec<(u8, Vec<Edit>)>)| {
+    let ((cluster, truth), (heading, rest)) = (&*TRUTH, input);
     let bent = |(at, edits): (u8, Vec<Edit>)| bend_value(&truth[usize::from(at) % truth.len()], &edits);
     let lines = Vec::from_iter([(0, heading)].into_iter().chain(rest).take(5).filter_map(bent));
     let (Ok(keys), [StatementLine::Statement(heading), ..]) = (keys_in(cluster, &lines), &lines[..]) else {
         return;
     };
     let paid = [(0, "untimed"), (0, "at-0"), (1, "at-1"), (2, "at-2"), (5, "at-5")];
-    let paid = paid.iter().filter(|(minute, _)| (heading.since..heading.until).contains(&at(*minute)));
+    let paid = paid.iter().filter(|(minute, _)| (heading.since..heading.until).contains(&at(*minute).into()));
     let of_topic = |(_, key): &(u32, &str)| match &heading.topic[..] {
         b"bob" => Some(key.to_string()),
         b"carol" => Some(format!("{key}-other")),

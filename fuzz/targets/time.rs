@@ -1,4 +1,4 @@
-//! Ticks with any minutes, and a bent proof of where a time is reached. Time never falls, never passes what three of four
+//! Ticks of protocol 3 with any minutes, and a bent proof of where a time is reached. Time never falls, never passes what three of four
 //! lanes have named, and is found only where it begins.
 #![no_main]
 
@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 use prost::Message;
 use signed_log::SignedLog;
 use tidelog_api::{FoundTime, decode_bounded};
-use tidelog_core::{Digest, FullBlock, Header, Minute, Protocol, TimeProof};
+use tidelog_core::{Digest, FullBlock, Header, Minute, Protocol, TimeProof, Timestamp};
 use tidelog_fuzz::{Edit, bend, bend_value};
 
 static LOG: LazyLock<SignedLog> = LazyLock::new(|| SignedLog::empty(Protocol::TIMED));
@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, u32)>, u32, Vec<Edit>)| {
         let (tick, before) = (Header::tick(&head.tips[lane], minute, [0; 16]), head.block.time());
         head = head.child(&LOG.counting(), Digest::ZERO, None, vec![tick], head.tips.clone(), Default::default());
         named[lane] = minute;
-        let backers = named.iter().filter(|it| Some(**it) >= head.block.time()).count();
+        let backers = named.iter().filter(|it| Some(Timestamp::from(**it)) >= head.block.time()).count();
         assert!(head.block.time() == before || (head.block.time() > before && backers >= 3));
         blocks.push(head.block);
     }
@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, u32)>, u32, Vec<Edit>)| {
     let passes = |it: &FullBlock| it.block.hash() == head.block.hash() && it.is_consistent();
     assert!(bend_value(&head, &edits).filter(passes).is_none_or(|it| it.clocks == head.clocks));
 
-    let wanted = wanted.try_into().unwrap_or(Minute::LAST);
+    let wanted = Timestamp::from(wanted.try_into().unwrap_or(Minute::LAST));
     let Some(&[parent, block]) = blocks.windows(2).find(|it| it[1].time() >= Some(wanted)) else { return };
     let acks = LOG.acks(block.statement());
     let found = FoundTime::from(TimeProof { parent, empty: Vec::new(), block, acks });
