@@ -43,7 +43,7 @@ pub async fn audit(scene: &Scene, node: Node, client: Client, end: Slot) -> Read
         }
         let (mut stretch, mut at_receipts) = (Stretch::default(), Sum::default());
         for due in slots.map(Slot) {
-            let Some(SlotContent { slot, header, kind, valid, transactions, .. }) =
+            let Some(SlotContent { slot, header, kind, time, valid, transactions, .. }) =
                 cursor.read().await
             else {
                 return Reading { unreadable: Some(number), ..reading };
@@ -51,8 +51,8 @@ pub async fn audit(scene: &Scene, node: Node, client: Client, end: Slot) -> Read
             if slot != due {
                 return Reading { disorder: Some((due, slot)), ..reading };
             }
-            stretch.add(slot, &header, kind, valid, &transactions);
-            at_receipts += scene.tally.lock().at_receipts(slot, kind, &transactions);
+            stretch.add(slot, &header, kind, time, valid, &transactions);
+            at_receipts += scene.tally.lock().at_receipts(slot, kind, time, &transactions);
         }
         reading.stretches.insert(number, Stretch { at_receipts: Some(at_receipts), ..stretch });
     }

@@ -107,15 +107,16 @@ impl Follower<'_> {
             *stretch.at_receipts.get_or_insert_default() += self.scene.tally.lock().at_receipts(
                 content.slot,
                 content.kind,
+                content.time,
                 &content.transactions,
             );
         }
     }
 
     fn take(&mut self, content: &SlotContent) {
-        let SlotContent { slot, header, kind, valid, transactions, .. } = content;
+        let SlotContent { slot, header, kind, time, valid, transactions, .. } = content;
         let stretch = self.reading.stretches.entry(slot.0 / STRETCH_SLOTS).or_default();
-        stretch.add(*slot, header, *kind, *valid, transactions);
+        stretch.add(*slot, header, *kind, *time, *valid, transactions);
 
         let (traffic, now_ms) = (&self.scene.traffic, self.scene.now_ms());
         for (index, bytes) in (0..).zip(transactions) {
@@ -126,7 +127,7 @@ impl Follower<'_> {
                 reference.take(
                     self.scene,
                     Position { slot: *slot, index },
-                    *kind,
+                    (*kind, *time),
                     &envelope,
                     label,
                 );

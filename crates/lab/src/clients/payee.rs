@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidelog_client::{Client, Entry, Options, Origin, Select};
-use tidelog_core::{Account, Envelope, Position, Signers, Slot, SlotKind, ValidatorId};
+use tidelog_core::{Account, Envelope, Position, Signers, Slot, SlotKind, SlotTime, ValidatorId};
 use tokio::sync::watch;
 
 use super::keys::KeyChecker;
 use super::tally::second;
 use super::traffic::{Label, topic_name};
 use super::{Access, Scene};
-use crate::record::{Payee, STRETCH_SLOTS, Sum, grown};
+use crate::record::{Fate, Payee, STRETCH_SLOTS, Sum, grown};
 use crate::scenario::{Node, PayeeTerms, Scenario};
 
 /// The client of the scenario's `reader` at `node`. One that relies on checkpoints keeps to that node.
@@ -105,7 +105,7 @@ fn selects(scene: &Scene, terms: PayeeTerms, label: Label) -> bool {
 
 fn add(sums: &mut BTreeMap<u64, Sum>, position: Position, account: Account, payment: &Envelope) {
     let stretch = sums.entry(position.slot.0 / STRETCH_SLOTS).or_default();
-    *stretch += Sum::of_envelope(position, account, payment);
+    *stretch += Sum::of_envelope(position, account, payment, Fate::Counts);
 }
 
 /// Works out what each reader of payments should count, and checks the keys.
@@ -113,7 +113,7 @@ fn add(sums: &mut BTreeMap<u64, Sum>, position: Position, account: Account, paym
 pub struct Reference {
     /// As in [`Reading::counted`](crate::record::Reading::counted).
     pub counted: BTreeMap<usize, BTreeMap<u64, Sum>>,
-    /// The envelopes outside the batches that count.
+    /// The envelopes that mean nothing.
     pub passed_over: u64,
     /// What gateways have made of their applications' keys.
     pub keys: KeyChecker,
@@ -125,15 +125,20 @@ impl Reference {
         &mut self,
         scene: &Scene,
         position: Position,
-        kind: SlotKind,
+        (kind, time): (SlotKind, SlotTime),
         envelope: &Envelope,
         label: Option<Label>,
     ) {
-        let Some(account) = kind.account() else {
+        let fate = Fate::of(envelope, time);
+        let Some(account) = kind.account().filter(|_| fate != Fate::Void) else {
             self.passed_over += 1;
             return;
         };
         self.keys.take(&scene.traffic, position, account, envelope.key());
+        if fate == Fate::Expired {
+            self.keys.found.expired += Sum::of_key(envelope.key());
+            return;
+        }
         for (reader, terms, _) in scene.stage.scenario.payees() {
             if label.is_some_and(|label| selects(scene, terms, label)) {
                 add(self.counted.entry(reader).or_default(), position, account, envelope);

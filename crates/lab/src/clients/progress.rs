@@ -66,7 +66,7 @@ fn line(seen: &Seen, vote_only: &[Node], window: Window, offered: f64) -> String
     let (mut saved, mut waiting, mut latency) = (0, 0, Histogram::default());
     for group in &seen.groups {
         saved += window.total(&group.saved);
-        waiting += group.due.iter().sum::<u64>() - group.saved.iter().sum::<u64>();
+        waiting += group.unanswered();
         window.of(&group.latency).iter().for_each(|second| latency.merge(second));
     }
     let reading = || seen.statuses.iter().filter(|(node, _)| !vote_only.contains(node));

@@ -2,11 +2,11 @@
 
 use std::io::{IsTerminal, stderr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tidelog_client::Error;
-use tidelog_core::Slot;
+use tidelog_core::{Slot, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -45,6 +45,13 @@ pub struct Scene {
 impl Scene {
     pub fn now_ms(&self) -> u32 {
         self.stage.start.elapsed().as_millis() as u32
+    }
+
+    /// What the wall clock showed, or will show, when the load starts.
+    pub fn start_time(&self) -> Timestamp {
+        let (now, start) = (Instant::now(), self.stage.start);
+        let wall = Timestamp::at(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        wall.plus(start.saturating_duration_since(now)).minus(now.saturating_duration_since(start))
     }
 
     pub async fn sleep_until(&self, ms: u32) {

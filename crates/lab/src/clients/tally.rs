@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidelog_client::Traffic;
-use tidelog_core::{Position, Slot, SlotKind};
+use tidelog_core::{Position, Slot, SlotKind, SlotTime};
 
 use super::traffic::{Arrival, Source, TRACEABLE_BYTES};
 use crate::record::{Group, STRETCH_SLOTS, Seen, Sum, grown};
@@ -28,11 +28,19 @@ impl Tally {
     /// The place in the record of the group to which `source` belongs, whose load has these `terms`.
     pub fn group(&mut self, source: &Source, terms: &Load) -> usize {
         let (failover, via_gateway) = (terms.failover, terms.via_gateway());
+        let has_deadline = terms.deadline().is_some();
         let Source { load, node, .. } = *source;
         let groups = &mut self.seen.groups;
         groups.iter().position(|group| (group.load, group.node) == (load, node)).unwrap_or_else(
             || {
-                groups.push(Group { load, node, failover, via_gateway, ..Group::default() });
+                groups.push(Group {
+                    load,
+                    node,
+                    failover,
+                    via_gateway,
+                    has_deadline,
+                    ..Group::default()
+                });
                 groups.len() - 1
             },
         )
@@ -73,6 +81,13 @@ impl Tally {
         grown(&mut self.seen.arrivals, group.load).add(now_ms);
     }
 
+    /// Counts the payment of `group` that has this `key`, and was due at `due_ms`, as called late.
+    pub fn expired(&mut self, group: usize, key: &str, due_ms: u32) {
+        let group = &mut self.seen.groups[group];
+        *grown(&mut group.expired, second(due_ms)) += 1;
+        group.expired_keys += Sum::of_key(key.as_bytes());
+    }
+
     /// Counts what a client of `group`, which is part of `load`, exchanged with `validator` in
     /// `second`, and charges it to the validators' links that it crossed.
     pub fn exchanged(
@@ -110,7 +125,7 @@ impl Tally {
         }
     }
 
-    /// Notes that the transaction with this `sum` was said to be saved at this position.
+    /// Notes that the transaction with this `sum` was said to be at this position.
     pub fn placed(&mut self, now_ms: u32, Position { slot, index }: Position, sum: Sum) {
         self.saved_end = self.saved_end.max(slot.next());
         *grown(&mut self.seen.saved_end, second(now_ms)) = self.saved_end;
@@ -123,11 +138,11 @@ impl Tally {
     }
 
     /// The sum of what `batch` holds at the positions that receipts name in `slot`.
-    pub fn at_receipts(&self, slot: Slot, kind: SlotKind, batch: &[Bytes]) -> Sum {
+    pub fn at_receipts(&self, slot: Slot, kind: SlotKind, time: SlotTime, batch: &[Bytes]) -> Sum {
         let mut sum = Sum::default();
         for index in self.positions.get(&slot).into_iter().flatten().cloned().flatten() {
             if let Some(transaction) = batch.get(index as usize) {
-                sum += Sum::as_submitted(Position { slot, index }, kind, transaction);
+                sum += Sum::as_submitted(Position { slot, index }, kind, time, transaction);
             }
         }
         sum

@@ -29,7 +29,7 @@ pub use seen::{
     Stretch, TICK_MS, Ticks,
 };
 pub use series::grown;
-pub use sum::Sum;
+pub use sum::{Fate, Sum};
 
 use crate::scenario::{Expect, Fault, Node, Scenario};
 use crate::words;

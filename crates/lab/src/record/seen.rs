@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Digest, Position, Slot, SlotKind};
+use tidelog_core::{Digest, Position, Slot, SlotKind, SlotTime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{BothWays, Histogram, Scraped, Sum};
@@ -61,18 +61,35 @@ pub struct Group {
     /// Whether they are applications, which do not learn what their gateways say to whom.
     #[serde(default)]
     pub via_gateway: bool,
+    /// Whether their payments have deadlines.
+    #[serde(default)]
+    pub has_deadline: bool,
     /// The transactions that were due, whether or not they could be sent.
     pub due: Vec<u64>,
     /// Those of them that were too short for a reader to recognise.
     pub untraceable: Vec<u64>,
     /// The transactions whose receipt verified.
     pub saved: Vec<u64>,
+    /// The payments that a gateway called late, by the second in which they were due.
+    #[serde(default)]
+    pub expired: Vec<u64>,
+    /// Their keys.
+    #[serde(default)]
+    pub expired_keys: Sum,
     /// The time from due until saved, by the second in which they were due.
     pub latency: Vec<Histogram>,
     /// The transactions whose receipt came from `node`, by the second in which they were due.
     pub saved_at_home: Vec<u64>,
     /// All that they received from any validator, with TLS but without TCP/IP.
     pub received_bytes: Vec<u64>,
+}
+
+impl Group {
+    /// How many of its transactions were due, and were neither saved nor called late.
+    pub fn unanswered(&self) -> u64 {
+        let [due, saved] = [&self.due, &self.saved].map(|series| series.iter().sum::<u64>());
+        due.saturating_sub(saved + self.expired_keys.count)
+    }
 }
 
 /// A set of ticks of [`TICK_MS`], as the first and last tick of each unbroken run, in order.
@@ -123,6 +140,9 @@ pub struct Reading {
 pub struct Keys {
     /// How many of the applications' keys are there.
     pub distinct: u64,
+    /// Those of them whose payments have expired.
+    #[serde(default)]
+    pub expired: Sum,
     /// Where a key counts again.
     pub doubled: Occurrences,
     /// Where a key counts under an account whose application never sent it.
@@ -204,6 +224,7 @@ impl Stretch {
         slot: Slot,
         header: &Digest,
         kind: SlotKind,
+        time: SlotTime,
         valid: bool,
         batch: &[Bytes],
     ) {
@@ -211,7 +232,7 @@ impl Stretch {
         self.order = xxh3_64_with_seed(&header.0, self.order ^ u64::from(kind.number()));
         self.invalid |= u64::from(!valid) << (slot.0 % STRETCH_SLOTS);
         for (index, transaction) in (0..).zip(batch) {
-            self.content += Sum::as_submitted(Position { slot, index }, kind, transaction);
+            self.content += Sum::as_submitted(Position { slot, index }, kind, time, transaction);
         }
     }
 }

@@ -6,14 +6,38 @@
 //! hash guards against accidents only: the lab's liars attack the protocol, not the lab.
 //!
 //! An application never sees the envelope that its gateway makes. So a payment is summed by
-//! what the application does know: its key, its topics, its data, and that it counts for its account.
+//! what the application does know: its key, its topics, its data, its account, its deadline
+//! and whether it has kept that.
 
 use std::ops::AddAssign;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Account, Envelope, Position, SlotKind};
+use tidelog_core::{Account, Envelope, Position, SlotKind, SlotTime, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// What an envelope does in a batch that counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It has no deadline, or has kept it.
+    Counts,
+    /// It uses up its key, and pays nothing.
+    Expired,
+    /// Its slot's time proves neither, so it means nothing.
+    Void,
+}
+
+impl Fate {
+    /// Rule T7, written here again so that the lab can disagree with the library.
+    pub fn of(envelope: &Envelope, time: SlotTime) -> Self {
+        match (envelope.not_after(), time.exact()) {
+            (None, _) => Self::Counts,
+            (Some(deadline), Some(slot)) if slot.time > deadline => Self::Expired,
+            (Some(_), Some(slot)) if slot.checked => Self::Counts,
+            (Some(_), _) => Self::Void,
+        }
+    }
+}
 
 /// How many transactions, and the sum of their hashes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,16 +68,39 @@ impl Sum {
         Self { count, digest: add(topics.fold(add(digest, key), add), data) }
     }
 
-    /// The same, for the payment in `envelope`.
-    pub fn of_envelope(position: Position, account: Account, envelope: &Envelope) -> Self {
-        Self::of_payment(position, account, envelope.key(), envelope.topics(), &envelope.data())
+    /// The sum of the same payment if it has this `deadline` and this `fate`.
+    pub fn by(self, deadline: Option<Timestamp>, fate: Fate) -> Self {
+        let Some(deadline) = deadline else { return self };
+        let seed = self.digest.wrapping_add(fate as u64);
+        Self { digest: xxh3_64_with_seed(&deadline.millis().to_be_bytes(), seed), ..self }
     }
 
-    /// The sum of a transaction in a slot of this `kind`, as whoever submitted it would have made it.
-    pub fn as_submitted(position: Position, kind: SlotKind, transaction: &Bytes) -> Self {
+    /// The sum of the payment in `envelope`, which has this `fate`.
+    pub fn of_envelope(
+        position: Position,
+        account: Account,
+        envelope: &Envelope,
+        fate: Fate,
+    ) -> Self {
+        Self::of_payment(position, account, envelope.key(), envelope.topics(), &envelope.data())
+            .by(envelope.not_after(), fate)
+    }
+
+    /// The sum of an idempotency key, wherever it stands.
+    pub fn of_key(key: &[u8]) -> Self {
+        Self { count: 1, digest: xxh3_64_with_seed(key, 0) }
+    }
+
+    /// The sum of a transaction in a slot of this `kind` and `time`, as whoever submitted it would have made it.
+    pub fn as_submitted(
+        position: Position,
+        kind: SlotKind,
+        time: SlotTime,
+        transaction: &Bytes,
+    ) -> Self {
         let payment = kind.account().and_then(|account| {
             let envelope = Envelope::parse(transaction.clone())?;
-            Some(Self::of_envelope(position, account, &envelope))
+            Some(Self::of_envelope(position, account, &envelope, Fate::of(&envelope, time)))
         });
         payment.unwrap_or_else(|| Self::of(position, transaction))
     }

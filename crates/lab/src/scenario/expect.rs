@@ -42,6 +42,8 @@ pub enum Metric {
     WorstNodeP99Ms,
     /// The share of saved transactions that are in the log more than once.
     RepeatedShare,
+    /// The share of the payments with a deadline that have missed it.
+    ExpiredShare,
     /// The longest time with no receipt at any client.
     LongestStallMs,
     /// The share of saved transactions whose receipt came from the client's first validator.
@@ -96,13 +98,14 @@ pub enum Metric {
 
 impl Metric {
     /// Every one of them.
-    pub const ALL: [Self; 31] = [
+    pub const ALL: [Self; 32] = [
         Self::SavedTxPerS,
         Self::SavedP50Ms,
         Self::SavedP99Ms,
         Self::SavedMaxMs,
         Self::WorstNodeP99Ms,
         Self::RepeatedShare,
+        Self::ExpiredShare,
         Self::LongestStallMs,
         Self::HomeShare,
         Self::ReceiptBytesPerTx,
@@ -154,6 +157,7 @@ impl Metric {
                     | Self::SavedMaxMs
                     | Self::WorstNodeP99Ms
                     | Self::RepeatedShare
+                    | Self::ExpiredShare
                     | Self::LongestStallMs
                     | Self::HomeShare
                     | Self::ReceiptBytesPerTx

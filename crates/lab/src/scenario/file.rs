@@ -88,6 +88,7 @@ pub struct Load {
     pub receipts: Option<Receipts>,
     pub topics: Option<Spanned<u32>>,
     pub resent_share: Option<Spanned<Amount>>,
+    pub deadline_ms: Option<Spanned<u32>>,
     pub from: Option<Spanned<Amount>>,
     pub until: Option<Spanned<Amount>>,
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidelog_client::Receipts;
+use toml::Spanned;
 
 use super::file::{self, Mode, Via};
 use super::mistake::Source;
@@ -18,6 +19,8 @@ pub struct PayerTerms {
     pub topics: u32,
     /// The share of keys that an application sends twice.
     pub resent_share: f64,
+    /// Each must count within this long after it was due.
+    pub deadline: Option<Duration>,
 }
 
 /// Which payments a reader follows, and how.
@@ -45,7 +48,7 @@ pub(super) fn payer(
     load: &file::Load,
     (least, most): (usize, usize),
 ) -> Result<Option<PayerTerms>, Mistake> {
-    let file::Load { topics, resent_share, via, receipts, .. } = load;
+    let file::Load { topics, resent_share, deadline_ms, via, receipts, .. } = load;
     if let Some(via) = via.as_ref().filter(|it| (*it.get_ref() == Via::Gateway) != topics.is_some())
     {
         let expected =
@@ -53,8 +56,10 @@ pub(super) fn payer(
         return Err(source.at(via, expected));
     }
     let Some(topics) = topics else {
-        return match resent_share {
-            Some(key) => Err(source.at(key, "expected this key only with `topics`")),
+        let spans =
+            [resent_share.as_ref().map(Spanned::span), deadline_ms.as_ref().map(Spanned::span)];
+        return match spans.into_iter().flatten().next() {
+            Some(span) => Err(source.at_byte(span.start, "expected this key only with `topics`")),
             None => Ok(None),
         };
     };
@@ -71,9 +76,13 @@ pub(super) fn payer(
     if let Some(key) = resent_share.as_ref().filter(|it| it.get_ref().0 > 1.0) {
         return Err(source.at(key, "expected a share from 0 to 1"));
     }
+    if let Some(key) = deadline_ms.as_ref().filter(|it| *it.get_ref() == 0) {
+        return Err(source.at(key, "expected a time above 0"));
+    }
     Ok(Some(PayerTerms {
         topics: *topics.get_ref(),
         resent_share: resent_share.as_ref().map_or(0.0, |it| it.get_ref().0),
+        deadline: deadline_ms.as_ref().map(|it| Duration::from_millis((*it.get_ref()).into())),
     }))
 }
 

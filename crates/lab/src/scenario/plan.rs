@@ -108,6 +108,11 @@ impl Load {
     pub fn via_gateway(&self) -> bool {
         self.payments.is_some()
     }
+
+    /// How long after it was due each of its payments may still count, if that is limited.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.payments?.deadline
+    }
 }
 
 /// Where a client is, which decides the links that its traffic crosses.

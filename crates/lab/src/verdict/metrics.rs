@@ -56,6 +56,11 @@ impl Run {
             Metric::SavedP99Ms | Metric::WorstNodeP99Ms => self.latency(scope, window, 0.99),
             Metric::SavedMaxMs => self.latency(scope, window, 1.0),
             Metric::RepeatedShare => self.repeated_share(load, window),
+            Metric::ExpiredShare => {
+                let groups = || self.groups(load).filter(|group| group.has_deadline);
+                let expired = groups().map(|group| window.total(&group.expired)).sum();
+                ratio(expired, groups().map(|group| window.total(&group.due)).sum())
+            }
             Metric::LongestStallMs => Some(self.longest_stall_ms(load, window)),
             Metric::HomeShare => ratio(
                 of_library(|group| &group.saved_at_home),
@@ -119,10 +124,9 @@ impl Run {
         (kbps > 0).then(|| kbps as f64 / caps.len() as f64 / 1e3)
     }
 
-    /// How many transactions were due and never saved.
+    /// How many transactions were due, and were neither saved nor called late.
     pub fn unsaved(&self) -> u64 {
-        let total = |series| self.count(None, Window::ALWAYS, series);
-        total(|group| &group.due) - total(|group| &group.saved)
+        self.groups(None).map(Group::unanswered).sum()
     }
 
     /// The waits of those transactions that were due in `window`, and saved.

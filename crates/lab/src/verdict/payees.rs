@@ -1,7 +1,7 @@
 //! The promise `counts_once`, and the metrics of the readers of payments.
 
 use super::{Finding, Run, Window};
-use crate::record::{Keys, Payee, Reading, STRETCH_SLOTS};
+use crate::record::{Keys, Payee, Reading, STRETCH_SLOTS, Sum};
 use crate::scenario::Node;
 use crate::words::count;
 
@@ -28,11 +28,31 @@ pub(super) fn counts_once(run: &Run) -> Finding {
             compared += due.count;
         }
     }
-    let Keys { distinct, doubled, misattributed } = reference.keys;
+    let Keys { distinct, expired, doubled, misattributed } = reference.keys;
     for (found, what) in [(doubled, "a second time"), (misattributed, "under another payer")] {
         if let Some((slot, index)) = found.first {
             let keys = count(found.count);
             finding.breach(format!("{keys} keys count {what}, the first at {slot}.{index}"));
+        }
+    }
+    let (mut saved, mut called_late) = (0, Sum::default());
+    for group in run.groups(None).filter(|group| group.via_gateway) {
+        saved += group.saved.iter().sum::<u64>();
+        called_late += group.expired_keys;
+    }
+    // The raw read may end before the last payments that have expired, but it can hold no others.
+    let has_others = expired.count >= called_late.count && expired != called_late;
+    if called_late.count + expired.count > 0 && run.unsaved() == 0 {
+        let paid = distinct.saturating_sub(expired.count);
+        if has_others || paid > saved {
+            finding.breach(format!(
+                "the log has {} payments that count and {} that have expired, which are not the {} \
+                 that were saved and the {} that were called late",
+                count(paid),
+                count(expired.count),
+                count(saved),
+                count(called_late.count)
+            ));
         }
     }
     finding.tested = compared + distinct > 0;
@@ -44,6 +64,10 @@ pub(super) fn counts_once(run: &Run) -> Finding {
     );
     if distinct > 0 {
         finding.covered += &format!(", and {} keys of applications", count(distinct));
+    }
+    if called_late.count > 0 {
+        let [found, told] = [expired.count, called_late.count].map(count);
+        finding.covered += &format!(", with {found} of the {told} that were called late");
     }
     finding
 }

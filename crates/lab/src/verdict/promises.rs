@@ -6,7 +6,7 @@
 //! | `prefix` | two honest readings have different batches in a stretch, or one skips a slot |
 //! | `same_bytes` | they have the same batches there, but other bytes or other invalid marks |
 //! | `no_stale_reads` | an honest node's current read ends before a slot that was already saved |
-//! | `all_committed` | when settling ends, a transaction is unsaved or an honest node is behind |
+//! | `all_committed` | when settling ends, a transaction has no outcome or an honest node is behind |
 //!
 //! A run with payments has a sixth, `counts_once`, which is in `payees.rs`.
 //!
@@ -237,10 +237,10 @@ fn all_committed(run: &Run) -> Finding {
     // A client that keeps to a liar has submitted to no honest node.
     for group in run.groups(None).filter(|group| group.failover || setting.is_honest(group.node)) {
         let [due, saved] = [&group.due, &group.saved].map(|series| series.iter().sum::<u64>());
-        if saved < due {
+        if group.unanswered() > 0 {
             finding.breach(format!(
                 "{} of the {} transactions of \"{}\" at node {} were never saved",
-                count(due - saved),
+                count(group.unanswered()),
                 count(due),
                 setting.loads[group.load],
                 group.node

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
-use tidelog_core::{Account, Envelope, Position, Slot, SlotKind};
+use tidelog_core::{Account, Envelope, Position, Slot, SlotKind, SlotTime};
 use tidelog_lab::clients::keys::KeyChecker;
 use tidelog_lab::clients::traffic::{Label, Traffic};
 use tidelog_lab::record::{Purpose, Sum};
@@ -155,7 +155,7 @@ fn an_answer_matches_only_its_payment_at_its_position_where_it_counts_for_its_ac
         Sum::of_payment(position, Account(3), b"key", [&b"topic"[..]].into_iter(), b"data");
     let matches = |position, kind, key: &[u8], topic: &[u8], data: &[u8]| {
         let envelope = Envelope::payment(key, [topic], data).unwrap();
-        Sum::as_submitted(position, kind, envelope.bytes()) == answer
+        Sum::as_submitted(position, kind, SlotTime::Unknown, envelope.bytes()) == answer
     };
     assert!(matches(position, own, b"key", b"topic", b"data"));
     assert!(!matches(Position { index: 3, ..position }, own, b"key", b"topic", b"data"));

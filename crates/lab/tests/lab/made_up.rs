@@ -6,7 +6,7 @@
 
 use std::path::Path;
 
-use tidelog_core::{Digest, Position, Slot, SlotKind};
+use tidelog_core::{Digest, Position, Slot, SlotKind, SlotTime};
 use tidelog_lab::record::{
     CurrentRead, Group, Outside, Process, Purpose, Reading, Record, STRETCH_SLOTS, Scraped, Seen,
     Setting, Status, Sum, grown,
@@ -103,7 +103,14 @@ fn reading(node: Node, purpose: Purpose, log: &[Batch]) -> Reading {
     for (slot, batch) in (0..).map(Slot).zip(log) {
         let stretch = reading.stretches.entry(slot.0 / STRETCH_SLOTS).or_default();
         let transactions = Vec::from_iter(batch.transactions.iter().cloned().map(Into::into));
-        stretch.add(slot, &batch.header, SlotKind::Plain, batch.valid, &transactions);
+        stretch.add(
+            slot,
+            &batch.header,
+            SlotKind::Plain,
+            SlotTime::Unknown,
+            batch.valid,
+            &transactions,
+        );
         if purpose == Purpose::Audit && slot.0 < SLOTS {
             let there = stretch.at_receipts.get_or_insert_default();
             if let Some(transaction) = batch.transactions.get(index as usize) {

@@ -2,6 +2,7 @@
 
 mod breakdowns;
 mod changes;
+mod deadlines;
 mod gateways;
 mod links;
 mod made_up;

@@ -43,6 +43,8 @@ fn payments_that_no_payee_reads_leave_the_promise_untested() {
 fn keys_for_payments_that_would_have_no_effect_are_mistakes() {
     for (more, expected) in [
         ("resent_share = 0.5", "only with `topics`"),
+        ("deadline_ms = 500", "only with `topics`"),
+        ("topics = 1\ndeadline_ms = 0", "a time above 0"),
         ("topics = 0", "at least one topic"),
         ("topics = 1\ntx_bytes = 5", "from 16"),
         ("topics = 1\nclients_per_node = 129", "at most 512 gateways"),
