@@ -1,12 +1,14 @@
 """Envelopes and batches, written afresh from rules X14, F3 and P1 of docs/protocol.md.
 
 The Python package has them too. The judge does not use those, so that it can disagree with them.
+No client of the check sends a sealed envelope, or one with a deadline before protocol 5.
 """
 
 from io import BytesIO
 from typing import NamedTuple
 
 MAGIC = b"\xfftidekey"
+PAYMENT, CANCELLATION, WITH_DEADLINE = 0, 1, 2
 LARGEST_TRANSACTION = 1_000_000
 
 
@@ -15,9 +17,13 @@ class Envelope(NamedTuple):
     topics: tuple[bytes, ...]
     data: bytes
     cancels: bool = False
+    not_after: int | None = None
 
     def encode(self) -> bytes:
-        parts = [MAGIC, bytes([self.cancels]), len(self.key).to_bytes(2), self.key]
+        kind = bytes([CANCELLATION if self.cancels else PAYMENT])
+        if self.not_after is not None:
+            kind = bytes([WITH_DEADLINE]) + self.not_after.to_bytes(8)
+        parts = [MAGIC, kind, len(self.key).to_bytes(2), self.key]
         parts += [bytes([len(self.topics)]), *(bytes([len(it)]) + it for it in self.topics)]
         return b"".join([*parts, self.data])
 
@@ -31,11 +37,13 @@ def decode(transaction: bytes) -> Envelope | None:
     def number(size: int) -> int:
         return int.from_bytes(read(size))
 
-    cancels, key = number(1) == 1, read(number(2))
+    kind = number(1)
+    not_after = number(8) if kind == WITH_DEADLINE else None
+    cancels, key = kind == CANCELLATION, read(number(2))
     topics = tuple(read(number(1)) for _ in range(number(1)))
     if not 1 <= len(key) <= 1024 or len(topics) > 8 or list(topics) != sorted(set(topics)):
         return None
-    it = Envelope(key, topics, read(), cancels)
+    it = Envelope(key, topics, read(), cancels, not_after)
     if cancels and (topics or it.data):
         return None
     # What was cut short, or is of an unknown kind, does not encode to the same bytes.

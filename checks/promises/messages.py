@@ -3,6 +3,8 @@
 The numbers are the fields' tags in proto/.
 """
 
+from base64 import b64encode
+
 from promises.wire import field, fields
 
 SUBMIT = "/tidelog.v1.Tidelog/Submit"
@@ -56,12 +58,19 @@ def follow_request(start: int, topic: str | None) -> bytes:
     return field(1, start) + field(3, (topic or "").encode()) + field(4, 1)
 
 
-def page(message: bytes) -> tuple[list[tuple], int]:
-    """The slot, index, data, payer, key and topics of each entry, and where the next page starts."""
+def page(message: bytes) -> tuple[list[dict], int]:
+    """Its entries as they would be in JSON, and where the next page starts."""
 
     def entry(parts):
-        it, topics = dict(parts), [value for tag, value in parts if tag == 4]
-        return it.get(1, 0), it.get(2, 0), it[3], it.get(5, b"").decode(), it.get(6), topics
+        it = dict(parts)
+        texts = {"payer": 5, "key": 6, "time": 7, "not_after": 9}
+        return {name: it.get(tag, b"").decode() for name, tag in texts.items()} | {
+            "slot": it.get(1, 0),
+            "index": it.get(2, 0),
+            "data": b64encode(it[3]),
+            "topics": [value.decode() for tag, value in parts if tag == 4],
+            "account": it.get(8),
+        }
 
     parts = fields(message)
     return [entry(fields(it)) for tag, it in parts if tag == 1], dict(parts).get(2, 0)

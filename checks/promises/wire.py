@@ -39,11 +39,11 @@ def connect(port: int, timeout: float) -> http.client.HTTPConnection:
     return http.client.HTTPSConnection("127.0.0.1", port, timeout=timeout, context=context)
 
 
-def call(port, path, body=None, headers=(), timeout=20):
+def call(port, path, body=None, headers=(), timeout=20, method=None):
     """The status and the body. The status is 0 if no answer came."""
     connection = connect(port, timeout)
     try:
-        connection.request("GET" if body is None else "POST", path, body, dict(headers))
+        connection.request(method or ("GET" if body is None else "POST"), path, body, dict(headers))
         answer = connection.getresponse()
         return answer.status, answer.read()
     except (OSError, http.client.HTTPException):

@@ -10,13 +10,13 @@ import threading
 import time
 from base64 import b64decode
 from contextlib import closing, suppress
-from datetime import datetime
 from functools import partial
 from itertools import count
 from zlib import crc32
 
 from promises import envelopes, messages
-from promises.harness.record import Log, body, row, shown, summary
+from promises.harness.clocks import from_text
+from promises.harness.record import Log, block, body, row, shown, summary
 from promises.harness.world import PORT
 from promises.messages import READ, SUBMIT, submit_request, submit_response
 from promises.wire import Stream, call, get
@@ -119,28 +119,22 @@ def streamer(world, dice, node, prefix, each=4, size=2000, pause=0.1, token=None
 
 
 def checksums(entries) -> list:
-    """Of entries in JSON, with their payers, keys and topics."""
+    """Of entries in JSON, with their payers, keys, topics and deadlines."""
 
     def checksum(it):
         key, topics = (it.get("key") or "").encode(), map(str.encode, it.get("topics") or ())
-        return shown(crc32(b64decode(it["data"])), it.get("payer"), key, topics)
+        deadline = from_text(it.get("not_after"))
+        return shown(crc32(b64decode(it["data"])), it.get("payer"), key, topics, deadline)
 
     return summary((it["slot"], it["index"], checksum(it)) for it in entries)
 
 
-def present_minute() -> int:
-    return int(time.time() // 60)
-
-
 def note_times(world, source: int | str, entries: list[dict]):
-    """Of entries in JSON, in minutes since 1970."""
-
-    def minute(text):
-        return datetime.fromisoformat(text).timestamp() / 60 if text else 0
-
+    """Notes what entries in JSON say of their slots: the time, and the account of a payment."""
     if pairs := {(it["slot"], it.get("time")) for it in entries}:
-        times = [(slot, minute(text)) for slot, text in pairs]
-        world.note("times", source=source, times=times, clock=present_minute())
+        times = [(slot, from_text(text)) for slot, text in pairs]
+        accounts = {(it["slot"], it.get("account")) for it in entries if it.get("payer")}
+        world.note("times", source=source, times=times, accounts=list(accounts))
 
 
 def note_read(world, view, source, start, slots, topic, current_at=None, end=None, retrieved=None):
@@ -179,8 +173,8 @@ def read_batches(world, node, start, limit, log: Log | None = None) -> dict | No
         for link in it.get("chain", {}).get("links", []):
             first = link["block"]["first_slot"]
             marks |= {first + int(at): mark for at, mark in link.get("marks", {}).items()}
-            if size := link["block"]["slot_count"]:
-                blocks[first] = size, link["block"].get("minute", 0)
+            if link["block"]["slot_count"]:
+                blocks[first] = block(link["block"])
         if "batch" not in it["body"]:
             unclean.add(slot)
             continue
@@ -251,8 +245,10 @@ def follower(world, dice, gateways, topic):
             stream.end()
             while world.now() < leave and (message := stream.answers.get(timeout=10)) is not None:
                 entries, following = messages.page(message)
-                slots = summary((*it[:2], shown(crc32(it[2]), *it[3:])) for it in entries)
-                note_read(world, "gateway", gateway, start, slots, topic, end=following)
+                note_read(
+                    world, "gateway", gateway, start, checksums(entries), topic, end=following
+                )
+                note_times(world, gateway, entries)
                 start = following
     done = end is not None and start >= end
     world.note("insisted", promises="P4", name=f"a payee of {topic}", lane=None, sent=0, done=done)
@@ -299,8 +295,8 @@ def finish(world) -> Log:
             longest, reached = log, got
     world.recorder.keep_log(longest)
     world.note("final", next=reached, is_whole=reached >= end)
-    for has_key in False, True:
-        rows = [it for it in longest.rows if (it.key is not None) == has_key]
+    for kind in (False, False), (True, False), (True, True):
+        rows = [it for it in longest.rows if (it.key is not None, bool(it.not_after)) == kind]
         for saved in world.random.sample(rows, min(5, len(rows))):
             try_receipt(world, world.random.choice(servers), saved.slot, saved.index)
     return longest
@@ -318,7 +314,8 @@ def try_receipt(world, node, slot, index) -> dict | None:
     receipt = get(PORT + node, f"/v1/receipts/{slot}/{index}", headers=world.auth(node))
     said = receipt and verify(world, receipt)
     where = {"slot": slot, "index": index}
-    world.note("verified", passes=bool(said), payer=said and said.get("payer"), **where)
+    facts = {key: (said or {}).get(key) for key in ("payer", "reason")}
+    world.note("verified", passes=bool(said), **facts, **where)
     if said:
         note_times(world, "`verify`", [said | where])
         account = int(said["payer"].removeprefix("payer-")) if "payer" in said else None

@@ -1,18 +1,37 @@
-"""Gives processes wall clocks of their own."""
+"""Times, which are milliseconds since 1970, and wall clocks that processes have to themselves."""
 
 import os
 import struct
+import time
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from promises.harness.processes import run
 
 HOUR, YEAR = 3600, 365 * 24 * 3600
+ORIGIN, MILLISECOND = datetime.fromtimestamp(0, UTC), timedelta(milliseconds=1)
+
+
+def present() -> int:
+    return int(time.time() * 1000)
+
+
+def as_text(moment: int) -> str:
+    return (ORIGIN + moment * MILLISECOND).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def from_text(text: str | None) -> int:
+    """0 stands for none."""
+    return (datetime.fromisoformat(text) - ORIGIN) // MILLISECOND if text else 0
 
 
 def give_clocks(world, names: list):
     """From their next start on, these go by `set_clock`."""
     library, spawn = world.root / "clock_steps.so", world.spawn
     run("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock_steps.c"))
+
+    # A cluster on loopback otherwise believes any clock.
+    world.clock = "clock.doubt_on_loopback = true\n"
 
     def spawn_with_own_clock(name, *words, **options):
         clock = {"LD_PRELOAD": str(library), "CLOCK_STEP_FILE": str(world.root / f"clock-{name}")}
@@ -26,6 +45,8 @@ def give_clocks(world, names: list):
 
 
 def set_clock(world, name: int | str, seconds_ahead: int):
+    if seconds_ahead < 0:
+        world.note("late clock", who=name)
     file = os.open(world.root / f"clock-{name}", os.O_WRONLY | os.O_CREAT)
     os.write(file, struct.pack("q", seconds_ahead))
     os.close(file)

@@ -5,6 +5,7 @@ from zlib import crc32
 
 from promises.envelopes import Envelope
 from promises.harness import clients
+from promises.harness.clocks import from_text
 from promises.harness.record import body
 from promises.harness.world import PORT
 from promises.wire import call, get
@@ -22,7 +23,8 @@ def forger(world, dice, nodes):
             continue
         it = dice.choice(seen)
         topics = tuple(map(str.encode, it["topics"]))
-        victim = Envelope(it["key"].encode(), topics, b64decode(it["data"]))
+        deadline = from_text(it.get("not_after")) or None
+        victim = Envelope(it["key"].encode(), topics, b64decode(it["data"]), not_after=deadline)
         forged = dice.choice(list(_forgeries(victim, number, dice)))
         world.note("forged", whole=crc32(forged))
         node = dice.choice(nodes)

@@ -15,6 +15,7 @@ from urllib.parse import quote
 from zlib import crc32
 
 from promises.harness.clients import OUTCOMES, position, sample_receipt, turns
+from promises.harness.clocks import as_text, present
 from promises.harness.credentials import bearer
 from promises.harness.record import body
 from promises.messages import PAY, PAY_IN_ORDER, outcomes, payment
@@ -24,6 +25,8 @@ DATA_BYTES, BULK_DATA_BYTES = 100, 250
 # After so many seconds with no answer, a stream that has other gateways leaves its own.
 LEAVES_AFTER = 5
 FINAL = "saved", "cancelled", "conflict"
+# How far off a deadline is when it is first sent, in milliseconds.
+DEADLINES = [-5000, 0, 20, 60, 150, 400, 1000, 3000, 600_000]
 
 
 def note_payment(world, gateway, name, sent, under, outcome, size=DATA_BYTES, key=None, **facts):
@@ -33,12 +36,15 @@ def note_payment(world, gateway, name, sent, under, outcome, size=DATA_BYTES, ke
     world.note("pay", gateway=gateway, name=name, sent=sent, **facts)
 
 
-def post(world, gateway, key, data, topic="a", token=None, timeout=20) -> tuple[int, bytes]:
+def post(
+    world, gateway, key, data, topic="a", token=None, timeout=20, not_after=None
+) -> tuple[int, bytes]:
     """Pays, and notes nothing."""
     if key.startswith('"'):
         # A key that begins with a quote travels inside a string of RFC 9651.
         key = '"' + key.replace("\\", "\\\\").replace('"', '\\"') + '"'
     headers = {"Idempotency-Key": key.encode(), **bearer(token)}
+    headers |= {"Tidelog-Not-After": as_text(not_after)} if not_after else {}
     return call(world.ports[gateway], f"/v1/transactions?topic={topic}", data, headers, timeout)
 
 
@@ -48,12 +54,21 @@ def pay(world, gateway, name, key=None, size=DATA_BYTES, under="", topic="a", **
     status, text = post(world, gateway, key or name, body(name, size), topic, **options)
     answer, outcome = json.loads(text) if status == 200 else {}, OUTCOMES.get(status)
     sample_receipt(world, name, answer, world.accounts[gateway])
-    facts = {"topic": topic, "status": status, **position(answer)}
+    facts = {"topic": topic, "status": status, "not_after": options.get("not_after")}
+    facts |= _cancellation(world, gateway, json.loads(text)) if status == 410 else position(answer)
     if answer:
         unsigned = re.sub(rb'"acks":\[.*?\]', b"", text)
         facts |= {"answer": crc32(text), "but_for_acks": crc32(unsigned)}
     note_payment(world, gateway, name, sent, under, outcome, size, key, **facts)
     return outcome, answer
+
+
+def _cancellation(world, gateway, answer: dict) -> dict:
+    """The reason that an answer gives, and the position that its receipt names."""
+    where = position(receipt := answer.get("receipt", {}))
+    if receipt:
+        sample_receipt(world, str(where), answer | where, world.accounts[gateway])
+    return {"reason": answer.get("reason"), **where}
 
 
 def pay_by_grpc(world, gateway, name, key, under):
@@ -66,12 +81,18 @@ def pay_by_grpc(world, gateway, name, key, under):
     return outcome
 
 
-def ask(world, gateway, key, under=""):
+def cancel(world, gateway, key):
+    world.note("cancel", gateway=gateway, key=key)
+    return ask(world, gateway, key, "P10", "DELETE")
+
+
+def ask(world, gateway, key, under="", method="GET"):
     sent, path = world.now(), "/v1/transactions/" + quote(key, safe="")
-    status, text = call(world.ports[gateway], path, timeout=10)
+    status, text = call(world.ports[gateway], path, timeout=10, method=method)
     answer = json.loads(text) if status == 200 else {}
     outcome = answer.get("state", OUTCOMES.get(status))
-    facts = {"under": under, "outcome": outcome, **position(answer)}
+    facts = {"under": under, "outcome": outcome, "method": method, "status": status}
+    facts |= _cancellation(world, gateway, answer) if outcome == "cancelled" else position(answer)
     world.note("asked", gateway=gateway, key=key, name=None, sent=sent, **facts)
     return outcome
 
@@ -144,6 +165,28 @@ def doubter(world, dice, gateways, prefix):
         ask(world, order[-1], name)
         pay_up(world, order, name, patience=600, timeout=3)
         ask(world, order[-1], name)
+
+
+def hurrier(world, dice, gateways, prefix):
+    """Pays with deadlines. Now and then it hangs up, and retries elsewhere with another deadline."""
+    for number in turns(world, 0.05):
+        order, name = dice.sample(gateways, len(gateways)), f"{prefix}-{number}"
+        terms = {"not_after": present() + dice.choice(DEADLINES), "under": "P9"}
+        if dice.random() < 0.5:
+            pay(world, order[-1], name, timeout=dice.choice([0.01, 0.3]), **terms)
+            terms["not_after"] = dice.choice([terms["not_after"], present() + 1000])
+        pay_up(world, order, name, patience=600, timeout=3, **terms)
+        ask(world, dice.choice(gateways), name, under="P9")
+
+
+def canceller(world, dice, gateways, prefix):
+    """Cancels keys that are unknown, under way or saved, and then tries to pay them."""
+    for number in turns(world, 0.2):
+        order, name = dice.sample(gateways, len(gateways)), f"{prefix}-{number}"
+        if timeout := dice.choice([0, 0.005, 0.02, 0.1, 3]):
+            pay(world, order[0], name, timeout=timeout, under="P10")
+        cancel(world, dice.choice(order), name)
+        pay_up(world, order, name, patience=600, timeout=3, under="P10")
 
 
 def lister(world, dice, gateways, prefix):

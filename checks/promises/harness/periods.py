@@ -1,10 +1,9 @@
-"""Readers by time, and makers of statements. Times are minutes since 1970."""
+"""Readers by time, and makers of statements. Times are milliseconds since 1970."""
 
 import json
 import os
 import subprocess
 import tempfile
-import time
 from base64 import b64decode, b64encode
 from contextlib import suppress
 from functools import partial
@@ -14,20 +13,20 @@ from zlib import crc32
 import tidelog
 
 from promises.harness import clients
-from promises.harness.record import shown, summary
+from promises.harness.clocks import as_text, from_text, present
+from promises.harness.record import MINUTE_MS, shown, summary
 from promises.harness.world import HEALS_WITHIN
-from promises.judge.proofs import minute_in
+from promises.judge.proofs import time_in
 from promises.wire import get
 
+# The limit of G16: the log reaches a time within so many seconds.
+MOVES_ON_WITHIN = 30
 
-def _text(minute: int) -> str:
-    return time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(minute * 60))
 
-
-def logs_minute(world, node: int) -> int:
+def logs_time(world, node: int) -> int:
     """The time that a new transaction gets, or 0 if it is not saved soon."""
     answer = clients.submit(world, node, f"time-{node}-{world.now()}", 40, timeout=5)
-    return minute_in(answer["receipt"]) if answer else 0
+    return time_in(answer["receipt"]) if answer else 0
 
 
 def _note(world, promises: str, view: str, source: str, slots: list, topic, since, until):
@@ -36,7 +35,13 @@ def _note(world, promises: str, view: str, source: str, slots: list, topic, sinc
 
 
 def _command(world, verb: str, topic: str | None, since: int, until: int, *flags) -> list | None:
-    words = ["--since", _text(since), "--until", _text(until), *["--topic", topic] * bool(topic)]
+    words = [
+        "--since",
+        as_text(since),
+        "--until",
+        as_text(until),
+        *["--topic", topic] * bool(topic),
+    ]
     done = world.command(verb, "--cluster", world.cluster, *words, *flags, timeout=40)
     return [*map(json.loads, done.stdout.splitlines())] if done.returncode == 0 else None
 
@@ -49,7 +54,7 @@ def read_by_command(world, *period) -> bool:
 
 
 def read_at_gateway(world, name: str, topic: str | None, since: int, until: int) -> bool:
-    path = f"/v1/log?limit=1000&since={_text(since)}&until={_text(until)}"
+    path = f"/v1/log?limit=1000&since={as_text(since)}&until={as_text(until)}"
     path, entries, start = path + f"&topic={topic}" * bool(topic), [], 0
     while page := get(world.ports[name], f"{path}&from={start}", timeout=20):
         entries += page["entries"]
@@ -68,8 +73,10 @@ def make_statement(world, dice, *period) -> bool:
     heading, at = lines[0]["statement"], dice.randrange(1, len(lines))
     _verify(world, "a statement that lacks a line", lines[:at] + lines[at + 1 :])
     _verify(world, "a statement that lacks its end", lines[:-1])
-    changes = {"since": heading["since"] - 1, "until": heading["until"] + 1}
-    for key, value in (changes | {"topic": b64encode(b"bulk").decode()}).items():
+    changes = [("topic", b64encode(b"bulk").decode())]
+    for by in 1, MINUTE_MS:
+        changes += [("since_ms", heading["since_ms"] - by), ("until_ms", heading["until_ms"] + by)]
+    for key, value in changes:
         bent = [{"statement": heading | {key: value}}, *lines[1:]]
         _verify(world, f"a statement with another `{key}`", bent)
     return True
@@ -78,10 +85,11 @@ def make_statement(world, dice, *period) -> bool:
 def _verify(world, what: str, lines: list[dict]) -> list[bool]:
     """The command has no network, no stored proofs, and only the founding file."""
     heading, passes, payments = lines[0]["statement"], [False, False], []
-    period = b64decode(heading["topic"]).decode(), heading["since"], heading["until"]
+    period = b64decode(heading["topic"]).decode(), heading["since_ms"], heading["until_ms"]
 
     def keep(it):
-        checksum = shown(crc32(it.data), it.payer, it.key.encode(), it.payment.topics)
+        deadline = it.payment.not_after and from_text(it.payment.not_after.isoformat())
+        checksum = shown(crc32(it.data), it.payer, it.key.encode(), it.payment.topics, deadline)
         payments.append((it.slot, it.index, checksum))
 
     with tempfile.TemporaryDirectory(dir=world.root) as folder:
@@ -101,24 +109,33 @@ def _verify(world, what: str, lines: list[dict]) -> list[bool]:
 
 
 def accountant(world, dice, gateway: str, first: int):
-    """Takes periods from the minute `first` on, most often one that has only just ended."""
+    """Takes periods from the time `first` on, most often one that has only just ended."""
     for _ in clients.turns(world, 2):
-        if (reached := logs_minute(world, dice.choice(world.honest))) <= first:
+        if (reached := logs_time(world, dice.choice(world.honest))) <= first:
             continue
         until = dice.choice([reached, dice.randint(first + 1, reached)])
-        period = dice.choice("ab"), until - dice.choice([1, 1, 2]), until
+        period = dice.choice("ab"), until - dice.randint(1, 2 * MINUTE_MS), until
         read_at_gateway(world, gateway, *period)
         read_by_command(world, *period)
         if dice.random() < 0.3:
             make_statement(world, dice, *period)
 
 
-def expect_all_to_work(world, gateway: str, since: int, until: int):
+def await_the_present(world, node: int, after: str) -> int:
+    """Returns a time that the log has reached, which is no earlier than this call."""
+    moment = present()
+    what = f"the log to reach the present after {after}"
+    assert world.wait("G16", what, lambda: logs_time(world, node) >= moment, MOVES_ON_WITHIN)
+    return moment
+
+
+def expect_all_to_work(world, gateway: str, since: int):
     """Ends the load and its faults. Then none of these may fail."""
+    until = await_the_present(world, world.honest[0], "the faults")
     world.join()
     for promise, attempt in [
         ("G16", partial(read_at_gateway, world, gateway, "a", since, until)),
-        ("G16", partial(read_by_command, world, None, until - 1, until)),
+        ("G16", partial(read_by_command, world, None, until - MINUTE_MS, until)),
         ("G17", partial(make_statement, world, world.random, "a", since, until)),
     ]:
         what = f"{attempt.func.__name__} once the faults are over"

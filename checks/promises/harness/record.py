@@ -15,10 +15,13 @@ from zlib import crc32
 from promises import envelopes
 
 # `whole` and `data` are checksums. A plain transaction has no `key`, and is its own data.
-Row = namedtuple("Row", "slot index size whole data name key topics cancels")
+Row = namedtuple("Row", "slot index size whole data name key topics cancels not_after")
 # By slot: each batch's header, and the marks of those that the validators say count (rule X5).
-# By its first slot: each block's number of slots, and its time (rule X16).
+# By its first slot: each `Block` that has one.
 Log = namedtuple("Log", "rows headers marks blocks")
+# As in rule T3. Before protocol 5, `checked` is None. All times are milliseconds since 1970.
+Block = namedtuple("Block", "number count time checked beat")
+MINUTE_MS = 60_000
 
 
 def body(name, size):
@@ -28,14 +31,24 @@ def body(name, size):
 
 
 def row(slot, index, raw):
-    key, topics, data, cancels = envelopes.decode(raw) or (None, (), raw, False)
+    key, topics, data, cancels, not_after = envelopes.decode(raw) or (None, (), raw, False, None)
     name = data[:80].partition(b"|")[0].decode("latin-1")
-    return Row(slot, index, len(raw), crc32(raw), crc32(data), name, key, topics, cancels)
+    checksums = crc32(raw), crc32(data)
+    return Row(slot, index, len(raw), *checksums, name, key, topics, cancels, not_after)
 
 
-def shown(data: int, payer: str | None, key: bytes | None, topics) -> int:
+def block(it: dict) -> Block:
+    """Of a block in JSON."""
+    timing = it.get("timing") or {"time": it.get("minute", 0) * MINUTE_MS, "beat": 0}
+    agreed = timing["time"], timing.get("checked"), timing["beat"]
+    return Block(it["number"], it["slot_count"], *agreed)
+
+
+def shown(data: int, payer: str | None, key: bytes | None, topics, not_after=None) -> int:
     """The checksum of all that a reader is shown of an entry, given that of its data."""
-    return crc32(b"\0".join([payer.encode(), key, *topics]), data) if payer else data
+    if not payer:
+        return data
+    return crc32(b"\0".join([payer.encode(), key, b"%d" % (not_after or 0), *topics]), data)
 
 
 def summary(entries):
@@ -52,6 +65,7 @@ class Recorder:
     def __init__(self, folder):
         self.folder, self.start, self.lock = folder, time.monotonic(), threading.Lock()
         self.file = open(folder / "events", "w", buffering=1)
+        self.note("clock", wall=time.time() - (time.monotonic() - self.start))
 
     def now(self):
         return round(time.monotonic() - self.start, 4)

@@ -72,6 +72,8 @@ class World(Processes):
         self.token_holders, self.token_prefixes = [], {}
         # The line that gives validators a witness, and the nodes and gateways that run another release.
         self.witness, self.program_of = "witness.same_disk = true\n", {}
+        # The line that says when a validator believes its clock.
+        self.clock = ""
         # `nodes` has the validators by seat.
         self.nodes, self.mirrors, self.liars = list(NODES), [], set()
         # The ids that charters will give out, and the validators whose seats they have taken.
@@ -143,9 +145,11 @@ class World(Processes):
         self.token_holders = [self.token, *tokens]
         return settings + listed_client("firm", certificate=firm)
 
-    def found(self, settings="", quota=(), vote_only=(), port_mb=OPEN_PORT_MB, before_start=None):
+    def found(
+        self, settings="", quota=(), vote_only=(), port_mb=OPEN_PORT_MB, before_start=None, flags=()
+    ):
         """Starts a new cluster's validators. `settings` go into each configuration."""
-        flags = "--nodes", len(self.nodes), "--payers", PAYERS, "--base-port", PORT
+        flags = *flags, "--nodes", len(self.nodes), "--payers", PAYERS, "--base-port", PORT
         run(self.tidelog, "dev", "--no-run", "--dir", self.cluster.parent, *flags)
         text, quota, is_small = self.cluster.read_text(), dict(quota), SMALL in settings
         if CERTIFICATES:
@@ -181,7 +185,7 @@ class World(Processes):
     def configure(self, node: int, vote_only: bool | None, is_mirror=False):
         """With None, the cluster file decides who downloads."""
         text = "" if vote_only is None else f"vote_only = {json.dumps(vote_only)}\n"
-        text += CONFIG.format(port=PORT + node, peer_port=PEER_PORT + node)
+        text += self.clock + CONFIG.format(port=PORT + node, peer_port=PEER_PORT + node)
         for peer in [it for it in self.everybody if it != node]:
             text += f'{peer} = "{_address(node, peer)}:{PEER_PORT + peer}"\n'
         text += self.settings

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from promises.judge.by_time import MOST_AHEAD_MS
 from promises.judge.history import names_in
 
 
@@ -69,12 +70,20 @@ def answers_are_true(history):
         elif outcome == "cancelled" and history.is_whole:
             # Only a cancellation in the log keeps every other copy from paying it later.
             is_true = rows and not paid
-            yield "P3 P5", not is_true and f"{story}, and the log has for it {rows}"
+            wrong = not is_true and f"{story}, and the log has for it {rows}"
+            yield f"P3 P5 {it['under']}", wrong
+            if is_true and "reason" in it:
+                got = it["reason"], it["slot"], it["index"]
+                due = history.reason_of(rows[0]), rows[0].slot, rows[0].index
+                wrong = got != due and f"{story}, with the reason and receipt {got}, not {due}"
+                yield f"P3 {it['under']}", wrong
         elif outcome == "conflict":
             is_true = len(sendings[key]) > 1 and all(row.name != it["name"] for row in rows[:1])
             yield "N25", not is_true and f"{story}, with its own data"
+        elif outcome == "absent" and it.get("method") == "DELETE":
+            yield "P10", f"{story}, when it was to cancel it"
         elif outcome == "absent":
-            # No scenario lasts for `--keep-hours`, so no key may be forgotten.
+            # No scenario asks about a key that is older than its retention.
             was_used = rows and rows[0].slot < history.slots_saved_before(it["sent"])
             yield "N25", was_used and f"{story}, when its slot {rows[0].slot} was saved"
         elif outcome is None and it.get("status") not in (None, 0, 504):
@@ -82,18 +91,37 @@ def answers_are_true(history):
 
 
 def payers_sent_what_counts(history):
-    """Nobody pays in another's name, and nothing is cancelled unless a gateway has a deadline."""
+    """Nobody pays in another's name. Only `DELETE` and a gateway's own deadline cancel a key."""
     sendings = _sendings(history)
     may_cancel = {it["account"] for it in history.of["gateway"] if it["has_deadline"]}
+    deleted = {(history.accounts[it["gateway"]], it["key"]) for it in history.of["cancel"]}
     for key, rows in history.records.items():
         for it in rows:
             story = f"{key} at {it.slot}.{it.index}"
-            if it.cancels:
-                is_allowed = key[0] in may_cancel and key in sendings
+            if history.reason_of(it) == "cancellation":
+                is_allowed = key in deleted or key[0] in may_cancel and key in sendings
                 yield "P5", not is_allowed and f"{story} is cancelled with no deadline"
             else:
                 was_sent = it.name in sendings.get(key, ())
                 yield "G13", not was_sent and f"{story} counts, and its payer never sent it"
+
+
+def deadlines_are_the_payers(history):
+    """A payment has a deadline that it was sent with, and is called late only once that is so."""
+    deadlines = defaultdict(set)
+    for it, key in _attempts(history):
+        if it["name"]:
+            deadlines[key].add(it.get("not_after"))
+        if it.get("reason") == "late" and not history.of["most clocks are ahead"]:
+            for row in history.records.get(key, []):
+                early = (row.not_after or 0) - history.wall(it["t"])
+                yield "P9", early > MOST_AHEAD_MS and f"{key} was called late {early:.0f} ms early"
+    for key, rows in history.records.items():
+        sent = deadlines.get(key, {None})
+        for it in rows:
+            if history.reason_of(it) != "cancellation" and (it.not_after or any(sent)):
+                story = f"{key} has the deadline {it.not_after}, and was sent with {sent}"
+                yield "P9", it.not_after not in sent and story
 
 
 def a_spare_cuts_off(history):
@@ -118,6 +146,7 @@ RULES = [
     a_key_counts_once,
     answers_are_true,
     payers_sent_what_counts,
+    deadlines_are_the_payers,
     a_spare_cuts_off,
     one_version_of_a_list_is_paid,
 ]

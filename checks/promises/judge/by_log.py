@@ -68,7 +68,7 @@ def nothing_is_invented(history):
 def marks_are_true(history):
     for slot, header in history.headers.items():
         given, due = history.marks.get(slot), history.counted.get(slot)
-        if given or "part" in header:
+        if given or "payer" in header.get("part", {}):
             yield "G13", given != due and f"slot {slot} has the mark {given}, and should have {due}"
 
 
@@ -156,9 +156,24 @@ def only_what_counts_verifies(history):
     for it in history.of["verified"]:
         if found := history.at.get((it["slot"], it["index"])):
             payer = history.payers.get(history.account_at(found.slot))
-            got, due = (it["passes"], it["payer"]), (history.means_something(found), payer)
+            got, due = (it["passes"], it["payer"], it["reason"]), (False, None, None)
+            if history.means_something(found):
+                due = True, payer, history.reason_of(found)
             story = f"of the receipt of {found.slot}.{found.index}, `verify` says {got}"
-            yield "N18 G13", got != due and f"{story}, and should say {due}"
+            yield (
+                "N18 G13" + " P9" * bool(found.not_after),
+                got != due and f"{story}, and should say {due}",
+            )
+
+
+def entries_name_their_account(history):
+    for it in history.of["times"]:
+        for slot, given in it["accounts"]:
+            # The release before protocol 5 named none.
+            if slot < history.end and (given, history.block_of[slot].checked) != (None, None):
+                due = history.account_at(slot)
+                story = f"{it['source']} gives slot {slot} the account {given}, not {due}"
+                yield "N61", given != due and story
 
 
 RULES = [
@@ -169,4 +184,5 @@ RULES = [
     reads_are_the_log,
     receipts_are_true,
     only_what_counts_verifies,
+    entries_name_their_account,
 ]

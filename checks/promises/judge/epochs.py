@@ -15,7 +15,8 @@ class Epochs:
     """Each epoch is shaped like a cluster file. Its `end` is the first slot of the next."""
 
     def __init__(self, founding: dict, proofs: list[dict]):
-        self.all = [founding | {"hash": founding.get("fingerprint"), "end": inf}]
+        protocol, hashed = founding.get("rules", {}).get("protocol", 1), founding.get("fingerprint")
+        self.all = [founding | {"protocol": protocol, "hash": hashed, "end": inf}]
         for proof in proofs:
             old, new, block = self.all[-1], _charter(b64decode(proof["charter"])), proof["block"]
             statement = statement_hash(old, HANDOVER, block_hash(block), new["hash"])
@@ -66,6 +67,6 @@ def _charter(data: bytes) -> dict:
         return it | {"key": several(lambda: {"number": number(), "public": read(32).hex()})}
 
     it = {"fingerprint": read(32).hex(), "epoch": number(), "previous": read(32).hex()}
-    _protocol, _window_and_leader_views = number(), read(2)
+    it["protocol"], _window_and_leader_views = number(), read(2)
     it["validator"], _coin_key, it["payer"] = several(seat), read(number()), several(payer)
     return it | {"hash": digest_of(b"tidelog/charter/", data)}

@@ -174,6 +174,25 @@ def about_payments(forge: Forger):
         yield "N32", "a table has a row twice", forge.repeat_in_page("export")
 
 
+def about_deadlines(forge: Forger):
+    kept, late = forge.last("pay", key="in-time"), forge.last("pay", key="too-late")
+    deleted, clock = forge.last("asked", key="called-off"), forge.last("clock")
+    first = max(it for it in forge.log.blocks if it <= kept["slot"])
+    unchecked = forge.log.blocks | {first: forge.log.blocks[first]._replace(checked=False)}
+    told = next(it for it in forge.events if it["kind"] == "times" and it["accounts"])
+    no_request = [it for it in forge.events if it["kind"] != "cancel"], forge.log
+
+    yield "P9", "a late payment is saved", forge.change_row(kept, not_after=1)
+    yield "P9", "a deadline counts in an unchecked block", forge.with_log(blocks=unchecked)
+    yield "P9", "a deadline is dropped", forge.change_row(kept, not_after=None)
+    yield "P9", "a payment is called late too soon", forge.change(clock, wall=clock["wall"] - 9)
+    yield "P9", "a late payment has no receipt", forge.change(late, slot=None, index=None)
+    yield "P9", "a late payment has another reason", forge.change(late, reason="cancellation")
+    yield "P10", "a deleted key pays", forge.change_row(deleted, cancels=False)
+    yield "P5", "a key is cancelled unasked", no_request
+    yield "N61", "an entry names another account", forge.change(told, accounts=[[first, 9]])
+
+
 def about_mirrors(forge: Forger):
     current = forge.last("page", view="validator", current=True)
     ready = forge.last("mirror", is_ready=True)
@@ -198,20 +217,24 @@ def about_handovers(forge: Forger):
 
 def about_time(forge: Forger):
     told, receipt = forge.last("times", source="g"), forge.last("receipt")
-    slot, minute = told["times"][0]
+    slot, time = told["times"][0]
     first = sorted(forge.log.blocks)[len(forge.log.blocks) // 2]
-    count, due = forge.log.blocks[first]
-    fallen = forge.log.blocks | {first: (count, due - 1)}
-    held_back = forge.last("waited", what="the log to reach a new minute")
+    middle = forge.log.blocks[first]
+    fallen = forge.log.blocks | {first: middle._replace(time=1)}
+    hurried = forge.log.blocks | {first: middle._replace(beat=middle.beat + 1)}
+    clock, held_back = forge.last("clock"), forge.last("waited", promises="G16")
 
     def backdate(proof):
-        (proof.get("block") or proof["leaf"])["minute"] -= 1
+        (proof["block"]["timing"] if "block" in proof else proof["leaf"]["exact"])["time"] -= 1
 
-    yield "G16", "a gateway gives another time", forge.change(told, times=[[slot, minute - 1]])
+    yield "G16", "a gateway gives another time", forge.change(told, times=[[slot, time - 1]])
     yield "G16", "a receipt has another time", forge.bend_receipt(backdate, receipt)
     yield "G16", "the time falls", forge.with_log(blocks=fallen)
-    yield "G16", "the time is ahead", forge.change(told, clock=minute - 1)
+    yield "G16", "the time is ahead", forge.change(clock, wall=clock["wall"] - 1)
+    yield "G16", "entries are backdated", forge.change(clock, wall=clock["wall"] + 1)
     yield "G16", "the time is held back", forge.change(held_back, seconds=None)
+    yield "P11", "a beat has no tick", forge.with_log(blocks=hurried)
+    yield "P11", "beats come too fast", forge.change(forge.last("final"), t=1)
     for row, view in ("G16", "gateway"), ("G16", "library"), ("G17", "library"), ("G17", "python"):
         it = forge.last("period", promises=row, view=view)
         yield row, f"{it['source']} lacks its last slot", forge.change(it, slots=it["slots"][:-1])

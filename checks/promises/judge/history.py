@@ -34,10 +34,8 @@ class History:
         final = self.of["final"][0] if self.of["final"] else {"next": None, "is_whole": False}
         self.end, self.is_whole = final["next"], final["is_whole"]
         self.log, self.headers, self.marks, self.blocks = log
-        self.minutes = {
-            first + at: minute
-            for first, (count, minute) in self.blocks.items()
-            for at in range(count)
+        self.block_of = {
+            first + at: block for first, block in self.blocks.items() for at in range(block.count)
         }
         self.at = {(it.slot, it.index): it for it in self.log}
         # By slot, the marks that the judge itself gives to the batches that count (rule X4).
@@ -59,28 +57,45 @@ class History:
     def _sort_rows(self):
         # The plain transactions by their names, and what has used up each account's keys.
         self.copies, self.records = defaultdict(list), defaultdict(list)
+        # Among the latter, an expired payment `cancels` too, and keeps its `not_after`.
         # What readers are shown, each with its checksum: payments, and those with all that is plain.
         self.payments, self.entries = [], []
-        for it in self.log:
-            if (account := self.account_at(it.slot)) is not None and it.key is not None:
-                self.records[account, it.key.decode(errors="replace")].append(it)
-                if not it.cancels:
-                    entry = it._replace(
-                        data=shown(it.data, self.payers[account], it.key, it.topics)
-                    )
-                    self.payments.append(entry)
-                    self.entries.append(entry)
-            elif self.means_something(it):
+        for it in filter(self.means_something, self.log):
+            if (account := self.account_at(it.slot)) is None or it.key is None:
                 self.copies[it.name].append(it)
                 self.entries.append(it)
+                continue
+            it = it._replace(cancels=True) if self.has_expired(it) else it
+            self.records[account, it.key.decode(errors="replace")].append(it)
+            if not it.cancels:
+                data = shown(it.data, self.payers[account], it.key, it.topics, it.not_after)
+                self.payments.append(entry := it._replace(data=data))
+                self.entries.append(entry)
 
     def account_at(self, slot: int) -> int | None:
         return self.counted[slot]["account"] if slot in self.counted else None
 
+    def has_expired(self, row) -> bool:
+        return row.not_after is not None and self.block_of[row.slot].time > row.not_after
+
     def means_something(self, row) -> bool:
-        """An envelope does only in a batch that counts, and nothing does in a stale one (rule X5)."""
-        is_signed = "payer" in self.headers[row.slot].get("part", {})
-        return row.slot in self.counted or not is_signed and row.key is None
+        """An envelope does only in a batch that counts, and nothing does in a stale one (rule X5).
+
+        A deadline that has not passed also takes a checked block (rule T7).
+        """
+        if row.slot in self.counted:
+            return row.not_after is None or self.has_expired(row) or self.block_of[row.slot].checked
+        return row.key is None and "payer" not in self.headers[row.slot].get("part", {})
+
+    def reason_of(self, row) -> str | None:
+        """Why a row that has used up a key pays nothing."""
+        if row.slot in self.counted and self.has_expired(row):
+            return "late"
+        return "cancellation" if row.cancels else None
+
+    def wall(self, time: float) -> float:
+        """What a right clock showed at that time of the record."""
+        return (self.of["clock"][0]["wall"] + time) * 1000
 
     def folder_of(self, attempt: dict) -> tuple | None:
         """Names the folder that gave this answer, unless that was spoilt while the request ran."""

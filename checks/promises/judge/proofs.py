@@ -10,6 +10,8 @@ from base64 import b64decode
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
+from promises.harness.record import MINUTE_MS, block
+
 LEAF, INNER = b"\0", b"\1"
 # The kinds of statement that validators sign.
 BLOCK, CHECKPOINT = 1, 2
@@ -28,7 +30,7 @@ def follow_chains(epoch_of, headers: dict[int, dict]) -> dict[int, dict]:
         before, newest = chains.get(account, ZERO), terms.get(account)
         extends = term == newest and part["previous"] == before
         takes_over = header["length"] == header["count"] == 0 and (not newest or term > newest)
-        if (extends or takes_over) and (digest := _signed_digest(epoch_of(slot), header)):
+        if (extends or takes_over) and (digest := _digest_that_may_count(epoch_of(slot), header)):
             terms[account], chains[account] = term, digest_of(b"tidelog/chain/", before, digest)
             marks[slot] = _mark(part, before)
     return marks
@@ -54,9 +56,12 @@ def epoch_that_signed(receipt: dict) -> int:
     return (proof.get("order") or proof["log"])["acks"][0].get("epoch", 0)
 
 
-def minute_in(receipt: dict) -> int:
+def time_in(receipt: dict) -> int:
     [proof] = receipt["proof"].values()
-    return (proof["order"]["block"] if "order" in proof else proof["log"]["leaf"]).get("minute", 0)
+    if "order" in proof:
+        return block(proof["order"]["block"]).time
+    leaf = proof["log"]["leaf"]
+    return leaf["exact"]["time"] if "exact" in leaf else leaf.get("minute", 0) * MINUTE_MS
 
 
 def most_faulty(cluster: dict) -> int:
@@ -80,7 +85,10 @@ def statement_hash(cluster: dict, kind: int, *fields) -> str:
 def block_hash(block: dict) -> str:
     names = "number parent first_slot slot_count slots_root tips_root cut"
     names += " accounts_root" * ("accounts_root" in block) + " minute" * ("minute" in block)
-    return digest_of(b"tidelog/block/", *_pick(block, names))
+    label = [b"tidelog/block/"]
+    if "timing" in block:
+        label = [b"tidelog/timed-block/", *_pick(block["timing"], "time checked beat floor")]
+    return digest_of(*label, *_pick(block, names))
 
 
 def _payers_fingerprint(cluster):
@@ -101,8 +109,10 @@ def _to_checkpoint(_, receipt):
     kind = COUNTED + kind["counted"] if isinstance(kind, dict) else KINDS[kind]
     label = [b"tidelog/slot/", kind] if kind else []
     of_slot = slot, proof["leaf"]["header"], 1, *_pick(contents, "count root topics")
-    minute = [proof["leaf"]["minute"]] if "minute" in proof["leaf"] else []
-    leaf = digest_of(LEAF, *label, *of_slot, *minute)
+    time = [proof["leaf"]["minute"]] if "minute" in proof["leaf"] else []
+    if exact := proof["leaf"].get("exact"):
+        label, time = [b"tidelog/timed-slot/", kind], _pick(exact, "time checked")
+    leaf = digest_of(LEAF, *label, *of_slot, *time)
     leads_up = batch_root == contents["root"] and _climb(leaf, slot, slots, proof["path"]) == root
     return kind if leads_up else None, [CHECKPOINT, slots, root], proof["acks"]
 
@@ -113,7 +123,10 @@ def _to_block(cluster, receipt):
     of_header = _pick(header, "lane generation height parent length count root prints nonce")
     kind = KINDS["plain" if "accounts_root" in block else None]
     if part := header.get("part", {}).get("payer"):
-        of_header, kind = [*of_header, 1, *_of_part(part), part["signature"]], KINDS["stale"]
+        of_header += [3 if "context" in part else 1, *_of_part(part), part["signature"]]
+        kind = KINDS["stale"]
+    elif "part" in header:
+        of_header += [4, header["part"]["plain"]]
     held = [digest_of(b"tidelog/header/", *of_header)]
     if "before" in proof:
         counted = digest_of(b"tidelog/counted/", *held, proof["before"])
@@ -132,14 +145,24 @@ def _mark(part: dict, before: str) -> dict:
 
 def _of_part(part: dict) -> list:
     term = _pick(part["term"], "key counter")
-    return [part["account"], *term, *_pick(part, "previous elapsed topics")]
+    context = _pick(part["context"], "timestamp height parties") if "context" in part else []
+    return [part["account"], *term, *_pick(part, "previous elapsed"), *context, part["topics"]]
+
+
+def _digest_that_may_count(cluster: dict, header: dict) -> str | None:
+    """As `_signed_digest`, if the batch also has its epoch's format and names the present parties."""
+    context = header["part"]["payer"].get("context")
+    has_format = bool(context) == (cluster["protocol"] >= 5)
+    names_parties = not context or header["length"] == 0 or context["parties"] == 0
+    return _signed_digest(cluster, header) if has_format and names_parties else None
 
 
 def _signed_digest(cluster: dict, header: dict) -> str | None:
     """The digest of a signed batch, if the key that the cluster file lists for it has signed that."""
     part, n = header["part"]["payer"], len(cluster["validator"])
     of_batch = _pick(header, "length count root prints")
-    digest = digest_of(b"tidelog/signed/", cluster["fingerprint"], n, 1, *_of_part(part), *of_batch)
+    signed = cluster["fingerprint"], n, 2 if "context" in part else 1, *_of_part(part), *of_batch
+    digest = digest_of(b"tidelog/signed/", *signed)
     keys = [key for it in cluster["payer"] if it["account"] == part["account"] for key in it["key"]]
     listed = [it["public"] for it in keys if it["number"] == part["term"]["key"]]
     return digest if any(_verifies(it, digest, part["signature"]) for it in listed) else None

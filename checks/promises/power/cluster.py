@@ -76,7 +76,7 @@ class Cluster:
             held = sum(it.stat().st_size for it in records)
             machine.start("--disk-mb", max(64, 20 + held * 3 // 2 // 10**6))
         elif machine is self.gateways[1]:
-            machine.start("--disk-mb", 64, "--keep-hours", 0)
+            machine.start("--disk-mb", 64)
         else:
             machine.start()
 

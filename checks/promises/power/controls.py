@@ -43,15 +43,17 @@ def no_syncs(rig, _):
 
 def lost_folder(rig, _):
     """A cut takes the whole folder of a gateway that keeps no key, so that its keys pay twice."""
-    start_steady_cluster(rig)
+    start_steady_cluster(rig, "--key-retention", "1s")
     rig.skip_all_syncs()
     gateway = Gateway(rig, 0, node=0)
     payer = Payer(rig, gateway, 100)
     keys = payer.new_keys(rig.dice, 50)
     for _ in range(2):
-        gateway.start("--disk-mb", 64, "--keep-hours", 0)
+        gateway.start("--disk-mb", 64)
         assert gateway.serves(), gateway.last_words()
         payer.retry(keys)
+        # Any retention takes two beats, and a third may have only just begun.
+        time.sleep(35)
         # An empty folder reads the newest 32 batches in any case.
         for key in payer.new_keys(rig.dice, 40):
             assert until(partial(payer.post, key), 60), gateway.last_words()

@@ -113,9 +113,9 @@ class Machine:
         return where
 
 
-def start_steady_cluster(rig):
+def start_steady_cluster(rig, *flags):
     """Four validators that never lose power."""
-    rig.found()
+    rig.found(*flags)
     for node in NODES:
         Machine(rig, f"v{node}", has_disk=False).spawn("node", "--config", rig.config(node))
     assert until(lambda: all(call(PORT + node, "/readyz")[0] == 200 for node in NODES), 60)

@@ -14,7 +14,7 @@ MOST_GROUPS_UNDER_WAY = 8
 
 
 class Payer:
-    """If the gateway `forgets`, it runs with `--keep-hours 0`, and drops its oldest segments."""
+    """If the gateway `forgets`, its account keeps keys for only 1 s, and it drops its oldest segments."""
 
     def __init__(self, rig, gateway, size, forgets=False):
         self.rig, self.gateway, self.size, self.forgets = rig, gateway, size, forgets

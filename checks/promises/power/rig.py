@@ -95,11 +95,10 @@ class Rig:
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(words, 124, "", f"no end in {timeout} s")
 
-    def found(self):
+    def found(self, *flags):
         """Makes the cluster's files, with a quota that the least budget for chunks can hold."""
-        processes.run(
-            self.tidelog, "dev", "--no-run", "--dir", self.cluster.parent, "--base-port", PORT
-        )
+        flags = "--dir", self.cluster.parent, "--base-port", PORT, *flags
+        processes.run(self.tidelog, "dev", "--no-run", *flags)
         text = self.cluster.read_text()
         self.cluster.write_text(re.sub(r"unordered_bytes = \d+", "unordered_bytes = 4000000", text))
 

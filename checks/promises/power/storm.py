@@ -28,6 +28,8 @@ def storm(rig, seconds):
     away, back_at, has_wiped = [], 0, False
     cluster.start_clients()
     cluster.start(cluster.machines, chance=0.85)
+    cluster.saves_again()
+    _operate(rig, *_approved_charter(cluster))
     while rig.now() < seconds:
         cluster.saves_again()
         targets = cluster.running()
@@ -132,8 +134,11 @@ def _operate(rig, *words) -> str:
 
 
 def _approved_charter(cluster) -> list:
-    """Returns the command that submits it. Every other one gives validator 1 new keys."""
-    rig, changes, epoch = cluster.rig, [], cluster.rig.counts["handovers"]
+    """Returns the command that submits it. Every other one gives validator 1 new keys.
+
+    From the first one on, the second gateway may forget its keys at once.
+    """
+    rig, changes, epoch = cluster.rig, ["--key-retention", "1=1s"], cluster.rig.counts["handovers"]
     if not until(lambda: all(status(it).get("epoch") == epoch for it in NODES), HEALS_WITHIN):
         raise Stuck(HANDS_OVER, f"not all enter epoch {epoch}")
     charter, approvals = rig.folder / "next.charter", rig.folder / f"approvals-{epoch}"

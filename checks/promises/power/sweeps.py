@@ -66,10 +66,10 @@ def first_start(rig, seconds):
 
 def index(rig, seconds):
     """Cuts as the index takes a segment, merges, is given up or is made anew. No key may go."""
-    start_steady_cluster(rig)
+    start_steady_cluster(rig, "--key-retention", "1s")
     gateway, dice = Gateway(rig, 0, node=0), rig.dice
     small, large = Payer(rig, gateway, 20, forgets=True), Payer(rig, gateway, 250_000, forgets=True)
-    gateway.start("--disk-mb", 64, "--keep-hours", 0)
+    gateway.start("--disk-mb", 64)
     assert gateway.serves(), gateway.last_words()
 
     def must_stop():

@@ -74,14 +74,14 @@ _OTHERS = _named(
         liars.renamed_payers,
     ),
     *(lying_mirrors.miscoded_for_mirrors, liars.stale_answers, applications.applications),
-    *(retired_keys.retired_keys, releases.roll),
+    *(retired_keys.retired_keys, releases.cut_over, times.long_outage, times.retention),
     *(keys.keys, keys.python_restarts, strangers.strangers, strangers.rude, strangers.doors),
 )
 BY_NAME = _ORDEALS | _HEAVY | _OTHERS
 QUEUES = [list(_HEAVY), *([name] for name in _ORDEALS | _OTHERS)]
 # The judge must notice forgeries of these records, and must find that row broken in this one.
 FORGED = {"mixed": [forgeries.about_validators, forgeries.about_payments]}
-FORGED["short"] = [*FORGED["mixed"], forgeries.about_handovers]
+FORGED["short"] = [*FORGED["mixed"], forgeries.about_handovers, forgeries.about_deadlines]
 FORGED["mirrors"] = [forgeries.about_mirrors, forgeries.about_lookups_and_lists]
 FORGED["wrong-clocks"] = [forgeries.about_time]
 FORGED["locked-leavers"] = [forgeries.about_leavers]
@@ -92,7 +92,7 @@ ENDS_WITHIN, ORDEAL_ENDS_WITHIN = 660, 1200
 
 
 def run(name: str, options) -> Verdict:
-    if name == "roll" and not releases.PREVIOUS.exists():
+    if name == "cut-over" and not releases.PREVIOUS.exists():
         return Verdict(mishaps=[f"put the previous release at {releases.PREVIOUS}"])
     folder = options.out / name
     folder.mkdir()

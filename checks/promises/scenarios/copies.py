@@ -4,6 +4,7 @@ import threading
 import time
 
 from promises.harness import clients, payers
+from promises.harness.clocks import present
 from promises.harness.disks import empty
 from promises.harness.world import NODES, SMALL
 from promises.scenarios import faults, handovers
@@ -16,6 +17,7 @@ FAULTS = [Gateway.kill, Gateway.kill_often, Gateway.pause, Gateway.cut_off]
 FAULTS += [Gateway.wipe, Gateway.put_back]
 VALIDATORS_FAULTS = [faults.kill_one, faults.kill_all, faults.pause, faults.cut_off]
 VALIDATORS_FAULTS += [faults.wipe, faults.stall]
+WITH_DEADLINES = [payers.hurrier, payers.canceller]
 # The limits of P7 and P5, in seconds.
 STANDBY_PAYS_WITHIN, ENDS_WITHIN = 3, 7
 
@@ -23,20 +25,20 @@ STANDBY_PAYS_WITHIN, ENDS_WITHIN = 3, 7
 def copies(world):
     """Applications retry at any of three copies, while those and the validators fail (N35)."""
     world.found(SMALL)
-    race(world, VALIDATORS_FAULTS * 2, rate=2000)
+    race(world, VALIDATORS_FAULTS * 2, rate=2000, applications=WITH_DEADLINES)
 
 
 def deadlines(world):
     """The same, and two copies cancel what has waited for a second. The third would pay it (P5)."""
     world.found(SMALL)
-    race(world, VALIDATORS_FAULTS * 2, rate=2000, deadlines=2)
+    race(world, VALIDATORS_FAULTS * 2, rate=2000, deadlines=2, applications=WITH_DEADLINES)
 
 
 def short(world):
     """A minute of that and one change of keys, for continuous integration."""
     plan = [faults.kill_one, faults.cut_off, faults.wipe, faults.stall, handovers.new_keys]
     world.found(SMALL)
-    race(world, plan, rate=200, deadlines=1)
+    race(world, plan, rate=200, deadlines=1, applications=WITH_DEADLINES)
 
 
 def race(world, plan, rate: int, deadlines=0, applications=()):
@@ -75,7 +77,21 @@ def race(world, plan, rate: int, deadlines=0, applications=()):
         outcome, answer = payers.pay_up(world, name, f"last-at-{name}", under="N35")
         if world.expect("N35", f"a last payment at {name}", outcome, "saved"):
             _read_in_every_way(world, name, answer)
+    _end_keys_in_every_way(world, "new")
     clients.finish(world)
+
+
+def _end_keys_in_every_way(world, gateway):
+    """At a gateway that has no deadline of its own, each of these has one right outcome."""
+    for name, ms, wanted in ("in-time", 600_000, "saved"), ("too-late", -5000, "cancelled"):
+        outcome, _ = payers.pay_up(world, gateway, name, under="P9", not_after=present() + ms)
+        world.expect("P9", f"the payment {name}", outcome, wanted)
+
+    def is_cancelled():
+        return payers.cancel(world, gateway, "called-off") == "cancelled"
+
+    world.wait("P10", "an unknown key to be cancelled", is_cancelled, 60)
+    world.expect("P10", "DELETE of a saved key", payers.cancel(world, gateway, "in-time"), "saved")
 
 
 def _read_in_every_way(world, gateway, answer):
@@ -140,7 +156,7 @@ def stolen_key(world):
     before = [f"before-{it}" for it in range(10)]
     for name in before:
         payers.pay_up(world, "owner", name)
-    since, abandon = world.status(0)["ordered"], threading.Event()
+    abandon = threading.Event()
     world.go(payers.bulk, "thief", "stolen", 500, each=20, abandon=abandon)
     assert payers.pay_up(world, "thief", "theft")[0] == "saved"
     assert payers.pay_up(world, "sleeper", "another-theft")[0] == "saved"
@@ -152,7 +168,7 @@ def stolen_key(world):
         time.sleep(world.random.uniform(0, 5))
         world.fault("start the spare")
         world.kill("owner")
-        owner.flags, owner.options["key"] = ("--stolen-since", since), "spare-1"
+        owner.options["key"] = "spare-1"
         owner.start()
         outcome, answer = payers.pay_up(world, "owner", "by-the-spare", under="P6")
     if world.expect("P6", "a payment with the spare", outcome, "saved"):
@@ -171,7 +187,7 @@ def stolen_key(world):
         others.join()
     world.settle("the bystanders' faults")
     abandon.set()
-    world.gateway("new", "--stolen-since", since, account=0, key="spare-1")
+    world.gateway("new", account=0, key="spare-1")
     for name in *before, "theft", "held-back":
         outcome, _ = payers.pay_up(world, ["new", "owner"], name, under="P6")
         world.expect("P6", f"the key {name} with the spare", outcome, "saved")

@@ -26,7 +26,7 @@ TABLES = {"only_a": "a", "everything": None}
 # One statement, and so one snapshot.
 SNAPSHOT = r"""
 SELECT json_build_array(first_slot, next_slot, (SELECT json_agg(it) FROM (
-    SELECT slot, index, translate(encode(data, 'base64'), E'\n', '') AS data, payer, time,
+    SELECT slot, index, translate(encode(data, 'base64'), E'\n', '') AS data, payer, time,{newer}
         encode(key, 'escape') AS key,
         ARRAY(SELECT encode(topic, 'escape') FROM unnest(topics) topic) AS topics
     FROM {table} WHERE slot >= {since} ORDER BY 1, 2
@@ -74,11 +74,8 @@ class Database:
 
     def prepare(self, release: Path, table: str, *flags):
         """Does what an operator does once, before the exporters of `release` write `table`."""
-        if subprocess.run([release, "export-tables", "--help"], capture_output=True).returncode:
-            # An earlier release makes its own tables, and this is the manual's step for a rollback.
-            self.sql(f"DROP FUNCTION {table}_unseal CASCADE")
-            self.sql(f"UPDATE {table}_position SET seal = txid_current()")
-        else:
+        # The previous release makes its own tables.
+        if release == self.world.programs / "tidelog":
             end = self.sql(f"SELECT next_slot FROM {table}_position").strip()
             step = ["create", "--cluster", self.world.cluster, *flags]
             step = ["adopt", "--next-slot", end] if end else step
@@ -87,7 +84,8 @@ class Database:
 
     def note_table(self, table: str, topic: str | None, since=0, current_at=None) -> int:
         """Notes its rows from the slot `since` on, and returns its position."""
-        if not (text := self.sql(SNAPSHOT.format(table=table, since=since)).strip()):
+        newer = " account, not_after," * (self.release == self.world.programs / "tidelog")
+        if not (text := self.sql(SNAPSHOT.format(table=table, since=since, newer=newer)).strip()):
             return 0
         first, end, entries = json.loads(text)
         slots, start = clients.checksums(entries or []), min(max(first, since), end)

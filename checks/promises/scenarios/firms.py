@@ -115,6 +115,8 @@ def start_applications(world, names: list[str], rate: int, each: int, forges_at=
             world.go(payers.payer, name, prefix)
         world.go(payers.quitter, name, f"q{name}")
         world.go(payers.bulk, name, f"b{name}", rate, each=each)
+        world.go(payers.hurrier, [name], f"hurried-{name}")
+        world.go(payers.canceller, [name], f"cancelled-{name}")
     start_payees(world, names, forges_at)
 
 

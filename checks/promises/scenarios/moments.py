@@ -3,7 +3,7 @@
 import signal
 import time
 
-from promises.harness import clients, payers
+from promises.harness import clients, payers, periods
 from promises.harness.clocks import HOUR, YEAR, give_clocks, set_clock
 from promises.harness.disks import fill, free
 from promises.harness.world import NODES, SMALL
@@ -87,6 +87,10 @@ def clock_steps(world):
             _start_gateways(world)
         if not world.settle("steps of the clocks", "G10 N2"):
             break
+        # The log may pause until then, but it must need no operator.
+        for name in names:
+            set_clock(world, name, 0)
+        periods.await_the_present(world, victim if victim in NODES else 0, "the clocks are right")
     clients.finish(world)
 
 

@@ -1,38 +1,46 @@
-"""A cluster of the previous release is rolled to this one, back, and forth again (N56, N60)."""
+"""A cluster of the previous release is cut over to this one, as docs/upgrading.md says (N56, N60)."""
 
 import signal
 import time
 
 from promises import REPOSITORY
 from promises.harness import charters, clients, mirroring, payers
-from promises.harness.world import MIRRORS, NODES, SMALL
+from promises.harness.world import HEALS_WITHIN, MIRRORS, NODES, SMALL
+from promises.scenarios import faults
 from promises.scenarios.export import racing_exporters
 from promises.scenarios.firms import start_payees
 
 # checks/promises/run builds it.
 PREVIOUS = REPOSITORY / "target/previous/tidelog"
 GATEWAYS = ["writer", "standby"]
+EVERYBODY = [*NODES, *MIRRORS, *GATEWAYS]
+PROTOCOL = 5
 
 
-def roll(world):
-    present, world.tidelog, world.witness = world.tidelog, PREVIOUS, ""
+def cut_over(world):
+    present, world.tidelog = world.tidelog, PREVIOUS
+    world.program_of = dict.fromkeys(EVERYBODY, PREVIOUS)
     mirroring.found(world, SMALL)
     for name in GATEWAYS:
         world.gateway(name, account=0)
-    _, first = payers.pay_up(world, "writer", "before-the-roll", under="N56")
+    _, first = payers.pay_up(world, "writer", "before-the-cut-over", under="N56")
     _start_load(world)
 
-    for program in present, PREVIOUS, present:
-        _install(world, program)
-    # That ends the exporters too, of which some may not have been restarted yet.
+    for name in world.random.choice(NODES), world.random.choice(MIRRORS), "standby":
+        world.fault(f"{name} is switched too early, and back")
+        _switch(world, name, present)
+        time.sleep(2)
+        _switch(world, name, PREVIOUS)
+        _await_everybody(world, "a switch back")
+    world.tidelog = present
+    _hand_over(world, missed=[world.random.choice(it) for it in (NODES, MIRRORS, GATEWAYS)])
+    for it in payers.hurrier, payers.canceller:
+        world.go(it, GATEWAYS, it.__name__)
+    faults.in_turn(world, [faults.kill_all, faults.wipe, faults.stall])
     world.join()
-    world.go(payers.bulk, GATEWAYS, "later", 1000, each=20)
-    charters.Charter(world, "--protocol", world.status(0)["newest_protocol"]).approve().submit()
-    charters.await_epoch(world, "N56", *NODES, *MIRRORS)
-    world.settle("the rise of the protocol", "N56")
 
     for name in GATEWAYS:
-        _, again = payers.pay_up(world, name, "before-the-roll", under="N60")
+        _, again = payers.pay_up(world, name, "before-the-cut-over", under="N60")
         what = f"the position of an earlier key at the {name}"
         world.expect("N60", what, clients.position(again), clients.position(first))
         outcome, _ = payers.pay_up(world, name, f"last-at-{name}", under="N56")
@@ -42,7 +50,7 @@ def roll(world):
     clients.finish(world)
     world.kill(*NODES)
     for node in NODES:
-        world.expect_fsck("N60", node, "rolled disk", 0)
+        world.expect_fsck("N60", node, "disk after the cut-over", 0)
 
 
 def _start_load(world):
@@ -57,23 +65,40 @@ def _start_load(world):
     time.sleep(10)
 
 
-def _install(world, program):
-    """Restarts one process at a time. A rollback takes them in the opposite order."""
-    is_upgrade, names = program != PREVIOUS, [*NODES, *MIRRORS, *GATEWAYS]
-    # Commands and exporters are upgraded last.
-    world.tidelog, world.witness = PREVIOUS, 'witness.folder = "."\n' * is_upgrade
-    for name in names if is_upgrade else reversed(names):
-        world.fault(f"{name} is {'upgraded' if is_upgrade else 'rolled back'}")
+def _hand_over(world, missed: list):
+    """Those that have `missed` it are dead until the others have paid."""
+    charter = charters.Charter(world, "--protocol", PROTOCOL).approve()
+    world.fault(f"kill {missed}, and cut over")
+    world.kill(*missed)
+    armed = [world.go(_switch_at_the_handover, it) for it in EVERYBODY if it not in missed]
+    charter.submit()
+    for it in armed:
+        it.join()
+    outcome, _ = payers.pay_up(world, GATEWAYS, "after-the-cut-over", under="N56")
+    world.expect("N56", "a payment after the cut-over", outcome, "saved")
+    for name in missed:
+        _switch(world, name, world.tidelog)
+    charters.await_epoch(world, "N56", *NODES, *MIRRORS)
+    _await_everybody(world, "the cut-over")
+
+
+def _switch_at_the_handover(world, _, name):
+    cluster = world.cluster_with_ports(f"operator-of-{name}", {})
+    words = "charter", "wait", "--protocol", PROTOCOL, "--cluster", cluster
+    charters.operate(world, *words, promises="N56", timeout=2 * HEALS_WITHIN)
+    _switch(world, name, world.tidelog)
+
+
+def _switch(world, name, program):
+    if name in world.processes:
         world.kill(name, how=signal.SIGTERM)
-        world.program_of[name] = program
-        if name in GATEWAYS:
-            world.gateway(name)
-        elif name in MIRRORS:
-            world.start(name)
-            mirroring.await_readiness(world, "a change of release", name, promises="N56")
-        else:
-            world.configure(name, None)
-            world.start(name)
-            world.settle("a change of release", "N56")
-        time.sleep(2)
-    world.tidelog = program
+    world.program_of[name] = program
+    if name in GATEWAYS:
+        world.launch_gateway(name)
+    else:
+        world.start(name)
+
+
+def _await_everybody(world, after: str):
+    world.settle(after, "N56")
+    mirroring.await_readiness(world, after, *MIRRORS, promises="N56")

@@ -6,17 +6,17 @@ from functools import partial
 
 from promises.harness import charters, clients, periods
 from promises.harness.charters import Charter
+from promises.harness.clocks import present
 from promises.harness.disks import empty
 from promises.harness.world import NODES, SMALL
 from promises.scenarios import faults, handovers
 from promises.scenarios.firms import Gateway, start_applications
 from promises.scenarios.members import start_clients, start_load
-from promises.scenarios.times import await_next_minute
 
 
 def resizes(world):
     """Four seats become five, seven, five and four, each amid other faults (N57, N58)."""
-    world.spares, first = [4, 5, 6], clients.present_minute()
+    world.spares, first = [4, 5, 6], present()
     world.found(SMALL)
     # No operator ever touches its cluster file.
     gateway = Gateway(world, "g", homes=NODES, cluster=world.founding_file)
@@ -35,7 +35,7 @@ def resizes(world):
     for count in 2, 1:
         _shrink(world, count, ways.pop())
     _expect_to_serve_alone(world, world.random.sample(NODES, 3))
-    periods.expect_all_to_work(world, "g", first - 1, await_next_minute(world))
+    periods.expect_all_to_work(world, "g", first)
     clients.finish(world)
 
 
