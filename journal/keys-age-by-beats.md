@@ -41,6 +41,7 @@ All on four validators as processes on one busy machine.
 | --- | --- | --- |
 | The writer's clocks leap from two days late to the true time, and 12 MB more are paid into 8 MB. | The key counts twice. | It counts once. |
 | Two runs of 120,000 keys each take 60% of the folder, with 80 s between them and a retention of 60 s. The writer is restarted, fails over, or loses its disk between them. Then an empty folder starts. | not run in this form | It pays after 2 s in all three cases. |
+| A folder of c7995528 that has forgotten keys is cut over. | | With a retention that it has run for, it pays at once and reads no batch. With a longer one, it answers its keys and says 503 of others. |
 
 Tests can no longer skip a day by a leap: the date that leaps with it gets 503, and the log does not beat. They use a short retention, for which a key needs two beats, or about 21 s.
 
