@@ -73,7 +73,7 @@ impl Cluster {
         port
     }
 
-    fn charter(&self, args: &[&str]) -> Vec<u8> {
+    pub fn charter(&self, args: &[&str]) -> Vec<u8> {
         let output = self.operator(args).output().unwrap();
         assert!(output.status.success(), "{args:?}: {}", String::from_utf8_lossy(&output.stderr));
         output.stdout

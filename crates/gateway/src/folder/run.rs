@@ -299,3 +299,19 @@ impl<'a> Pages<'a> {
         self.files.call(&path, |disk| disk.write(&path, offset, &bytes))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_keeps_each_verdict_and_its_position() {
+        let position = Position { slot: Slot(7), index: 8_000_000 };
+        for verdict in [Verdict::Paid(ContentHash([1; 16])), Verdict::Cancelled, Verdict::Expired] {
+            let (key, record) = (KeyHash::of(b"k"), Record { position, verdict, place: (2, 3) });
+            let mut bytes = [0; ENTRY_BYTES];
+            encode_entry(key, record, &mut bytes);
+            assert_eq!(decode_entry(&bytes), (key, record));
+        }
+    }
+}

@@ -74,23 +74,38 @@ async fn a_cancellation_that_is_called_pending_outlasts_a_crash_and_spares_other
     assert_eq!((log["regretted"], log["wanted"].is_some(), log.len()), (None, true, 3));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_signed_entry_of_a_list_is_cancelled_and_the_rest_is_paid_behind_it() {
+/// Cancels the middle of a list while only `running` validators are up, and returns its outcome.
+async fn cancel_in_a_list(running: usize) -> State {
     let mut cluster = Cluster::running(4);
     let (_gateway, app) = start(&cluster, &[]);
     app.pay("before", "", "10").await;
-    (0..4).for_each(|node| cluster.kill(node));
+    (running..4).for_each(|node| cluster.kill(node));
     let payments = ["list/0", "list/1", "list/2"].map(|key| payment(key, "bob")).into();
     let list = app.grpc().submit_in_order(stream::iter([SubmitRequest { payments }])).await;
-    app.until_metric("unanswered_batches", 1).await;
+    app.state("list%2F2").await;
+    if running > 0 {
+        app.until_metric("unanswered_batches", 1).await;
+    }
     assert_eq!(send(delete(&app, "?key=list/1")).await, (200, json!({"state": "pending"})));
-    cluster.start_all();
+    (running..4).for_each(|node| cluster.start(node));
+
     let outcomes = list.unwrap().into_inner().map_ok(|it| it.outcomes).try_concat().await.unwrap();
-    let states = Vec::from_iter(outcomes.iter().map(|it| it.state()));
-    assert_eq!(states, [State::Saved, State::Cancelled, State::Saved]);
-    let cancellation = position(&app.state("list%2F1").await["receipt"]);
     let log = counted(&cluster, 1).await;
-    assert!([log["list/0"].unwrap(), cancellation, log["list/2"].unwrap()].is_sorted());
+    let expected = if log["list/1"].is_some() { State::Saved } else { State::Cancelled };
+    assert!(outcomes.iter().map(|it| it.state()).eq([State::Saved, expected, State::Saved]));
+    let middle = position(&app.state("list%2F1").await["receipt"]);
+    assert!([log["list/0"].unwrap(), middle, log["list/2"].unwrap()].is_sorted());
+    expected
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_of_a_list_is_cancelled_and_the_rest_is_paid_behind_it() {
+    assert_eq!(cancel_in_a_list(0).await, State::Cancelled);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_a_validator_holds_keeps_its_order_whether_its_cancellation_wins_or_not() {
+    cancel_in_a_list(2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

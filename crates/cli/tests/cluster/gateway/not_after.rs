@@ -6,7 +6,8 @@ use futures::{TryStreamExt, stream};
 use reqwest::RequestBuilder;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidelog_core::Timestamp;
+use tidelog_ceremony::charter::Proposal;
+use tidelog_core::{Charter, Terms, Timestamp};
 use tidelog_gateway::api::{Outcome, Payment, Reason, State, SubmitRequest, TransactionRequest};
 
 use super::grpc::payment;
@@ -128,6 +129,31 @@ async fn a_malformed_deadline_is_refused_and_takes_no_key() {
     assert_eq!(insist(zoned).await.1["not_after"], "2999-01-01T00:00:00.001Z");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_charter_without_leader_views_takes_no_new_deadline_and_still_answers_retries() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let distant = now().plus(HOUR);
+    let paid = insist(post_by(&app, "before", distant)).await;
+
+    // No flag of `charter draft` changes that rule.
+    let (founded, present) = (cluster_file(&cluster), cluster_file(&cluster).charter().clone());
+    let next = Charter::new(Terms { leader_views: 0, ..present.draft_next() }).unwrap();
+    let draft = Proposal { cluster: founded, present, next }.text();
+    std::fs::write(cluster.path("next.charter"), draft).unwrap();
+    for seat in 0..4 {
+        cluster.charter(&["approve", "next.charter", "--config", &cluster.config(seat)]);
+    }
+    assert!(cluster.submit_charter().0.wait().unwrap().success());
+    app.pay("after", "", "10").await;
+    app.until_metric("epoch", 1).await;
+
+    let (status, why) = insist(post_by(&app, "new", distant)).await;
+    assert!(status == 400 && why["detail"].as_str().unwrap().contains("leader views"), "{why}");
+    assert_eq!(insist(post_by(&app, "before", distant)).await, paid);
+    app.pay("new", "", "10").await;
+}
+
 async fn outcomes(app: &App, in_order: bool, payments: Vec<Payment>) -> Vec<Outcome> {
     let requests = stream::iter([SubmitRequest { payments }]);
     let call = match in_order {
@@ -172,7 +198,7 @@ async fn a_list_takes_nothing_behind_a_key_that_is_pending_with_a_deadline() {
     let (mut cluster, _gateway, app) = start_alone(&[]).await;
     let request = app.post("list/0", "?topic=to%20bob", "bob");
     tokio::spawn(send(request.header(NOT_AFTER, now().plus(HOUR).to_string())));
-    app.state("list/0").await;
+    app.state("list%2F0").await;
     let list = vec![payment("list/0", "bob"), payment("list/1", "bob")];
     let lister = app.clone();
     let answers = tokio::spawn(async move { outcomes(&lister, true, list).await });
