@@ -100,9 +100,10 @@ impl Status {
         }
     }
 
-    /// The time of its block, in RFC 3339.
+    /// The time of its block, in RFC 3339. A key from before protocol 5 was answered without one,
+    /// and its answer stays the same (rule X12).
     pub fn time(&self) -> Option<String> {
-        Some(self.receipt()?.time()?.to_string())
+        Some(self.receipt()?.slot_time().exact()?.time.to_string())
     }
 
     /// The deadline with which it was ordered, in RFC 3339.
