@@ -712,6 +712,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [A validator said "paid" to a gateway's client](bug-validator-took-a-payment.md)
 - [`verify` confirmed a statement with fewer signers than its user had asked for](bug-verify-dropped-the-chosen-agree.md)
 - [`verify` trusted a mirror that a charter had removed](bug-verify-trusted-a-removed-mirror.md)
+- [`verify` took 50 ms for each receipt once keys were retired](bug-verify-was-slow-with-retired-keys.md)
 - [Validators that could not vote were counted as voters](bug-voters-were-miscounted.md)
 - [Voting went on through an outage of the witness](bug-voting-through-a-witness-outage.md)
 - [One read by topic made a gateway's reads of the whole log wait for checkpoints](bug-whole-reads-waited-for-checkpoints.md)

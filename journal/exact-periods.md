@@ -19,6 +19,9 @@ In milliseconds, no two of them have the same newest block when they sign.
 
 A cluster that has had a charter needs no such list, and does not wait at all.
 
+We made eight statements of an idle log of four validators, each until the very millisecond at which the command was started, with a debug build on a busy machine.
+Without mirrors they took 59 to 238 ms. With three mirrors and no charter they took 0.5 to 2.0 s.
+
 ## Blocks without slots
 
 The proof of where a time begins was the first block of that time, with its acks, and its parent. A minute moved only with a tick, so that block always had a slot. Now a cut has a timestamp,

@@ -30,7 +30,7 @@ impl Collector for SignerMetrics {
             ),
             (
                 "dissenting_signers",
-                "Signers that have contradicted those that agreed.",
+                "Signers that contradict each other about a block that is yet to be judged.",
                 dissenting.len(),
             ),
             (

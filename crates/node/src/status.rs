@@ -311,7 +311,7 @@ impl StatusBoard {
         loop {
             let time = self.notes.lock().summary.as_ref().and_then(|(it, _)| it.time);
             let sign = |time: Timestamp| Some((time.millis(), self.epochs.sign_mirrors(time)?));
-            let signed = time.map(Timestamp::from).and_then(sign).unwrap_or_default();
+            let signed = time.and_then(sign).unwrap_or_default();
             self.notes.lock().mirrors_signature = signed;
             self.mesh.post(overview::bulletin(self.status()));
             tokio::time::sleep(overview::POST_EVERY).await;
