@@ -28,9 +28,9 @@ The first version left the cancellation in the list. A conflict at an earlier en
 
 | option | copies of one payment in 60 s of unchecked blocks | its delay after a single unchecked block |
 | --- | --- | --- |
-| At once, always | COPIES | one save |
+| At once, always | 240 | one save |
 | One payment as a probe, and the others once a block is checked | not built | two saves |
-| **At once the first time, and then after a pause that doubles from 0.25 s to 8 s** | CHOSEN | one save |
+| **At once the first time, and then after a pause that doubles from 0.25 s to 8 s** | 13 | one save |
 
 The counts are from `while_no_block_is_checked_a_payment_is_signed_rarely_and_holds_up_no_other`, where a save takes 0.2 s. A checked block of the account ends the pause, and so does a payment's own deadline, since it then expires in any block.
 

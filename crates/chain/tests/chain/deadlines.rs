@@ -66,6 +66,7 @@ fn while_no_block_is_checked_a_payment_is_signed_rarely_and_holds_up_no_other() 
             break;
         }
     }
+    println!("{} copies without a meaning", world.log.meaningless());
     assert!((8..16).contains(&world.log.meaningless()), "{}", world.log.meaningless());
 
     world.log.checked_at = Some(today());
