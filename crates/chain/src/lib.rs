@@ -1,4 +1,5 @@
-//! How a gateway pays each key once (rules X7 to X10, and T6), as a state machine with no clock, socket or disk.
+//! How a gateway pays each key once (rules X7 to X10, and T6), as a state machine with no clock,
+//! socket or disk.
 //!
 //! An account's signed batches form a chain, and only one batch can extend a chain hash. So it is enough
 //! that a writer knows every key beneath the hash that it signs. Any number of copies of a [`Payer`] may

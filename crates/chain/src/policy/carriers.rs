@@ -123,7 +123,7 @@ impl Carriers {
         self.clock_reports.lead_found_by(carriers)
     }
 
-    /// Notes that the chain has grown, so that the batches which were found ahead have counted or died.
+    /// Notes that the chain has grown, so that the batches found ahead have counted or died.
     pub fn forget_clock_reports(&mut self) {
         self.clock_reports = ClockReports::default();
     }

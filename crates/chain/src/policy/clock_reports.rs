@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_core::ValidatorId;
 
-/// By how much each carrier that has dropped an unanswered batch for its timestamp found the clock ahead.
+/// The clock's lead over each carrier that has dropped an unanswered batch for its timestamp.
 #[derive(Clone, Debug, Default)]
 pub struct ClockReports(BTreeMap<ValidatorId, Duration>);
 

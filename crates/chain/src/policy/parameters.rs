@@ -101,7 +101,8 @@ pub const LONGEST_REST: Duration = Duration::from_secs(1);
 /// In a large cluster the longest rest is this for each validator, so that an outage causes no storm of connections.
 pub const REST_PER_VALIDATOR: Duration = Duration::from_millis(40);
 
-/// In how many empty batches an idle writer tells of one retention, and the least time between two (rule T6).
+/// In how many empty batches an idle writer tells of one retention, and the least time between
+/// two (rule T6).
 pub const IDLE_BATCHES: u32 = 16;
 pub const SHORTEST_IDLE_TIME: Duration = Duration::from_secs(10);
 

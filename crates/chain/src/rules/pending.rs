@@ -28,7 +28,7 @@ pub struct Backlog {
     pub next_number: Number,
     /// What it had signed. Whatever does not extend the chain is passed over.
     pub signings: Vec<Signing>,
-    /// The running time of its folder, from which [`running_time`](crate::Payer::running_time) goes on.
+    /// That of its folder, from which [`running_time`](crate::Payer::running_time) goes on.
     pub running_time: Duration,
     /// The running time at which it last learned of a batch that was no takeover, or else of the
     /// first in its history. The next batch's `elapsed` then covers a quiet day before the start.

@@ -228,7 +228,7 @@ impl Reader {
                 self.listed = listed;
                 return true;
             }
-            // Only a batch's own proof has its beat. Each that is tried lies twice as far back as the last.
+            // Only a batch's own proof has its beat. Each try goes twice as far back as the last.
             if tip.is_none() && walk.outrun > anchor.walk.outrun && walk.outrun.is_power_of_two() {
                 break;
             }

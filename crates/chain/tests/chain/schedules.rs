@@ -1,6 +1,6 @@
 //! Random schedules. Copies are forked, restarted and emptied at any step, while validators reorder,
 //! replay, withhold and lie. In some schedules, payments have deadlines, keys are cancelled, and
-//! blocks are checked or not. `SEEDS=20000` tries more of them.
+//! blocks are checked or not. In others, a thief signs false times. `SEEDS=20000` tries more of them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,10 +8,10 @@ use std::time::Duration;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{Answer, Config, Question, Request, Verdict};
-use tidelog_core::{CarryEvent, Digest, DropReason, Meaning, SignedBatch};
+use tidelog_core::{Batch, CarryEvent, Digest, DropReason, Meaning, Placement, SignedBatch};
 
 use crate::copy::{Copy, KEEP, config, today};
-use crate::log::counting;
+use crate::log::{counting, signer};
 use crate::world::{World, seconds};
 
 const STEPS: usize = 1500;
@@ -28,6 +28,7 @@ struct Schedule {
     signing_key: u8,
     is_alone: bool,
     has_deadlines: bool,
+    has_thief: bool,
 }
 
 /// How often each thing has happened.
@@ -54,6 +55,9 @@ impl Schedule {
         if self.has_deadlines {
             self.set_clocks();
         }
+        if self.has_thief && self.random.random_bool(0.01) {
+            self.forge_time();
+        }
         match self.random.random_range(0..1000) {
             0..200 => self.pay(place),
             200..600 => self.carry(place),
@@ -69,6 +73,16 @@ impl Schedule {
         }
         self.copies[place].payer.handle_timeout(now);
         self.copies[place].drain();
+    }
+
+    /// A thief extends the chain with an empty batch, which says that a week has passed.
+    fn forge_time(&mut self) {
+        let Some(row) = self.world.log.row() else { return };
+        let (elapsed, thief) = (7 * 24 * 3_600_000, signer(row.term.key.0 as u8));
+        let placement = Placement { elapsed, ..Placement::takeover(row.term.counter, row.chain) };
+        self.world
+            .log
+            .order(self.world.now, &thief.sign(&counting(), placement, &Batch::default()));
     }
 
     /// Clocks follow the time, and now and then leaders begin to fail, or to succeed.
@@ -240,7 +254,7 @@ impl Schedule {
     }
 }
 
-fn run_all(is_alone: bool, has_deadlines: bool) {
+fn run_all(is_alone: bool, has_deadlines: bool, has_thief: bool) {
     let seeds = std::env::var("SEEDS").map_or(100, |it| it.parse().unwrap());
     let mut counts = Counts::default();
     for seed in 0..seeds {
@@ -257,6 +271,7 @@ fn run_all(is_alone: bool, has_deadlines: bool) {
             signing_key,
             is_alone,
             has_deadlines,
+            has_thief,
         };
         schedule.add_copy();
         (0..STEPS).for_each(|_| schedule.step());
@@ -274,20 +289,25 @@ fn run_all(is_alone: bool, has_deadlines: bool) {
 
 #[test]
 fn forked_copies_pay_each_key_once_and_give_only_true_answers() {
-    run_all(false, false);
+    run_all(false, false, false);
 }
 
 #[test]
 fn a_lone_copy_finishes_every_key_and_downloads_nothing() {
-    run_all(true, false);
+    run_all(true, false, false);
 }
 
 #[test]
 fn forked_copies_give_the_verdicts_that_a_payee_reads_in_checked_and_unchecked_blocks() {
-    run_all(false, true);
+    run_all(false, true, false);
 }
 
 #[test]
 fn a_lone_copy_gives_every_deadline_and_every_cancellation_its_verdict() {
-    run_all(true, true);
+    run_all(true, true, false);
+}
+
+#[test]
+fn forked_and_emptied_copies_pay_each_key_once_while_a_thief_signs_false_times() {
+    run_all(false, false, true);
 }

@@ -7,8 +7,8 @@
 //! 2. [`Import::search`] looks in the log for the payments that were still pending, and for any that the
 //!    folder lacks. That is final only up to a slot beyond the cut-over, after which no unsigned payment can count.
 //!
-//! Those that never counted are paid through the chain, under their keys, when they are retried. None
-//! is paid unasked, since the outbox may be a backup whose original has cancelled them.
+//! Those that never counted are paid through the chain, under their keys, when they are retried.
+//! None is paid unasked, since the outbox may be a backup whose original has cancelled them.
 //!
 //! This module is all that the gateway knows of the earlier formats.
 
