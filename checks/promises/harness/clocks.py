@@ -27,16 +27,15 @@ def from_text(text: str | None) -> int:
 
 def give_clocks(world, names: list):
     """From their next start on, these go by `set_clock`."""
-    library, spawn = world.root / "clock_steps.so", world.spawn
-    run("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock_steps.c"))
-
+    spawn = world.spawn
+    source = Path(__file__).with_name("clock_steps.c")
+    run("cc", "-shared", "-fPIC", "-o", world.root / "clock_steps.so", source)
     # A cluster on loopback otherwise believes any clock.
     world.clock = "clock.doubt_on_loopback = true\n"
 
     def spawn_with_own_clock(name, *words, **options):
-        clock = {"LD_PRELOAD": str(library), "CLOCK_STEP_FILE": str(world.root / f"clock-{name}")}
         if name in names:
-            options["env"] = os.environ | clock
+            options["env"] = with_clock_of(world, name)
         return spawn(name, *words, **options)
 
     for name in names:
@@ -44,7 +43,14 @@ def give_clocks(world, names: list):
     world.spawn = spawn_with_own_clock
 
 
+def with_clock_of(world, name: int | str) -> dict:
+    """The environment of a program on that one's machine."""
+    library, file = world.root / "clock_steps.so", world.root / f"clock-{name}"
+    return os.environ | {"LD_PRELOAD": str(library), "CLOCK_STEP_FILE": str(file)}
+
+
 def set_clock(world, name: int | str, seconds_ahead: int):
+    world.clocks_ahead[name] = seconds_ahead
     if seconds_ahead < 0:
         world.note("late clock", who=name)
     file = os.open(world.root / f"clock-{name}", os.O_WRONLY | os.O_CREAT)

@@ -72,8 +72,8 @@ class World(Processes):
         self.token_holders, self.token_prefixes = [], {}
         # The line that gives validators a witness, and the nodes and gateways that run another release.
         self.witness, self.program_of = "witness.same_disk = true\n", {}
-        # The line that says when a validator believes its clock.
-        self.clock = ""
+        # The line that says when a validator believes its clock, and by name how far each is ahead.
+        self.clock, self.clocks_ahead = "", {}
         # `nodes` has the validators by seat.
         self.nodes, self.mirrors, self.liars = list(NODES), [], set()
         # The ids that charters will give out, and the validators whose seats they have taken.

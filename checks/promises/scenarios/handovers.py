@@ -23,7 +23,9 @@ def conclude(world, promises="N48", but=()):
     assert charters.await_epoch(world, promises, *awake)
     assert world.settle(f"the handover to epoch {world.epoch}", f"G10 {promises}", but=but)
     name = f"in-epoch-{world.epoch}-of-{len(awake)}"
-    if answer := clients.insist(world, world.random.choice(awake), name, 100):
+    # A validator that doubts its clock refuses plain transactions.
+    takers = [it for it in awake if not world.clocks_ahead.get(it)]
+    if answer := clients.insist(world, world.random.choice(takers), name, 100):
         world.note("receipt", receipt=answer["receipt"], account=None, **clients.position(answer))
         epoch = epoch_that_signed(answer["receipt"])
         world.expect("N48", "a new receipt has acks of the epoch", epoch, world.epoch)

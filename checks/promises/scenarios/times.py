@@ -3,8 +3,8 @@
 import time
 from functools import partial
 
-from promises.harness import charters, clients, mirroring, payers, periods
-from promises.harness.clocks import HOUR, YEAR, give_clocks, present, set_clock
+from promises.harness import clients, mirroring, payers, periods
+from promises.harness.clocks import HOUR, YEAR, give_clocks, present, set_clock, with_clock_of
 from promises.harness.world import HEALS_WITHIN, MIRRORS, NODES, SMALL
 from promises.scenarios import faults, handovers
 from promises.scenarios.export import racing_exporters
@@ -93,9 +93,9 @@ def long_outage(world):
             time.sleep(5)
             times = [periods.logs_time(world, it) for it in NODES]
             world.expect("N62", "the times of what too few clocks vouch for", times, [0] * 4)
-            charters.operate(
-                world, "clock", "confirm", "--config", world.config(node), promises="N62"
-            )
+            words = "clock", "confirm", "--config", world.config(node)
+            done = world.command(*words, env=with_clock_of(world, node))
+            world.expect("N62", f"`clock confirm` ({done.stderr!r}) exits with", done.returncode, 0)
         world.note("most clocks are ahead")
     for node in NODES:
         saves = partial(periods.logs_time, world, node)
