@@ -152,6 +152,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [first-fuzzing-runs](first-fuzzing-runs.md) | Minutes of each target found one panic, on a stored block with a right checksum and a wrong shape. |
 | [mutants](mutants.md) | 1,830 small faults, and the rules that no test guarded. Survivors are run and listed, not excluded. |
 | [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |
+| [checking-protocol-5](checking-protocol-5.md) | What a client can prove about the log's time, and how the lab judges late payments without a receipt for each. |
 | [real-gateways-in-the-lab](real-gateways-in-the-lab.md) | Each paying client is a real gateway with an account, and the checker holds every key against the batches that count. |
 | [where-bytes-and-time-go](where-bytes-and-time-go.md) | Totals come from outside the validator and parts from inside, so that what is not counted shows as a rest. |
 | [what-the-proofs-found](what-the-proofs-found.md) | Writing the liveness argument in full showed a censor that could not be stopped, and two more holes. |
