@@ -16,7 +16,7 @@ const RECENT: usize = 8;
 
 /// Fills some blocks of a calm cluster with payments, copies and forgeries.
 pub(super) fn pay_many(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
-    for _ in 0..600 {
+    for _ in 0..900 {
         pay(cluster, rng.random_range(0..cluster.world.shape.n as u16), rng);
         cluster.run_for(Duration::from_millis(5));
     }
