@@ -149,6 +149,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [one-pool-of-tests](one-pool-of-tests.md) | All tests share one pool, longest first, and seeds yield to the tests with a real clock. Where the time of CI goes. |
 | [model-check](model-check.md) | Sorting runs view by view brings five views of agreement within reach. |
 | [simulator](simulator.md) | A scheduler that cheats, the bugs that it found, and the fork that it missed. |
+| [checking-the-time](checking-the-time.md) | The simulator holds each vote against the true time, and keeps old stored data under test without the old protocols. |
 | [first-fuzzing-runs](first-fuzzing-runs.md) | Minutes of each target found one panic, on a stored block with a right checksum and a wrong shape. |
 | [mutants](mutants.md) | 1,830 small faults, and the rules that no test guarded. Survivors are run and listed, not excluded. |
 | [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |

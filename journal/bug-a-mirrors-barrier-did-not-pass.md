@@ -6,4 +6,5 @@
 
 **Cause.** It is not traced. The log's slowness may be all of it. The mirror had also found damage in its own blocks earlier.
 
-**Test.** `a_mirror_passes_a_barrier_within_three_minutes_beside_liars` is expected to fail.
+**Test.** `a_mirror_passes_a_barrier_within_three_minutes_beside_liars` failed up to c7995528. Protocol 5 gives the seed another history, which passes.
+That shows no fix, so the bug stays open. Trace it on c7995528.

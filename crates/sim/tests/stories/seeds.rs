@@ -234,11 +234,6 @@ fn a_bare_quorum_with_three_late_clocks_saves_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_mirror_passes_a_barrier_within_three_minutes_beside_liars() {
-    if let Err(panic) = std::panic::catch_unwind(|| tidelog_sim::play_mirrors(903_101_279)) {
-        let why = panic.downcast_ref::<String>().map_or("", String::as_str);
-        assert!(why.starts_with("waited in vain for a barrier at a mirror"), "another failure");
-        panic!("known issue: the barrier does not pass");
-    }
+    tidelog_sim::play_mirrors(903_101_279);
 }
