@@ -46,8 +46,9 @@ network, and no cut-over happens amid random faults.
 - **An idle lane's first tick slowed the busy lanes.** It needs an opening below it, and the opening counted as a sign of a busy lane.
   A light lane beside a heavy one fell from 15 batches a second to 10 for 2 s, and got 50 batches in 4 s in place of 60. The first guess
   was that the two measured windows differed in the heavy lane's fading weight. Counting by the second showed a dip at each beat.
-- **Wrong clocks add up over the life of a batch.** A batch that one validator dated a year ahead got its three votes from validators that believed
-  that time one after another. That takes more than f wrong honest clocks, so it is outside the assumption, but they need not be wrong at once.
+- **Over f wrong clocks need not run at once.** A draft of one story had two operators confirm a clock that was a year ahead. One of those validators
+  stopped, a third then leapt alike, and the log's time followed. That is outside the assumption. The likely way, which was not traced, is that
+  the stopped validator's last pong still counted as a peer's word, and its vote for a batch still stood.
 - **Beats take 12 to 13 s while every clock is in doubt,** against about 11 s otherwise. That only makes keys live longer.
 - **One story had passed by luck.** It wanted a checkpoint within 30 slots of the log at one moment. Over eight seeds the lag is
   greater at 16.9% of all moments before protocol 5, and at 16.8% with it. The story now judges all moments.
