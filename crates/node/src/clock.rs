@@ -6,8 +6,7 @@
 //! only while the wall clock is not set again. So one that a backup brings back confirms nothing.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io, thread};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -15,26 +14,22 @@ use serde::{Deserialize, Serialize};
 use tidelog_api::Status;
 use tidelog_core::Timestamp;
 use tidelog_protocol::{ClockDoubt, ClockReading, Summary, VotingState};
-use tokio::task::spawn_blocking;
 
 use crate::Config;
-use crate::status::StatusBoard;
 
-const NOTE: &str = "clock-confirmed";
+pub(crate) const NOTE: &str = "clock-confirmed";
 /// For how long a note covers the clock, and so for how long the command waits for the validator.
 const VALID_FOR: Duration = Duration::from_secs(20);
 /// The wall clock may be adjusted by this much meanwhile.
 const TOLERANCE: Duration = Duration::from_secs(2);
-const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// A doubt that the peers end within a few round trips is not logged.
-const LOG_AFTER: Duration = Duration::from_secs(3);
+pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A clock that is this far from its peers' makes votes wait, and is close to making them fail.
 const OFF_MS: u64 = 1000;
 
 /// One look at both clocks, at which the operator has found the wall clock right.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Confirmation {
-    wall: Timestamp,
+    pub wall: Timestamp,
     uptime: Duration,
 }
 
@@ -78,47 +73,8 @@ pub fn confirm_clock(config: &Config) -> io::Result<Option<Timestamp>> {
     Ok(Some(wall))
 }
 
-fn read_note(path: &Path) -> Option<Confirmation> {
+pub(crate) fn read_note(path: &Path) -> Option<Confirmation> {
     serde_json::from_slice(&fs::read(path).ok()?).ok()
-}
-
-/// Passes the operator's notes on to ordering, and deletes each once the clock is believed.
-pub(crate) async fn take_confirmations(config: Arc<Config>, board: Arc<StatusBoard>) {
-    loop {
-        let path = config.data().join(NOTE);
-        let (note, path) = match spawn_blocking(move || (read_note(&path), path)).await {
-            Ok((note, path)) => (note.filter(|it| it.covers(&read())), path),
-            Err(_) => return,
-        };
-        if note.is_some() {
-            board.confirmation.send_replace(note);
-        }
-        tokio::time::sleep(LOOK_EVERY).await;
-        if let Some(note) = note
-            && board.summary().is_some_and(|it| it.clock_doubt.is_none())
-        {
-            tracing::info!("its operator has confirmed its clock, which showed {}", note.wall);
-            _ = spawn_blocking(move || fs::remove_file(path)).await;
-        }
-    }
-}
-
-/// Logs when the clock begins and ceases to be doubted or off.
-pub(crate) async fn log_troubles(board: Arc<StatusBoard>) {
-    let (mut was_well_at, mut is_logged) = (Instant::now(), false);
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let Some(trouble) = board.summary().as_ref().and_then(trouble) else {
-            if std::mem::take(&mut is_logged) {
-                tracing::info!("its clock is in order again");
-            }
-            was_well_at = Instant::now();
-            continue;
-        };
-        if was_well_at.elapsed() >= LOG_AFTER && !std::mem::replace(&mut is_logged, true) {
-            tracing::warn!("{trouble}");
-        }
-    }
 }
 
 /// Until a validator votes, it may only be waiting for the blocks that vouch for its clock.
@@ -127,7 +83,7 @@ fn doubt(summary: &Summary) -> Option<ClockDoubt> {
 }
 
 /// What is wrong with the clock, and what to do about it.
-fn trouble(summary: &Summary) -> Option<String> {
+pub(crate) fn trouble(summary: &Summary) -> Option<String> {
     let Some(ClockDoubt { wall, count, .. }) = doubt(summary) else {
         let (ms, side) = match summary.clock_ahead_ms {
             ms @ 0.. => (ms.unsigned_abs(), "ahead of"),

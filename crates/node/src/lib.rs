@@ -6,6 +6,7 @@
 
 mod archive_size;
 mod clock;
+mod clock_watch;
 pub mod config;
 mod epochs;
 mod error;

@@ -35,7 +35,9 @@ use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
 use crate::witnessing::Witnessing;
-use crate::{Config, Error, Hooks, archive_size, observer, refusals, vote_only, warnings};
+use crate::{
+    Config, Error, Hooks, archive_size, clock_watch, observer, refusals, vote_only, warnings,
+};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -193,8 +195,8 @@ async fn serve(
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().watch_room());
     tokio::spawn(board.clone().publish());
-    tokio::spawn(crate::clock::take_confirmations(config.clone(), board.clone()));
-    tokio::spawn(crate::clock::log_troubles(board.clone()));
+    tokio::spawn(clock_watch::take_confirmations(config.clone(), board.clone()));
+    tokio::spawn(clock_watch::log_troubles(board.clone()));
     tokio::spawn(observer::run(board.clone()));
     let (changes, proven) = (epochs.watch_known(), epochs.keys.watch_proven());
     let port = Arc::new(open_port(config, &epochs.known(), &board, hooks.port, clients).await?);

@@ -167,7 +167,7 @@ pub async fn run(command: Command) -> Result<()> {
             eprintln!("The charter is in force. Its epoch is:");
             println!("{}", proposal.next.terms().epoch);
         }
-        Command::Wait(args) => wait::run(args).await?,
+        Command::Wait(args) => wait::run(args, options()).await?,
         Command::Update { file, mut access } => {
             let cluster = Cluster::load(&file)?;
             access.cluster.clone_from(&file);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidelog_ceremony::charter::append_handovers;
-use tidelog_client::Client;
+use tidelog_client::{Client, Options};
 use tidelog_core::{Cluster, Protocol};
 use tokio::time::{sleep, timeout};
 
@@ -25,14 +25,14 @@ pub struct Args {
     access: Access,
 }
 
-pub async fn run(Args { protocol, access }: Args) -> Result<()> {
+pub async fn run(Args { protocol, access }: Args, options: Options) -> Result<()> {
     let protocol = Protocol(protocol);
     ensure!(
         Protocol::KNOWN.contains(&protocol),
         "this release does not know protocol {}\nremedy: run this command with the release that you are switching to",
         protocol.0
     );
-    let client = access.client(&access.load()?, super::options(), &[], true).await?;
+    let client = access.client(&access.load()?, options, &[], true).await?;
     let cluster = until_protocol(&client, protocol).await;
     // A liar may have shown the proof to the waiting operators alone. Their old programs are about to
     // stop, and the new ones sign nothing of the old epoch, so they must find the proof here.
