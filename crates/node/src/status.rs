@@ -540,7 +540,7 @@ fn describe_ordering(
         details.push(AWAITS_WITNESS.into());
     } else if let Some(peer) = awaited {
         details.push(format!(
-            "its first start with a witness or a copy needs validator {peer}, which is away or doubts its disk: \
+            "its first start with a witness needs validator {peer}, which is away or doubts its disk: \
              mend that, or {SAY_MOVED}"
         ));
     } else if summary.is_only_a_copy {
