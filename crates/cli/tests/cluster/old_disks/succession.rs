@@ -137,16 +137,12 @@ fn a_former_witness_that_is_declared_gone_is_never_waited_for_again_and_is_retir
     assert_is_exposed(&mut cluster, &backup);
 }
 
-/// The gone witness may have had later stamps than any note that is left.
+/// This disk is the newest. But a backup as old as the copy would look the same, if no peer exposed it.
 #[test]
 fn a_copy_of_a_witness_vouches_for_nothing_once_its_original_is_gone() {
     let (mut cluster, volume, _) = stopped();
-    let backup = back_up(&cluster, 3, Restore::InPlace);
     cp("-a", &volume.path("first"), &volume.path("copy"));
-    cluster.start_all();
-    pay_and_stop(&mut cluster, "after");
     fs::remove_dir_all(volume.path("first")).unwrap();
-    replace(&folder(&cluster, 3), &backup);
     volume.serve("copy", &cluster);
     appoint(&cluster, 3, &["--gone", &volume.place("first")]);
     assert!(!trusts_its_disk(&mut cluster));
