@@ -37,6 +37,8 @@ Nothing that the validator can ask then differs from a first start.
 
 A cluster on loopback, or with `same_disk`, is spared the rule. It must start with no set-up beside f validators that never run, and its witness goes back with its disk anyway.
 
+Since [one witness at a time](one-witness-at-a-time.md), that also takes a false `tidelog witness --first`.
+
 ## What it costs
 
 One absent or lying founder makes all the others run `--moved` once. So does a roll from 0.3.0, or a newcomer, beside f dead validators.

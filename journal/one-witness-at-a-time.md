@@ -32,7 +32,8 @@ It is true that the histories look the same. The mistake was to assume that the 
 - **A note is no sign of being in charge.** A bucket has a trailing note beside a witness folder, and `aws s3 sync` or `cp` copies notes. Beside an empty disk, either passed for the witness, and the true one was never retired.
 - **A true "it is gone" could fork.** An old copy of the gone witness then vouched for a disk of the same age. After that word nothing vouches until the validator has recovered.
 
-Each has a test in `old_disks/succession.rs`.
+Each has a test in `old_disks/succession.rs`. Writing the proof then showed two faults in our own first version, both behind a crash in the middle of a change.
+A witness that lost its note just then did not count as having lost one. And a new witness stored the former one's list of gone witnesses before it had taken over, so that list could outlive its truth.
 
 ## The rule
 
@@ -69,7 +70,8 @@ While nothing has left, there is no L and nothing to forget. The claim then surv
 
 In each case a disk that has forgotten a promise does not vote before it has recovered. ∎
 
-`crates/node/tests/node/succession.rs` holds the real code against this claim, in random histories of all these events.
+`crates/node/tests/node/succession.rs` holds the real code against this claim, in 500 random histories of these events, without `--moved` and the late retirement.
+We took out eight parts of the rule in turn. Without seven of them, a history trusted a disk that lacked a vote. Without step 4a, one waited for ever.
 
 The process that is resumed from a snapshot of its memory is outside the first assumption. Step 4b stops it all the same, since its next write finds another note.
 
@@ -98,7 +100,7 @@ and a process remembers that failure, so that its retries leave no more objects.
 
 **Another file system.** The check compared `st_dev`, which btrfs gives to each subvolume, and a snapshot of the device then gave 10 positions two receipts. It now follows the table of mounts, and the tree of block devices below it.
 In a container the folder under an overlay is hidden. The overlay still reports that file system's size, so an equal size counts as the same file system. That can refuse a sound witness, and never accepts a wrong one that the other checks refuse.
-ZFS and the warning about partitions and volumes were not tried, for lack of those drivers. Two volumes of one device are not refused, because the manual has allowed them and they are usually snapshotted one by one.
+ZFS and the warning about partitions and volumes were not tried. Two volumes of one device are not refused, because the manual has allowed them and they are usually snapshotted one by one.
 
 ## What it costs
 
