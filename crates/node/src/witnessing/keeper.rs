@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidelog_protocol::Testimony;
@@ -20,6 +20,9 @@ use super::succession::{Obstacle, Surroundings};
 use crate::status::StatusBoard;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A failure is logged again when its reason changes, but not sooner than this, since a reason may
+/// quote how long each attempt took.
+const LOG_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Keeper {
     state: Mutex<State>,
@@ -57,9 +60,10 @@ struct Health {
     /// The former witness that this call has last turned to.
     former: Option<Site>,
     failure: Option<String>,
-    /// The operator's command that the last call lacked, and the one that was last logged.
-    lacks: Option<Obstacle>,
-    logged: Option<Obstacle>,
+    /// Whether only an operator's command can end that failure.
+    needs_operator: bool,
+    /// The reason that was last logged for it, and when.
+    logged: Option<(String, Instant)>,
     /// Why the last write has failed. A read that works says nothing against that.
     failed_write: Option<String>,
 }
@@ -156,7 +160,7 @@ impl Keeper {
             self.board.resume();
         }
         let failure = outcome.as_ref().err().map(E::to_string);
-        health.lacks = outcome.as_ref().err().and_then(E::obstacle).cloned();
+        health.needs_operator = outcome.as_ref().is_err_and(E::needs_operator);
         if holds_up_votes {
             health.failed_write = failure.clone();
             self.board.set_uncovered(failure.clone());
@@ -188,17 +192,16 @@ impl Keeper {
             self.board.halt(&Error::Witness(io::Error::other(hang)));
         }
         let failure = hang.or(health.failure.clone()).or(health.failed_write.clone());
-        let lacks = silent.or(health.lacks.clone());
-        let warning = match lacks {
-            Some(_) => "it needs the command `tidelog witness`, and its log says why",
-            None => "it cannot use its witness",
+        let warning = match silent.is_some() || health.needs_operator {
+            true => "it needs the command `tidelog witness`, and its log says why",
+            false => "it cannot use its witness",
         };
         let has_warned =
             self.board.set_warning("witness", failure.as_ref().map(|_| warning.into()));
-        let is_news = std::mem::replace(&mut health.logged, lacks) != health.logged;
         match (failure, has_warned) {
-            (Some(why), _) if is_news || !has_warned => {
-                tracing::error!("cannot use the witness: {why}")
+            (Some(why), _) if !has_warned || health.is_news(&why) => {
+                tracing::error!("cannot use the witness: {why}");
+                health.logged = Some((why, Instant::now()));
             }
             (None, true) => tracing::info!("the witness answers again"),
             _ => {}
@@ -207,6 +210,10 @@ impl Keeper {
 }
 
 impl Health {
+    fn is_news(&self, why: &str) -> bool {
+        self.logged.as_ref().is_none_or(|(said, at)| said != why && at.elapsed() > LOG_AGAIN_AFTER)
+    }
+
     fn hangs(&self) -> bool {
         self.waited.is_some_and(|it| it > HANGS_AFTER)
     }
@@ -214,17 +221,17 @@ impl Health {
 
 /// How a call to the witness has failed.
 trait Failure: ToString {
-    fn obstacle(&self) -> Option<&Obstacle>;
+    fn needs_operator(&self) -> bool;
 }
 
 impl Failure for io::Error {
-    fn obstacle(&self) -> Option<&Obstacle> {
-        Obstacle::behind(self)
+    fn needs_operator(&self) -> bool {
+        Obstacle::has_caused(self)
     }
 }
 
 impl Failure for Error {
-    fn obstacle(&self) -> Option<&Obstacle> {
-        if let Self::Witness(cause) = self { cause.obstacle() } else { None }
+    fn needs_operator(&self) -> bool {
+        matches!(self, Self::Witness(cause) if cause.needs_operator())
     }
 }

@@ -49,7 +49,7 @@ pub enum Appointment<Place = Site> {
 const LATER: &str = "If it has had a later witness elsewhere, first name that with `--former`";
 
 /// Why a witness cannot take over without an operator.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[derive(Debug, thiserror::Error)]
 pub(super) enum Obstacle {
     #[error(
         "nothing shows which witness came before this one, {0}, so another might still vouch for an \
@@ -83,9 +83,9 @@ impl Obstacle {
         io::Error::other(Obstructed { obstacle: self, cause })
     }
 
-    /// The one that has caused `error`, if any has.
-    pub fn behind(error: &io::Error) -> Option<&Self> {
-        Some(&error.get_ref()?.downcast_ref::<Obstructed>()?.obstacle)
+    /// Whether one has caused `error`.
+    pub fn has_caused(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|it| it.is::<Obstructed>())
     }
 }
 

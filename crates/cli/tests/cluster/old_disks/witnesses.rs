@@ -266,6 +266,25 @@ fn a_bucket_that_refuses_every_condition_serves_only_beside_a_witness_folder() {
 }
 
 #[test]
+fn a_bucket_that_is_away_at_first_and_then_fails_the_trial_is_refused_for_that_reason() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    let is_away = Arc::new(AtomicBool::new(true));
+    let is_starting = is_away.clone();
+    let endpoint = serve(move |request| match is_starting.load(SeqCst) {
+        true => request.answer(503, ""),
+        false if objects.has(&request) => objects.serve(request),
+        false => objects.serve(request.without("if-match")),
+    });
+    give_bucket(&cluster, &endpoint);
+    configure(&cluster, 3, "same_disk = false");
+    ALL.into_iter().for_each(|node| cluster.start(node));
+    until("it has failed once", || cluster.logged(3).contains("cannot use the witness"));
+    is_away.store(false, SeqCst);
+    until("it says why", || cluster.logged(3).contains("ignores If-Match for a missing object"));
+    assert_eq!(cluster.status(3)["state"], "starting");
+}
+
+#[test]
 fn the_operators_word_does_not_stay_on_the_disk() {
     let mut cluster = running(false);
     pay_and_stop(&mut cluster, "before");
