@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_ceremony::charter::RetentionChange;
 use tidelog_chain::retention_stated_by;
@@ -37,14 +37,16 @@ pub async fn propose(client: &Client, change: &mut RetentionChange) -> Result<()
 
 /// What the newest batch with payments says. A takeover is empty, and may say too little.
 async fn stated_by(chains: &Chains, account: Account) -> Result<Option<Duration>> {
-    let mut end = chains.end(account).await?;
+    let (mut end, mut oldest) = (chains.end(account).await?, None::<CountedBatch>);
     while end > Slot(0) {
         let batches = newest_batches(chains, account, end).await?;
+        let goes_on = oldest.is_none_or(|it| it.before == batches[0].before);
+        ensure!(goes_on, "a validator has named a false slot for one of its batches");
         if let Some(paying) = batches.iter().find(|it| it.header.count > 0) {
             return Ok(retention_stated_by(paying.header.part.term));
         }
         // Only its order proof shows a batch's slot, so the next page begins with the oldest again.
-        let oldest = batches.last().filter(|it| it.before != Digest::ZERO);
+        oldest = batches.last().copied().filter(|it| it.before != Digest::ZERO);
         end = oldest.map_or(Slot(0), |it| it.slot.next());
     }
     Ok(None)
