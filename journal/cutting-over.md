@@ -61,4 +61,5 @@ With all n taking part and trusting each other's reports it would be safe, but t
 `checks/cut-over` runs seven validators, three mirrors, four gateways and two exporters, with 16 paying threads. One of each kind is down at the handover, among them a validator with an accepted transaction
 and a gateway with a pending payment. The pause is the longest gap between two payments' answers.
 
-Its first run, with a debug build on a machine at twice its capacity, paused for 1.9 s, and each of 2,236 payments and 174 plain transactions counted once.
+Four runs with debug builds, on a machine of 32 cores with a load of 50 to 110, paused for 1.9, 0.8, 1.4 and 1.8 s. In each, every one of 2,200 to 2,900 payments and 170 to 280 plain transactions counted once.
+All processes were on loopback, so a real cluster adds its service manager's restart and a few round trips.
