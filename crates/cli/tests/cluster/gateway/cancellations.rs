@@ -90,6 +90,7 @@ async fn cancel_in_a_list(running: usize) -> State {
     (running..4).for_each(|node| cluster.start(node));
 
     let outcomes = list.unwrap().into_inner().map_ok(|it| it.outcomes).try_concat().await.unwrap();
+    until_caught_up(&cluster, 1).await;
     let log = counted(&cluster, 1).await;
     let expected = if log["list/1"].is_some() { State::Saved } else { State::Cancelled };
     assert!(outcomes.iter().map(|it| it.state()).eq([State::Saved, expected, State::Saved]));

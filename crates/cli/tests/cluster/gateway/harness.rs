@@ -298,6 +298,17 @@ pub async fn counted(cluster: &Cluster, node: u16) -> BTreeMap<String, Option<Po
     found
 }
 
+/// Waits until `node` serves current reads. It refuses them while it lacks a batch that was ordered
+/// over 8 s ago, as it may just after an outage.
+pub async fn until_caught_up(cluster: &Cluster, node: u16) {
+    let (client, start) = (direct(cluster, node), Instant::now());
+    let read = || client.read(Read { current: true, ..Read::default() });
+    while let Some(Err(why)) = read().next().await {
+        assert!(start.elapsed() < TIMEOUT, "{why}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 /// The most memory that `gateway` has had.
 pub fn peak_mb(gateway: &Process) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.0.id())).unwrap();

@@ -103,6 +103,7 @@ async fn a_stall_gives_no_verdict_and_then_expires_only_the_deadlines_that_have_
 
     (0..4).for_each(|node| cluster.signal(node, Signal::CONT));
     app.until_metric("pending", 0).await;
+    until_caught_up(&cluster, 1).await;
     let log = counted(&cluster, 1).await;
     for app in [&app, &standby] {
         assert_unpaid(&cluster, &app.state("soon").await, "soon", "late");
