@@ -36,7 +36,7 @@ pub use calls::{Action, Answer, CallId, Question};
 pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip, Verdict};
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
-    Admission, Age, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Horizon, LONGEST_STEP, Lists,
-    Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention, Stated, WINDOW,
+    Admission, Age, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, HeadStart, Horizon, LONGEST_STEP,
+    Lists, Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention, Stated, WINDOW,
     retention_stated_by,
 };

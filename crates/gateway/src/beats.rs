@@ -1,6 +1,7 @@
 //! Proof of the log's beat for a gateway that waits for keys to expire (rule T6).
 //!
 //! A paying gateway learns the beat from its own order proofs. One that refuses new keys gets none.
+//! A folder from before protocol 5 needs one fresh beat, from which its keys go on ageing.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -25,6 +26,6 @@ pub async fn supply(driver: &Handle, client: &Client) -> Infallible {
 
 async fn supply_one(driver: &Handle, client: &Client) -> Result<(), Refusal> {
     driver.wait_for(|it| it.awaits_beats).await?;
-    let head = client.chains().fetch_order(client.head().await?).await?;
+    let head = client.chains().fetch_order(client.fresh_head().await?).await?;
     driver.note_beat(head.block.beat()).await
 }

@@ -52,7 +52,7 @@ pub struct Paying {
     pub pending_bytes: u64,
     /// A payment is cancelled once it has been pending for this long (rule X10).
     pub deadline: Option<Duration>,
-    /// It takes no new key while the charter keeps the account's keys for less than this (rule T6).
+    /// It keeps keys for at least this long, and takes no new key while the charter states less (rule T6).
     pub needed_retention: Duration,
     /// Whether the operator has said that no key from before signed payments will be retried.
     pub forgets_earlier_keys: bool,
@@ -139,7 +139,7 @@ fn start_paying(
     let Paying { disk_bytes, pending_bytes, deadline, needed_retention, .. } = paying;
     let founding_protocol = client.cluster().charters()[0].signers().rules().protocol;
     let has_earlier = !founding_protocol.is_signed_only() && !paying.forgets_earlier_keys;
-    let retention = Retention { has_earlier, ..Retention::default() };
+    let retention = Retention { has_earlier, needed: needed_retention, ..Retention::default() };
     let committee = client.cluster().charter().signers().clone();
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.
@@ -167,7 +167,6 @@ fn start_paying(
             deadline,
             seed,
         },
-        needed_retention,
         import: import.clone(),
         denial: denial.subscribe(),
         disk_bytes,

@@ -22,30 +22,41 @@ pub struct Age {
     pub running: Duration,
     /// Its block has at most this beat.
     pub beat: Beat,
-    /// If it is from before protocol 5, which had no beats: for how long this folder has run since
-    /// it read the batch.
-    pub watched: Option<Duration>,
+    /// What a folder from before protocol 5 has brought along, since there were no beats then.
+    pub head_start: HeadStart,
+}
+
+/// How old a batch was when an earlier release last ran on its folder. Only beats add to that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HeadStart {
+    /// For how long that release had run since it read the batch.
+    pub span: Duration,
+    /// The log had at most this beat when that release stopped. It may have run beyond the
+    /// cut-over, so no beat adds to `span` until this is known.
+    pub until: Option<Beat>,
 }
 
 impl Age {
     /// That of a batch in `block` which has just been read.
     pub fn of(block: &Block, running: Duration) -> Self {
-        let watched = block.timing.is_none().then_some(Duration::ZERO);
-        Self { running, beat: block.beat(), watched }
+        Self { running, beat: block.beat(), head_start: HeadStart::default() }
     }
 
     /// What it is once this folder has run for `span` more.
     pub fn after(self, span: Duration) -> Self {
-        let watched = self.watched.map(|it| it.saturating_add(span));
-        Self { running: self.running.saturating_add(span), watched, ..self }
+        Self { running: self.running.saturating_add(span), ..self }
     }
 
     /// The lesser of its two ages, if the log has reached the beat `proven`. The batch's own beat
     /// may have been about to end, and so does not count.
     pub(super) fn least(self, proven: Beat) -> Duration {
-        let beats = proven.0.saturating_sub(self.beat.0).saturating_sub(1);
-        let by_beats = Beat::LENGTH.saturating_mul(beats.try_into().unwrap_or(u32::MAX));
-        self.running.min(by_beats.max(self.watched.unwrap_or_default()))
+        let since = |beat: Beat| {
+            let beats = proven.0.saturating_sub(beat.0).saturating_sub(1);
+            Beat::LENGTH.saturating_mul(beats.try_into().unwrap_or(u32::MAX))
+        };
+        let HeadStart { span, until } = self.head_start;
+        let with_head_start = span.saturating_add(until.map(since).unwrap_or_default());
+        self.running.min(since(self.beat).max(with_head_start))
     }
 }
 

@@ -43,12 +43,22 @@ impl Stated {
 pub struct Retention {
     /// What the charters say.
     pub stated: Stated,
+    /// For how long this copy's applications retry. No charter that has stated less makes it lack
+    /// a younger key, since a later one can raise the retention and let it take new keys again.
+    pub needed: Duration,
     /// Whether the account may have keys from before its chain, which only an earlier release's
     /// outbox knows. Nothing in the log ties an outbox to an account, so that holds for every
     /// account of a log that had unsigned payments.
     pub has_earlier: bool,
     /// What this copy has of the account's keys from before its chain.
     pub outbox: Option<Outbox>,
+}
+
+impl Retention {
+    /// For how long the keys before the slot `end` are kept.
+    fn before(&self, end: Slot) -> Duration {
+        self.stated.before(end).max(self.needed)
+    }
 }
 
 /// The outbox of an earlier release, in a copy's folder.
@@ -131,7 +141,7 @@ impl Horizon {
 
     /// Whether that holds as far as their `running` age goes.
     pub(super) fn has_outrun(&self, end: Slot, running: Duration) -> bool {
-        running >= self.retention.stated.before(end)
+        running >= self.retention.before(end)
     }
 
     /// Whether an empty folder may begin at `slot`, if the batch there has this `age`.
@@ -140,7 +150,7 @@ impl Horizon {
     }
 
     fn life_left(&self, end: Slot, age: Age) -> Duration {
-        self.retention.stated.before(end).saturating_sub(age.least(self.beat))
+        self.retention.before(end).saturating_sub(age.least(self.beat))
     }
 
     pub(crate) fn has_outbox(&self) -> bool {

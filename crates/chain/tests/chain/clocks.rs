@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tidelog_core::Timestamp;
+use tidelog_chain::Role;
+use tidelog_core::{Digest, Timestamp};
 
-use crate::copy::{config, today};
+use crate::copy::{Copy, config, today};
 use crate::world::{World, seconds};
 
 #[test]
@@ -36,6 +37,27 @@ fn a_writer_whose_clock_is_ahead_says_so_and_pays_once_that_is_set_back() {
     // The batch with the false time is dead, should a validator have kept it.
     copy.sent.iter().for_each(|batch| drop(world.log.order(world.now, batch)));
     assert_eq!((world.log.count("k"), copy.payer.clock_lead()), (1, None));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_copy_whose_clock_is_ahead_stops_taking_the_chain_from_a_busy_one() {
+    let mut world = World::new();
+    let (mut busy, mut ahead) = (world.start(config(0)), Copy::new(world.now, config(0)));
+    ahead.config.seed = Digest::of(b"ahead");
+    ahead.restart(world.now);
+    world.run_until(&mut ahead, |it| it.payer.role() == Role::Standby);
+    ahead.clock = today().plus(Duration::from_hours(1));
+    ahead.pay(world.now, "k", "data");
+    let mut takeovers_after_a_minute = |world: &mut World| {
+        for _ in 0..60 {
+            busy.pay(world.now, &format!("{:?}", world.now), "data");
+            (0..20).for_each(|_| world.tick(&mut [&mut busy, &mut ahead]));
+        }
+        world.log.takeovers()
+    };
+    let [first, .., last] = [(); 5].map(|()| takeovers_after_a_minute(&mut world));
+    assert_eq!(first, last, "known issue");
 }
 
 #[test]

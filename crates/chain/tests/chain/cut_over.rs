@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_chain::{Age, Answer, Preceding, Question, Reach, Role};
+use tidelog_chain::{Age, Answer, HeadStart, Preceding, Question, Reach, Role};
 use tidelog_core::{Batch, Counting, Digest, Placement, Protocol, Slot};
 
 use crate::copy::{Copy, KEEP, config};
@@ -25,13 +25,17 @@ fn after_the_cut_over(counter: u64) -> World {
     append(&mut world, 0, &batch_of("k"), |_| ());
     (0..200).for_each(|hour| append(&mut world, 3_600_000, &batch_of(&hour.to_string()), |_| ()));
     world.log.counting = counting();
+    // This log has beats only from its first new block on, and a stale batch makes one.
+    let stale = signer(0).sign(&counting(), placement, &batch_of("stale"));
+    assert_eq!(world.log.order(world.now, &stale).before, None);
     world
 }
 
 /// A standby that lacks "k", and has run for the time `watched` since its history began.
 fn former_standby(world: &mut World, watched: Duration, is_cramped: bool) -> Copy {
     let mut standby = world.start(config(0));
-    let age = Age { running: Duration::from_hours(24), watched: Some(watched), ..Age::default() };
+    let head_start = HeadStart { span: watched, until: Some(world.log.beat()) };
+    let age = Age { running: Duration::from_hours(24), head_start, ..Age::default() };
     let first_slot = standby.outcome("140").unwrap().0.slot;
     let reach = Reach { first_slot, preceding: Preceding::Aged(age), is_cramped };
     standby.restart_as_former(world.now, reach);

@@ -57,7 +57,7 @@ fn a_key_expires_only_once_both_its_running_time_and_its_beats_have_reached_the_
     let mut copy = Copy::new(Duration::ZERO, config(0));
     copy.payer.handle_beat(Duration::ZERO, Beat(100));
     let may_lack = |running, beat| {
-        copy.payer.horizon().may_lack(Slot(1), Age { running, beat: Beat(beat), watched: None })
+        copy.payer.horizon().may_lack(Slot(1), Age { running, beat: Beat(beat), ..Age::default() })
     };
     // Beat 94 may have ended just after the key counted, and beat 100 may have just begun.
     assert!(may_lack(KEEP, 93) && !may_lack(WEEK, 94) && !may_lack(KEEP - seconds(1), 0));
@@ -94,6 +94,20 @@ fn a_raised_retention_holds_for_later_keys_and_makes_no_copy_read_again() {
     grow(&mut world, &mut writer, 3 * KEEP.as_secs() as usize);
     let empty = world.start(raised);
     assert!(empty.is_saved("later") && !empty.is_saved("k"));
+}
+
+#[test]
+fn a_retention_that_was_lowered_and_raised_again_loses_no_key_that_applications_still_retry() {
+    let (mut world, mut writer) = paid(3 * KEEP / 4);
+    let lowered_at = Slot(world.log.slots.len() as u64);
+    grow(&mut world, &mut writer, 5);
+    let raised_at = Slot(world.log.slots.len() as u64);
+    let mut config = stating(&[(Slot(0), KEEP), (lowered_at, seconds(1)), (raised_at, KEEP)]);
+    assert!(!world.start(config.clone()).is_saved("k"));
+
+    config.retention.needed = KEEP;
+    let mut empty = world.start(config);
+    assert_knows_k(&mut world, &mut empty);
 }
 
 #[test]

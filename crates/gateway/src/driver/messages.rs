@@ -29,7 +29,7 @@ pub enum Message {
     Claim(Reply<()>),
     /// Asks for the chain to be read.
     Doubt(Reply<()>),
-    /// The log is proven to have reached this beat.
+    /// The log is proven to have reached this beat, and had not passed it at the gateway's start.
     Beat(Beat, Reply<()>),
 }
 
@@ -98,7 +98,7 @@ pub struct State {
     pub lacks_earlier_for: Option<Duration>,
     /// The same for batches that a folder from before protocol 5 lacks, and has no room for.
     pub lacks_batches_for: Option<Duration>,
-    /// Whether it refuses keys until the log's beats show that others have expired.
+    /// Whether it needs the log's beat, as when it refuses keys until others have expired.
     pub awaits_beats: bool,
     /// That which the charter states for its account.
     pub retention: Duration,

@@ -33,8 +33,6 @@ pub struct Setup {
     pub disk: Arc<dyn Disk>,
     /// Its cluster, its charters, its validators and its seed are set anew for each session.
     pub config: Config,
-    /// It takes no new key while the charter states a shorter retention.
-    pub needed_retention: Duration,
     pub import: Option<Import>,
     /// What the nodes say while none lets it submit.
     pub denial: watch::Receiver<Option<Refusal>>,
@@ -100,7 +98,7 @@ impl Session {
         Ok(Self {
             key: (config.signer.account(), config.signer.number()),
             is_struck_off: false,
-            needed_retention: setup.needed_retention,
+            needed_retention: config.retention.needed,
             epoch: known.epoch(),
             resizes: config.cluster.sizes().changes(),
             fails_over: config.validators.len() > 1,
@@ -260,6 +258,7 @@ impl Session {
             Message::Beat(beat, reply) => {
                 self.follow_charters();
                 self.payer.handle_beat(self.now(), beat);
+                self.folder.note_beat(beat);
                 Box::new(|| drop(reply.send(Ok(()))))
             }
         };
@@ -490,7 +489,7 @@ impl Session {
             denial: self.denial.borrow().clone(),
             lacks_earlier_for: self.payer.lacks_earlier_for(),
             lacks_batches_for: self.payer.lacks_batches_for(),
-            awaits_beats: self.payer.awaits_beats() || self.folder.usage().is_full,
+            awaits_beats: self.payer.awaits_beats() || self.folder.awaits_beats(),
             retention: self.payer.horizon().retention(),
             needed_retention: self.needed_retention,
             clock_lead: self.payer.clock_lead(),

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{Age, Preceding};
+use tidelog_chain::{Age, HeadStart, Preceding};
 use tidelog_core::Beat;
 
 /// Milliseconds on a history's clock, which runs only while a gateway does. Times before it began are negative.
@@ -29,20 +29,14 @@ pub struct Date {
     /// By the times that writers have signed.
     pub answered_by: Time,
     pub beat: Beat,
-    /// If they are from before protocol 5: by when this folder had read them.
+    /// If a release before protocol 5 has read them into this folder: by when.
     pub read_by: Option<Time>,
 }
 
 impl Date {
     /// That of keys which have this `age` `now`.
     pub fn of(age: Age, now: Time) -> Self {
-        let before = |span| now.saturating_sub(millis(span));
-        Self { answered_by: before(age.running), beat: age.beat, read_by: age.watched.map(before) }
-    }
-
-    fn age(self, now: Time) -> Age {
-        let since = |time| duration(now.saturating_sub(time));
-        Age { running: since(self.answered_by), beat: self.beat, watched: self.read_by.map(since) }
+        Self { answered_by: now.saturating_sub(millis(age.running)), beat: age.beat, read_by: None }
     }
 }
 
@@ -52,6 +46,10 @@ pub struct Ages {
     pub clock: Time,
     /// Whether the keys before the first segment have outlived their retention.
     pub has_expired: bool,
+    /// The clock when a release before protocol 5 last ran on the folder, if one has.
+    pub converted_at: Time,
+    /// The log had at most this beat then.
+    converted_by: Option<Beat>,
     /// Oldest first, each with the date of the keys before it. A segment's name is the time in its
     /// opening. The first has no date until it has a batch.
     segments: VecDeque<(Time, Option<Date>)>,
@@ -59,7 +57,18 @@ pub struct Ages {
 
 impl Ages {
     pub fn new(clock: Time, has_expired: bool) -> Self {
-        Self { clock, has_expired, segments: VecDeque::new() }
+        Self { clock, has_expired, converted_at: 0, converted_by: None, segments: VecDeque::new() }
+    }
+
+    /// Whether it has keys from before protocol 5, and has yet to be [told](Self::note_beat) a beat.
+    pub fn awaits_beat(&self) -> bool {
+        let mut dates = self.segments.iter().flat_map(|(_, date)| date);
+        self.converted_by.is_none() && dates.any(|it| it.read_by.is_some())
+    }
+
+    /// Notes that the log had at most this `beat` when the folder was opened.
+    pub fn note_beat(&mut self, beat: Beat) {
+        self.converted_by.get_or_insert(beat);
     }
 
     /// The names of the history's segments.
@@ -100,7 +109,13 @@ impl Ages {
 
     /// How old the keys are `now` that precede the segment at this `place`.
     pub fn before(&self, place: usize, now: Time) -> Option<Age> {
-        Some(self.segments.get(place)?.1?.age(now))
+        let Date { answered_by, beat, read_by } = self.segments.get(place)?.1?;
+        let head_start = read_by.map(|it| HeadStart {
+            span: duration(self.converted_at.saturating_sub(it)),
+            until: self.converted_by,
+        });
+        let running = duration(now.saturating_sub(answered_by));
+        Some(Age { running, beat, head_start: head_start.unwrap_or_default() })
     }
 
     /// The same for the first segment.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_chain::{Age, Horizon, KeyRecord, Link, Preceding, Reach, Tip};
-use tidelog_core::{Ack, Block, OrderProof, Position, Slot};
+use tidelog_core::{Ack, Beat, Block, OrderProof, Position, Slot};
 
 use super::ages::{Ages, Date, Time, duration, millis};
 use super::former_acks::{Acks, FormerAcks};
@@ -109,6 +109,9 @@ impl History {
         let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
         ages.truncate(segments.len());
         ages.clock = ages.clock.max(end.answered_by);
+        if is_former {
+            ages.converted_at = ages.clock;
+        }
         let open = segments.back().expect("it is not empty");
         let date = |block| Date {
             answered_by: end.answered_by,
@@ -244,6 +247,17 @@ impl History {
     pub fn note_expiry(&mut self, now: Duration, horizon: &Horizon) {
         if !self.ages.has_expired && self.may_begin_at(0, now, horizon) {
             self.ages.has_expired = true;
+            self.write_label();
+        }
+    }
+
+    pub fn awaits_beat(&self) -> bool {
+        self.ages.awaits_beat()
+    }
+
+    pub fn note_beat(&mut self, beat: Beat) {
+        if self.awaits_beat() {
+            self.ages.note_beat(beat);
             self.write_label();
         }
     }

@@ -36,7 +36,7 @@ use bytes::Bytes;
 use tidelog_chain::{
     Backlog, Horizon, KeyHash, Link, Pending, Predecessors, Reach, Request, Signing, Tip,
 };
-use tidelog_core::{Ack, OrderProof, Position, Receipt};
+use tidelog_core::{Ack, Beat, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
 
 use self::former_acks::FormerAcks;
@@ -235,6 +235,17 @@ impl Folder {
     /// As of the last [`make_room`](Self::make_room).
     pub fn usage(&self) -> Usage {
         self.usage
+    }
+
+    /// Whether it needs the log's beat: to forget keys, or to let those age that an earlier release
+    /// has left in it (rule T6).
+    pub fn awaits_beats(&self) -> bool {
+        self.usage.is_full || self.history.as_ref().is_some_and(History::awaits_beat)
+    }
+
+    /// Notes a `beat` that the log had not passed when this process locked the folder.
+    pub fn note_beat(&mut self, beat: Beat) {
+        self.history.iter_mut().for_each(|it| it.note_beat(beat));
     }
 
     /// The most that pending keys should take.

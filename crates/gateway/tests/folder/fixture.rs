@@ -85,6 +85,11 @@ impl Log {
         }
     }
 
+    /// Lets it run for the time `span`, while no gateway does.
+    pub fn idle(&mut self, span: Duration) {
+        self.time += span;
+    }
+
     fn beat(&self) -> Beat {
         Beat(self.time.as_secs() / BEAT.as_secs())
     }
@@ -278,9 +283,10 @@ impl Gateway {
 
     fn advance(&mut self, log: &mut Log, step: Duration) {
         (self.now, log.time) = (self.now + step, log.time + step);
-        match self.payer.awaits_beats() || self.folder.usage().is_full {
-            true => self.payer.handle_beat(self.now, log.beat()),
-            false => self.payer.handle_timeout(self.now),
+        self.payer.handle_timeout(self.now);
+        if self.payer.awaits_beats() || self.folder.awaits_beats() {
+            self.payer.handle_beat(self.now, log.beat());
+            self.folder.note_beat(log.beat());
         }
     }
 

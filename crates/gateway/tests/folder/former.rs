@@ -30,7 +30,9 @@ fn folder_of_ec3b636a(rounds: u32, is_own: bool) -> (Arc<MemoryDisk>, Log) {
     let (disk, mut log) = (memory(0), Log::new());
     let mut gateway = Gateway::open(&disk, SMALL).unwrap();
     gateway.finish(&mut log).unwrap();
-    let Gateway { mut folder, payer, .. } = gateway;
+    let Gateway { mut folder, mut payer, now, .. } = gateway;
+    // That release went by running time alone.
+    payer.handle_beat(now, Beat(u64::MAX));
     for round in 0..rounds {
         let (now, keys) = (HOUR / 10 * (round + 1), round * 1000..(round + 1) * 1000);
         for link in log.cancel_before_the_cut_over(keys, round > 0, is_own) {
@@ -69,8 +71,8 @@ fn a_folder_of_c7995528_opens_whole_with_the_time_for_which_it_has_run() {
         let Preceding::Aged(age) = preceding else { panic!("{preceding:?}") };
         let seconds = |it: Duration| it.as_secs();
         assert_eq!(
-            (seconds(age.running), age.watched.map(seconds), age.beat),
-            (20, Some(20), Beat(0))
+            (seconds(age.running), seconds(age.head_start.span), age.beat),
+            (20, 20, Beat(0))
         );
     }
 }
@@ -105,6 +107,69 @@ fn a_folder_of_ec3b636a_fills_up_before_it_forgets_a_key_within_the_charters_ret
         assert!(gateway.folder.usage().is_full);
         gateway.check(&log).unwrap();
     }
+}
+
+/// Pays new keys until the folder is full, with no time passing in the log.
+fn fill(gateway: &mut Gateway, log: &mut Log) {
+    for first in (100_000..160_000).step_by(1000) {
+        if !gateway.folder.usage().is_full {
+            gateway.pay(log, first..first + 1000, 1).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_races_after_the_cut_over_ages_no_key_from_before_it() {
+    let (disk, mut log) = folder_of_ec3b636a(10, true);
+    let mut gateway = Gateway::open(&disk, Limits { keep: 2 * HOUR, ..SMALL }).unwrap();
+    for _ in 0..1000 {
+        gateway.now += Duration::from_secs(20);
+        gateway.round().unwrap();
+    }
+    fill(&mut gateway, &mut log);
+    gateway.check(&log).unwrap();
+}
+
+#[test]
+fn the_time_for_which_an_earlier_release_ran_on_after_the_cut_over_does_not_count_twice() {
+    let (disk, mut log) = folder_of_ec3b636a(10, true);
+    // The hour that the folder has recorded may be this very one.
+    log.idle(HOUR);
+    let limits = Limits { keep: 3 * HOUR / 2, ..SMALL };
+    let mut gateway = Gateway::open(&disk, limits).unwrap();
+    for _ in 0..1000 {
+        gateway.now += Duration::from_secs(20);
+        gateway.round().unwrap();
+    }
+    fill(&mut gateway, &mut log);
+    gateway.check(&log).unwrap();
+}
+
+#[test]
+fn beats_add_to_the_time_that_an_earlier_release_has_recorded_across_a_restart() {
+    let (disk, mut log) = folder_of_ec3b636a(10, true);
+    let limits = Limits { keep: 2 * HOUR, ..SMALL };
+    for _ in 0..2 {
+        let mut gateway = Gateway::open(&disk, limits).unwrap();
+        gateway.wait(&mut log, 3 * HOUR / 4).unwrap();
+    }
+    let mut gateway = Gateway::open(&disk, limits).unwrap();
+    fill(&mut gateway, &mut log);
+    gateway.wait(&mut log, Duration::from_secs(10)).unwrap();
+    assert_eq!(gateway.position(0).unwrap(), None);
+    assert!((6000..10_000).all(|key| gateway.position(key).unwrap().is_some()));
+}
+
+/// The folder says that six hours have passed, and the log has nothing that could confirm that.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_clock_that_leapt_under_an_earlier_release_ages_no_key_after_the_cut_over() {
+    let (disk, mut log) = folder_of_ec3b636a(60, true);
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    gateway.run_until(&mut log, |it| it.now >= Duration::from_secs(5)).unwrap();
+    let calls_it_new =
+        gateway.payer.role() != Role::Starting && gateway.position(0).unwrap().is_none();
+    assert!(!calls_it_new, "known issue");
 }
 
 #[test]
