@@ -21,10 +21,10 @@ impl Names {
         format!("`tidelog export-tables {step} --table {} --database …`", self.given)
     }
 
-    /// The name of the function that breaks the seal, without its schema and without quotes.
-    pub fn function(&self) -> String {
+    /// The name of the function that does this `task` for the seal, without its schema and quotes.
+    pub fn function(&self, task: &str) -> String {
         let (_, name) = self.given.split_once('.').unwrap_or(("", &self.given));
-        format!("{name}_unseal")
+        format!("{name}_{task}")
     }
 }
 

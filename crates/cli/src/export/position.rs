@@ -20,8 +20,8 @@ pub struct Position {
     pub version: i32,
     pub landmark: Option<Landmark>,
     pub seal: Option<String>,
-    /// The owner's triggers at the last write. Versions before 5 have listed none.
-    pub triggers: Vec<String>,
+    /// The owner's triggers at the last write. Versions before 5 have no such list.
+    pub triggers: Option<Vec<String>>,
 }
 
 impl Position {
@@ -51,7 +51,7 @@ impl Position {
             version,
             landmark: landmark.map(serde_json::from_str).transpose()?,
             seal: read_if(version >= 5, row, "seal")?,
-            triggers: read_if(version >= 5, row, "triggers")?.unwrap_or_default(),
+            triggers: read_if(version >= 5, row, "triggers")?,
         })
     }
 

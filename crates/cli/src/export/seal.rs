@@ -28,8 +28,12 @@ const UNLESS_PASSING: &str =
     "WHEN (current_setting('tidelog.writing', true) IS DISTINCT FROM 'on')";
 /// It also sees a load of no rows, such as that of an early dump into a truncated table.
 const STATEMENT_GUARD: &str = "tidelog_seal_statement";
+const ANY_LOAD: (&str, &str) = ("BEFORE INSERT", "STATEMENT");
 /// Logical replication fires only this kind, and a new partition inherits only this kind.
 const ROW_GUARD: &str = "tidelog_seal_row";
+/// What the names of the two functions end with.
+const UNSEAL: &str = "unseal";
+const GUARD_PARTITIONS: &str = "guard";
 
 /// The position's table `$1`, the table of rows `$2`, and all partitions and heirs of that.
 const TABLES: &str = "WITH RECURSIVE tables (id, depth) AS (
@@ -71,6 +75,10 @@ struct Partition {
 impl Partition {
     fn word(&self) -> String {
         format!("{}:{}", self.id, self.guards)
+    }
+
+    fn has_both_guards(&self) -> bool {
+        self.guards.contains(',')
     }
 }
 
@@ -123,6 +131,28 @@ impl Catalogue {
         Ok(transaction.query_typed_one(select, &[(&new, Type::OID_ARRAY)]).await?.try_get(0)?)
     }
 
+    /// Gives the new partitions the guard that they have not inherited. Returns whether any lacked it.
+    /// The `seal` must be [upheld](Self::upholds), and no longer is if one of them stays without.
+    pub async fn guard_new_partitions(
+        &self,
+        transaction: &Transaction<'_>,
+        names: &Names,
+        seal: Option<&str>,
+    ) -> Result<bool> {
+        let new = seal.and_then(|seal| self.partitions_beyond(seal)).unwrap_or_default();
+        if self.partitions.iter().all(|it| !new.contains(&it.id) || it.has_both_guards()) {
+            return Ok(false);
+        }
+        let (schema, _) = place_of(transaction, &names.position).await?;
+        let function = names.function(GUARD_PARTITIONS);
+        let call = format!(
+            "UPDATE {} SET seal = NULL WHERE NOT (SELECT {schema}.\"{function}\"())",
+            names.position
+        );
+        transaction.batch_execute(&call).await?;
+        Ok(true)
+    }
+
     /// The partitions that `seal` does not name, unless it is broken whatever those hold.
     fn partitions_beyond(&self, seal: &str) -> Option<Vec<u32>> {
         let sealed = HashSet::<&str>::from_iter(seal.strip_prefix(&self.head)?.split_whitespace());
@@ -153,9 +183,8 @@ pub async fn guard(transaction: &Transaction<'_>, names: &Names) -> Result<()> {
     let Names { rows, position, .. } = names;
     let tables = [(position as _, Type::TEXT), (rows as _, Type::TEXT)];
     // `pg_restore` has no search path, so the function names the position's schema.
-    let found = transaction.query_typed_one(PLACE, &tables[..1]).await?;
-    let (schema, place): (&str, &str) = (found.try_get("schema")?, found.try_get("place")?);
-    let function = format!("{schema}.\"{}\"()", names.function());
+    let (schema, place) = place_of(transaction, position).await?;
+    let function = format!("{schema}.\"{}\"()", names.function(UNSEAL));
     // The lock makes a load wait for an exporter's write, and the next write for the load.
     let body = format!(
         "BEGIN
@@ -165,35 +194,69 @@ pub async fn guard(transaction: &Transaction<'_>, names: &Names) -> Result<()> {
              RETURN NULL;
          END"
     );
-    let quote = "SELECT quote_literal($1)";
-    let body: String =
-        transaction.query_typed_one(quote, &[(&body, Type::TEXT)]).await?.try_get(0)?;
+    let body = quote(transaction, &body).await?;
     let mut script = format!(
         "CREATE OR REPLACE FUNCTION {function} RETURNS trigger LANGUAGE plpgsql AS {body};"
     );
 
+    // An exporter calls this for new partitions, which it does not own. It says whether it has guarded any.
+    let root = quote(transaction, &place_of(transaction, rows).await?.1).await?;
+    // In a template of `format`, a percent sign of the schema's name must be doubled.
+    let create = create_guard("%1$s", STATEMENT_GUARD, ANY_LOAD, &function.replace('%', "%%"));
+    let create = quote(transaction, &create).await?;
+    let body = format!(
+        "DECLARE part regclass;
+         BEGIN
+             FOR part IN SELECT relid FROM pg_partition_tree({root}) WHERE level > 0 AND NOT EXISTS (
+                 SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = '{STATEMENT_GUARD}')
+             LOOP EXECUTE format({create}, part); END LOOP;
+             RETURN FOUND;
+         END"
+    );
+    script += &format!(
+        "CREATE OR REPLACE FUNCTION {schema}.\"{}\"() RETURNS boolean LANGUAGE plpgsql
+             SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS {};",
+        names.function(GUARD_PARTITIONS),
+        quote(transaction, &body).await?
+    );
+
     // Parents come first, since a partition's copy of a trigger goes only with its parent's.
     let select = format!("{TABLES} SELECT id::regclass::text, depth FROM tables ORDER BY depth");
-    let mut guards = vec![(position.clone(), ROW_GUARD, "BEFORE INSERT OR UPDATE", "ROW")];
-    guards.push((rows.clone(), ROW_GUARD, "AFTER INSERT", "ROW"));
+    let mut guards = vec![(position.clone(), ROW_GUARD, ("BEFORE INSERT OR UPDATE", "ROW"))];
+    guards.push((rows.clone(), ROW_GUARD, ("AFTER INSERT", "ROW")));
     for row in transaction.query_typed(&select, &tables).await? {
         let table: String = row.try_get(0)?;
         for guard in [ROW_GUARD, STATEMENT_GUARD] {
             script += &format!("DROP TRIGGER IF EXISTS {guard} ON {table};");
         }
         if row.try_get::<_, i32>(1)? > 0 {
-            guards.push((table, STATEMENT_GUARD, "BEFORE INSERT", "STATEMENT"));
+            guards.push((table, STATEMENT_GUARD, ANY_LOAD));
         }
     }
-    for (table, guard, event, level) in guards {
-        // `ALWAYS` includes a session in the role of a replica.
-        script += &format!(
-            "CREATE TRIGGER {guard} {event} ON {table} FOR EACH {level} {UNLESS_PASSING}
-                 EXECUTE FUNCTION {function};
-             ALTER TABLE {table} ENABLE ALWAYS TRIGGER {guard};"
-        );
+    for (table, guard, when) in guards {
+        script += &create_guard(&table, guard, when, &function);
     }
     Ok(transaction.batch_execute(&script).await?)
+}
+
+fn create_guard(table: &str, guard: &str, (event, level): (&str, &str), function: &str) -> String {
+    // `ALWAYS` includes a session in the role of a replica.
+    format!(
+        "CREATE TRIGGER {guard} {event} ON {table} FOR EACH {level} {UNLESS_PASSING}
+             EXECUTE FUNCTION {function};
+         ALTER TABLE {table} ENABLE ALWAYS TRIGGER {guard};"
+    )
+}
+
+/// See [`PLACE`].
+async fn place_of(transaction: &Transaction<'_>, table: &str) -> Result<(String, String)> {
+    let found = transaction.query_typed_one(PLACE, &[(&table, Type::TEXT)]).await?;
+    Ok((found.try_get("schema")?, found.try_get("place")?))
+}
+
+async fn quote(transaction: &Transaction<'_>, text: &str) -> Result<String> {
+    let quote = "SELECT quote_literal($1)";
+    Ok(transaction.query_typed_one(quote, &[(&text, Type::TEXT)]).await?.try_get(0)?)
 }
 
 #[cfg(test)]

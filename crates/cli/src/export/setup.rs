@@ -76,6 +76,9 @@ pub struct Adopt {
     /// Go on although this trigger, which the tables have had, is gone. It can be repeated
     #[arg(long, value_name = "NAME")]
     without_trigger: Vec<String>,
+    /// All triggers are back, although tables of 0.3.0 or earlier have lost a primary key
+    #[arg(long)]
+    triggers_checked: bool,
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -114,10 +117,7 @@ impl Target {
         let catalogue = Catalogue::read(&transaction, &self.table).await?;
         catalogue.store(&transaction, &self.table).await?;
         transaction.commit().await?;
-        let triggers = match &catalogue.triggers[..] {
-            [] => "none".into(),
-            triggers => list(triggers),
-        };
+        let triggers = list(&catalogue.triggers);
         Ok(format!(
             "{} is ready for an export from slot {next}; your triggers on it: {triggers}",
             self.table.rows
@@ -170,7 +170,18 @@ impl Adopt {
             found.next
         );
 
-        let mut missing = found.triggers;
+        // With no list to go by, the keys tell: a restore that has left them out has left out the triggers.
+        ensure!(
+            found.triggers.is_some()
+                || self.triggers_checked
+                || has_keys(transaction, names).await?,
+            "the table {rows} or {position} has lost its primary key, so its triggers may be missing \
+             too. Its release did not list them, and it now has these: {}\n\
+             remedy: finish the restore, and note that `pg_restore -t` brings back no trigger; \
+             `pg_restore --list` names those of the dump. Once all are back, add --triggers-checked",
+            list(&catalogue.triggers)
+        );
+        let mut missing = found.triggers.unwrap_or_default();
         missing.retain(|it| !catalogue.triggers.contains(it) && !self.without_trigger.contains(it));
         ensure!(
             missing.is_empty(),
@@ -197,6 +208,13 @@ impl Adopt {
         add_columns(transaction, names, found.version).await?;
         Ok(next)
     }
+}
+
+async fn has_keys(transaction: &Transaction<'_>, names: &Names) -> Result<bool> {
+    let select = "SELECT count(*) = 2 FROM pg_index
+        WHERE indrelid IN ($1::regclass, $2::regclass) AND indisprimary";
+    let tables = [(&names.rows as _, Type::TEXT), (&names.position as _, Type::TEXT)];
+    Ok(transaction.query_typed_one(select, &tables).await?.try_get(0)?)
 }
 
 /// Gives tables of this `version` the present columns, and rewrites no row.
@@ -233,5 +251,8 @@ fn explain(
 }
 
 fn list(triggers: &[String]) -> String {
-    printable(triggers.join(", ").as_bytes()).to_string()
+    match triggers {
+        [] => "none".into(),
+        _ => printable(triggers.join(", ").as_bytes()).to_string(),
+    }
 }

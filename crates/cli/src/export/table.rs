@@ -143,8 +143,12 @@ impl Table<'_> {
             position.unsealed(self.names)
         );
         // A write that is undone leaves a new partition no longer empty, so this is committed first.
-        if seal != Some(&catalogue.seal()) || position.triggers != catalogue.triggers {
-            catalogue.store(&transaction, self.names).await?;
+        if seal != Some(&catalogue.seal())
+            || position.triggers.as_ref() != Some(&catalogue.triggers)
+        {
+            if !catalogue.guard_new_partitions(&transaction, self.names, seal).await? {
+                catalogue.store(&transaction, self.names).await?;
+            }
             transaction.commit().await?;
             return Ok(None);
         }

@@ -77,3 +77,29 @@ fn partitions_can_be_dropped_and_created_under_an_exporter_with_the_least_rights
         assert_eq!(postgres.query("SELECT encode(data, 'escape') FROM plain"), text);
     }
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_empty_dump_that_is_loaded_into_a_partition_younger_than_the_seal_leaves_no_silent_gap() {
+    let (cluster, postgres) = partitioned();
+    postgres
+        .query("DROP TABLE plain; CREATE TABLE plain PARTITION OF tidelog FOR VALUES IN (NULL)");
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    postgres.query("TRUNCATE plain");
+    export(&cluster, &postgres, &[]);
+    postgres.restore("--data-only -t plain");
+    assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn disabling_one_guard_of_an_empty_partition_breaks_the_seal() {
+    let (cluster, postgres) = partitioned();
+    for guard in ["tidelog_seal_row", "tidelog_seal_statement"] {
+        postgres.query(&format!("ALTER TABLE plain DISABLE TRIGGER {guard}"));
+        assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT), "{guard}");
+        adopt_as_they_are(&cluster, &postgres);
+    }
+}

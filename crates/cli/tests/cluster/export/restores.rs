@@ -364,7 +364,27 @@ fn a_follower_writes_nothing_after_a_restore_from_before_its_upgrade() {
     adopt_as_they_are(&cluster, &postgres);
     let exporter = follower(&cluster, &postgres);
     postgres.restore("--clean -t tidelog -t tidelog_position -t wallet");
-    assert_booked_after(|| drop(postgres.query(TRIGGER)), (&cluster, &postgres), exporter);
+    let refused = adopt(&cluster, &postgres, 0, &[]).unwrap_err();
+    assert!(refused.contains("its triggers may be missing"), "{refused}");
+    let finish = || postgres.restore("--clean --if-exists --section=post-data");
+    assert_booked_after(finish, (&cluster, &postgres), exporter);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn old_tables_without_their_keys_are_adopted_only_once_the_operator_has_checked_their_triggers() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    VERSION_3.create(&cluster, &postgres, "NULL");
+    add_books(&postgres);
+    postgres.dump();
+    postgres.restore("--clean -t tidelog");
+    cluster.submit(0, "pay alice");
+    assert!(adopt(&cluster, &postgres, 0, &[]).unwrap_err().contains("--triggers-checked"));
+    postgres.query(TRIGGER);
+    adopt(&cluster, &postgres, 0, &["--triggers-checked"]).unwrap();
+    export(&cluster, &postgres, &[]);
+    assert_eq!(postgres.query("TABLE wallet"), "1");
 }
 
 /// Tables that were dumped while they were empty, and have one row by now.
