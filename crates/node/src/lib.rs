@@ -34,4 +34,6 @@ pub use config::Config;
 pub use error::Error;
 pub use hooks::Hooks;
 pub use run::{load, run, run_mirror, run_until, stop_signal};
-pub use witnessing::{Appointment, Gate, Surroundings, appoint, appoint_founders, take_word};
+pub use witnessing::{
+    Appointment, Gate, Surroundings, appoint, appoint_founders, check_witness, take_word,
+};

@@ -81,6 +81,8 @@ struct StoredLineage {
     /// An earlier put may still be on its way, and a bucket's tag may depend on the content alone.
     /// So no two writes have the same content.
     writes: u64,
+    /// Where it was written, with all links resolved.
+    place: Site,
     lineage: Lineage,
 }
 
@@ -174,7 +176,8 @@ impl Witness {
         }
     }
 
-    /// Its lineage, unless that is missing, damaged or forged.
+    /// Its lineage, unless that is missing, damaged or forged. A copy takes no witness for gone,
+    /// since its original may have seen that place become a witness again.
     pub fn read_lineage(&mut self) -> io::Result<Option<Lineage>> {
         self.lineage = match &self.place {
             Place::Archive(archive, _) => archive.get(&self.lineage_name())?,
@@ -182,13 +185,20 @@ impl Witness {
                 .map_err(|cause| naming(folder, cause))?
                 .map(Bytes::from),
         };
-        Ok(self.stored_lineage().map(|it| it.lineage))
+        let Some(StoredLineage { place, mut lineage, .. }) = self.stored_lineage() else {
+            return Ok(None);
+        };
+        if place != self.resolved_site()? {
+            lineage.gone.clear();
+        }
+        Ok(Some(lineage))
     }
 
     /// Replaces its lineage, durably. That and the note must have been read, and again after any error.
     pub fn write_lineage(&mut self, lineage: &Lineage) -> io::Result<()> {
         let writes = self.stored_lineage().map_or(0, |it| it.writes) + 1;
-        let stored = StoredLineage { tag: LINEAGE_TAG.into(), writes, lineage: lineage.clone() };
+        let (tag, place) = (LINEAGE_TAG.into(), self.resolved_site()?);
+        let stored = StoredLineage { tag, writes, place, lineage: lineage.clone() };
         let (name, bytes) = (self.lineage_name(), Bytes::from(self.encode(&stored)));
         match &self.place {
             Place::Archive(archive, _) => archive
@@ -201,6 +211,12 @@ impl Witness {
         }
         self.lineage = Some(bytes);
         Ok(())
+    }
+
+    fn resolved_site(&self) -> io::Result<Site> {
+        let Place::Folder(folder, _) = &self.place else { return Ok(self.site()) };
+        let folder = folder.canonicalize().map_err(|cause| naming(folder, cause))?;
+        Ok(Site::Folder(folder.to_string_lossy().into_owned()))
     }
 
     fn stored_lineage(&self) -> Option<StoredLineage> {

@@ -14,9 +14,10 @@ use anyhow::Result;
 use tidelog_ceremony::charter::{self, Enrolment, NodeFiles, Proposal, cautions, differences};
 use tidelog_client::{Client, Options, Right};
 use tidelog_core::{Addresses, Cluster, Operator, Protocol};
+use tokio::task::spawn_blocking;
 
 use crate::access::{Access, DEFAULT_CLUSTER_FILE, with_remedy};
-use crate::state;
+use crate::{state, witness};
 
 /// How long these commands wait for one answer of a validator.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -148,7 +149,7 @@ pub async fn run(command: Command) -> Result<()> {
             io::stdout().write_all(summary(&proposal).as_bytes())?;
         }
         Command::Approve { charter, config, out, access } => {
-            approve(&charter, &NodeFiles::open(&config)?, &out, access).await?;
+            approve(&charter, &config, &out, access).await?;
         }
         Command::Inherit { charter, approvals, config } => {
             let node = NodeFiles::open(&config)?;
@@ -215,11 +216,16 @@ fn introduce(Enrolment { file, signing_key, .. }: &Enrolment) {
     );
 }
 
-async fn approve(charter: &Path, node: &NodeFiles, out: &Path, access: Access) -> Result<()> {
+async fn approve(charter: &Path, config: &Path, out: &Path, access: Access) -> Result<()> {
+    let node = &NodeFiles::open(config)?;
     let mut proposal = Proposal::open(charter, node.cluster.clone())?;
     let mut warning = None;
     if proposal.is_in_force() == Ok(false) {
         let seat = node.seat(&proposal.present)?;
+        if proposal.next.terms().protocol > proposal.present.terms().protocol {
+            let config = config.to_owned();
+            spawn_blocking(move || witness::require_fit_for_cut_over(&config)).await??;
+        }
         if let Some(url) = health::plain_port(&node.settings) {
             let id = proposal.present.terms().seats[seat.index()].node.id;
             proposal.cluster.redirect(id, |it| it.client = url);

@@ -44,7 +44,7 @@ fn folder(cluster: &Cluster, node: usize) -> PathBuf {
 }
 
 /// Replaces the `[witness]` table of `node`.
-fn configure(cluster: &Cluster, node: usize, table: &str) {
+pub fn configure(cluster: &Cluster, node: usize, table: &str) {
     let text = fs::read_to_string(cluster.path(&config(node))).unwrap();
     let rest = text.split("[witness]").next().unwrap();
     fs::write(cluster.path(&config(node)), format!("{rest}[witness]\n{table}\n")).unwrap();
@@ -78,7 +78,7 @@ fn trusts_its_disk(cluster: &mut Cluster) -> bool {
     is("voting")
 }
 
-fn give_bucket(cluster: &Cluster, endpoint: &str) {
+pub fn give_bucket(cluster: &Cluster, endpoint: &str) {
     give_bucket_to(cluster, 3, endpoint);
 }
 

@@ -12,7 +12,7 @@ use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
 use tidelog_store::{Commit, Error, Lineage, Site, Store, Witness, Witnessed};
 
-use super::succession::{Appointment, Succession, Surroundings, reach, word_for};
+use super::succession::{Appointment, Obstacle, Succession, Surroundings, reach, word_for};
 
 /// A witness, in the way of all that a validator sends.
 pub struct Gate {
@@ -89,6 +89,15 @@ impl Gate {
             }
         }
         self.witness.write_lineage(&lineage)
+    }
+
+    /// Fails if the journal of `store` names this witness, and that has neither a note nor a lineage.
+    /// Its files may be on a volume that is not mounted, or on the machine that the disk has come from.
+    pub(super) fn require_not_emptied(&mut self, store: &Store) -> io::Result<()> {
+        let is_emptied = store.witnessed().is_some_and(|it| it.site == self.site())
+            && self.witness.read::<WitnessStamp>()?.is_empty()
+            && self.witness.read_lineage()?.is_none();
+        if is_emptied { Err(Obstacle::Emptied(self.site()).error(None)) } else { Ok(()) }
     }
 
     /// Takes the operator's word that `store` is the newest disk, and has `commit` make this its witness.

@@ -35,7 +35,7 @@ use self::sites::Sites;
 pub use self::succession::{Appointment, Surroundings};
 use self::trail::Trail;
 use self::trailing::{INTERVAL, Note, stops_within};
-pub use self::words::{appoint, appoint_founders, take_word};
+pub use self::words::{appoint, appoint_founders, check_witness, take_word};
 use crate::status::StatusBoard;
 use crate::{Config, Error};
 

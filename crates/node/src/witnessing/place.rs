@@ -2,7 +2,6 @@
 
 use std::io;
 use std::path::{self, PathBuf};
-use std::sync::Once;
 use std::time::Duration;
 
 use tidelog_core::FileError;
@@ -13,8 +12,8 @@ use crate::Config;
 
 /// A call to a mount whose server is gone never returns, so one counts as failed while it lasts longer.
 pub(super) const HANGS_AFTER: Duration = Duration::from_secs(10);
-const REMEDY: &str = "make a folder on another file system, which no backup or snapshot of the data \
-    folder includes, and name it in these lines. An `archive.bucket` serves too.\n\n\
+const REMEDY: &str = "make a folder on another device, which no backup or snapshot of the \
+    data folder includes, and name it in these lines. An `archive.bucket` serves too.\n\n\
     [witness]\nfolder = \"/mnt/tidelog-witness/notes\"";
 
 /// The folder of a witness.
@@ -61,16 +60,7 @@ impl Folder {
         } else {
             match shared(&folder, &data)? {
                 Shared::FileSystem => "is on the data folder's file system, or is not mounted",
-                Shared::Device => {
-                    static WARNING: Once = Once::new();
-                    WARNING.call_once(|| {
-                        tracing::warn!(
-                            "the witness, {shown}, shares a device with the data folder: never put \
-                             back a snapshot of that whole device, or else move the witness"
-                        )
-                    });
-                    return Ok(None);
-                }
+                Shared::Device => "is on a partition or volume of the data folder's device",
                 Shared::Nothing => return Ok(None),
             }
         };

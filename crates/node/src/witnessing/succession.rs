@@ -79,7 +79,7 @@ struct Obstructed {
 }
 
 impl Obstacle {
-    fn error(self, cause: Option<io::Error>) -> io::Error {
+    pub fn error(self, cause: Option<io::Error>) -> io::Error {
         io::Error::other(Obstructed { obstacle: self, cause })
     }
 
@@ -220,9 +220,9 @@ impl Succession {
             let claim = Lineage { former, has_gap, has_had_note, ..self.in_charge_at(&site) };
             self.store(present, claim)?;
         }
-        for mut former in std::mem::take(&mut self.former) {
-            if let Err(cause) = retire(&mut former.witness, &site, stamp) {
-                self.go_without(former.witness.site(), cause)?;
+        for mut former in self.in_order_of_retirement()? {
+            if let Err(cause) = retire(&mut former, &site, stamp) {
+                self.go_without(former.site(), cause)?;
             }
         }
         if has_former {
@@ -235,6 +235,22 @@ impl Succession {
         self.lineage.gone.remove(&site);
         self.store(present, self.in_charge_at(&site))?;
         Ok(self.lineage.gone)
+    }
+
+    /// Takes the former witnesses. Those that show the lineage which was just stored come last. They
+    /// are the present one under another name, so retiring them erases its links to the others.
+    fn in_order_of_retirement(&mut self) -> io::Result<Vec<Witness>> {
+        let (mut others, mut namesakes) = (Vec::new(), Vec::new());
+        let links = |lineage: &Option<Lineage>| lineage.clone().map(|it| (it.site, it.former));
+        for Former { mut witness, .. } in std::mem::take(&mut self.former) {
+            match witness.read_lineage() {
+                Ok(lineage) if links(&lineage) == links(&self.stored) => namesakes.push(witness),
+                Ok(_) => others.push(witness),
+                Err(cause) => self.go_without(witness.site(), cause)?,
+            }
+        }
+        others.append(&mut namesakes);
+        Ok(others)
     }
 
     fn in_charge_at(&self, site: &Site) -> Lineage {

@@ -14,16 +14,36 @@ use super::succession::{Appointment, Surroundings};
 use crate::found::{Dealt, cannot_write};
 use crate::{Config, Error};
 
+/// `tidelog witness --check`: whether a start would accept the place of the witness. The validator
+/// may be running, with any release. Only [`Error::Config`] says that the place is unfit.
+pub fn check_witness(config: &Config) -> Result<(), Error> {
+    if let Some(folder) = Folder::of(config)? {
+        let fault = folder.fault().map_err(unusable)?;
+        return fault.map_or(Ok(()), |it| Err(it.refusal(config).into()));
+    }
+    let trial = bucket(config)?.map_or(Ok(()), |it| it.require_conditions());
+    trial.map_err(|cause| match cause.kind() {
+        io::ErrorKind::Unsupported => {
+            config.refuse(cause, "mend that before this release runs it").into()
+        }
+        _ => unusable(cause),
+    })
+}
+
+fn bucket(config: &Config) -> Result<Option<Arc<dyn Archive>>, Error> {
+    let options = config.file.archive.options.iter().map(|(key, value)| (&**key, &**value));
+    let bucket = config.file.archive.bucket.as_ref().map(|url| BucketArchive::new(url, options));
+    Ok(bucket.transpose()?.map(|it| Arc::new(it) as Arc<dyn Archive>))
+}
+
 /// `tidelog witness`: see [`Gate::appoint`]. It writes only to the witness, so the validator may be running.
 pub fn appoint(config: &Config, word: Appointment<String>) -> Result<(), Error> {
     let folder = Folder::of(config)?;
-    if let Some(fault) = folder.as_ref().map_or(Ok(None), Folder::fault).map_err(unusable)? {
-        return Err(fault.refusal(config).into());
+    // A running validator makes the trial of a bucket, which a second one would disturb.
+    if folder.is_some() {
+        check_witness(config)?;
     }
-    let options = config.file.archive.options.iter().map(|(key, value)| (&**key, &**value));
-    let bucket = config.file.archive.bucket.as_ref().map(|url| BucketArchive::new(url, options));
-    let bucket = bucket.transpose()?.map(|it| Arc::new(it) as Arc<dyn Archive>);
-    let sites = Arc::new(Sites::new(config, bucket));
+    let sites = Arc::new(Sites::new(config, bucket(config)?));
     let word = match word {
         Appointment::First if Store::has_had_a_witness(config.data()) => {
             let problem = "its data folder has had a witness, so this is not its first";
@@ -63,7 +83,11 @@ pub fn take_word(
     let folder = Folder::of(config)?;
     place::prepare(folder.as_ref(), store).map_err(unusable)?;
     let sites = Arc::new(Sites::new(config, Some(archive)));
-    let gate = Gate::new(sites.present(folder.as_ref()), sites.surroundings());
+    let mut gate = Gate::new(sites.present(folder.as_ref()), sites.surroundings());
+    // The word is about the disk alone, and does not say that a witness is gone.
+    if !sites.is_rehearsal {
+        gate.require_not_emptied(store).map_err(unusable)?;
+    }
     Ok(gate.take_word(store, last, commit)?)
 }
 

@@ -27,7 +27,8 @@ struct Places {
     puts_left: Option<u32>,
 }
 
-struct Place(Arc<Mutex<Places>>, usize);
+/// The last part is the name by which it was called.
+struct Place(Arc<Mutex<Places>>, usize, String);
 
 impl Archive for Place {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
@@ -44,7 +45,7 @@ impl Archive for Place {
     }
 
     fn location(&self) -> String {
-        self.1.to_string()
+        self.2.clone()
     }
 
     fn put_if_absent(&self, _: &str, _: Bytes) -> io::Result<()> {
@@ -91,6 +92,8 @@ struct History {
     places: Arc<Mutex<Places>>,
     /// The place that the configuration names.
     present: usize,
+    /// Whether it spells that with a slash at the end.
+    has_second_name: bool,
     disk: Disk,
     backups: Vec<Disk>,
     last_counter: u64,
@@ -107,6 +110,7 @@ impl History {
             rng: ChaCha8Rng::seed_from_u64(seed),
             places: Arc::new(places.into()),
             present: 0,
+            has_second_name: false,
             disk: Disk::founded(),
             backups: Vec::new(),
             last_counter: 0,
@@ -121,11 +125,13 @@ impl History {
     fn gate(&self) -> Gate {
         let places = self.places.clone();
         let open = move |site: &Site| {
-            let place = Arc::new(Place(places.clone(), site.to_string().parse().unwrap()));
+            let index = site.to_string().trim_end_matches('/').parse().unwrap();
+            let place = Arc::new(Place(places.clone(), index, site.to_string()));
             let owner = Owner { cluster: Digest::ZERO, node: NodeId(0) };
             Ok(Witness::in_archive(place, owner, ArchiveKey::derive(&[1; 32], Digest::ZERO)))
         };
-        let witness = open(&site(self.present)).unwrap();
+        let slash = if self.has_second_name { "/" } else { "" };
+        let witness = open(&Site::Bucket(format!("{}{slash}", self.present))).unwrap();
         Gate::new(witness, Surroundings { open: Box::new(open), ..Surroundings::default() })
     }
 
@@ -184,6 +190,13 @@ impl History {
         self.places.lock().puts_left = None;
     }
 
+    /// Votes with the witness at `place`, and returns a backup from just after that.
+    fn run_at(&mut self, place: usize) -> Disk {
+        self.present = place;
+        self.run(None);
+        self.disk.snapshot()
+    }
+
     fn step(&mut self) {
         let places = self.places.clone();
         let place = self.rng.random_range(0..places.lock().objects.len());
@@ -215,4 +228,30 @@ fn no_history_of_disks_and_witnesses_lets_a_start_trust_a_disk_that_lacks_a_vote
         smooth_changes += history.smooth_changes;
     }
     assert!(smooth_changes > 100, "only {smooth_changes} changes of witness needed no recovery");
+}
+
+#[test]
+fn a_witness_that_takes_over_from_itself_under_a_second_name_keeps_its_links_through_a_crash() {
+    for puts in 0..8 {
+        let mut history = History::new(0);
+        let (first, second) = (history.run_at(0), history.run_at(1));
+        (history.disk, history.present, history.has_second_name) = (first, 0, true);
+        history.run(Some(puts));
+        history.run(None);
+        (history.disk, history.has_second_name) = (second, false);
+        history.run_at(1);
+    }
+}
+
+#[test]
+fn an_old_copy_of_a_witness_retires_one_in_a_place_that_was_once_declared_gone() {
+    let mut history = History::new(0);
+    history.places.lock().objects[0].clear();
+    history.run_at(1);
+    let copy = history.places.lock().objects[1].clone();
+    history.places.lock().objects[2] = copy;
+    let backup = history.run_at(0);
+    history.run_at(2);
+    history.disk = backup;
+    history.run_at(0);
 }

@@ -247,7 +247,7 @@ impl Archive for BucketArchive {
             _ = self.verdict.set(verdict);
         }
         verdict.map_err(|flaw| {
-            io::Error::other(format!(
+            io::Error::new(io::ErrorKind::Unsupported, format!(
                 "the bucket does not keep the conditions of puts, so an old process or a late put \
                  could undo its note: it {flaw}. Upgrade its server, or name a `witness.folder`, \
                  and restart this validator"

@@ -1,4 +1,4 @@
-//! A witness is refused if one file system holds it and the data, however that is disguised (rule X18).
+//! A witness is refused if one file system or device holds it and the data, however that is disguised (rule X18).
 
 use std::fs;
 use std::path::PathBuf;
@@ -12,11 +12,14 @@ use crate::storage::config;
 struct Machine {
     mounts: Vec<PathBuf>,
     cluster: Cluster,
+    /// What a refusal must say of the witness.
+    reason: &'static str,
 }
 
 impl Machine {
     fn new() -> Self {
-        Self { mounts: Vec::new(), cluster: Cluster::created(4) }
+        let reason = "is on the data folder's file system";
+        Self { mounts: Vec::new(), cluster: Cluster::created(4), reason }
     }
 
     fn shell(&self, script: &str) {
@@ -59,7 +62,7 @@ impl Machine {
             has_exited = process.0.try_wait().unwrap().is_some();
             has_exited || self.cluster.get(0, "/v1/status").0 == 200
         });
-        let reason = format!("{witness}, is on the data folder's file system");
+        let reason = format!("{witness}, {}", self.reason);
         assert!(!has_exited || self.cluster.logged(0)[known..].contains(&reason));
         fs::write(file, original).unwrap();
         !has_exited
@@ -130,4 +133,25 @@ fn an_overlay_is_part_of_the_file_system_under_it_even_where_that_is_hidden() {
         assert!(!machine.accepts("overlay/data", "volume/notes"));
         assert!(machine.accepts("apart/data", "overlay/notes"));
     }
+}
+
+#[test]
+#[ignore = "needs root and mount, for a loop device with partitions"]
+fn two_partitions_of_one_device_are_not_apart() {
+    let mut machine = Machine::new();
+    machine.reason = "is on a partition or volume of the data folder's device";
+    machine.mount("-t tmpfs tmpfs", "apart");
+    machine.mounts.extend(["part1", "part2"].map(|it| machine.cluster.path(it)));
+    // With its image deleted, nothing shows under the device, as with a real one. It is detached once
+    // it is no longer mounted.
+    machine.shell(
+        "truncate -s 256M image; device=$(losetup --find --show --partscan image); rm image
+         trap 'losetup --detach $device' EXIT
+         for part in 1 2; do
+             addpart $device $part $((part * 131072)) 131072
+             mkdir part$part; mkfs.ext4 -q ${device}p$part; mount ${device}p$part part$part
+         done",
+    );
+    assert!(!machine.accepts("part1/data", "part2/notes"));
+    assert!(machine.accepts("part1/data", "apart"));
 }

@@ -165,6 +165,7 @@ fn the_operators_word_for_one_disk_vouches_for_no_snapshot_from_before_the_first
                 // A newcomer's folder has none either, and could not begin with one.
                 assert!(!cluster.data(node).join("safety/journal").exists());
             } else {
+                appoint(&cluster, node, &["--gone", &format!("s3://logs/{node}")]);
                 cluster.say_moved(node);
             }
             replace(&folder(&cluster, node), &backup);

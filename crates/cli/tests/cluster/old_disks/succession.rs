@@ -303,3 +303,19 @@ fn a_bucket_that_only_had_a_trailing_note_does_not_take_over_beside_an_empty_dis
     appoint(&cluster, 3, &["--former", &volume.place("first")]);
     cluster.until_voting(3);
 }
+
+/// The volume that was left behind still has the note that fits the original disk.
+#[test]
+fn a_disk_that_is_moved_to_another_machine_does_not_leave_its_witness_behind_unasked() {
+    let (mut cluster, volume, log) = stopped();
+    fs::rename(volume.path("first"), volume.path("left-behind")).unwrap();
+    fs::create_dir(volume.path("first")).unwrap();
+    let refusal = cluster.refusal(&["node", "--config", &config(3), "--moved"]);
+    assert!(refusal.contains("its witness has been emptied, or is not mounted"), "{refusal}");
+    assert!(is_empty(&volume.path("first")));
+
+    fs::remove_dir_all(volume.path("left-behind")).unwrap();
+    appoint(&cluster, 3, &["--gone", &volume.place("first")]);
+    cluster.say_moved(3);
+    assert_goes_on_without_a_recovery(&mut cluster, log);
+}

@@ -12,6 +12,8 @@ use super::{OUTBOX, as_stored, earlier_answers, pay, verify};
 use crate::earlier_log::EarlierLog;
 use crate::gateway::harness::{App, OTHER_FIRM, PAYER, cluster_file, send, start_in};
 use crate::harness::{Cluster, Process, until};
+use crate::old_disks::{configure, give_bucket};
+use crate::s3_server::{Objects, serve};
 
 /// Stopped before any charter, and just after it has ordered the cut-over.
 const BEFORE: &str = "c7995528";
@@ -177,4 +179,35 @@ fn a_cut_over_is_not_drafted_with_a_guess_for_an_accounts_retention() {
     fs::write(cluster.path("next.charter"), charter).unwrap();
     let shown = cluster.ok(&["charter", "show", "next.charter"]);
     assert!(shown.contains("(payer-1): its retention of idempotency keys is 3days"), "{shown}");
+}
+
+#[test]
+fn a_validator_whose_witness_this_release_refuses_does_not_approve_the_cut_over() {
+    let (cluster, objects) = (as_stored(BEFORE), Objects::default());
+    let draft =
+        ["charter", "draft", "--protocol=5", "--key-retention=0=1d", "--key-retention=1=3d"];
+    fs::write(cluster.path("next.charter"), cluster.ok(&draft)).unwrap();
+    let endpoint = serve(move |request| match objects.has(&request) {
+        true => objects.serve(request),
+        false => objects.serve(request.without("if-match")),
+    });
+    give_bucket(&cluster, &endpoint);
+    let config = format!("--config={}", cluster.config(3));
+    let (check, approve) =
+        (["witness", "--check", &config], ["charter", "approve", "next.charter", &config]);
+    for (folder, reason) in
+        [("", "ignores If-Match for a missing object"), ("folder = '.'", "folder's file system")]
+    {
+        configure(&cluster, 3, &format!("same_disk = false\n{folder}"));
+        for command in [&check[..], &approve] {
+            let refusal = cluster.refusal(command);
+            assert!(refusal.contains(reason), "{refusal}");
+        }
+        assert!(!cluster.path("approvals").exists());
+    }
+    let apart = tempfile::tempdir_in("/dev/shm").unwrap();
+    configure(&cluster, 3, &format!("same_disk = false\nfolder = '{}'", apart.path().display()));
+    cluster.ok(&check);
+    cluster.ok(&approve);
+    assert!(files_in(apart.path()).is_empty());
 }
