@@ -47,18 +47,19 @@ A witness keeps a *lineage* beside its note. Its *links* are the place where it 
 ## The proof
 
 Assume that only one process at a time runs with the validator's key, that no witness is put back, and that each word is true when it is taken up. Witnesses may be emptied, copied, damaged or out of reach.
-Disks may be put back, copied or lost at will, and a process may die between any two writes. Let L be the witness that was written before the last thing that left the validator.
+Disks may be put back, copied or lost at will, and a process may die between any two writes. Let L be the last witness that has taken over, so that it was written before the last thing that left the validator.
+[An independent review](attacking-the-witness-and-the-seal.md#verdicts-on-the-proofs) has checked this proof, and repaired two of its steps.
 
 **Claim.** From every place P with a lineage, the links lead to L, or to a place without a lineage, or to one that was declared gone.
 
 While nothing has left, there is no L and nothing to forget. The claim then survives each event:
 
 - *A lineage is lost.* A path through that place now ends at a place without a lineage.
-- *A witness is copied.* The copy links to its original, and has the original's links.
+- *A witness is copied.* The copy links to its original, and has the original's links. It takes no witness for gone, since that place may be in use again. A copy under the same name counts as put back.
 - *A word is given.* `--former` links to L. `--gone` names L, or L has been named before it. `--moved` copies the links of the newest disk, which include L. `--first` says that there is no L.
 - *Step 4a.* If W had a lineage, its new links include all that the old ones led to. If it had none, step 2 has shown that C is not empty, and that no path from C ends at W. Step 1 has shown that none ends at another place without a lineage.
   So the links from any member of C lead to L, and W now links to all of C. A path that ended at W goes on to L.
-- *Step 4b.* A path through P now goes on to W, which links to all of C, and so to everything that P linked to.
+- *Step 4b.* A path through P now goes on to W, which links to all of C, and so to everything that P linked to. If P is W under another name, this erases those links, so it is retired last, when all others have the stamp and lead to W.
 - *Step 4d.* Every path that reached the former L reaches W, since L was W or has been retired. W has the newest stamp and takes the place of L. If L was gone, the paths that ended there still do.
 - *A gone witness comes back, and is retired late.* That only adds a link.
 
@@ -100,7 +101,7 @@ and a process remembers that failure, so that its retries leave no more objects.
 
 **Another file system.** The check compared `st_dev`, which btrfs gives to each subvolume, and a snapshot of the device then gave 10 positions two receipts. It now follows the table of mounts, and the tree of block devices below it.
 In a container the folder under an overlay is hidden. The overlay still reports that file system's size, so an equal size counts as the same file system. That can refuse a sound witness, and never accepts a wrong one that the other checks refuse.
-ZFS and the warning about partitions and volumes were not tried. Two volumes of one device are not refused, because the manual has allowed them and they are usually snapshotted one by one.
+ZFS was not tried. Two partitions or volumes of one device at first only got a warning, and [are now refused](attacking-the-witness-and-the-seal.md).
 
 ## What it costs
 

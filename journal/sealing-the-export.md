@@ -30,7 +30,7 @@ The exporter writes only under an intact seal, and only `tidelog export-tables` 
 | Let the exporter's own `COPY` clear the seal, and seal again. | The guard for rows would then run PL/pgSQL once for every row. A `WHEN` clause is all that runs now. |
 | Only a guard for statements. | Logical replication does not fire it, and a new partition does not inherit it. |
 | Only a guard for rows. | It misses an empty dump that is loaded into a truncated table. |
-| Break the seal at every new partition. | Partitions are made every day by a job. A new one is accepted if it has inherited the guard and has a size of 0, which takes no right to read it. |
+| Break the seal at every new partition. | Partitions are made every day by a job. A new one is accepted if it has inherited the guard and has a size of 0, which takes no right to read it. It then [gets the other guard too](attacking-the-witness-and-the-seal.md). |
 | A command `migrate` that takes the position as it is. | An old release's tables may come from a dump, and have no guard that would tell. It would be a guess again. |
 | Let `adopt` move the position of sealed tables. | The same command from the shell's history would have deleted rows booked again. |
 | A primary key and `ON CONFLICT DO NOTHING`. | Rows that their owner has deleted would return. |
@@ -43,13 +43,14 @@ It deleted the looks at `pg_stat_activity`, at primary keys and at `relhastrigge
 The exporter is right only if the operator's word is true. Take two histories in which an operator restores the exporter's two tables from a dump at slot 10, whose rows had all been deleted.
 In the first, the books are in another system, which has booked up to slot 20. In the second, that system has been restored to slot 10 too. The database and the log are the same in both, byte for byte, and they are all that the exporter can read.
 Going on from 10 books twice in the first, and going on from any later slot leaves a gap in the second. So no rule that reads only those two is right in both. It needs an input that tells them apart, and it cannot check that input, or it would not have needed it.
+[An independent review](attacking-the-witness-and-the-seal.md#verdicts-on-the-proofs) has checked this argument.
 
 The same pair of histories covers the other parts of the assumption in [guarantees.md](../docs/guarantees.md#assumptions):
 
 | the word | the two histories that only it tells apart |
 | --- | --- |
 | This is a first export. | An empty database that is new, and one into which a dump is about to be loaded. |
-| The restore is whole. | Tables without a trigger `book`, and tables whose restore will add it in a minute. A dump of version 5 or later lists its triggers, so `adopt` does check those. |
+| The restore is whole. | Tables without a trigger `book`, and tables whose restore will add it in a minute. A dump of version 5 or later lists its triggers, so `adopt` does check those. In an earlier one it checks the primary keys. |
 | The books have not gone back alone. | Sealed tables beside books that are whole, and the same tables beside books that were restored. |
 
 ## Costs and limits
@@ -60,7 +61,7 @@ The guard for rows costs the server a `WHEN` clause for each row. A `COPY` of 50
 Those were five alternating runs of each on an overloaded machine, so they show only that the cost is not large.
 
 Two harmless things break the seal, and so cost a command: an `UPDATE` that moves a row between partitions, and a partition that is created in the moment between a write's check and its `COPY`, and gets rows from that.
-A restore of no rows that runs no statement, as from `pg_dump --inserts`, is the very same history as a `TRUNCATE`, and counts as one. So does an empty `COPY` into a partition that is younger than the seal.
+A restore of no rows that runs no statement, as from `pg_dump --inserts`, is the very same history as a `TRUNCATE`, and counts as one.
 An owner who sets `tidelog.writing` by hand, or rewrites the guards' function, is not seen. The guards are against mistakes.
 
 ## Tests
