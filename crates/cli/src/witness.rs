@@ -32,7 +32,8 @@ struct Word {
     /// Its witness was in this place, where its note is deleted or lost for good, and not just out of reach. Name any later witness first
     #[arg(long, value_name = "PLACE")]
     gone: Option<String>,
-    /// Only check that this release accepts the place of the witness. An earlier release may be running
+    /// Only check that this release accepts the place of the witness. An earlier release may be
+    /// running
     #[arg(long)]
     check: bool,
 }

@@ -131,8 +131,9 @@ impl Catalogue {
         Ok(transaction.query_typed_one(select, &[(&new, Type::OID_ARRAY)]).await?.try_get(0)?)
     }
 
-    /// Gives the new partitions the guard that they have not inherited. Returns whether any lacked it.
-    /// The `seal` must be [upheld](Self::upholds), and no longer is if one of them stays without.
+    /// Gives the new partitions the guard that they have not inherited. Returns whether any lacked
+    /// it. The `seal` must be [upheld](Self::upholds), and no longer is if one of them stays
+    /// without.
     pub async fn guard_new_partitions(
         &self,
         transaction: &Transaction<'_>,
@@ -199,7 +200,8 @@ pub async fn guard(transaction: &Transaction<'_>, names: &Names) -> Result<()> {
         "CREATE OR REPLACE FUNCTION {function} RETURNS trigger LANGUAGE plpgsql AS {body};"
     );
 
-    // An exporter calls this for new partitions, which it does not own. It says whether it has guarded any.
+    // An exporter calls this for new partitions, which it does not own. It says whether it has
+    // guarded any.
     let root = quote(transaction, &place_of(transaction, rows).await?.1).await?;
     // In a template of `format`, a percent sign of the schema's name must be doubled.
     let create = create_guard("%1$s", STATEMENT_GUARD, ANY_LOAD, &function.replace('%', "%%"));

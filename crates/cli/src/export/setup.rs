@@ -170,7 +170,8 @@ impl Adopt {
             found.next
         );
 
-        // With no list to go by, the keys tell: a restore that has left them out has left out the triggers.
+        // With no list to go by, the keys tell: a restore that has left them out has left out the
+        // triggers.
         ensure!(
             found.triggers.is_some()
                 || self.triggers_checked

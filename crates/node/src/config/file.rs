@@ -133,8 +133,8 @@ pub struct Archive {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Witness {
-    /// A folder on another device, which is not restored together with the data folder. Without it, the
-    /// witness is the archive's bucket, unless `same_disk` holds.
+    /// A folder on another device, which is not restored together with the data folder. Without it,
+    /// the witness is the archive's bucket, unless `same_disk` holds.
     pub folder: Option<PathBuf>,
     /// Whether the witness may share the data folder's file system. It is then the folder `witness` beside this
     /// file, unless another is named. By default that holds for a cluster on loopback.

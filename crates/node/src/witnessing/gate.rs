@@ -91,8 +91,9 @@ impl Gate {
         self.witness.write_lineage(&lineage)
     }
 
-    /// Fails if the journal of `store` names this witness, and that has neither a note nor a lineage.
-    /// Its files may be on a volume that is not mounted, or on the machine that the disk has come from.
+    /// Fails if the journal of `store` names this witness, and that has neither a note nor a
+    /// lineage. Its files may be on a volume that is not mounted, or on the machine that the disk
+    /// has come from.
     pub(super) fn require_not_emptied(&mut self, store: &Store) -> io::Result<()> {
         let is_emptied = store.witnessed().is_some_and(|it| it.site == self.site())
             && self.witness.read::<WitnessStamp>()?.is_empty()

@@ -237,8 +237,9 @@ impl Succession {
         Ok(self.lineage.gone)
     }
 
-    /// Takes the former witnesses. Those that show the lineage which was just stored come last. They
-    /// are the present one under another name, so retiring them erases its links to the others.
+    /// Takes the former witnesses. Those that show the lineage which was just stored come last.
+    /// They are the present one under another name, so retiring them erases its links to the
+    /// others.
     fn in_order_of_retirement(&mut self) -> io::Result<Vec<Witness>> {
         let (mut others, mut namesakes) = (Vec::new(), Vec::new());
         let links = |lineage: &Option<Lineage>| lineage.clone().map(|it| (it.site, it.former));

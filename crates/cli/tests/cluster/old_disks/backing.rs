@@ -1,4 +1,5 @@
-//! A witness is refused if one file system or device holds it and the data, however that is disguised (rule X18).
+//! A witness is refused if one file system or device holds it and the data, however that is
+//! disguised (rule X18).
 
 use std::fs;
 use std::path::PathBuf;
@@ -142,8 +143,8 @@ fn two_partitions_of_one_device_are_not_apart() {
     machine.reason = "is on a partition or volume of the data folder's device";
     machine.mount("-t tmpfs tmpfs", "apart");
     machine.mounts.extend(["part1", "part2"].map(|it| machine.cluster.path(it)));
-    // With its image deleted, nothing shows under the device, as with a real one. It is detached once
-    // it is no longer mounted.
+    // With its image deleted, nothing shows under the device, as with a real one. It is detached
+    // once it is no longer mounted.
     machine.shell(
         "truncate -s 256M image; device=$(losetup --find --show --partscan image); rm image
          trap 'losetup --detach $device' EXIT
