@@ -1,6 +1,6 @@
 //! Holding each page of a read by topic until its signers have attested to it (rules U5 and X15).
 //!
-//! [`Payee`](tidelog_core::Payee) decides. This gets it the attestations and batches that it asks for, and says why a read waits.
+//! [`Payee`] decides. This gets it the attestations and batches that it asks for, and says why a read waits.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
