@@ -27,6 +27,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [agreed-time](agreed-time.md) | Each lane names its minute in an empty batch, and a block has their median. Leaves repeat it, so a statement is a read by topic with one slot on either side. |
 | [cutting-over](cutting-over.md) | A new node waits before it opens its stores, `charter wait` keeps the proof, and `dev` signs its own handover. A consortium could not. |
 | [the-clock-rules](the-clock-rules.md) | Voters wait for a timestamp, and refuse a leader's old one. A leap is believed only on the word of f + 1 peers or the operator, and a lane ticks only once a quorum is ready. |
+| [attacking-the-clock-rules](attacking-the-clock-rules.md) | An independent review got no wrong time or verdict. But one liar's empty blocks made periods unprovable for good. No rule bears more than f wrong clocks. |
 | [formats-of-protocol-5](formats-of-protocol-5.md) | One change of formats serves time, deadlines, parking, sealing and a floor. What only validators need stays under `tips_root`. |
 | [deadlines-in-unchecked-blocks](deadlines-in-unchecked-blocks.md) | A payment whose deadline an unchecked block cannot judge means nothing there, and is signed again. |
 | [signing-again-and-cancelling](signing-again-and-cancelling.md) | One move to the back of the queue signs such a payment again, and puts a cancellation in the place of a pending payment. |

@@ -43,9 +43,9 @@ the silent signer may be the only honest one. The maker can leave it out of `--s
 while nothing contradicts them, the reader looks at each transaction outside its topic with probability at most p. Then a payer and `agree` signers can hide a payment from it with probability at least 1 − p, less a negligible amount.
 
 **The model.** The reader may fetch any block, header, ack, attestation and topic proof, and any pages of a batch with their proofs. Hashes are random oracles. A transaction counts as looked at
-once the reader has fetched a page, a chunk or a fingerprint whose bytes would differ in the two histories below other than through a hash.
+once the reader has fetched any of its bytes: in a page, in a chunk that is coded from its page, or in the proof of another topic. Fingerprints are free, and do not count.
 
-**Proof.** The payer makes a batch B that has no payment of the reader's topic t. One of its transactions, x, pays a topic u of the same length, and has 256 random bits in its data.
+**Proof.** The payer makes a batch B that has no payment of the reader's topic t. One of its transactions, x, pays a topic u of the same length, and has random data in the same page as that topic: as many bits as a fingerprint, and 256 more.
 Let B′ be B with x replaced by x′, which pays t and has other random bits. Consider two histories.
 
 1. The payer is honest. It signs B with the topics root of B. `agree` honest signers attest to the block, and the other signers are slow.
@@ -54,7 +54,7 @@ Let B′ be B with x replaced by x′, which pays t and has other random bits. C
 Both batches are correctly coded, so every validator's chunk passes its check (L3), and both are ordered and marked. No validator has the batch, so none compares it with its topics root.
 
 In both histories the reader is shown the same topic proof, under the same signed topics root, which says that the slot lists nothing under t. All else that it is shown is either equal in both,
-or is a hash that depends on x or x′, or is a signature on such a hash, or is a part of the batch that it looks at. It cannot guess 256 bits, so it never asks the oracle for x or x′ unless it has looked at that transaction.
+or is a hash that depends on x or x′, or is a signature on such a hash, or is computed from the fingerprint of that page, which the random bits make uniform (P3), or is a part of the batch that it looks at. It cannot guess the other 256 bits, so it never asks the oracle for x or x′ unless it has looked at that transaction.
 Until it does so, its view has the same distribution in both histories, but for a negligible amount.
 
 In the first history the reader must take the slot, since slow signers cannot be told from dead ones. It does so without looking at x with probability at least 1 − p. So with that probability it does the same in the second history, where it misses x′. ∎
@@ -71,3 +71,5 @@ G14 therefore assumes that no payer lies together with `agree` signers while the
 | f + 1 validators download each batch. | That is a cluster without `agree`, which has no such assumption. Their links cannot carry the loads for which mirrors exist. |
 | A batch with a false root becomes void afterwards. | Its receipts, which are final, would become false. |
 | The payer proves its topics root with a succinct argument. | It would have to prove SHA-256 and the erasure code over each batch before sending it. We have not measured that, and expect it to take far longer than a save. |
+
+**The check.** A reviewer who had not written this page [found two gaps in the first model](attacking-the-clock-rules.md#the-payer-that-lies-with-mirrors), which are closed above, and found that the claim then holds.

@@ -31,7 +31,7 @@ and a block whose batches are all void can have a later time than its parent. We
 - A statement needs a slot at or after its end. It would have waited for the next tick.
 - If such a block had the log's first time, a read and a statement would have put the slots without a time in different periods.
 
-So the log reaches a time with a slot, and not with a block (T8). The proof has the blocks of two neighbouring slots, and the empty ones between them.
+So the log reaches a time with a slot, and not with a block (T8). The proof has the blocks of two neighbouring slots. It first had the empty ones between them too, [which one liar could make too many](attacking-the-clock-rules.md).
 
 ## Accounts and deadlines in text
 

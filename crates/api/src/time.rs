@@ -42,10 +42,10 @@ impl TryFrom<Timing> for core::Timing {
 }
 
 impl From<TimeProof> for FoundTime {
-    fn from(TimeProof { parent, empty, block, acks }: TimeProof) -> Self {
+    fn from(TimeProof { parent, parent_acks, block, acks }: TimeProof) -> Self {
         let [parent, block] = [parent, block].map(|it| Some((&it).into()));
-        let empty = empty.iter().map(Into::into).collect();
-        Self { parent, empty, block, acks: write_acks(&acks), barrier: None }
+        let [parent_acks, acks] = [parent_acks, acks].map(|it| write_acks(&it));
+        Self { parent, parent_acks, block, acks, barrier: None }
     }
 }
 
@@ -55,7 +55,7 @@ impl TryFrom<FoundTime> for TimeProof {
     fn try_from(found: FoundTime) -> Result<Self, Malformed> {
         Ok(Self {
             parent: present(found.parent, "block")?.try_into()?,
-            empty: found.empty.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?,
+            parent_acks: read_acks(found.parent_acks)?,
             block: present(found.block, "block")?.try_into()?,
             acks: read_acks(found.acks)?,
         })

@@ -91,9 +91,10 @@ impl Clocks {
 pub struct TimeProof {
     /// The block of the slot before. If there is none, it is any earlier block of an earlier time.
     pub parent: Block,
-    /// The blocks between the two, which have no slot. Their times are those of no entry.
+    /// f + 1 order acks on `parent`, if that has slots and `block` is not its child. The blocks
+    /// between the two have no slot, and a liar can make any number of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub empty: Vec<Block>,
+    pub parent_acks: Vec<Ack>,
     /// The block of that first slot.
     pub block: Block,
     /// f + 1 order acks on `block`.
@@ -103,14 +104,24 @@ pub struct TimeProof {
 impl TimeProof {
     /// Checks that the first slot of its block is the first with `time` or a later one.
     pub fn verify(&self, verifier: &dyn Verifier, time: Timestamp) -> Result<(), ProofError> {
-        let Self { parent, empty, block, acks } = self;
+        let Self { parent, parent_acks, block, acks } = self;
         let are_neighbours = (parent.slot_count > 0 || parent.first_slot == Slot(0))
             && parent.end_slot() == block.first_slot
             && block.slot_count > 0;
         if !are_neighbours || parent.time() >= Some(time) || block.time() < Some(time) {
             return Err(ProofError::Elsewhere);
         }
-        let chain = [&[*parent], &empty[..], &[*block]].concat();
-        verify_acks(verifier, &Block::last_of_chain(&chain)?.statement(), acks)
+        if self.needs_parent_acks() {
+            if parent_acks.is_empty() {
+                return Err(ProofError::BrokenChain);
+            }
+            verify_acks(verifier, &parent.statement(), parent_acks)?;
+        }
+        verify_acks(verifier, &block.statement(), acks)
+    }
+
+    /// Whether there is a slot before its block, whose time the acks on that block do not prove.
+    pub fn needs_parent_acks(&self) -> bool {
+        self.parent.slot_count > 0 && self.parent.hash() != self.block.parent
     }
 }

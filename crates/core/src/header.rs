@@ -40,7 +40,7 @@ pub enum HeaderPart {
     Payer(PayerPart),
     /// The batch is empty, and proposes the charter with this hash (rule H3).
     Charter(Digest),
-    /// Its owner made the batch from plain transactions, at this time by its clock (rule T1).
+    /// Its owner made the batch from plain transactions, or as a barrier, at this time by its clock (rule T1).
     Plain(Timestamp),
     /// The batch is empty, and names a beat (rule T5).
     Tick {

@@ -74,7 +74,7 @@ pub(crate) struct Clock {
     reading: Option<(ClockReading, Duration)>,
     count: Option<Anchor>,
     /// What each peer has last named, and how old that was at most when it came.
-    named: BTreeMap<ValidatorId, (Anchor, Option<Duration>)>,
+    named: BTreeMap<ValidatorId, (Anchor, Duration)>,
     uptime: Duration,
     wall: Timestamp,
     is_seconded: bool,
@@ -89,7 +89,8 @@ impl Clock {
     }
 
     /// Takes what a `peer` says its clock shows, in an answer that took this `round_trip`. A peer
-    /// names nothing while it is in doubt.
+    /// names nothing while it is in doubt. An answer to no recent ping may be of any age, so its
+    /// time says nothing.
     pub fn on_named(
         &mut self,
         peer: ValidatorId,
@@ -97,10 +98,11 @@ impl Clock {
         round_trip: Option<Duration>,
     ) {
         let uptime = self.uptime;
-        match time {
-            Some(time) => self.named.insert(peer, (Anchor { time, uptime }, round_trip)),
-            None => self.named.remove(&peer),
-        };
+        match (time, round_trip.filter(|it| *it <= RECENT)) {
+            (Some(time), Some(age)) => _ = self.named.insert(peer, (Anchor { time, uptime }, age)),
+            (Some(_), None) => {}
+            (None, _) => _ = self.named.remove(&peer),
+        }
     }
 
     /// The seats may have other holders from now on.
@@ -143,7 +145,7 @@ impl Clock {
     }
 
     /// What the peers' clocks show at least, going by their recent answers, with the round trips.
-    fn peers(&self) -> impl Iterator<Item = (Timestamp, Option<Duration>)> {
+    fn peers(&self) -> impl Iterator<Item = (Timestamp, Duration)> {
         let recent = self.named.values().filter(|(it, _)| self.uptime <= it.uptime + RECENT);
         recent.map(|(it, round_trip)| (it.at(self.uptime), *round_trip))
     }
@@ -160,7 +162,7 @@ impl Clock {
             gaps.sort_unstable();
             gaps.into_iter().nth_back(env.thresholds.f).map_or(0, |it| it.as_millis() as i64)
         };
-        let latest = self.peers().filter_map(|(named, round_trip)| Some(named.plus(round_trip?)));
+        let latest = self.peers().map(|(named, round_trip)| named.plus(round_trip));
         by_f_plus_1(&mut latest.map(|it| self.wall.since(it)))
             - by_f_plus_1(&mut self.peers().map(|(named, _)| named.since(self.wall)))
     }

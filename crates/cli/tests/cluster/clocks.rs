@@ -4,8 +4,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidelog_client::{Error, PeriodError, Reached};
-use tidelog_core::Timestamp;
+use tidelog_core::{BlockNumber, Timestamp, ValidatorId, View};
 use tidelog_node::Hooks;
+use tidelog_protocol::wire::{AgreementMessage, Message, ViewMessage};
 use tidelog_protocol::{ClockReading, Input, Ordering, Step, Summary};
 use tokio::sync::oneshot;
 
@@ -22,27 +23,45 @@ pub fn timestamp_at(time: &str) -> Timestamp {
     at(time).parse().unwrap()
 }
 
+/// A liar's messages about every instance up to the `last`, each of which makes the leader propose.
+#[derive(Default)]
+struct Flood {
+    last: BlockNumber,
+    /// The newest block of any validator.
+    head: BlockNumber,
+}
+
 /// Four validators whose clocks stand still. They show 09:00 at first.
 pub struct Clocked {
     shown: Arc<Mutex<Timestamp>>,
+    flood: Arc<Mutex<Flood>>,
     _validators: [oneshot::Sender<()>; 4],
 }
 
 impl Clocked {
     pub fn start(cluster: &Cluster) -> Self {
         let shown = Arc::new(Mutex::new(timestamp_at("09:00")));
+        let flood = Arc::<Mutex<Flood>>::default();
         let _validators = [0, 1, 2, 3].map(|node| {
-            let shown = shown.clone();
-            let wrap =
-                move |orderer, _: &_| Box::new(OnClock { orderer, shown: shown.clone() }) as _;
+            let (shown, flood) = (shown.clone(), flood.clone());
+            let wrap = move |orderer, _: &_| {
+                Box::new(OnClock { orderer, shown: shown.clone(), flood: flood.clone() }) as _
+            };
             run_hooked(cluster, node, Hooks { ordering: Some(Box::new(wrap)), ..Hooks::default() })
         });
         (0..4).for_each(|node| cluster.until_ready(node));
-        Self { shown, _validators }
+        Self { shown, flood, _validators }
     }
 
     pub fn set(&self, time: Timestamp) {
         *self.shown.lock().unwrap() = time;
+    }
+
+    /// Has a liar provoke `count` blocks, which have no slots unless a tick comes meanwhile.
+    pub fn flood(&self, count: u64) {
+        let last = self.flood.lock().unwrap().head.plus(count);
+        self.flood.lock().unwrap().last = last;
+        until("the blocks are ordered", || self.flood.lock().unwrap().head >= last);
     }
 
     /// Sets all clocks, and waits until the log has that time. The barriers of those questions wake the validators.
@@ -66,6 +85,7 @@ impl Clocked {
 struct OnClock {
     orderer: Box<dyn Ordering>,
     shown: Arc<Mutex<Timestamp>>,
+    flood: Arc<Mutex<Flood>>,
 }
 
 impl Ordering for OnClock {
@@ -78,6 +98,19 @@ impl Ordering for OnClock {
     }
 
     fn poll(&mut self, now: Duration) -> Step {
+        let head = self.orderer.summary().block;
+        let mut flood = self.flood.lock().unwrap();
+        flood.head = flood.head.max(head);
+        if head < flood.last {
+            let body = ViewMessage::WantCut(Default::default());
+            let instance = head.plus(3).min(flood.last);
+            let message = Message::from(AgreementMessage { instance, view: View(0), body });
+            // Whoever leads must hear it from somebody else.
+            for from in [2, 3].map(ValidatorId) {
+                self.orderer.handle(now, Input::Message { from, message: message.clone() });
+            }
+        }
+        drop(flood);
         self.orderer.poll(now)
     }
 

@@ -4,7 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use serde_json::Value;
-use tidelog_core::{Minute, Protocol, Timestamp};
+use tidelog_ceremony::charter::Proposal;
+use tidelog_client::{Client, Reached};
+use tidelog_core::{Charter, Minute, Protocol, Terms, Timestamp};
 use tidelog_gateway::api::ReadRequest;
 
 use crate::clocks::{Clocked, at, timestamp_at};
@@ -261,6 +263,41 @@ fn a_statement_has_exact_bounds_and_waits_for_no_minute_to_end() {
         fs::write(cluster.path("statement"), text).unwrap();
         assert_eq!(printed(&cluster, &VERIFY), expected);
         assert_eq!(printed(&cluster, &[&["read"], &selection[..]].concat()), expected);
+    }
+}
+
+#[test]
+fn no_run_of_empty_blocks_keeps_a_period_from_being_proven() {
+    let cluster = Cluster::created(4);
+    let clocks = Clocked::start(&cluster);
+    let mut acme = Writer::new(&cluster, 0);
+    acme.extend(&[payment("before", "bob", "10")]);
+    clocks.set(timestamp_at("09:01"));
+    clocks.flood(400);
+    acme.extend(&[payment("after", "bob", "10")]);
+    clocks.reach(&cluster, "09:02");
+    assert_eq!(printed(&cluster, &["read", "--until", &at("09:01")]), ["before 09:00"]);
+    statement(&cluster, "09:01", "09:02");
+    assert_eq!(printed(&cluster, &["verify", "statement"]), ["after 09:01"]);
+}
+
+#[test]
+fn without_leader_views_a_period_that_is_over_waits_for_no_tick() {
+    let cluster = Cluster::created(4);
+    let clocks = Clocked::start(&cluster);
+    let founded = crate::gateway::harness::cluster_file(&cluster);
+    let present = founded.charter().clone();
+    let next = Charter::new(Terms { leader_views: 0, ..present.draft_next() }).unwrap();
+    let draft = Proposal { cluster: founded.clone(), present, next }.text();
+    fs::write(cluster.path("next.charter"), draft).unwrap();
+    for seat in 0..4 {
+        cluster.charter(&["approve", "next.charter", "--config", &cluster.config(seat)]);
+    }
+    assert!(cluster.submit_charter().0.wait().unwrap().success());
+    for time in ["09:01", "09:02", "09:03"].map(timestamp_at) {
+        clocks.set(time);
+        let find = async { Client::of(founded.clone(), Default::default())?.find_time(time).await };
+        assert!(matches!(block_on(find).unwrap(), Reached::At(_)));
     }
 }
 

@@ -134,7 +134,7 @@ impl SignedLog {
     pub fn time_proof(&self, time: Timestamp) -> TimeProof {
         let at = self.blocks.partition_point(|it| it.block.time() < Some(time));
         let (parent, block) = (self.blocks[at - 1].block, self.blocks[at].block);
-        TimeProof { parent, empty: Vec::new(), block, acks: acks(block.statement()) }
+        TimeProof { parent, parent_acks: Vec::new(), block, acks: acks(block.statement()) }
     }
 
     pub fn ordered_batch(&self, slot: usize) -> api::OrderedBatch {

@@ -39,13 +39,17 @@ impl Log {
     }
 
     fn proof(&self, parent: usize, block: usize) -> TimeProof {
-        let empty = self.blocks[parent + 1..block].iter().map(|it| it.block).collect();
+        let is_child = parent + 1 == block;
         let (parent, block) = (self.blocks[parent].block, self.blocks[block].block);
+        let parent_acks = if is_child { Vec::new() } else { self.acks(&parent) };
+        TimeProof { parent, parent_acks, block, acks: self.acks(&block) }
+    }
+
+    fn acks(&self, block: &Block) -> Vec<Ack> {
         let sign =
             |id| Signature(key(id).sign(&self.committee.message(&block.statement())).to_bytes());
-        let acks =
-            [1, 2].map(|id| Ack { signer: ValidatorId(id.into()), signature: sign(id), epoch: 0 });
-        TimeProof { parent, empty, block, acks: acks.into() }
+        let ack = |id: u8| Ack { signer: ValidatorId(id.into()), signature: sign(id), epoch: 0 };
+        [1, 2].map(ack).into()
     }
 
     async fn find(&self, millis: u64, answer: impl Into<FoundTime>) -> Result<Reached, Error> {
@@ -110,4 +114,14 @@ async fn a_time_is_reached_to_the_millisecond_and_a_block_without_slots_reaches_
     }
     assert_false(log.find(30, log.proof(2, 3)).await, "another position");
     assert_false(log.find(40, log.proof(3, 4)).await, "another position");
+}
+
+#[tokio::test]
+async fn a_source_cannot_date_the_slot_before_empty_blocks_back() {
+    let log = Log::new();
+    let mut dated_back = log.proof(2, 4);
+    dated_back.parent.timing.as_mut().unwrap().time = at(10);
+    assert_false(log.find(15, dated_back.clone()).await, "ack");
+    dated_back.parent_acks.clear();
+    assert_false(log.find(15, dated_back).await, "chain");
 }

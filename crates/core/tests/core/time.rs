@@ -48,7 +48,7 @@ fn only_the_first_block_of_a_time_has_a_proof_of_that() {
             .iter()
             .flat_map(|parent| log.blocks.iter().map(|it| (parent.block, it.block)));
         let proofs = pairs.map(|(parent, block)| TimeProof {
-            empty: Vec::new(),
+            parent_acks: log.acks(parent.statement()),
             parent,
             block,
             acks: log.acks(block.statement()),

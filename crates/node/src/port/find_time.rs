@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tidelog_api::{FoundTime, TimeRequest};
-use tidelog_core::{Block, BlockNumber, Slot, TimeProof, Timestamp};
+use tidelog_core::{BlockNumber, Slot, TimeProof, Timestamp};
 use tidelog_store::Store;
 use tokio::time::timeout;
 
@@ -15,8 +15,6 @@ use super::shared::Services;
 use super::storage::off_runtime;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// The most blocks without a slot in one proof. Hardly ever do two follow each other.
-const MOST_EMPTY: usize = 128;
 
 pub async fn find_time(
     services: &Services,
@@ -50,10 +48,13 @@ async fn prove(
     };
     let late =
         |_| Rejection::Unavailable(format!("too few validators answer this one to prove {time}"));
-    let acks = timeout(TIMEOUT, services.order.acks.on(&proof.block, newest, permit))
-        .await
-        .map_err(late)??;
-    Ok(Some(TimeProof { acks, ..proof }))
+    let acks_on = |block| services.order.acks.on(block, newest, permit);
+    let on_parent = async {
+        if proof.needs_parent_acks() { acks_on(&proof.parent).await } else { Ok(Vec::new()) }
+    };
+    let both = async { tokio::try_join!(on_parent, acks_on(&proof.block)) };
+    let (parent_acks, acks) = timeout(TIMEOUT, both).await.map_err(late)??;
+    Ok(Some(TimeProof { parent_acks, acks, ..proof }))
 }
 
 /// The proof without its acks, and the number of the newest block. The outer `None` says that a
@@ -63,20 +64,18 @@ fn search(store: &Store, time: Timestamp) -> Option<Option<(TimeProof, BlockNumb
     let Some(newest) = newest.map(|it| it.block).filter(|it| it.time() >= Some(time)) else {
         return Some(None);
     };
-    let get = |number: BlockNumber| Some(blocks.get(number).ok()??.block);
-    let is_empty = |block: &Block| block.slot_count == 0;
-    let ([mut parent, mut block], mut empty) = (blocks.around(time).ok()??, Vec::new());
-    while is_empty(&parent) && parent.first_slot > Slot(0) && empty.len() <= MOST_EMPTY {
-        empty.insert(0, parent);
-        parent = get(BlockNumber(parent.number.0 - 1))?;
+    let [mut parent, mut block] = blocks.around(time).ok()??;
+    let first = block.first_slot;
+    if first >= newest.end_slot() {
+        return Some(None);
     }
-    while is_empty(&block) && empty.len() <= MOST_EMPTY {
-        if block.number == newest.number {
-            return Some(None);
-        }
-        empty.push(block);
-        block = get(block.number.next())?;
+    let holding = |slot| Some(blocks.containing(slot).ok()??.block);
+    if parent.slot_count == 0 && first > Slot(0) {
+        parent = holding(first.minus(1))?;
     }
-    let is_short = empty.len() <= MOST_EMPTY;
-    is_short.then_some(Some((TimeProof { parent, empty, block, acks: Vec::new() }, newest.number)))
+    if block.slot_count == 0 {
+        block = holding(first)?;
+    }
+    let (parent_acks, acks) = Default::default();
+    Some(Some((TimeProof { parent, parent_acks, block, acks }, newest.number)))
 }

@@ -17,7 +17,7 @@ use rand::RngExt;
 use tidelog_core::{
     Batch, BatchId, Beat, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock,
     Generation, Header, HeaderPart, Lease, Pages, Quota, Slot, Thresholds, Timestamp, Tip,
-    ValidatorId,
+    ValidatorId, View,
 };
 
 use super::carried::{CarriedQueue, can_get_votes};
@@ -104,15 +104,22 @@ impl Sealed {
     }
 }
 
-/// The header of an owner's own `batch`. An empty one needs no `timestamp` (rule T1).
+/// The header of an owner's own `batch` (rule T1).
 fn plain_header(
     parent: &Tip,
     (batch, encoding): (&Batch, &Encoding),
     nonce: Digest,
     timestamp: Option<Timestamp>,
 ) -> Header {
-    let part = timestamp.filter(|_| batch.count() > 0).map(HeaderPart::Plain);
+    let part = timestamp.map(HeaderPart::Plain);
     Header { part, ..Header::after(parent, batch, encoding.commitment(), nonce) }
+}
+
+/// The timestamp of an empty batch that is to bring the time. Voters would wait for that of a fast
+/// clock, and so would all that follows in the lane.
+fn optional_timestamp(cx: &Context) -> Option<Timestamp> {
+    let is_fast = cx.clock.ahead_ms(&cx.env) > (MOST_AHEAD / 2).as_millis() as i64;
+    cx.clock.believed().filter(|_| !is_fast)
 }
 
 /// What the owner did with a turn.
@@ -496,6 +503,7 @@ impl Owner {
                 return Some(Launch::Dropped);
             }
             let encoding = Encoding::of(cx.thresholds(), batch.bytes());
+            let timestamp = timestamp.filter(|_| batch.count() > 0);
             let header = plain_header(&parent, (&batch, &encoding), nonce, timestamp);
             self.seal(
                 cx,
@@ -519,6 +527,12 @@ impl Owner {
         let Contents { batch, tickets, barrier } = contents;
         let nonce = barrier.map_or_else(|| Digest(cx.env.rng.random()), |it| it.nonce);
         let encoding = Encoding::of(cx.thresholds(), batch.bytes());
+        // A barrier's block must bring the time, which is otherwise the leader's job (rule T8).
+        let brings_time = barrier.is_some() && !cx.rules().has_leader(View(0));
+        let timestamp = match batch.count() {
+            0 => optional_timestamp(cx).filter(|_| brings_time),
+            _ => timestamp,
+        };
         let header = plain_header(&parent, (&batch, &encoding), nonce, timestamp);
         if header.length > 0 {
             cx.write(Write::OwnBatch(header, batch.bytes().clone()));
@@ -590,9 +604,7 @@ impl Owner {
 
     /// Seals a tick that names `beat`, if the quota allows it (rule T5).
     pub fn seal_tick(&mut self, cx: &mut Context, head: &FullBlock, beat: Beat) -> Option<Header> {
-        // Voters would wait for a fast clock's timestamp, and so would all that follows the tick.
-        let is_fast = cx.clock.ahead_ms(&cx.env) > (MOST_AHEAD / 2).as_millis() as i64;
-        let timestamp = cx.clock.believed().filter(|_| !is_fast).unwrap_or(Timestamp::NONE);
+        let timestamp = optional_timestamp(cx).unwrap_or(Timestamp::NONE);
         self.seal_part(cx, head, HeaderPart::Tick { beat, timestamp })
     }
 

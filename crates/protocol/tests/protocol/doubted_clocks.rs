@@ -41,7 +41,14 @@ fn doubts(solo: &Solo) -> bool {
 }
 
 fn name(solo: &mut Solo, peers: &[u16], time: Timestamp) {
-    solo.report_clocks(peers, ClockReport { time: Some(time), ..Default::default() });
+    let nonce = crate::leaders::next_ping(solo);
+    answer(solo, peers, nonce, time);
+}
+
+fn answer(solo: &mut Solo, peers: &[u16], nonce: u64, time: Timestamp) {
+    let clock = ClockReport { time: Some(time), ..Default::default() };
+    peers.iter().for_each(|id| solo.send(*id, LinkMessage::Pong { nonce, clock }));
+    solo.wait(Duration::ZERO);
 }
 
 #[test]
@@ -108,11 +115,21 @@ fn it_believes_a_clock_that_f_plus_one_peers_have_recently_named() {
     name(&mut solo, &[2], noon().plus(HOUR + 2 * MINUTE));
     assert!(doubts(&solo));
     solo.wait(MINUTE);
-    let wall = solo.wall();
-    name(&mut solo, &[3], wall);
+    let (nonce, wall) = (crate::leaders::next_ping(&mut solo), solo.wall());
+    answer(&mut solo, &[3], nonce, wall);
     assert!(doubts(&solo), "what validator 1 has said is too old");
-    name(&mut solo, &[2], wall.plus(MINUTE));
+    answer(&mut solo, &[2], nonce, wall.plus(MINUTE));
     assert_eq!(solo.clock_report().time, Some(wall));
+}
+
+#[test]
+fn answers_that_were_long_on_their_way_do_not_vouch_for_a_clock_that_was_set_back() {
+    let mut solo = stepped_to(noon());
+    let nonce = crate::leaders::next_ping(&mut solo);
+    solo.wait(10 * MINUTE);
+    solo.set_clock(noon());
+    answer(&mut solo, &OTHERS, nonce, noon());
+    assert!(doubts(&solo));
 }
 
 #[test]
@@ -243,8 +260,10 @@ fn a_slow_answer_does_not_make_a_clock_look_fast() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_start_does_not_believe_a_clock_that_is_20_minutes_ahead() {
-    let offered = started_at(noon().plus(20 * MINUTE)).submit(1, &[b"plain"]).offered();
-    let is_ahead = offered.iter().any(|it| it.timestamp() > Some(noon().plus(MINUTE)));
-    assert!(!is_ahead, "known issue: an outage of 20 minutes looks the same");
+fn a_validator_whose_peers_all_name_a_time_20_minutes_earlier_accepts_no_plain_transaction() {
+    let mut solo = started_at(noon().plus(20 * MINUTE));
+    name(&mut solo, &OTHERS, noon());
+    assert!(solo.summary().clock_ahead_ms > 1_190_000);
+    let refusal = solo.submit(1, &[b"plain"]).refusal();
+    assert!(refusal.is_some(), "known issue: it waits 20 minutes for its votes");
 }

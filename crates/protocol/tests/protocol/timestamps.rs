@@ -7,7 +7,7 @@ use tidelog_core::{
     ValidatorId, codec,
 };
 use tidelog_protocol::wire::{Cut, Decision, Offer, Proposal, ViewMessage};
-use tidelog_protocol::{CarryNews, StreamId, VotingState};
+use tidelog_protocol::{CarryNews, Input, StreamId, Ticket, VotingState};
 
 use crate::carrying::{STREAM, hand, news, rules, signed_at};
 use crate::harness::*;
@@ -45,6 +45,17 @@ fn offer_of(header: &PayerHeader, transactions: &[&[u8]]) -> Offer {
 fn an_owner_puts_its_clock_on_a_plain_batch_and_nothing_on_its_opening() {
     let offered = Solo::new().submit(1, &[b"plain"]).offered();
     assert_eq!(Vec::from_iter(offered.iter().map(Header::timestamp)), [None, Some(noon())]);
+}
+
+/// Otherwise a liar that ticks first, with no timestamp, would stop the time of an idle log.
+#[test]
+fn a_barrier_brings_the_time_if_no_leader_does() {
+    for (rules, timestamp) in [(with_leaders(), None), (asynchronous(), Some(noon()))] {
+        let mut solo = Solo::with(rules);
+        solo.input(Input::Barrier { ticket: Ticket(1), nonce: Digest([7; 32]) });
+        let barrier = solo.wait(MOMENT).offered().pop().unwrap();
+        assert_eq!((barrier.nonce, barrier.timestamp()), (Digest([7; 32]), timestamp));
+    }
 }
 
 #[test]

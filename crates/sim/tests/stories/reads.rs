@@ -65,16 +65,18 @@ fn a_batch_that_a_rolled_back_validator_makes_again_is_no_barrier_either() {
 fn validators_that_never_catch_up_with_each_other_still_sign_the_same_checkpoints() {
     let mut cluster = Cluster::new(4);
     (0..4).for_each(|id| _ = cluster.slow_disk(id, MOMENT * (1 + u32::from(id))));
-    let (mut checkpoints, mut close_behind) = (BTreeSet::new(), 0);
+    let (mut checkpoints, mut is_close) = (BTreeSet::new(), Vec::new());
     for at in (0..4).cycle().take(1500) {
         checkpoints.insert(cluster.certified(0));
-        close_behind += usize::from(cluster.certified(0).plus(30) > cluster.retrieved(0));
+        is_close.push(cluster.certified(0).plus(30) > cluster.retrieved(0));
         cluster.submit_any(at, 100);
         cluster.ask_for_proofs(0, cluster.retrieved(0)).run_for(MOMENT / 5);
     }
     assert!(checkpoints.len() > 30, "fewer than one a second: {checkpoints:?}");
     // A slow sync leaves it further behind for a moment, so no single one can be judged.
+    let close_behind = is_close.iter().filter(|it| **it).count();
     assert!(close_behind > 1125, "it was within 30 slots at only {close_behind} of 1,500 moments");
+    assert!(is_close[1450..].contains(&true), "it has fallen behind for good");
 }
 
 #[test]
