@@ -1,7 +1,7 @@
 //! The end of day: reads by time, and statements (rules T8 and X20).
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::Value;
 use tidelog_ceremony::charter::Proposal;
@@ -283,8 +283,7 @@ fn no_run_of_empty_blocks_keeps_a_period_from_being_proven() {
 
 #[test]
 fn without_leader_views_a_period_that_is_over_waits_for_no_tick() {
-    let cluster = Cluster::created(4);
-    let clocks = Clocked::start(&cluster);
+    let cluster = Cluster::running(4);
     let founded = crate::gateway::harness::cluster_file(&cluster);
     let present = founded.charter().clone();
     let next = Charter::new(Terms { leader_views: 0, ..present.draft_next() }).unwrap();
@@ -294,8 +293,8 @@ fn without_leader_views_a_period_that_is_over_waits_for_no_tick() {
         cluster.charter(&["approve", "next.charter", "--config", &cluster.config(seat)]);
     }
     assert!(cluster.submit_charter().0.wait().unwrap().success());
-    for time in ["09:01", "09:02", "09:03"].map(timestamp_at) {
-        clocks.set(time);
+    for _ in 0..3 {
+        let time = Timestamp::at(UNIX_EPOCH.elapsed().unwrap());
         let find = async { Client::of(founded.clone(), Default::default())?.find_time(time).await };
         assert!(matches!(block_on(find).unwrap(), Reached::At(_)));
     }
