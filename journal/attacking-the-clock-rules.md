@@ -24,6 +24,9 @@ Only an answer to a ping that the validator still remembers counts now, and it r
 
 **The manual understated when operators are needed.** A validator has no count after any start, and after resuming from a failed write. So a restart of a second needs a confirmation too, if the log has stood still for 30 minutes and fewer than f + 1 peers have kept running. The manual now says so.
 
+**A founder that has no block yet believes any clock,** even if the log is old, and then counts among the f + 1 that end a doubt. Another check saw one confirmation beside such a founder move the time by 25 hours, where all clocks were that far ahead.
+That is within T4, and takes more than f wrong clocks, so only the manual has changed. To judge the clock again at the first block with a time would be worse: a liar's timestamp of 1970 in an unchecked first block would make all founders doubt.
+
 ## What held
 
 These were checked by reading.
@@ -42,6 +45,8 @@ On real processes, a folder of c7995528 with four validators and three mirrors w
 46 expired, each in a block after its deadline, and none of those reached a reader. Each other was read once, with a time between its sending and its deadline.
 For 18 periods, five readers gave exactly the entries of a whole read: `read`, `read --topic`, a gateway, and a statement in Rust and in Python. The bounds lay on an entry's millisecond and on the next, in the stall, in an old minute and in the idle log.
 Two of those periods were read beside a frozen mirror, which took 10 s for all five readers, and two beside a dead one, which took 1.1 s.
+
+With `faketime`, four validators that doubt on loopback took 28 payments while one clock was 40 s fast, 40 s late or 1.9 s late, two were an hour fast, or all were an hour fast or, for 5 s, an hour late. No time was before its payment was sent, or ahead of the true time by over 0.5 s, and no deadline was judged wrongly.
 
 Rust and Python gave the same verdict on 575 receipts and statements: the published ones of protocol 5, and copies with a field of time removed, added, null, of another type or out of range.
 
