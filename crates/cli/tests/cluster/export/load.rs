@@ -73,7 +73,8 @@ fn envelope(round: u32, index: u32) -> Bytes {
 }
 
 /// A log of an earlier release, in which a copy of a payment comes some slots after the original.
-pub fn unsigned_history() -> EarlierLog {
+/// The slot is that of its last original.
+pub fn unsigned_history() -> (EarlierLog, Slot) {
     let (mut log, mut earlier) = (EarlierLog::new(), Vec::new());
     let mut head = log.save(["first"]);
     for round in 0..UNSIGNED_ROUNDS {
@@ -84,7 +85,7 @@ pub fn unsigned_history() -> EarlierLog {
             log.save(earlier.swap_remove(rand::random_range(0..10)));
         }
     }
-    log
+    (log, head)
 }
 
 /// Unsigned payments that live long, and some that have expired.

@@ -105,13 +105,32 @@ fn assert_rows(postgres: &Postgres, table: &str, expected: &[String]) {
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_killed() {
-    let mut cluster = load::unsigned_history().running();
+    let (history, last_unsigned) = load::unsigned_history();
+    let (mut cluster, mut unsigned_kills) = (history.running(), 0);
+    // However fast the exporters are, this many kills fall on each side of the cut-over.
+    while unsigned_kills < KILLS {
+        unsigned_kills += export_under_kills(&mut cluster, last_unsigned, unsigned_kills, None);
+    }
+    let load = Load::start(&cluster);
+    export_under_kills(&mut cluster, last_unsigned, 0, Some(load));
+}
+
+const KILLS: usize = 40;
+
+/// Exports the whole log into a new server, and returns how many kills fell before the slot
+/// `last_unsigned` was exported. Under a `load`, it has [`KILLS`] more after that.
+fn export_under_kills(
+    cluster: &mut Cluster,
+    last_unsigned: Slot,
+    first_round: usize,
+    load: Option<Load>,
+) -> usize {
     let mut postgres = Postgres::created(cluster.spare_port());
     // So a crash also loses writes that were confirmed, as a failover to a standby does.
     postgres.configure("synchronous_commit = off\nwal_writer_delay = 10s");
     postgres.start();
-    create(&cluster, &postgres, &[]);
-    create(&cluster, &postgres, &["--table", "alice", "--topic", "alice", "--from", "20"]);
+    create(cluster, &postgres, &[]);
+    create(cluster, &postgres, &["--table", "alice", "--topic", "alice", "--from", "20"]);
     // These make most kills fall after the COPY, or into the commit.
     postgres.query(
         "CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.03); RETURN NULL; END';
@@ -125,21 +144,27 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
         ("tidelog", &["--node", "3"]),
         ("alice", &["--table", "alice", "--topic", "alice", "--from", "20", "--unsigned"]),
     ];
-    let mut exporters = roles.map(|(_, args)| Exporter::start(&cluster, &postgres, args));
-    let load = Load::start(&cluster);
-    for round in 0..80 {
+    let mut exporters = roles.map(|(_, args)| Exporter::start(cluster, &postgres, args));
+    let (is_loaded, mut unsigned_kills, mut signed_kills) = (load.is_some(), 0, 0);
+    for round in first_round.. {
         let victim = round % 4;
         let table = roles[victim % 3].0;
-        exporters[victim % 3].until_beyond(
-            &postgres,
-            table,
-            postgres.next_slot(table).unwrap_or(0),
-        );
+        let is_past = |it: &Postgres| it.next_slot(table).is_some_and(|at| at > last_unsigned.0);
+        if signed_kills == KILLS || (!is_loaded && is_past(&postgres)) {
+            break;
+        }
+        let next = postgres.next_slot(table).unwrap_or(0);
+        let slot = if is_loaded { next } else { next.min(last_unsigned.0) };
+        exporters[victim % 3].until_beyond(&postgres, table, slot);
         std::thread::sleep(Duration::from_millis(rand::random_range(0..200)));
+        match is_past(&postgres) {
+            true => signed_kills += 1,
+            false => unsigned_kills += 1,
+        }
         if let Some(exporter) = exporters.get_mut(victim) {
             exporter.assert_running();
             exporter.process.signal(Signal::KILL);
-            *exporter = Exporter::start(&cluster, &postgres, roles[victim].1);
+            *exporter = Exporter::start(cluster, &postgres, roles[victim].1);
         } else {
             postgres.kill();
             postgres.start();
@@ -151,21 +176,22 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
             cluster.start(node);
         }
     }
-    load.finish();
+    load.into_iter().for_each(Load::finish);
 
-    let (all, alice) = (expected(&cluster, 0, None), expected(&cluster, 20, Some("alice")));
+    let (all, alice) = (expected(cluster, 0, None), expected(cluster, 20, Some("alice")));
     println!(
-        "{} rows, without {} copies and {} late payments",
+        "{unsigned_kills} unsigned kills; {} rows, without {} copies and {} late payments",
         all.rows.len(),
         all.copies,
         all.late
     );
-    assert!(alice.copies > 0 && alice.late > 0 && alice.stale > 0);
+    assert!(alice.copies > 0 && alice.late > 0 && (alice.stale > 0 || !is_loaded));
     for (exporter, table, expected) in [(0, "tidelog", all), (2, "alice", alice)] {
         exporters[exporter].until_beyond(&postgres, table, expected.next - 1);
         assert_rows(&postgres, table, &expected.rows);
     }
     exporters.iter_mut().for_each(Exporter::assert_running);
+    unsigned_kills
 }
 
 #[test]
