@@ -50,5 +50,5 @@ Both tests now have that case.
 
 ## What remains
 
-- A batch from before protocol 5 has no beat, so a folder's own running time stands in. For one retention after the cut-over, a clock that races there can still age such a key, and an empty folder must hold the whole chain.
+- A batch from before protocol 5 has no beat, so for one retention after the cut-over an empty folder must hold the whole chain. [A later review](attacking-keys-and-deadlines.md) took the gateway's own clock out of such a batch's age, and let `--keep-hours` do more than check.
 - A thief or a racing clock can take away what running time adds to the retention, though never the retention itself.
