@@ -23,7 +23,7 @@ use crate::{
     disk::Files,
     format::{Draft, Location, Series, Table, note},
     losses::{Loss, Losses},
-    start_files::mend_series,
+    mending::mend_series,
     writer::Writer,
 };
 

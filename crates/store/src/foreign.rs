@@ -8,7 +8,7 @@ use tidelog_core::{Header, Peer, Sizes, Slot};
 
 use crate::{
     Blocks, Settings,
-    archive::{ownership::OwnFrames, packs::Section},
+    archive::{name::Section, ownership::OwnFrames},
     chunks::Stored,
     format::Frame,
     log::Archived,

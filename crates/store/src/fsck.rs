@@ -260,7 +260,7 @@ impl Inspector<'_> {
         while self.try_read(self.store.review_owed_shares())? == Some(true) {}
         let mut left = 0..u64::MAX;
         while !left.is_empty() {
-            self.try_read(self.store.chunks.scrub_spilled(&mut left, self.store))?;
+            self.try_read(self.store.holdings().scrub_spilled(&mut left))?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@
 
 use tidelog_core::{Header, Slot};
 
-use crate::{Result, Store, archive::packs::Section, chunks::Stored, log::Archived};
+use crate::{Result, Store, archive::name::Section, chunks::Stored, log::Archived};
 
 impl Store {
     /// Asks the archive where its packs end, unless it has answered before.

@@ -8,44 +8,17 @@
 //! Those numbers come from peers, and may be too high. So they never cancel a debt, but only let the slot in the whole
 //! log pay it, and they count for nothing from the first block that no earlier program can have made.
 
-use tidelog_core::{Ack, Checkpoint, FullBlock, Slot};
+use tidelog_core::{FullBlock, Slot};
 
-use crate::{Result, Store, disk::Files, format::note, losses::Lost};
+use crate::{Release, Result, Store, disk::Files, format::note, losses::Lost};
 
 /// Where 190bdfcc kept the acks of its longest release.
 pub(crate) const RELEASE: &str = "release";
-
-/// A checkpoint with q acks.
-pub type Release = (Checkpoint, Vec<Ack>);
 
 /// Nothing writes that file any more. It only helps peers, so its loss is no damage.
 pub(crate) fn read_release(files: &Files) -> Result<Option<Release>> {
     let file = files.read_whole(RELEASE)?.unwrap_or_default();
     Ok(note::decode::<Option<Release>>(RELEASE, &file)?.0.flatten())
-}
-
-impl Lost {
-    fn legacy_end(&self) -> Option<Slot> {
-        self.legacy_end.map(|end| end.max(self.confirmed_legacy_end))
-    }
-
-    fn named_end(&self) -> Slot {
-        self.legacy_end().unwrap_or_default().max(self.released)
-    }
-
-    fn within_limit(&self, slot: Slot) -> Slot {
-        self.legacy_limit.map_or(slot, |limit| limit.min(slot))
-    }
-
-    /// How long the whole log must be, to make up for its own lost end and for lost legacy slots. Those include
-    /// the released slots whose shares are owed, since nobody may have their chunks any more.
-    pub fn must_retrieve_below(&self) -> Slot {
-        let released = self.within_limit(self.released);
-        let owed = self.shares.iter().rfind(|run| run.start < released.0);
-        let owed_end = Slot(owed.map_or(0, |run| run.end)).min(released);
-        let lost_end = self.named_end().min(self.restoration.1);
-        self.within_limit(lost_end.max(owed_end)).max(self.log_end)
-    }
 }
 
 impl Store {
@@ -68,13 +41,6 @@ impl Store {
     /// The longest prefix that it knows to be released.
     pub fn released(&self) -> Slot {
         self.losses.look(|lost| lost.released)
-    }
-
-    /// It owes no share below this slot, since an earlier program has released this very disk from it, or the
-    /// slot is released and in the whole log.
-    pub(crate) fn excused_below(&self) -> Slot {
-        let released = self.losses.look(|lost| lost.within_limit(lost.released));
-        released.min(self.log().len()).max(self.own_release())
     }
 
     /// Looks for the first slot that no earlier program can have ordered, if the legacy end is beyond that. All
@@ -118,14 +84,8 @@ impl Store {
         self.acked_release.as_ref()
     }
 
-    /// The longest release that an earlier program has written down anywhere on this disk.
-    fn own_release(&self) -> Slot {
-        let acked = self.acked_release().map_or(Slot(0), |(checkpoint, _)| checkpoint.slots);
-        acked.max(self.chunks.released()).max(self.packs.spills.released())
-    }
-
     pub(crate) fn take_over_release(&self) {
-        self.learn_legacy(None, self.own_release());
+        self.learn_legacy(None, self.holdings().own_release());
     }
 
     /// Leaves the stores as 190bdfcc would have after this `release`, but for the packs that it would have

@@ -21,7 +21,6 @@ use crate::{
     Result, Settings,
     disk::Files,
     format::{Runs, default_if_absent, note},
-    start_files::Seen,
 };
 
 pub(crate) const PATH: &str = "losses/list";
@@ -78,6 +77,31 @@ pub(crate) struct Lost {
     /// No loss: the edition of the [catalogue](crate::archive::spills) that lists all shares that were taken off this list.
     #[serde(deserialize_with = "default_if_absent")]
     pub edition: u64,
+}
+
+/// The bounds of the [legacy](crate::legacy) slots.
+impl Lost {
+    pub fn legacy_end(&self) -> Option<Slot> {
+        self.legacy_end.map(|end| end.max(self.confirmed_legacy_end))
+    }
+
+    pub fn named_end(&self) -> Slot {
+        self.legacy_end().unwrap_or_default().max(self.released)
+    }
+
+    pub fn within_limit(&self, slot: Slot) -> Slot {
+        self.legacy_limit.map_or(slot, |limit| limit.min(slot))
+    }
+
+    /// How long the whole log must be, to make up for its own lost end and for lost legacy slots. Those include
+    /// the released slots whose shares are owed, since nobody may have their chunks any more.
+    pub fn must_retrieve_below(&self) -> Slot {
+        let released = self.within_limit(self.released);
+        let owed = self.shares.iter().rfind(|run| run.start < released.0);
+        let owed_end = Slot(owed.map_or(0, |run| run.end)).min(released);
+        let lost_end = self.named_end().min(self.restoration.1);
+        self.within_limit(lost_end.max(owed_end)).max(self.log_end)
+    }
 }
 
 pub(crate) struct Losses {
@@ -207,17 +231,14 @@ impl Losses {
         self.save().is_ok() || self.known.lock().news == 0
     }
 
-    /// Writes the list anew if its file is not what was saved.
-    pub fn mend(&self) -> Result<()> {
-        let saved = self.saved.lock();
-        let seen =
-            Seen::by(|| saved.as_ref().map_or(Ok(true), |it| note::holds(&self.files, PATH, it)))?;
-        drop(saved);
-        let outcome = seen.mend((&self.files, self), PATH, || {
-            *self.saved.lock() = None;
-            Ok(())
-        })?;
-        self.save().and(outcome)
+    /// Whether its file is what was saved, or is in doubt anyway.
+    pub fn is_as_saved(&self) -> Result<bool> {
+        self.saved.lock().as_ref().map_or(Ok(true), |it| note::holds(&self.files, PATH, it))
+    }
+
+    /// Has the next [`Self::save`] write, even if nothing has changed.
+    pub fn doubt_file(&self) {
+        *self.saved.lock() = None;
     }
 
     /// Reads the list. It waits for no disk.

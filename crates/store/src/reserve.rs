@@ -10,7 +10,7 @@
 
 use parking_lot::Mutex;
 
-use crate::{Result, WholeLog, disk::Files};
+use crate::{Result, disk::Files};
 
 /// Enough for a copy of one segment, a pack that is made from another, and the journal.
 const MOST_BYTES: u64 = 50_000_000;
@@ -43,17 +43,22 @@ impl Reserve {
         }
     }
 
-    /// Thins `log` until the disk has room for the reserve and as much again, or until it cannot. Without
+    /// Thins the log until the disk has room for the reserve and as much again, or until it cannot. Without
     /// that margin, the first votes would take the room that further thinning needs.
-    pub fn make_room(&self, stored: u64, log: &WholeLog) -> Result<()> {
+    pub fn make_room(
+        &self,
+        stored: u64,
+        is_crowded: impl Fn() -> bool,
+        thin: impl Fn() -> Result<bool>,
+    ) -> Result<()> {
         let mut taken_back = self.given_up.min(needed_for(stored));
-        while log.is_crowded() {
+        while is_crowded() {
             let trial = self.files.reserve(2 * needed_for(stored));
             self.files.free_reserve()?;
             if !trial.is_err_and(|error| error.is_for_want_of_room()) {
                 break;
             }
-            if log.thin(self).is_err() {
+            if thin().is_err() {
                 // Maintenance repeats it and reports it, but by then votes may have taken all room.
                 taken_back = taken_back.max(LEAST_BYTES);
                 break;

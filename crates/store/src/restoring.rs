@@ -4,47 +4,23 @@
 //! will stay. Maintenance goes through the oldest of them. Those that neither the whole log, the chunk store
 //! nor the archive makes up for are *wanted*. Retrieval fetches them, and they go to the archive in packs.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
-use parking_lot::Mutex;
 use tidelog_core::{Chunk, FullBlock, Header, Slot, ValidatorId, chunk_size};
 
-use crate::{Result, Store, archive::packs::PACK_BYTES, format::Draft, share::ShareFrame};
+use crate::{
+    Result, Store, archive::packs::PACK_BYTES, format::Draft, share::ShareFrame,
+    wanted::BYTES_AT_ONCE,
+};
 
 /// How many owed slots are worked on at a time.
 const SLOTS_AT_ONCE: usize = 4096;
-/// About how many bytes their chunks may have. Twice as many may wait in memory for the archive.
-const BYTES_AT_ONCE: u64 = 32_000_000;
 /// For how many steps shares wait for others to fill their pack. A step takes 100 ms.
 const STEPS_TO_FILL_A_PACK: u32 = 20;
 /// After so many steps, the archive is searched again for what is still wanted.
 const STEPS_BETWEEN_LOOKS: u32 = 50;
 /// A validator that downloads leaves so many slots to its download, which would soon fetch them again.
 const SLOTS_LEFT_TO_DOWNLOAD: u64 = 4096;
-
-/// The lock is never held while a disk or the archive is waited for.
-#[derive(Default)]
-pub(crate) struct Restoring(Mutex<State>);
-
-#[derive(Default)]
-struct State {
-    wanted: BTreeMap<Slot, Header>,
-    /// The slots that are [left to the log](Store::left_to_log). Their shares are wanted only if it `inherits`.
-    left_to_log: Range<Slot>,
-    inherits: bool,
-    /// The shares that have been fetched, and are not in the archive yet.
-    fetched: BTreeMap<Slot, ShareFrame>,
-    fetched_bytes: u64,
-    steps_since_put: u32,
-    steps_since_look: u32,
-}
-
-impl State {
-    fn wanted(&self) -> impl Iterator<Item = (Slot, Header)> {
-        let has_room = self.fetched_bytes < BYTES_AT_ONCE;
-        self.wanted.iter().filter(move |_| has_room).map(|(slot, header)| (*slot, *header))
-    }
-}
 
 impl Store {
     /// The slots whose shares are to be fetched now, rising. It waits for no disk.
@@ -103,7 +79,7 @@ impl Store {
         // This comes first, since the log can grow over blocks that the search has found missing.
         let retrieved = self.log().len();
         self.find_legacy_limit()?;
-        let excused = self.excused_below().min(retrieved);
+        let excused = self.holdings().excused_below().min(retrieved);
         self.losses.strike(|lost| lost.shares.remove(0..excused.0));
         let mut to_fetch = self.losses.look(|lost| lost.shares.clone());
         let (mut to_inherit, left_to_log) = (to_fetch.clone(), self.left_to_log());
@@ -159,7 +135,7 @@ impl Store {
             return false;
         }
         drop(state);
-        let held = self.holds_share(slot, header);
+        let held = self.holdings().holds_share(slot, header);
         // A share that cannot be read now is not wanted again, or it would be fetched without end.
         if !was_wanted && matches!(held, Ok(false)) {
             self.restoring.0.lock().wanted.insert(slot, *header);

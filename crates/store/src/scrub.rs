@@ -22,8 +22,9 @@ use std::ops::Range;
 use tidelog_core::{BlockNumber, Slot};
 
 use crate::{
-    Result, Store, blocks,
+    Result, blocks,
     format::Runs,
+    holdings::Holdings,
     log,
     retry::Retry,
     turns::{AnyTime, Turns},
@@ -100,12 +101,12 @@ impl Scrub {
     }
 
     /// Whether a first pass has something left to read. A search takes the place of them all.
-    pub fn is_in_first_pass(&self, store: &Store) -> bool {
-        let has_blocks = store.blocks().newest_number().is_some_and(|newest| newest.0 > 0);
+    pub fn is_in_first_pass(&self, held: Holdings) -> bool {
+        let has_blocks = held.blocks.newest_number().is_some_and(|newest| newest.0 > 0);
         self.blocks.is_first && has_blocks
-            || self.log.is_first && store.log().len() > Slot(0)
-            || self.thinned.is_first && store.log().archived_below() > Slot(0)
-            || self.spilled.is_first && store.packs.spills.last_folder().is_some()
+            || self.log.is_first && held.log.len() > Slot(0)
+            || self.thinned.is_first && held.log.archived_below() > Slot(0)
+            || self.spilled.is_first && held.packs.spills.last_folder().is_some()
     }
 
     /// Why something could not be read, if it has not been read since.
@@ -123,17 +124,22 @@ impl Scrub {
         self.search.is_some() && !self.passes().iter().all(|pass| pass.has_ended)
     }
 
-    pub fn step(&mut self, store: &Store, turns: &mut dyn Turns) {
-        let Store { losses, chunks, packs, .. } = store;
-        let (blocks, log) = (store.blocks(), store.log());
+    /// `look_at_start_files` is called at the end of a search.
+    pub fn step(
+        &mut self,
+        held: Holdings,
+        turns: &mut dyn Turns,
+        look_at_start_files: impl FnOnce(),
+    ) {
+        let Holdings { losses, blocks, chunks, log, packs, .. } = held;
         if let (None, search @ Some(_)) = (self.search, losses.search_wanted()) {
             *self = Self { search, steps: self.steps, ..Self::default() };
         }
-        let is_early = FAST_FIRST_STEPS.contains(&self.steps) && self.is_in_first_pass(store);
+        let is_early = FAST_FIRST_STEPS.contains(&self.steps) && self.is_in_first_pass(held);
         self.steps += 1;
         let pace = if self.is_searching() || is_early { SEARCH_PACE } else { 1 };
-        self.blocks.answer_for_segments(blocks::FOLDER, store);
-        self.log.answer_for_segments(log::FOLDER, store);
+        self.blocks.answer_for_segments(blocks::FOLDER, held);
+        self.log.answer_for_segments(log::FOLDER, held);
 
         let share = pace * DISK_BYTES;
         let numbers = || {
@@ -169,7 +175,7 @@ impl Scrub {
             for is_spilled in [self.is_spilled_next, !self.is_spilled_next] {
                 let was_open = turns.is_open();
                 if is_spilled {
-                    let read = |left: &mut Range<u64>| chunks.scrub_spilled(left, store);
+                    let read = |left: &mut Range<u64>| held.scrub_spilled(left);
                     self.spilled.step(share, turns, || afresh(u64::MAX), read);
                 } else {
                     let read = each(|slot| log.scrub_archived(Slot(slot)));
@@ -186,7 +192,7 @@ impl Scrub {
         }
         match self.search {
             Some(number) if self.failure().is_none() => {
-                store.look_at_start_files();
+                look_at_start_files();
                 losses.searched(number);
                 self.search = None;
             }
@@ -212,8 +218,8 @@ impl Pass {
 
     /// A segment of the blocks or the log may stay unreadable though all that it held has a second copy. Only
     /// a pass that began after the failure can show that, so this begins one, and reports on the last.
-    fn answer_for_segments(&mut self, folder: &'static str, store: &Store) {
-        let failed_reads = &store.files.failed_reads;
+    fn answer_for_segments(&mut self, folder: &'static str, held: Holdings) {
+        let failed_reads = &held.files.failed_reads;
         if self.has_ended && self.failed.is_empty() {
             failed_reads.note_full_read(folder, self.news.1);
             if failed_reads.doubts_segment_in(folder) {

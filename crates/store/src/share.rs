@@ -9,9 +9,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, Chunk, Header, Slot, Thresholds, ValidatorId, rebuild};
+use tidelog_core::{BlockNumber, Chunk, Header, Thresholds, ValidatorId, rebuild};
 
-use crate::{Result, Store, archive::packs::Section, chunks::Stored};
+use crate::chunks::Stored;
 
 /// The frame of a restored share. It begins like that of an evicted chunk, which has no more.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,6 +33,12 @@ impl ShareFrame {
         }
     }
 
+    /// Its k chunks, if it is a full share, and of the `ordered` batch where that is known.
+    pub fn into_full_share(self, ordered: Option<&Header>) -> Option<Vec<(ValidatorId, Chunk)>> {
+        let fits = ordered.is_none_or(|header| *header == self.own.header);
+        (fits && !self.own.is_chunk_of(&self.own.header)).then_some(self.chunks)
+    }
+
     /// Whether it has only true chunks, and enough for a verdict. Only a clean batch needs no second paths.
     pub fn is_full_share(&self, thresholds: Thresholds) -> bool {
         let header = &self.own.header;
@@ -43,28 +49,5 @@ impl ShareFrame {
                 && (chunks.iter().all(|it| it.clone().verify_row(thresholds, header).is_some())
                     || matches!(rebuild(thresholds, header, &chunks), Some(Ok(_))))
         })
-    }
-}
-
-impl Store {
-    /// The k chunks of its full share of the batch at `slot`, or none.
-    pub fn full_share(&self, slot: Slot) -> Result<Vec<(ValidatorId, Chunk)>> {
-        // Before the block is back, the peer that asks is left to tell whether they are of its batch.
-        let block = self.blocks().containing(slot).ok().flatten();
-        let ordered = block.as_ref().and_then(|full| full.header(slot));
-        let found = self.packs.find_map(Section::Spilled, slot, |it: ShareFrame| {
-            let fits = ordered.is_none_or(|header| *header == it.own.header);
-            (fits && !it.own.is_chunk_of(&it.own.header)).then_some(it.chunks)
-        })?;
-        Ok(found.unwrap_or_default())
-    }
-
-    /// Whether the chunk store or the spilled chunks hold its share of the batch that has `header` and
-    /// `slot`. If so, the loss of that share will show.
-    pub(crate) fn holds_share(&self, slot: Slot, header: &Header) -> Result<bool> {
-        // An eviction moves a chunk in the order in which it is looked for.
-        Ok(header.length == 0
-            || self.chunks.get(&header.digest())?.is_some()
-            || self.packs.rely_on_spilled(slot, |it: &Stored| it.header == *header)?)
     }
 }

@@ -1,7 +1,7 @@
 //! The stores of one validator, together.
 
 use std::{
-    path::Path,
+    collections::BTreeMap,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -10,29 +10,23 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Sizes, Slot};
+use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Sizes, Slot, ValidatorId};
 
 use crate::{
-    Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, Opening, OwnBatch, Result,
-    Settings, WholeLog,
-    archive::{ownership::Ownership, packs::Packs},
-    blocks,
+    ArchivePlace, Blocks, Commit, Error, Found, Health, OwnBatch, Result, Settings, WholeLog,
+    archive::{name::Section, packs::Packs},
     chunks::Chunks,
     disk::Files,
     evidence::{Accused, Evidence},
-    foreign::own_frames,
-    format::{Draft, segment_path},
-    legacy::{Release, read_release},
-    losses::{Loss, Losses, Lost},
-    no_room::free_a_segment,
-    openings::mend_marks,
+    holdings::{Holdings, Release},
+    losses::{Losses, Lost},
     reserve::Reserve,
-    restoring::Restoring,
-    safety::Safety,
+    safety::{Safety, sums},
     scrub::Scrub,
-    start_files::Watch,
+    share::ShareFrame,
     survey::{self, Survey},
-    turns::{AnyTime, Turns},
+    wanted::Restoring,
+    watch::Watch,
 };
 
 /// Everything that a validator keeps. All methods block, and any thread may call them.
@@ -42,146 +36,41 @@ pub struct Store {
     pub(crate) safety: Safety,
     pub(crate) losses: Arc<Losses>,
     pub(crate) chunks: Arc<Chunks>,
-    blocks: Arc<Blocks>,
-    log: WholeLog,
+    pub(crate) blocks: Arc<Blocks>,
+    pub(crate) log: WholeLog,
     pub(crate) packs: Arc<Packs>,
-    scrub: Mutex<Scrub>,
+    pub(crate) scrub: Mutex<Scrub>,
     /// What the scrub last said, since `status` must not wait for its step.
-    is_in_first_pass: AtomicBool,
+    pub(crate) is_in_first_pass: AtomicBool,
     /// Why the scrub has failed to read something, until it has read that.
-    scrub_failure: Mutex<Option<String>>,
+    pub(crate) scrub_failure: Mutex<Option<String>>,
     pub(crate) watch: Watch,
-    survey: Survey,
+    pub(crate) survey: Survey,
     /// Where the packs of the archive ended at the opening, once it has said so.
     pub(crate) inherited_below: OnceLock<Slot>,
     pub(crate) reserve: Reserve,
     /// The free bytes of the disk at the last look.
-    room: AtomicU64,
+    pub(crate) room: AtomicU64,
     pub(crate) restoring: Restoring,
     pub(crate) acked_release: Option<Release>,
-    is_vote_only: AtomicBool,
+    pub(crate) is_vote_only: AtomicBool,
     /// How long the whole log was, or had ever been, at the opening.
-    first_length: Slot,
-    evidence: Evidence,
-}
-
-/// The kinds of maintenance. Each wants a thread of its own, so that waiting for a slow
-/// archive does not hold up the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Maintenance {
-    /// Keeps the chunk store within its budget.
-    Chunks,
-    /// Keeps the whole log within its budget. It also
-    /// reads all stores and the archive, slowly and again and again, to find damage.
-    Archive,
-    /// Looks for the shares that are owed, and stores those that retrieval has fetched.
-    Shares,
-    /// Holds the files that only a start reads against memory, and mends them. It never waits for the archive.
-    StartFiles,
-    /// Tries again the packs that could not be read. Each try may hang for as long as the archive lets it.
-    UnreadablePacks,
-}
-
-impl Maintenance {
-    /// A running validator needs them all.
-    pub const ALL: [Self; 5] =
-        [Self::Chunks, Self::Archive, Self::Shares, Self::StartFiles, Self::UnreadablePacks];
+    pub(crate) first_length: Slot,
+    pub(crate) evidence: Evidence,
 }
 
 impl Store {
-    /// Writes the genesis record of a validator that has never signed anything, by which its first
-    /// start differs from one on an empty disk. Never call it to replace a lost disk.
-    pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
-        Safety::create(&Files::new(disk), settings)
-    }
-
-    /// Whether the stores in `folder` were created, and have never held a block. It only looks, and
-    /// says no when in doubt.
-    pub fn is_unused(folder: &Path) -> bool {
-        let segment = |number| folder.join(segment_path(blocks::FOLDER, number));
-        segment(0).metadata().is_ok_and(|it| it.len() == Draft::EMPTY)
-            && matches!(segment(1).try_exists(), Ok(false))
-    }
-
-    /// Opens the stores, whatever state they are in. That takes time in proportion to the chunk
-    /// budget and not to the length of the log, and waits for the archive only if it must
-    /// make room on the disk. After an [`Error::Disk`] nothing is lost, and it can be tried again.
-    pub fn open(
-        disk: Arc<dyn Disk>,
-        archive: Arc<dyn Archive>,
-        opening: impl Into<Opening>,
-    ) -> Result<(Self, Found)> {
-        let opening @ Opening { settings, .. } = opening.into();
-        let has_made_room = || free_a_segment(&disk, &archive, settings);
-        loop {
-            match Self::open_once(disk.clone(), archive.clone(), opening.clone()) {
-                Err(error) if error.is_for_want_of_room() && has_made_room() => {}
-                opened => return opened,
-            }
-        }
-    }
-
-    pub(crate) fn open_once(
-        disk: Arc<dyn Disk>,
-        archive: Arc<dyn Archive>,
-        Opening { settings, sizes }: Opening,
-    ) -> Result<(Self, Found)> {
-        let files = Files::new(disk);
-        settings.owner().claim(&files)?;
-        let reserve = Reserve::give_up(&files)?;
-        settings.owner().renew(&files)?;
-        mend_marks(&files)?;
-        let losses = Arc::new(Losses::open(&files)?);
-        losses.learn_sizes(&sizes);
-        let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
-        let own_frames = own_frames(settings, blocks.clone(), losses.clone());
-        let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
-        let packs = Arc::new(Packs::open(archive, &files, ownership, losses.clone())?);
-        let evidence = Evidence::open(&files, losses.sizes(&settings).largest().n)?;
-        let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
-        let mut store = Self {
-            safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
-            chunks,
-            blocks,
-            log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
-            acked_release: read_release(&files)?,
-            losses,
+    pub(crate) fn holdings(&self) -> Holdings<'_> {
+        let Self { files, losses, blocks, chunks, log, packs, acked_release, .. } = self;
+        Holdings {
             files,
-            settings,
+            losses,
+            blocks,
+            chunks,
+            log,
             packs,
-            scrub: Scrub::new().into(),
-            is_in_first_pass: true.into(),
-            scrub_failure: Mutex::default(),
-            watch: Watch::default(),
-            survey: Survey::default(),
-            inherited_below: OnceLock::new(),
-            reserve,
-            room: AtomicU64::default(),
-            restoring: Restoring::default(),
-            is_vote_only: AtomicBool::default(),
-            first_length: Slot(0),
-            evidence,
-        };
-        // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
-        match store.losses.look(|lost| lost.log_end.max(lost.log_length)) {
-            end if end > store.log.len() => store.losses.add(Loss::LogEnd(end)),
-            _ => store.losses.strike(|lost| lost.log_end = Slot(0)),
+            acked_release: acked_release.as_ref(),
         }
-        let found = store.reopen()?;
-        store.log.settle_end(|| store.ordered_end())?;
-        store.packs.spills.compare_edition(store.chunks.needed_edition())?;
-        store.packs.spills.note_edition()?;
-        store.first_length = store.log.len().max(store.losses.look(|lost| lost.log_end));
-        store.keep_first_slot()?;
-        store.take_over_release();
-        store.owe_unlisted_chunks()?;
-        if !store.files.some_damaged().is_empty() {
-            store.losses.add(Loss::Unknown);
-        }
-        store.reserve.make_room(store.stored_bytes(), &store.log)?;
-        store.note_room();
-        store.note_first_pass();
-        Ok((store, found))
     }
 
     /// Where the slots end that it has ever known to be ordered, unless its newest block is lost. Without its
@@ -194,15 +83,16 @@ impl Store {
     }
 
     /// A disk that cannot tell counts as full.
-    fn note_room(&self) {
+    pub(crate) fn note_room(&self) {
         self.room.store(self.files.room().unwrap_or(0), SeqCst);
     }
 
-    fn note_first_pass(&self) {
-        self.is_in_first_pass.fetch_and(self.scrub.lock().is_in_first_pass(self), SeqCst);
+    pub(crate) fn note_first_pass(&self) {
+        self.is_in_first_pass
+            .fetch_and(self.scrub.lock().is_in_first_pass(self.holdings()), SeqCst);
     }
 
-    fn stored_bytes(&self) -> u64 {
+    pub(crate) fn stored_bytes(&self) -> u64 {
         self.log.bytes().saturating_add(self.chunks.used())
     }
 
@@ -291,6 +181,16 @@ impl Store {
         self.safety.own_batch(root)
     }
 
+    /// The checksum by which [`Self::own_sums`] lists a transaction.
+    pub fn sum_of(transaction: &[u8]) -> u32 {
+        sums::sum_of(transaction)
+    }
+
+    /// The checksums of the transactions in each own batch, by its root. Any batch may be missing.
+    pub fn own_sums(&self) -> BTreeMap<Digest, Vec<u32>> {
+        sums::read(&self.files)
+    }
+
     /// Whose it is.
     pub fn me(&self) -> Peer {
         self.settings.me
@@ -316,7 +216,7 @@ impl Store {
     /// It fails only if no place has the chunk and some place could not be read.
     pub fn chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
         let stored = || self.chunks.get(&header.digest());
-        let spilled = || self.chunks.spilled(header, slot, self);
+        let spilled = || self.holdings().spilled(header, slot);
         let thinned = || self.log.archived_chunk(header, slot);
         let mut outcome = Ok(None);
         for look in [&stored as &dyn Fn() -> Result<Option<Chunk>>, &spilled, &thinned] {
@@ -331,6 +231,17 @@ impl Store {
     /// The same from the chunk store alone, by the digest of a header that may not be ordered yet.
     pub fn recent_chunk(&self, header: &Digest) -> Result<Option<Chunk>> {
         self.chunks.get(header)
+    }
+
+    /// The k chunks of its full share of the batch at `slot`, or none.
+    pub fn full_share(&self, slot: Slot) -> Result<Vec<(ValidatorId, Chunk)>> {
+        // Before the block is back, the peer that asks is left to tell whether they are of its batch.
+        let block = self.blocks().containing(slot).ok().flatten();
+        let ordered = block.as_ref().and_then(|full| full.header(slot));
+        let found = self
+            .packs
+            .find_map(Section::Spilled, slot, |it: ShareFrame| it.into_full_share(ordered))?;
+        Ok(found.unwrap_or_default())
     }
 
     /// What a read of `slot` would fetch from the archive, if the disk does not have it.
@@ -374,68 +285,6 @@ impl Store {
             .max(self.log.gap_end())
     }
 
-    /// Does a bounded piece of one kind of maintenance, and says whether to call again at once
-    /// rather than after a pause of some 100 ms. An error loses nothing, and the next call tries
-    /// again. Trouble with the archive is no error, but an alarm in [`Self::health`].
-    pub fn maintain(&self, kind: Maintenance) -> Result<bool> {
-        self.maintain_in_turns(kind, &mut AnyTime)
-    }
-
-    /// Like [`Self::maintain`], for a validator whose archive may share a link with its peers.
-    pub fn maintain_in_turns(&self, kind: Maintenance, turns: &mut dyn Turns) -> Result<bool> {
-        let turns = if self.packs.is_remote() { turns } else { &mut AnyTime };
-        let unless_archive = |outcome| match outcome {
-            Err(Error::Archive { .. }) => Ok(false),
-            outcome => outcome,
-        };
-        let has_more = match kind {
-            Maintenance::StartFiles => {
-                self.watch_start_files();
-                self.find_log_start()?;
-                if self.log.doubtful_end() > Slot(0)
-                    && let Some(end) = self.ordered_end()?
-                {
-                    self.log.settle_end_late(end)?;
-                }
-                false
-            }
-            Maintenance::UnreadablePacks => self.packs.retry_unreadable_packs(),
-            Maintenance::Chunks => {
-                self.reserve.grow(self.stored_bytes());
-                self.note_room();
-                if self.settings.me.is_mirror() {
-                    // It has no votes to withdraw, and the search that such a loss began finds all else.
-                    self.losses.hand_over(u64::MAX);
-                }
-                unless_archive(self.chunks.evict(
-                    &self.blocks,
-                    &self.log,
-                    &self.packs,
-                    &self.reserve,
-                ))?
-            }
-            Maintenance::Shares => {
-                let put = unless_archive(self.put_fetched_shares());
-                unless_archive(self.review_owed_shares())? | put?
-            }
-            Maintenance::Archive => {
-                self.files.probe();
-                unless_archive(self.find_inherited().map(|()| false))?;
-                self.scrub.lock().step(self, turns);
-                let failure = self.scrub.lock().failure();
-                *self.scrub_failure.lock() = failure;
-                self.note_first_pass();
-                self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
-                let surveyed = self.survey.step(self);
-                surveyed
-                    | unless_archive(self.log.thin(&self.reserve))?
-                    | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?
-            }
-        };
-        self.losses.save()?;
-        Ok(has_more)
-    }
-
     /// Keeps proof that `accused` has lied, unless there is one already. Returns whether it is the first.
     pub fn keep_evidence(&self, accused: Accused, evidence: &[u8]) -> Result<bool> {
         self.evidence.keep(accused, evidence)
@@ -463,8 +312,8 @@ impl Store {
         let scrub_failure = self.scrub_failure.lock().clone();
         let has_failed_reads = scrub_failure.is_some()
             || self.files.failed_reads.is_in_doubt()
-            || self.packs.has_failed_reads() && survey::last_folder(self).is_some();
-        let is_archive_in_doubt = self.survey.is_in_doubt(self);
+            || self.packs.has_failed_reads() && survey::last_folder(self.holdings()).is_some();
+        let is_archive_in_doubt = self.survey.is_in_doubt(self.holdings());
         let doubtful_end = self.log.doubtful_end();
         let lost = self.losses.look(Lost::clone);
         // This comes after, since it is set before a search ends.

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 
-use crate::{Result, Store, archive::name::FOLDER_SLOTS};
+use crate::{Result, archive::name::FOLDER_SLOTS, holdings::Holdings};
 
 /// How many steps pass between two looks after the first round. With a step every 100 ms that is 10 s.
 /// A bucket charges for each listing.
@@ -32,19 +32,19 @@ struct Progress {
 
 impl Survey {
     /// Whether the archive may lack packs that nobody has missed yet.
-    pub fn is_in_doubt(&self, store: &Store) -> bool {
+    pub fn is_in_doubt(&self, held: Holdings) -> bool {
         let Progress { has_been_round, has_failed, .. } = *self.0.lock();
-        (has_failed || !has_been_round) && last_folder(store).is_some()
+        (has_failed || !has_been_round) && last_folder(held).is_some()
     }
 
     /// Looks at the archive if that is due, and says whether to call again at once. A look that
     /// fails has raised its own alarm, and the next step repeats it.
-    pub fn step(&self, store: &Store) -> bool {
+    pub fn step(&self, held: Holdings) -> bool {
         // The lock is not held during the look, since `status` must not wait for the archive.
         let before = *self.0.lock();
         let after = match before.steps_to_wait.checked_sub(1) {
             Some(steps_to_wait) => Progress { steps_to_wait, ..before },
-            None => look(before, store).unwrap_or(Progress { has_failed: true, ..before }),
+            None => look(before, held).unwrap_or(Progress { has_failed: true, ..before }),
         };
         *self.0.lock() = after;
         !after.has_been_round && !after.has_failed
@@ -52,13 +52,13 @@ impl Survey {
 }
 
 /// No later folder has to hold anything, in either section.
-pub(crate) fn last_folder(store: &Store) -> Option<u64> {
-    let of_log = store.log().archived_below().0.checked_sub(1).map(|last| last / FOLDER_SLOTS);
-    of_log.max(store.packs.spills.last_folder())
+pub(crate) fn last_folder(held: Holdings) -> Option<u64> {
+    let of_log = held.log.archived_below().0.checked_sub(1).map(|last| last / FOLDER_SLOTS);
+    of_log.max(held.packs.spills.last_folder())
 }
 
-fn look(Progress { has_been_round, next, .. }: Progress, store: &Store) -> Result<Progress> {
-    let (log, packs) = (store.log(), &store.packs);
+fn look(Progress { has_been_round, next, .. }: Progress, held: Holdings) -> Result<Progress> {
+    let (log, packs) = (held.log, held.packs);
     let mut folders = BTreeSet::from([next]);
     if has_been_round {
         // An archive that was put back lacks the newest packs.
@@ -68,15 +68,15 @@ fn look(Progress { has_been_round, next, .. }: Progress, store: &Store) -> Resul
         // Another's packs have the same names, so the newest of each section are read as well.
         log.scrub_archived(log.thinned_below().minus(1))?;
         if packs.spills.last_folder().is_some() {
-            store.chunks.scrub_spilled(&mut (0..u64::MAX), store)?;
+            held.scrub_spilled(&mut (0..u64::MAX))?;
         }
     }
     for folder in folders {
         log.survey(folder)?;
-        store.chunks.survey_spilled(folder, store)?;
+        held.survey_spilled(folder)?;
     }
     let next = Some((next + 1).max(log.start().0 / FOLDER_SLOTS))
-        .filter(|next| Some(*next) <= last_folder(store));
+        .filter(|next| Some(*next) <= last_folder(held));
     let has_been_round = has_been_round || next.is_none();
     let steps_to_wait = if has_been_round { STEPS_BETWEEN_LOOKS } else { 0 };
     Ok(Progress { has_been_round, next: next.unwrap_or(0), steps_to_wait, has_failed: false })

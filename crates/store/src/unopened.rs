@@ -1,18 +1,54 @@
 //! What can be done with a data folder before its stores are opened.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
 
 use crate::{
-    Archive, Disk, Found, Opening, Result, Store, blocks,
+    Archive, Disk, Found, Opening, Result, Settings, Store, blocks,
     disk::{Files, ScratchDisk},
     format::{Draft, segment_path},
+    no_room::free_a_segment,
     owner,
-    safety::journal::{self, Loss, State},
+    safety::{
+        Safety,
+        journal::{self, Loss, State},
+    },
 };
 
 impl Store {
+    /// Writes the genesis record of a validator that has never signed anything, by which its first
+    /// start differs from one on an empty disk. Never call it to replace a lost disk.
+    pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
+        Safety::create(&Files::new(disk), settings)
+    }
+
+    /// Whether the stores in `folder` were created, and have never held a block. It only looks, and
+    /// says no when in doubt.
+    pub fn is_unused(folder: &Path) -> bool {
+        let segment = |number| folder.join(segment_path(blocks::FOLDER, number));
+        segment(0).metadata().is_ok_and(|it| it.len() == Draft::EMPTY)
+            && matches!(segment(1).try_exists(), Ok(false))
+    }
+
+    /// Opens the stores, whatever state they are in. That takes time in proportion to the chunk
+    /// budget and not to the length of the log, and waits for the archive only if it must
+    /// make room on the disk. After an [`Error::Disk`](crate::Error::Disk) nothing is lost, and it can be tried again.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        archive: Arc<dyn Archive>,
+        opening: impl Into<Opening>,
+    ) -> Result<(Self, Found)> {
+        let opening @ Opening { settings, .. } = opening.into();
+        let has_made_room = || free_a_segment(&disk, &archive, settings);
+        loop {
+            match Self::open_once(disk.clone(), archive.clone(), opening.clone()) {
+                Err(error) if error.is_for_want_of_room() && has_made_room() => {}
+                opened => return opened,
+            }
+        }
+    }
+
     /// The values of the safety records on `disk`, or none if its journal is missing or damaged. It changes nothing.
     pub fn peek_records(disk: Arc<dyn Disk>) -> Result<Vec<Bytes>> {
         let state = State::read(&Files::new(disk))?;

@@ -22,6 +22,7 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
+use self::trial::Conditional;
 use super::{
     Archive,
     bucket_answers::{has_checksum_of, is_not_implemented, not_the_bucket, proves_absence},
@@ -138,36 +139,6 @@ impl BucketArchive {
         self.wait(longest_wait(LARGEST_ANSWER), listing)?.map_err(with_root_cause)
     }
 
-    /// What is answered for the object `name`, which may still be a proxy's page, and the condition for a put
-    /// that it is still so.
-    fn download(&self, name: &str) -> io::Result<(Option<Bytes>, PutMode)> {
-        let (bucket, path) = (self.requests.clone(), Path::from(name));
-        let download = async move {
-            let object = bucket.get(&path).await?;
-            let unchanged = if_tagged(object.meta.e_tag.clone().unwrap_or_default());
-            Ok((Some(object.bytes().await?), unchanged))
-        };
-        match self.wait(longest_wait(LARGEST_ANSWER), download)? {
-            Err(error) if proves_absence(&error) => Ok((None, PutMode::Create)),
-            outcome => outcome.map_err(with_root_cause),
-        }
-    }
-
-    /// Puts an object on a `condition`. It is `None` if the server refuses that.
-    fn put_if(
-        &self,
-        name: &str,
-        bytes: &Bytes,
-        condition: PutMode,
-    ) -> io::Result<Option<PutResult>> {
-        use object_store::Error::{AlreadyExists, Precondition};
-        match self.upload(name, bytes.clone(), condition)? {
-            Err(Precondition { .. } | AlreadyExists { .. }) => Ok(None),
-            Err(error) if is_not_implemented(&error) => Ok(None),
-            outcome => outcome.map(Some).map_err(with_root_cause),
-        }
-    }
-
     /// Puts an object, and makes sure that the bucket has it. The inner error is the server's refusal.
     fn upload(
         &self,
@@ -188,6 +159,35 @@ impl BucketArchive {
             return Err(not_the_bucket("the put was answered, but the object does not come back"));
         }
         outcome
+    }
+}
+
+impl Conditional for BucketArchive {
+    fn download(&self, name: &str) -> io::Result<(Option<Bytes>, PutMode)> {
+        let (bucket, path) = (self.requests.clone(), Path::from(name));
+        let download = async move {
+            let object = bucket.get(&path).await?;
+            let unchanged = if_tagged(object.meta.e_tag.clone().unwrap_or_default());
+            Ok((Some(object.bytes().await?), unchanged))
+        };
+        match self.wait(longest_wait(LARGEST_ANSWER), download)? {
+            Err(error) if proves_absence(&error) => Ok((None, PutMode::Create)),
+            outcome => outcome.map_err(with_root_cause),
+        }
+    }
+
+    fn put_if(
+        &self,
+        name: &str,
+        bytes: &Bytes,
+        condition: PutMode,
+    ) -> io::Result<Option<PutResult>> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        match self.upload(name, bytes.clone(), condition)? {
+            Err(Precondition { .. } | AlreadyExists { .. }) => Ok(None),
+            Err(error) if is_not_implemented(&error) => Ok(None),
+            outcome => outcome.map(Some).map_err(with_root_cause),
+        }
     }
 }
 

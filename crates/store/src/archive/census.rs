@@ -2,7 +2,10 @@
 
 use std::{io, sync::Arc};
 
-use super::{Archive, name::belongs_in, packs::Section};
+use super::{
+    Archive,
+    name::{Section, belongs_in},
+};
 
 /// A walk over an archive from old to new, one folder at a time, so that its caller can pace it or give it up.
 pub struct Census {

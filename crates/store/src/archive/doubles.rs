@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{name::PackName, packs::Section};
+use super::name::{PackName, Section};
 use crate::disk::folder_of;
 
 /// The loss of any further ones is left to the scrub.

@@ -19,6 +19,37 @@ pub(crate) fn belongs_in(folder: &str, name: &str) -> bool {
     }
 }
 
+/// The two kinds of thing in the archive. Both stay for ever.
+#[derive(Clone, Copy)]
+pub(crate) enum Section {
+    /// Chunks that were pushed out of the chunk store, and restored shares.
+    Spilled,
+    /// The old end of the whole log, thinned or not.
+    Log,
+}
+
+impl Section {
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            Self::Spilled => "spilled",
+            Self::Log => "log",
+        }
+    }
+
+    pub(super) fn of(path: &str) -> Self {
+        if path.starts_with(Self::Log.name()) { Self::Log } else { Self::Spilled }
+    }
+
+    pub(super) fn folder(self, slot: Slot) -> String {
+        let number = slot.0 / FOLDER_SLOTS;
+        format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
+    }
+
+    pub fn path(self, name: PackName) -> String {
+        format!("{}/{name}", self.folder(name.first))
+    }
+}
+
 /// The last part of the name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PackName {

@@ -18,7 +18,10 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Archive, name::belongs_in, packs::Section};
+use super::{
+    Archive,
+    name::{Section, belongs_in},
+};
 use crate::{
     Owner,
     disk::Files,

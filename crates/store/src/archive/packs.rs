@@ -23,7 +23,7 @@ use super::{
     Archive,
     bad_puts::BadPuts,
     doubles::{self, Doubles},
-    name::{FOLDER_SLOTS, PackName, belongs_in},
+    name::{FOLDER_SLOTS, PackName, Section, belongs_in},
     ownership::Ownership,
     spills::Spills,
     unreadable::{Kind, Unreadable},
@@ -41,37 +41,6 @@ pub(crate) const PACK_BYTES: u64 = 4_000_000;
 const CACHED_PACK_BYTES: u64 = 32_000_000;
 const CACHED_LISTINGS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 const PROBE: &str = "probe";
-
-/// The two kinds of thing in the archive. Both stay for ever.
-#[derive(Clone, Copy)]
-pub(crate) enum Section {
-    /// Chunks that were pushed out of the chunk store, and restored shares.
-    Spilled,
-    /// The old end of the whole log, thinned or not.
-    Log,
-}
-
-impl Section {
-    pub(super) fn name(self) -> &'static str {
-        match self {
-            Self::Spilled => "spilled",
-            Self::Log => "log",
-        }
-    }
-
-    fn of(path: &str) -> Self {
-        if path.starts_with(Self::Log.name()) { Self::Log } else { Self::Spilled }
-    }
-
-    fn folder(self, slot: Slot) -> String {
-        let number = slot.0 / FOLDER_SLOTS;
-        format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
-    }
-
-    pub fn path(self, name: PackName) -> String {
-        format!("{}/{name}", self.folder(name.first))
-    }
-}
 
 /// Where in the archive a slot would be.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -23,7 +23,7 @@ use crate::{
     disk::Files,
     format::{default_if_absent, note, without_flaws},
     losses::{Loss, Losses},
-    start_files::Seen,
+    mending::Seen,
 };
 
 pub(crate) const INDEX: &str = "spilled/index";

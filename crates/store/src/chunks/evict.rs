@@ -9,10 +9,10 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::{BlockNumber, Slot};
+use tidelog_core::Slot;
 
 use super::{
-    Chunks, FOLDER, Progress, Stored,
+    Chunks, FOLDER, Progress, Rounds, Stored, Uploaded,
     fate::{Fate, fates},
 };
 use crate::{
@@ -23,21 +23,6 @@ use crate::{
     log::WholeLog,
     reserve::Reserve,
 };
-
-/// Evictions in a row that freed nothing. Once they have gone round the whole store, another is
-/// pointless until a new block is known.
-#[derive(Default)]
-pub(super) struct Rounds {
-    fruitless: usize,
-    blocks: (Option<BlockNumber>, Option<BlockNumber>),
-}
-
-/// What the last eviction has put in the archive, if it failed after that. The next need not upload it again.
-#[derive(Default)]
-pub(super) struct Uploaded {
-    slots: Vec<Slot>,
-    packs: Vec<PackName>,
-}
 
 impl Chunks {
     /// Evicts the oldest segment if the store is crowded, and says whether it did.

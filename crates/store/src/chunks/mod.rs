@@ -4,11 +4,12 @@
 //! through an index in memory that the budget bounds. [`budget`] says how that is spent.
 
 mod budget;
+mod compare;
 mod evict;
 mod fate;
 mod footprint;
 mod recover;
-mod spilled;
+mod stored;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,10 +21,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot};
 
-pub(crate) use self::footprint::Footprint;
 use self::{budget::Budget, footprint::Written};
+pub(crate) use self::{footprint::Footprint, stored::Stored};
 use crate::{
     Result, Settings,
+    archive::name::PackName,
     disk::Files,
     format::{Draft, Location, Series, default_if_absent},
     losses::Losses,
@@ -31,29 +33,6 @@ use crate::{
 };
 
 pub(crate) const FOLDER: &str = "chunks";
-
-/// A frame of the chunk store.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Stored {
-    pub header: Header,
-    /// No block up to this one orders the batch on the strength of this validator's vote.
-    pub unordered_at: BlockNumber,
-    pub chunk: Chunk,
-}
-
-impl Stored {
-    /// No block has this number.
-    const NO_CHUNK: BlockNumber = BlockNumber(u64::MAX);
-
-    /// What a [full share](crate::share) begins with, in the place of a chunk.
-    pub fn without_chunk(header: Header) -> Self {
-        Self { header, unordered_at: Self::NO_CHUNK, chunk: Chunk::default() }
-    }
-
-    pub fn is_chunk_of(&self, header: &Header) -> bool {
-        self.header == *header && self.unordered_at != Self::NO_CHUNK
-    }
-}
 
 /// What the manifest remembers as of the last eviction.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -81,8 +60,23 @@ pub(crate) struct Chunks {
     index: Mutex<Index>,
     writer: Writer<Series<Progress>>,
     /// Held throughout an eviction.
-    rounds: Mutex<evict::Rounds>,
-    uploaded: Mutex<evict::Uploaded>,
+    rounds: Mutex<Rounds>,
+    uploaded: Mutex<Uploaded>,
+}
+
+/// Evictions in a row that freed nothing. Once they have gone round the whole store, another is
+/// pointless until a new block is known.
+#[derive(Default)]
+struct Rounds {
+    fruitless: usize,
+    blocks: (Option<BlockNumber>, Option<BlockNumber>),
+}
+
+/// What the last eviction has put in the archive, if it failed after that. The next need not upload it again.
+#[derive(Default)]
+struct Uploaded {
+    slots: Vec<Slot>,
+    packs: Vec<PackName>,
 }
 
 #[derive(Default)]

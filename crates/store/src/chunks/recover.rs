@@ -9,7 +9,7 @@ use crate::{
     Result,
     format::{Location, Manifest, Segment, Series, segment_path},
     losses::Loss,
-    start_files::mend_series,
+    mending::mend_series,
 };
 
 /// How many chunks of a segment a start verifies. One validator has written it, so a few tell which.

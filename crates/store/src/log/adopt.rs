@@ -20,17 +20,6 @@ const SHORTEST_RUN: (u64, u64) = (256, 4_000_000);
 /// That is not done until there have been so many gaps.
 const FEW_GAPS: u32 = 4;
 
-#[derive(Default)]
-pub(super) struct Adoption {
-    /// The archive has nothing of use outside these slots.
-    left: Range<Slot>,
-    /// Whether the last step failed. Retrieval does not wait for an archive that is down or full.
-    has_failed: bool,
-    /// The last slot that was found sound while the log had yet to reach it.
-    resumes_at: Slot,
-    gaps: u32,
-}
-
 /// What the archive has of one slot.
 #[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 enum Kept {

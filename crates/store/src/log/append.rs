@@ -3,29 +3,24 @@
 //! The index and the tree are synced only when a segment is full. Recovery therefore does for the
 //! frames of the last segment just what appending did, and takes no longer for a long log.
 
-use serde::{Deserialize, Serialize};
-use tidelog_core::{Leaf, Recoding, Slot};
+use std::sync::Arc;
 
-use super::{Archived, FOLDER, LogEntry, Row, WholeLog, topics::Outlined, tree::Edge};
+use tidelog_core::{BlockNumber, Leaf, Recoding, Slot};
+
+use super::{
+    Appender, Archived, Closed, FOLDER, LogEntry, Row, WholeLog, topics::Outlined, tree::Edge,
+};
 use crate::{
-    Error, Result,
+    Error, Result, Settings,
+    archive::packs::Packs,
     disk::Files,
     format::{Draft, Location, Manifest, Series, segment_path},
-    losses::Loss,
-    start_files::mend_series,
+    losses::{Loss, Losses},
+    mending::mend_series,
 };
 
 /// While recovery walks a long run of slots, it holds no more tree nodes than these make.
 const SLOTS_AT_ONCE: u64 = 4096;
-
-/// The log as it was when its last segment began, or when it last adopted slots.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Closed {
-    len: Slot,
-    /// The size of the segments before the last.
-    bytes: u64,
-    thinned_below: Slot,
-}
 
 impl Manifest<Closed> {
     /// Counts the first segment as moved to the archive. Its file must still be there.
@@ -39,12 +34,6 @@ impl Manifest<Closed> {
     }
 }
 
-pub(super) struct Appender {
-    series: Series<Closed>,
-    edge: Edge,
-    rows: Vec<(u64, Row)>,
-}
-
 /// How much of the index and the tree is written again.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Replay {
@@ -55,6 +44,77 @@ pub(super) enum Replay {
 }
 
 impl WholeLog {
+    pub(crate) fn open(
+        files: &Files,
+        settings: Settings,
+        packs: Arc<Packs>,
+        losses: Arc<Losses>,
+    ) -> Result<Self> {
+        let log = Self::new(files, settings, packs, losses);
+        log.write(|_| Ok(()))?;
+        Ok(log)
+    }
+
+    /// Writes the index, the tree and the manifest anew from the segments and the archive.
+    pub(crate) fn rebuild(
+        files: &Files,
+        settings: Settings,
+        packs: Arc<Packs>,
+        losses: Arc<Losses>,
+    ) -> Result<()> {
+        let log = Self::new(files, settings, packs, losses);
+        Appender::recover(&log, Replay::Everything)?;
+        (0..log.len().0).try_for_each(|slot| log.scrub(Slot(slot)).map(drop))?;
+        log.rows.sync()?;
+        log.tree.sync()
+    }
+
+    pub(super) fn write<T>(&self, work: impl FnOnce(&mut Appender) -> Result<T>) -> Result<T> {
+        self.writer.with(|| Appender::recover(self, Replay::Needed), work)
+    }
+
+    /// Has the log, which must be empty, begin with slot `start`, and miss nothing before `block`.
+    pub(crate) fn begin_at(&self, block: BlockNumber, start: Slot) -> Result<()> {
+        self.writer.reset(|| {
+            self.losses.strike(|lost| {
+                lost.log_start = (block, start);
+                lost.blocks.remove(0..block.0);
+            });
+            self.losses.save()?;
+            self.start.set(start.0);
+            *self.synced.lock() = None;
+            Appender::recover(self, Replay::Needed)
+        })
+    }
+
+    /// Makes the next slots durable, and then the new length in the list of losses. Those that are
+    /// there already are passed over, so the same call can be repeated after an error.
+    pub fn append(&self, entries: &[LogEntry]) -> Result<()> {
+        self.write(|appender| {
+            for entry in entries {
+                if entry.leaf.slot >= appender.len() {
+                    appender.push(self, entry)?;
+                }
+            }
+            appender.publish(self)
+        })
+    }
+
+    /// Makes slots whole again. Refuses an entry whose leaf is not the one in the tree.
+    pub fn repair(&self, entries: &[LogEntry]) -> Result<()> {
+        for LogEntry { leaf, .. } in entries {
+            if !self.has(leaf.slot)
+                || self.tree.leaf_hash(leaf.slot)?.is_some_and(|hash| hash != leaf.hash())
+            {
+                return Err(Error::Misplaced(leaf.slot));
+            }
+        }
+        self.write(|appender| {
+            entries.iter().try_for_each(|entry| appender.push(self, entry))?;
+            appender.publish(self)
+        })
+    }
+
     /// Decides what the bytes behind the last sound row of the index are. As far as slots have been `ordered`, they
     /// count as the damaged rows of lost slots. The rest is junk, and is cut off. All are in doubt while that end is unknown.
     pub(crate) fn settle_end(&self, ordered: impl FnOnce() -> Result<Option<Slot>>) -> Result<()> {

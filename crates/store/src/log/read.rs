@@ -3,7 +3,7 @@
 use tidelog_core::{Chunk, Digest, Header, Leaf, Recoding, Slot};
 
 use super::{Archived, FOLDER, Held, Judged, LogEntry, Row, WholeLog, list};
-use crate::{Result, archive::packs::Section, format::Draft};
+use crate::{Result, archive::name::Section, format::Draft};
 
 impl WholeLog {
     /// What there is of `slot`, if the log is that long. An old slot is looked up in the archive.
@@ -18,6 +18,11 @@ impl WholeLog {
             Err(_) => list(unreadable, slot),
         }
         held.map(Some)
+    }
+
+    /// Whether `slot` is known to be damaged, or reading it now shows damage or fails.
+    pub fn needs_repair(&self, slot: Slot) -> bool {
+        self.is_listed(slot) || matches!(self.read(slot), Ok(Some(Held::Damaged)) | Err(_))
     }
 
     /// Whether [`Self::read`] would ask the archive for `slot`, which may take any time. This does not.

@@ -6,7 +6,7 @@ use tidelog_core::Slot;
 use super::WholeLog;
 use crate::{
     Result,
-    archive::{name::FOLDER_SLOTS, packs::Section},
+    archive::name::{FOLDER_SLOTS, Section},
 };
 
 impl WholeLog {

@@ -6,97 +6,15 @@
 
 use std::{collections::BTreeMap, io};
 
-use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Encoding, Header, Leaf, Peer, Recoding, Sizes, Slot, Thresholds};
+use tidelog_core::Slot;
 
-use super::{Appender, Closed, Extent, FOLDER, LogEntry, Replay, WholeLog};
+use super::{Appender, Archived, Closed, Extent, FOLDER, LogEntry, WholeLog, append::Replay};
 use crate::{
-    Error, Result, Settings,
+    Error, Result,
     format::{Draft, Location, Manifest, segment_path},
     losses::Loss,
     reserve::Reserve,
 };
-
-/// A slot of the whole log as the archive has it.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Archived {
-    Whole(LogEntry),
-    Thinned { leaf: Leaf, header: Header, chunk: Chunk },
-    Recoded { leaf: Leaf, header: Header, recoding: Box<Recoding> },
-}
-
-impl Archived {
-    fn of(entry: LogEntry, settings: &Settings, sizes: &Sizes) -> Self {
-        let LogEntry { leaf, header, .. } = entry;
-        let thinned = match entry.recoding.clone() {
-            _ if settings.archives_whole() || entry.bytes.is_empty() => None,
-            Some(recoding) => Some(Self::Recoded { leaf, header, recoding }),
-            None => own_chunk(&entry, settings.me, sizes.at(leaf.slot))
-                .map(|chunk| Self::Thinned { leaf, header, chunk }),
-        };
-        thinned.unwrap_or(Self::Whole(LogEntry { chunks: Vec::new(), ..entry }))
-    }
-
-    pub fn is_whole(&self) -> bool {
-        matches!(self, Self::Whole(_))
-    }
-
-    pub fn leaf(&self) -> Leaf {
-        match self {
-            Self::Whole(LogEntry { leaf, .. })
-            | Self::Thinned { leaf, .. }
-            | Self::Recoded { leaf, .. } => *leaf,
-        }
-    }
-
-    pub fn header(&self) -> &Header {
-        match self {
-            Self::Whole(LogEntry { header, .. })
-            | Self::Thinned { header, .. }
-            | Self::Recoded { header, .. } => header,
-        }
-    }
-
-    pub fn recoding(&self) -> Option<&Recoding> {
-        match self {
-            Self::Whole(entry) => entry.recoding.as_deref(),
-            Self::Thinned { .. } => None,
-            Self::Recoded { recoding, .. } => Some(recoding),
-        }
-    }
-
-    /// Whether it fits its own header. A whole batch must give its leaf, and a chunk must be this validator's.
-    pub fn is_sound(&self, me: Peer, sizes: &Sizes) -> bool {
-        let (leaf, header) = (self.leaf(), self.header());
-        let code = sizes.at(leaf.slot);
-        let has_sound_bytes = match self {
-            Self::Whole(entry) => entry.is_sound(me, sizes),
-            Self::Thinned { chunk, .. } => {
-                chunk.clone().verify(code, header, me.chunk_under(code)).is_some()
-            }
-            Self::Recoded { recoding, .. } => {
-                recoding.clone().verify(code, header, me.chunk_under(code)).is_some()
-            }
-        };
-        has_sound_bytes && leaf.header == header.digest()
-    }
-
-    /// The own chunk under the header's root, which only a clean batch gives.
-    pub fn into_chunk(self, me: Peer, code: Thresholds) -> Option<Chunk> {
-        match self {
-            Self::Whole(LogEntry { recoding: Some(_), .. }) | Self::Recoded { .. } => None,
-            Self::Whole(entry) => entry.leaf.contents.and_then(|_| own_chunk(&entry, me, code)),
-            Self::Thinned { chunk, .. } => Some(chunk),
-        }
-    }
-}
-
-/// `None` if `code` is not the batch's, as in the moment after a start that has lost the list of codes.
-fn own_chunk(entry: &LogEntry, me: Peer, code: Thresholds) -> Option<Chunk> {
-    let encoding = Encoding::of(code, &entry.bytes);
-    (encoding.root() == entry.header.root)
-        .then(|| encoding.chunk_without_row_path(me.chunk_under(code)))
-}
 
 fn is_full(cause: &io::Error) -> bool {
     cause.kind() == io::ErrorKind::StorageFull
@@ -152,8 +70,9 @@ impl WholeLog {
 
     fn as_archived(&self, segment: u32) -> Result<BTreeMap<Slot, Archived>> {
         let sizes = self.losses.sizes(&self.settings);
+        let (me, keeps_whole) = (self.settings.me, self.settings.archives_whole());
         Ok(Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
-            .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings, &sizes)))
+            .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, me, keeps_whole, &sizes)))
             .collect())
     }
 

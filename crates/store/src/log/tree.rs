@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use tidelog_core::{Digest, Slot, merkle};
 
-use super::Rows;
+use super::row::{Rows, rows};
 use crate::{
     Result,
     disk::Files,
@@ -70,7 +70,7 @@ impl Edge {
 impl Tree {
     pub fn new(files: &Files, origin: Origin) -> Self {
         let nodes = Table::from_origin(files, "log/tree", origin.clone());
-        Self { nodes, rows: super::rows(files, origin.clone()), origin }
+        Self { nodes, rows: rows(files, origin.clone()), origin }
     }
 
     /// How many leaves come before that of `slot`.

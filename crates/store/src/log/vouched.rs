@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use tidelog_core::{Digest, Slot};
 
 use super::{Archived, Row, WholeLog};
-use crate::{ArchiveKey, Result, archive::packs::Section};
+use crate::{ArchiveKey, Result, archive::name::Section};
 
 /// A segment has repairs of old slots among its new ones, and a pack is fetched by every reader of a slot between
 /// its first and its last. So a segment is cut at its widest steps: only at a few, since each takes one more put.

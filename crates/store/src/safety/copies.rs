@@ -4,24 +4,21 @@
 //! cannot be read either, a new file with the same bytes takes its name. The batches then lie where they lay,
 //! so every journal that may be on the disk stays true, and nothing has to be counted or deleted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tidelog_core::Digest;
 
-use super::{OWN_FOLDER, Safety, journal::Kept};
+use super::{Copies, OWN_FOLDER, Safety, journal::Kept};
 use crate::{
     Result,
     disk::draft_for,
     format::{Draft, Location, Segment, Series, segment_path},
-    start_files::{Seen, report},
+    mending::{Seen, report},
 };
 
 /// An own batch that a start would not get.
 pub(super) type Missing = (Digest, Kept, Seen);
-
-/// All the frames of each segment of copies that this process has written, and still needs.
-pub(super) type Copies = BTreeMap<u32, Vec<(Digest, Bytes)>>;
 
 impl Safety {
     /// Makes those of the `lost` batches durable again that are in memory, and says which of them have moved.

@@ -14,7 +14,7 @@ use crate::{
     Error, Result,
     format::{Draft, Manifest, Segment, Series, note, segment_path, segments_in},
     losses::Loss,
-    start_files::{Seen, mend_series, report},
+    mending::{Seen, mend_series, report},
 };
 
 impl Safety {

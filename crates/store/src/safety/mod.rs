@@ -9,7 +9,7 @@
 mod copies;
 pub(crate) mod journal;
 mod mend;
-mod sums;
+pub(crate) mod sums;
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +24,6 @@ use parking_lot::{Mutex, RwLock};
 use tidelog_core::{BlockNumber, Digest, Slot};
 
 use self::{
-    copies::Copies,
     journal::{Binding, Change, Journal, Kept, Loss, State, Witnessed},
     sums::Sums,
 };
@@ -84,6 +83,9 @@ pub(crate) struct Safety {
     /// Whether only [`Self::reopen`] may make a writer. It changes under the writer's lock.
     is_stopped: AtomicBool,
 }
+
+/// All the frames of each segment of [copies] that this process has written, and still needs.
+type Copies = BTreeMap<u32, Vec<(Digest, Bytes)>>;
 
 struct Writing {
     journal: Journal,

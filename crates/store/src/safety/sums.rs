@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidelog_core::{Batch, Digest};
 
 use crate::{
-    Result, Store,
+    Result,
     disk::{Files, number_in},
     format::{Draft, Frame, Location, Scan},
 };
@@ -29,7 +29,7 @@ impl Sums {
             Some((segment, draft)) if segment == at.segment => draft,
             _ => Draft::new(&format!("{FOLDER}/{:010}-{}", at.segment, at.offset)),
         };
-        draft.push(&(root, Vec::from_iter(batch.transactions().map(Store::sum_of))));
+        draft.push(&(root, Vec::from_iter(batch.transactions().map(sum_of))));
         self.0 = draft.write(files).ok().map(|()| (at.segment, draft));
     }
 }
@@ -49,17 +49,13 @@ pub(super) fn expire(files: &Files, first: u32) -> Result<()> {
         .try_for_each(|(_, path)| files.remove(path))
 }
 
-impl Store {
-    /// The checksum by which [`Self::own_sums`] lists a transaction.
-    pub fn sum_of(transaction: &[u8]) -> u32 {
-        crc32fast::hash(transaction)
-    }
+pub(crate) fn sum_of(transaction: &[u8]) -> u32 {
+    crc32fast::hash(transaction)
+}
 
-    /// The checksums of the transactions in each own batch, by its root. Any batch may be missing.
-    pub fn own_sums(&self) -> BTreeMap<Digest, Vec<u32>> {
-        let scan =
-            |(_, path): (u32, String)| Scan::new(&path, &self.files.read_whole(&path).ok()??).ok();
-        let scans = list(&self.files).into_iter().flatten().filter_map(scan);
-        scans.flat_map(|it| it.frames).filter_map(|it| Frame::value(&it)).collect()
-    }
+/// The checksums of each batch that has any, by its root.
+pub(crate) fn read(files: &Files) -> BTreeMap<Digest, Vec<u32>> {
+    let scan = |(_, path): (u32, String)| Scan::new(&path, &files.read_whole(&path).ok()??).ok();
+    let scans = list(files).into_iter().flatten().filter_map(scan);
+    scans.flat_map(|it| it.frames).filter_map(|it| Frame::value(&it)).collect()
 }

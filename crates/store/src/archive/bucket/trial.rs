@@ -12,15 +12,29 @@
 use std::io;
 
 use bytes::Bytes;
-use object_store::PutMode;
+use object_store::{PutMode, PutResult};
 
-use super::BucketArchive;
 use crate::{Archive, format::MAGIC};
 
 /// The object on which the conditions are tried.
 const PRESENT: &str = "conditions";
 /// What the name of the missing one begins with.
 const MISSING: &str = "conditions-ignored-";
+
+/// An archive whose puts can have conditions.
+pub(super) trait Conditional: Archive {
+    /// What is answered for the object `name`, which may still be a proxy's page, and the condition for a put
+    /// that it is still so.
+    fn download(&self, name: &str) -> io::Result<(Option<Bytes>, PutMode)>;
+
+    /// Puts an object on a `condition`. It is `None` if the server refuses that.
+    fn put_if(
+        &self,
+        name: &str,
+        bytes: &Bytes,
+        condition: PutMode,
+    ) -> io::Result<Option<PutResult>>;
+}
 
 /// A case in which a server does wrong.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -36,7 +50,7 @@ pub(super) enum Flaw {
 }
 
 /// The first flaw of the server behind `bucket`. The outer error is that the trial could not be made.
-pub(super) fn run(bucket: &BucketArchive) -> io::Result<Result<(), Flaw>> {
+pub(super) fn run(bucket: &impl Conditional) -> io::Result<Result<(), Flaw>> {
     let [first, second] = [b"1", b"2"].map(|it| Bytes::from([&MAGIC[..], it].concat()));
     let Some(answer) = bucket.put_if(PRESENT, &first, bucket.download(PRESENT)?.1)? else {
         return Ok(Err(Flaw::RefusesTrueCondition));
@@ -62,7 +76,7 @@ pub(super) fn run(bucket: &BucketArchive) -> io::Result<Result<(), Flaw>> {
 }
 
 /// A wrong server creates the object, and the client deletes nothing. So the next trial needs another.
-fn unused_name(bucket: &BucketArchive) -> io::Result<String> {
+fn unused_name(bucket: &impl Conditional) -> io::Result<String> {
     let mut number = 0_u64;
     loop {
         let name = format!("{MISSING}{number}");

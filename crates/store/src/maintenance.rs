@@ -1,0 +1,96 @@
+//! The work that the stores need in the background, in bounded pieces.
+
+use tidelog_core::Slot;
+
+use crate::{
+    Error, Result, Store,
+    turns::{AnyTime, Turns},
+};
+
+/// The kinds of maintenance. Each wants a thread of its own, so that waiting for a slow
+/// archive does not hold up the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Maintenance {
+    /// Keeps the chunk store within its budget.
+    Chunks,
+    /// Keeps the whole log within its budget. It also
+    /// reads all stores and the archive, slowly and again and again, to find damage.
+    Archive,
+    /// Looks for the shares that are owed, and stores those that retrieval has fetched.
+    Shares,
+    /// Holds the files that only a start reads against memory, and mends them. It never waits for the archive.
+    StartFiles,
+    /// Tries again the packs that could not be read. Each try may hang for as long as the archive lets it.
+    UnreadablePacks,
+}
+
+impl Maintenance {
+    /// A running validator needs them all.
+    pub const ALL: [Self; 5] =
+        [Self::Chunks, Self::Archive, Self::Shares, Self::StartFiles, Self::UnreadablePacks];
+}
+
+impl Store {
+    /// Does a bounded piece of one kind of maintenance, and says whether to call again at once
+    /// rather than after a pause of some 100 ms. An error loses nothing, and the next call tries
+    /// again. Trouble with the archive is no error, but an alarm in [`Self::health`].
+    pub fn maintain(&self, kind: Maintenance) -> Result<bool> {
+        self.maintain_in_turns(kind, &mut AnyTime)
+    }
+
+    /// Like [`Self::maintain`], for a validator whose archive may share a link with its peers.
+    pub fn maintain_in_turns(&self, kind: Maintenance, turns: &mut dyn Turns) -> Result<bool> {
+        let turns = if self.packs.is_remote() { turns } else { &mut AnyTime };
+        let unless_archive = |outcome| match outcome {
+            Err(Error::Archive { .. }) => Ok(false),
+            outcome => outcome,
+        };
+        let has_more = match kind {
+            Maintenance::StartFiles => {
+                self.watch.step(|| self.mend_start_files());
+                self.find_log_start()?;
+                if self.log.doubtful_end() > Slot(0)
+                    && let Some(end) = self.ordered_end()?
+                {
+                    self.log.settle_end_late(end)?;
+                }
+                false
+            }
+            Maintenance::UnreadablePacks => self.packs.retry_unreadable_packs(),
+            Maintenance::Chunks => {
+                self.reserve.grow(self.stored_bytes());
+                self.note_room();
+                if self.settings.me.is_mirror() {
+                    // It has no votes to withdraw, and the search that such a loss began finds all else.
+                    self.losses.hand_over(u64::MAX);
+                }
+                unless_archive(self.chunks.evict(
+                    &self.blocks,
+                    &self.log,
+                    &self.packs,
+                    &self.reserve,
+                ))?
+            }
+            Maintenance::Shares => {
+                let put = unless_archive(self.put_fetched_shares());
+                unless_archive(self.review_owed_shares())? | put?
+            }
+            Maintenance::Archive => {
+                self.files.probe();
+                unless_archive(self.find_inherited().map(|()| false))?;
+                let look_at_start_files = || self.watch.look(|| self.mend_start_files());
+                self.scrub.lock().step(self.holdings(), turns, look_at_start_files);
+                let failure = self.scrub.lock().failure();
+                *self.scrub_failure.lock() = failure;
+                self.note_first_pass();
+                self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
+                let surveyed = self.survey.step(self.holdings());
+                surveyed
+                    | unless_archive(self.log.thin(&self.reserve))?
+                    | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?
+            }
+        };
+        self.losses.save()?;
+        Ok(has_more)
+    }
+}

@@ -1,0 +1,96 @@
+//! Opening all the stores of a validator, in the order in which they rely on each other.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU64},
+};
+
+use parking_lot::Mutex;
+use tidelog_core::Slot;
+
+use crate::{
+    Archive, Blocks, Disk, Found, Opening, Result, Store, WholeLog,
+    archive::{ownership::Ownership, packs::Packs},
+    chunks::Chunks,
+    disk::Files,
+    evidence::Evidence,
+    foreign::own_frames,
+    legacy::read_release,
+    losses::{Loss, Losses},
+    openings::mend_marks,
+    reserve::Reserve,
+    safety::Safety,
+    scrub::Scrub,
+    survey::Survey,
+    wanted::Restoring,
+    watch::Watch,
+};
+
+impl Store {
+    pub(crate) fn open_once(
+        disk: Arc<dyn Disk>,
+        archive: Arc<dyn Archive>,
+        Opening { settings, sizes }: Opening,
+    ) -> Result<(Self, Found)> {
+        let files = Files::new(disk);
+        settings.owner().claim(&files)?;
+        let reserve = Reserve::give_up(&files)?;
+        settings.owner().renew(&files)?;
+        mend_marks(&files)?;
+        let losses = Arc::new(Losses::open(&files)?);
+        losses.learn_sizes(&sizes);
+        let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
+        let own_frames = own_frames(settings, blocks.clone(), losses.clone());
+        let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
+        let packs = Arc::new(Packs::open(archive, &files, ownership, losses.clone())?);
+        let evidence = Evidence::open(&files, losses.sizes(&settings).largest().n)?;
+        let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
+        let mut store = Self {
+            safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
+            chunks,
+            blocks,
+            log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
+            acked_release: read_release(&files)?,
+            losses,
+            files,
+            settings,
+            packs,
+            scrub: Scrub::new().into(),
+            is_in_first_pass: true.into(),
+            scrub_failure: Mutex::default(),
+            watch: Watch::default(),
+            survey: Survey::default(),
+            inherited_below: OnceLock::new(),
+            reserve,
+            room: AtomicU64::default(),
+            restoring: Restoring::default(),
+            is_vote_only: AtomicBool::default(),
+            first_length: Slot(0),
+            evidence,
+        };
+        // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
+        match store.losses.look(|lost| lost.log_end.max(lost.log_length)) {
+            end if end > store.log.len() => store.losses.add(Loss::LogEnd(end)),
+            _ => store.losses.strike(|lost| lost.log_end = Slot(0)),
+        }
+        let found = store.reopen()?;
+        store.log.settle_end(|| store.ordered_end())?;
+        store.packs.spills.compare_edition(store.chunks.needed_edition())?;
+        store.packs.spills.note_edition()?;
+        store.first_length = store.log.len().max(store.losses.look(|lost| lost.log_end));
+        store.keep_first_slot()?;
+        store.take_over_release();
+        store.owe_unlisted_chunks()?;
+        if !store.files.some_damaged().is_empty() {
+            store.losses.add(Loss::Unknown);
+        }
+        store.reserve.make_room(
+            store.stored_bytes(),
+            || store.log.is_crowded(),
+            || store.log.thin(&store.reserve),
+        )?;
+        store.note_room();
+        store.note_first_pass();
+        Ok((store, found))
+    }
+}
