@@ -15,6 +15,8 @@ to have `fsck` write, which breaks its promise. At first we argued that this way
 A whole search after each start would end ten times sooner, but take 160 Mbps from the bucket for days on a large log. So the pass has that pace for a minute only.
 `status` tells it from a known loss, and it raises no alert.
 
+That pass was later [bounded](a-start-that-does-not-reread.md), and `fsck` now leaves a note.
+
 ## Test
 `a_start_after_a_plain_fsck_gives_no_cue_…` and the two tests after it in `store/tests/store/fsck.rs`, and `after_a_plain_fsck_alone_…` with real processes.
 

@@ -9,7 +9,7 @@ A listing is held against the thinned slots and the spilled chunks by names alon
 
 ## Fix
 The validator remembers which packs it has put or listed beside another with the same slots. If a later listing lacks one, a search begins.
-That need not outlast a restart, since the first pass reads everything. It remembers up to 65,536 packs, and leaves any more to the scrub.
+That did not need to outlast a restart while the first pass read everything, and is now in [the bookmark](a-start-that-does-not-reread.md). It remembers up to 65,536 packs, and leaves any more to the scrub.
 A pack that is passed over does not count, so the operator can delete it and keep the cue.
 
 ## Test

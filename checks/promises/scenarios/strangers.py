@@ -131,4 +131,5 @@ def doors(world):
     flip(world.data(1) / "log/0000000000", 500_000)
     before = contents()
     world.expect_fsck("N11", 1, "disk with a flipped bit", 1)
-    world.expect("N11", "fsck leaves the folder as it is", contents() == before, True)
+    before[world.data(1) / "fsck-has-failed"] = b""
+    world.expect("N11", "fsck adds only its note to the folder", contents() == before, True)

@@ -1,8 +1,8 @@
 //! `tidelog fsck`: verifies a stopped validator's or mirror's data and archive, and changes neither
-//! unless it is told to rebuild what is derived.
+//! unless it is told to rebuild what is derived. A check that fails leaves a note for the next start.
 
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +12,9 @@ use tidelog_core::{BlockNumber, Cluster, NodeId, Slot};
 use tidelog_node::Config;
 use tidelog_node::config::proofs;
 use tidelog_protocol::wire::shows_unlisted_loss;
-use tidelog_store::{FolderDisk, Inspection, fsck, rebuild};
+use tidelog_store::{
+    Error, FSCK_NOTE, FolderDisk, Inspection, fsck, leave_fsck_note, rebuild, withdraw_fsck_note,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +23,7 @@ pub struct Args {
     config: PathBuf,
     /// First rebuild the indexes, the tree and the manifests, and list what is lost for the validator to restore
     // Gains that a validator knows its losses at its next start, and need not wait for its scrub to meet
-    // them; the time saved was not measured. Off because a plain check promises to write nothing. Turn it on
+    // them; the time saved was not measured. Off because a plain check promises to change no data. Turn it on
     // when a plain check has found damage. See journal/bug-forgotten-losses.md and
     // journal/bug-plain-fsck-tells-nobody.md.
     #[arg(long)]
@@ -49,6 +51,9 @@ pub fn run(args: Args) -> Result<()> {
         false => fsck(disk.clone(), archive, opening, show),
     };
     bar.finish_and_clear();
+    if let Err(Error::Archive { .. }) = inspection {
+        tell_the_next_start(&disk, config.data());
+    }
     let mut inspection = inspection?;
     let mut cluster = config.cluster().clone();
     match proofs::check(disk.clone(), &inspection.records, inspection.epoch, &mut cluster) {
@@ -67,6 +72,13 @@ pub fn run(args: Args) -> Result<()> {
     let accounted = inspection.owed_up_to.max(left_at);
     inspection.has_unlisted_loss = shows_unlisted_loss(&inspection.records, accounted);
 
+    if inspection.is_clean() {
+        // A note that stays costs only a search.
+        withdraw_fsck_note(disk).ok();
+    } else {
+        tell_the_next_start(&disk, config.data());
+    }
+
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&inspection)?)?;
     } else {
@@ -75,8 +87,8 @@ pub fn run(args: Args) -> Result<()> {
     let next_step = match args.rebuild {
         true => "start it: it now knows what it has lost, and fetches that from its peers",
         false => {
-            "run this with --rebuild before you start it: this run has written nothing, so it does \
-             not know of the loss until it has read that far itself"
+            "run this with --rebuild before you start it: this run has mended nothing, so it would \
+             have to search all its data for the loss"
         }
     };
     ensure!(
@@ -104,6 +116,26 @@ pub fn run(args: Args) -> Result<()> {
         config.me()
     );
     Ok(())
+}
+
+/// Leaves the note that makes the next start search everything, or says that it could not.
+fn tell_the_next_start(disk: &Arc<FolderDisk>, data: &Path) {
+    let leave = || -> Result<()> {
+        leave_fsck_note(disk.clone())?;
+        // Root may run a plain check, and the validator must be able to open the note.
+        if rustix::process::geteuid().is_root() {
+            let folder = data.metadata()?;
+            lchown(data.join(FSCK_NOTE), Some(folder.uid()), Some(folder.gid()))?;
+        }
+        Ok(())
+    };
+    if let Err(error) = leave() {
+        let warning = format!(
+            "warning: {error:#}, so its next start will not know of what this run has found\n\
+             remedy: run this again as the validator's user, once that can write to the data folder"
+        );
+        writeln!(io::stderr(), "{warning}").ok();
+    }
 }
 
 /// The first block after `node` has left, or else zero. Its records ask for all shares up to that block, as at any change

@@ -31,7 +31,8 @@ pub struct Health {
     /// the archive has yet to show that it is the one that was written to (rule S9). Or whether a file
     /// that a start needs has yet to be read or mended.
     pub is_searching: bool,
-    /// Whether the scrub has yet to read all that the stores held at the opening (rule S5).
+    /// Whether the scrub has yet to read the newest part of each store since the opening, or
+    /// what it had failed to read before that (rule S5).
     pub is_in_first_pass: bool,
     /// Whether it may owe something that it has failed to read, on the disk or in the archive (rule S5).
     pub has_failed_reads: bool,

@@ -9,6 +9,7 @@
 //! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
 //! | `spilled` | the names of the archive's packs of chunks | nothing: a name for each 4 MB |
 //! | `losses` | what is lost and not yet restored | joining neighbours |
+//! | `scrub` | where the reading and the listing of all this go on after a start | one small file |
 //! | `payers` | the fingerprint of the list of payers that it has pinned | one small file |
 //! | `set-aside` | damaged files that were given up | four of each kind |
 //! | `reserve` | nothing: a file that keeps room for a start on a full disk | 50 MB |
@@ -25,6 +26,7 @@
 mod archive;
 mod archive_key;
 mod blocks;
+mod bookmark;
 mod chunks;
 mod claim;
 mod commit;
@@ -34,6 +36,7 @@ mod evidence;
 mod foreign;
 mod format;
 mod fsck;
+mod fsck_note;
 mod health;
 mod holdings;
 mod inherited;
@@ -82,6 +85,7 @@ pub use error::{Error, Result};
 pub use evidence::Accused;
 pub use format::Location;
 pub use fsck::{Inspection, fsck};
+pub use fsck_note::{FSCK_NOTE, leave_fsck_note, withdraw_fsck_note};
 pub use health::Health;
 pub use holdings::Release;
 pub use log::{Held, Judged, LogEntry, WholeLog};

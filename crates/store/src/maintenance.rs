@@ -85,6 +85,10 @@ impl Store {
                 self.note_first_pass();
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
                 let surveyed = self.survey.step(self.holdings());
+                // The bookmark goes past a loss only once the list of losses has it.
+                if self.losses.are_durable() {
+                    self.keep_bookmark();
+                }
                 surveyed
                     | unless_archive(self.log.thin(&self.reserve))?
                     | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?

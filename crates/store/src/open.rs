@@ -11,10 +11,12 @@ use tidelog_core::Slot;
 use crate::{
     Archive, Blocks, Disk, Found, Opening, Result, Store, WholeLog,
     archive::{ownership::Ownership, packs::Packs},
+    bookmark::BookmarkFile,
     chunks::Chunks,
     disk::Files,
     evidence::Evidence,
     foreign::own_frames,
+    fsck_note,
     legacy::read_release,
     losses::{Loss, Losses},
     openings::mend_marks,
@@ -45,6 +47,8 @@ impl Store {
         let packs = Arc::new(Packs::open(archive, &files, ownership, losses.clone())?);
         let evidence = Evidence::open(&files, losses.sizes(&settings).largest().n)?;
         let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
+        let (bookmark_file, mut bookmark) = BookmarkFile::open(&files)?;
+        packs.recall_doubles(bookmark.doubles.clone());
         let mut store = Self {
             safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
             chunks,
@@ -55,7 +59,8 @@ impl Store {
             files,
             settings,
             packs,
-            scrub: Scrub::new().into(),
+            scrub: Mutex::default(),
+            bookmark_file: bookmark_file.into(),
             is_in_first_pass: true.into(),
             scrub_failure: Mutex::default(),
             watch: Watch::default(),
@@ -84,11 +89,23 @@ impl Store {
         if !store.files.some_damaged().is_empty() {
             store.losses.add(Loss::Unknown);
         }
+        fsck_note::take_over(&store.files, &store.losses)?;
         store.reserve.make_room(
             store.stored_bytes(),
             || store.log.is_crowded(),
             || store.log.thin(&store.reserve),
         )?;
+        // A copy of the folder may be incomplete, and so may an archive that was copied with it.
+        // A mirror gives no cue, and never binds a copy.
+        if store.is_copy() && !settings.me.is_mirror() {
+            bookmark.doubt_disk();
+            if !store.packs.is_remote() {
+                bookmark.doubt_archive();
+            }
+        }
+        store.scrub = Scrub::resume(&bookmark, store.holdings()).into();
+        store.survey = Survey::resume(bookmark.round.as_ref(), store.holdings());
+        store.keep_bookmark();
         store.note_room();
         store.note_first_pass();
         Ok((store, found))

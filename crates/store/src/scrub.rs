@@ -9,8 +9,9 @@
 //!
 //! The [files that only a start reads](crate::start_files) are read at the end of each search.
 //!
-//! A plain `fsck` may have found damage while the validator was stopped, and leaves no trace. So the
-//! validator is not sound either until the **first pass** after each start has read everything.
+//! After a start the validator is not sound until its **first pass** has ended. That reads only the
+//! newest part of each store, and what the [bookmark](crate::bookmark) says is owed, so it does not
+//! grow with the log. Each pass then goes on where it was before the start.
 //!
 //! What a pass fails to read is tried again at growing intervals, also while the pass rests. The validator is
 //! not sound until that has been read or restored.
@@ -22,7 +23,11 @@ use std::ops::Range;
 use tidelog_core::{BlockNumber, Slot};
 
 use crate::{
-    Result, blocks,
+    Blocks, Result,
+    archive::{name::Section, spills},
+    blocks,
+    bookmark::{Bookmark, EVERYTHING, Place},
+    disk::folder_of,
     format::Runs,
     holdings::Holdings,
     log,
@@ -36,8 +41,12 @@ const DISK_BYTES: u64 = 1_000_000;
 const ARCHIVE_BYTES: u64 = 200_000;
 /// How many times as fast a search goes, since an operator may be waiting for its end.
 const SEARCH_PACE: u64 = 10;
-/// In which steps a first pass goes as fast as a search: for a minute, once the start has had a second to
-/// itself. That is enough for a small log, and a restart on a large one does not take its link for days.
+/// How much of the newest part of a store on the disk a first pass reads, which takes about 5 s.
+const FIRST_DISK_BYTES: u64 = 512_000_000;
+/// The same for each section of the archive, which takes about 6 s on a link that has room.
+const FIRST_ARCHIVE_BYTES: u64 = 128_000_000;
+/// In which steps a first pass goes as fast as a search: for a minute, once the start has had a
+/// second to itself. One that owes a whole archive must not take the link for days.
 const FAST_FIRST_STEPS: Range<u64> = 10..600;
 /// The least that a read counts for.
 const READ_BYTES: u64 = 4096;
@@ -81,23 +90,63 @@ struct Pass {
     steps: u64,
     /// Whether a pass has come to its end since the start, or since the search began.
     has_ended: bool,
-    /// Whether no pass since the start has read all of the store.
+    /// Whether the first pass has yet to end.
     is_first: bool,
+    /// What that must read whatever its age, and how many of the newest bytes besides.
+    owed: Runs,
+    newest_bytes: u64,
+    /// Where the pass was at the last stop, until it has gone on from there.
+    resumes_below: Option<u64>,
     /// For how many more steps the store is left alone.
     rest: u64,
 }
 
 impl Scrub {
-    pub fn new() -> Self {
+    pub fn resume(bookmark: &Bookmark, held: Holdings) -> Self {
+        let log = held.log;
+        let thinned = log.start().0..log.archived_below().0;
+        // The newer slots are on the disk, and would use up the share of the archive.
+        let mut moved = Runs::default();
+        let newest_thinned = moved.insert(log.start().0..log.thinned_below().0).then_some(moved);
         Self {
-            blocks: Pass::first(),
-            log: Pass::first(),
+            blocks: Pass::first(&bookmark.blocks, block_numbers(held.blocks), FIRST_DISK_BYTES),
+            log: Pass::first(&bookmark.log, log.start().0..log.len().0, FIRST_DISK_BYTES),
             // The start has just read the whole chunk store.
             chunks: Pass { rest: SHORTEST_REST, ..Pass::default() },
-            thinned: Pass::first(),
-            spilled: Pass::first(),
+            thinned: Pass {
+                left: newest_thinned,
+                ..Pass::first(&bookmark.thinned, thinned, FIRST_ARCHIVE_BYTES)
+            },
+            spilled: Pass::first(&bookmark.spilled, EVERYTHING, FIRST_ARCHIVE_BYTES),
             ..Self::default()
         }
+    }
+
+    /// Where a start should go on. A read that stands failed is owed, whoever has made it, so
+    /// that no restart brings the cue.
+    pub fn bookmark(&self, held: Holdings) -> Bookmark {
+        let mut bookmark = Bookmark {
+            blocks: self.blocks.place(),
+            log: self.log.place(),
+            thinned: self.thinned.place(),
+            spilled: self.spilled.place(),
+            round: None,
+            doubles: held.packs.doubles(),
+        };
+        let failed_reads = &held.files.failed_reads;
+        if [blocks::FOLDER, log::FOLDER].iter().any(|it| failed_reads.doubts_file_in(it)) {
+            bookmark.doubt_disk();
+        }
+        if failed_reads.doubts_file_in(folder_of(spills::INDEX)) {
+            bookmark.spilled.owed.insert(EVERYTHING);
+        }
+        for (section, slots) in held.packs.failed_slots() {
+            match section {
+                Section::Log => bookmark.thinned.owed.insert(slots),
+                Section::Spilled => bookmark.spilled.owed.insert(slots),
+            };
+        }
+        bookmark
     }
 
     /// Whether a first pass has something left to read. A search takes the place of them all.
@@ -142,10 +191,7 @@ impl Scrub {
         self.log.answer_for_segments(log::FOLDER, held);
 
         let share = pace * DISK_BYTES;
-        let numbers = || {
-            blocks.number_after(BlockNumber(0)).map_or(1, |it| it.0)
-                ..blocks.newest_number().unwrap_or_default().next().0
-        };
+        let numbers = || block_numbers(blocks);
         self.blocks.step(
             share,
             &mut AnyTime,
@@ -176,7 +222,7 @@ impl Scrub {
                 let was_open = turns.is_open();
                 if is_spilled {
                     let read = |left: &mut Range<u64>| held.scrub_spilled(left);
-                    self.spilled.step(share, turns, || afresh(u64::MAX), read);
+                    self.spilled.step(share, turns, || afresh(EVERYTHING.end), read);
                 } else {
                     let read = each(|slot| log.scrub_archived(Slot(slot)));
                     self.thinned.step(share, turns, || afresh(log.archived_below().0), read);
@@ -206,14 +252,45 @@ impl Scrub {
     }
 }
 
+fn block_numbers(blocks: &Blocks) -> Range<u64> {
+    let first = blocks.number_after(BlockNumber(0)).map_or(1, |it| it.0);
+    first..blocks.newest_number().unwrap_or_default().next().0
+}
+
 /// Has a pass give every number to `read`.
 fn each(read: impl Fn(u64) -> Result<u64>) -> impl Fn(&mut Range<u64>) -> Result<u64> {
     move |left| left.next_back().map_or(Ok(0), &read)
 }
 
 impl Pass {
-    fn first() -> Self {
-        Self { is_first: true, ..Self::default() }
+    /// The first pass over a store that has these `numbers`.
+    fn first(place: &Place, numbers: Range<u64>, newest_bytes: u64) -> Self {
+        let mut owed = place.owed.clone();
+        owed.remove(0..numbers.start);
+        owed.remove(numbers.end..u64::MAX);
+        Self { is_first: true, owed, newest_bytes, resumes_below: place.below, ..Self::default() }
+    }
+
+    fn place(&self) -> Place {
+        let mut owed = self.owed.clone();
+        self.failed.iter().for_each(|run| _ = owed.insert(run.clone()));
+        let reached = self.left.as_ref().and_then(|left| Some(left.last()?.end));
+        Place { below: self.resumes_below.or(reached), owed }
+    }
+
+    /// Counts `bytes` as read by the pass that has this much `left`. After the newest part it skips
+    /// what was read before the start.
+    fn count_newest(&mut self, bytes: u64, left: &mut Runs) {
+        self.newest_bytes =
+            if left.is_empty() { 0 } else { self.newest_bytes.saturating_sub(bytes) };
+        if self.newest_bytes == 0
+            && let Some(below) = self.resumes_below.take()
+            && left.last().is_some_and(|run| run.end > below)
+        {
+            left.remove(below..u64::MAX);
+            // It can no longer show that a segment which has failed is needless.
+            self.news.0 = 0;
+        }
     }
 
     /// A segment of the blocks or the log may stay unreadable though all that it held has a second copy. Only
@@ -250,9 +327,15 @@ impl Pass {
                 self.retry.fail();
             }
         }
-        if self.rest == 0 {
+        if !self.owed.is_empty() {
+            let owed = std::mem::take(&mut self.owed);
+            self.owed = self.read_some(owed, share, turns, &read);
+        } else if self.rest == 0 {
             let left = self.left.take().unwrap_or_else(|| vec![everything()].into());
-            self.left = Some(self.read_some(left, share, turns, &read)).filter(|it| !it.is_empty());
+            let before = self.ahead;
+            let mut left = self.read_some(left, share, turns, &read);
+            self.count_newest(self.ahead - before, &mut left);
+            self.left = Some(left).filter(|it| !it.is_empty());
             self.steps += 1;
             if self.left.is_none() {
                 self.rest = (REST_FACTOR * self.steps).clamp(SHORTEST_REST, LONGEST_REST);
@@ -262,7 +345,7 @@ impl Pass {
         self.ahead = self.ahead.saturating_sub(share);
         if self.failed.is_empty() {
             self.retry = Retry::default();
-            self.is_first &= !self.has_ended;
+            self.is_first &= self.newest_bytes > 0;
         }
     }
 

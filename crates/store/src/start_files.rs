@@ -5,7 +5,7 @@
 //!
 //! | damaged, gone, an old copy, or in a sector that cannot be read | is |
 //! | --- | --- |
-//! | the journal, a manifest, `owner`, the list of losses, the index of spilled packs | written anew from memory |
+//! | the journal, a manifest, `owner`, the list of losses, the index of spilled packs, the bookmark | written anew from memory |
 //! | an unordered own batch | written again from memory |
 //! | a series' last segment, so that a start would cut it off | closed, since a start cuts no other |
 //!
@@ -35,6 +35,7 @@ impl Store {
                 })?;
             losses.save().and(outcome)
         };
+        self.bookmark_file.lock().check();
         // A file that cannot be read must not keep the others from being mended.
         let outcomes = [
             mend_losses(),

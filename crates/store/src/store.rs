@@ -15,6 +15,7 @@ use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Sizes, Slot, Valida
 use crate::{
     ArchivePlace, Blocks, Commit, Error, Found, Health, OwnBatch, Result, Settings, WholeLog,
     archive::{name::Section, packs::Packs},
+    bookmark::{Bookmark, BookmarkFile},
     chunks::Chunks,
     disk::Files,
     evidence::{Accused, Evidence},
@@ -40,6 +41,7 @@ pub struct Store {
     pub(crate) log: WholeLog,
     pub(crate) packs: Arc<Packs>,
     pub(crate) scrub: Mutex<Scrub>,
+    pub(crate) bookmark_file: Mutex<BookmarkFile>,
     /// What the scrub last said, since `status` must not wait for its step.
     pub(crate) is_in_first_pass: AtomicBool,
     /// Why the scrub has failed to read something, until it has read that.
@@ -90,6 +92,12 @@ impl Store {
     pub(crate) fn note_first_pass(&self) {
         self.is_in_first_pass
             .fetch_and(self.scrub.lock().is_in_first_pass(self.holdings()), SeqCst);
+    }
+
+    pub(crate) fn keep_bookmark(&self) {
+        let held = self.holdings();
+        let of_scrub = self.scrub.lock().bookmark(held);
+        self.bookmark_file.lock().keep(Bookmark { round: self.survey.round(held), ..of_scrub });
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {

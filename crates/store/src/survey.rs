@@ -4,37 +4,78 @@
 //! the [scrub](crate::scrub) would take days to read far enough. So the archive's folders are listed,
 //! and a slot whose pack is not among the names is lost. That takes one listing for 10,000 slots.
 //!
-//! The first round after a start goes through all folders without a pause, and the validator is not
-//! sound before its end. From then on the survey looks now and then at the newest folders, and at one
-//! other in turn. Whatever it misses there begins a search, which finds the rest.
+//! After a start the validator is not sound until the survey has listed a fixed number of folders:
+//! the oldest, the newest, and some evenly between. An archive at a new location may be a copy that
+//! is incomplete, so all its folders are listed first, once. The survey then goes on where it was,
+//! with one folder a second until it has been round, and more slowly from there on. Whatever it
+//! misses begins a search, which finds the rest.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use parking_lot::Mutex;
 
-use crate::{Result, archive::name::FOLDER_SLOTS, holdings::Holdings};
+use crate::{Result, archive::name::FOLDER_SLOTS, bookmark::Round, holdings::Holdings};
 
-/// How many steps pass between two looks after the first round. With a step every 100 ms that is 10 s.
-/// A bucket charges for each listing.
+/// How many folders are listed after a start. An archive with no more than these is listed whole.
+const SAMPLES: u64 = 16;
+/// How many steps pass between two looks, until every folder has been listed since the start.
+const STEPS_BETWEEN_EARLY_LOOKS: u32 = 9;
+/// The same from then on. With a step every 100 ms that is 10 s. A bucket charges for each listing.
 const STEPS_BETWEEN_LOOKS: u32 = 100;
+/// One in so many early looks is at the newest folders too, as all later ones are.
+const EARLY_LOOKS_PER_NEWEST: u64 = 10;
 
 #[derive(Default)]
 pub(crate) struct Survey(Mutex<Progress>);
 
 #[derive(Clone, Copy, Default)]
 struct Progress {
-    has_been_round: bool,
+    stage: Stage,
+    has_looked: bool,
     /// The number of the folder whose turn it is.
     next: u64,
     steps_to_wait: u32,
     has_failed: bool,
 }
 
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    /// The validator is not sound before the last folder has had its turn.
+    #[default]
+    ListingAll,
+    /// It is not sound before all samples are taken, of which it has so many.
+    Sampling(u64),
+    /// So many folders have not had their turn since the start.
+    Watching(u64),
+}
+
+impl Progress {
+    fn holds_up_the_cue(self) -> bool {
+        !matches!(self.stage, Stage::Watching(_))
+    }
+}
+
 impl Survey {
+    pub fn resume(round: Option<&Round>, held: Holdings) -> Self {
+        let round = round.filter(|it| is_large(held) && it.location == held.packs.location());
+        let progress = round.map(|&Round { next, has_ended, .. }| {
+            let stage = if has_ended { Stage::Sampling(0) } else { Stage::ListingAll };
+            Progress { stage, next, ..Progress::default() }
+        });
+        Self(progress.unwrap_or_default().into())
+    }
+
+    /// Where a start should go on.
+    pub fn round(&self, held: Holdings) -> Option<Round> {
+        let Progress { stage, next, .. } = *self.0.lock();
+        let has_ended = !matches!(stage, Stage::ListingAll);
+        is_large(held).then(|| Round { location: held.packs.location(), next, has_ended })
+    }
+
     /// Whether the archive may lack packs that nobody has missed yet.
     pub fn is_in_doubt(&self, held: Holdings) -> bool {
-        let Progress { has_been_round, has_failed, .. } = *self.0.lock();
-        (has_failed || !has_been_round) && last_folder(held).is_some()
+        let progress = *self.0.lock();
+        (progress.has_failed || progress.holds_up_the_cue()) && last_folder(held).is_some()
     }
 
     /// Looks at the archive if that is due, and says whether to call again at once. A look that
@@ -47,7 +88,7 @@ impl Survey {
             None => look(before, held).unwrap_or(Progress { has_failed: true, ..before }),
         };
         *self.0.lock() = after;
-        !after.has_been_round && !after.has_failed
+        after.holds_up_the_cue() && !after.has_failed
     }
 }
 
@@ -57,27 +98,58 @@ pub(crate) fn last_folder(held: Holdings) -> Option<u64> {
     of_log.max(held.packs.spills.last_folder())
 }
 
-fn look(Progress { has_been_round, next, .. }: Progress, held: Holdings) -> Result<Progress> {
+/// The numbers of the folders that may have to hold something.
+fn folders(held: Holdings) -> Range<u64> {
+    let first = held.log.start().0 / FOLDER_SLOTS;
+    first..last_folder(held).map_or(first, |last| first.max(last + 1))
+}
+
+fn is_large(held: Holdings) -> bool {
+    let Range { start, end } = folders(held);
+    end - start > SAMPLES
+}
+
+fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> Result<Progress> {
     let (log, packs) = (held.log, held.packs);
-    let mut folders = BTreeSet::from([next]);
-    if has_been_round {
-        // An archive that was put back lacks the newest packs.
-        folders.insert(log.thinned_below().minus(1).0 / FOLDER_SLOTS);
-        folders.extend(packs.spills.last_folder());
-    } else if next == 0 {
+    if !has_looked {
         // Another's packs have the same names, so the newest of each section are read as well.
         log.scrub_archived(log.thinned_below().minus(1))?;
         if packs.spills.last_folder().is_some() {
             held.scrub_spilled(&mut (0..u64::MAX))?;
         }
     }
-    for folder in folders {
+    let all = folders(held);
+    let count = all.end - all.start;
+    let (in_turn, with_newest) = match stage {
+        Stage::ListingAll => (next, false),
+        Stage::Sampling(taken) => {
+            (all.start + taken * count.saturating_sub(1) / (SAMPLES - 1), taken == 0)
+        }
+        Stage::Watching(unseen) => (next, unseen.is_multiple_of(EARLY_LOOKS_PER_NEWEST)),
+    };
+    let mut listed = BTreeSet::from([in_turn]);
+    if with_newest {
+        // An archive that was put back lacks the newest packs.
+        listed.insert(log.thinned_below().minus(1).0 / FOLDER_SLOTS);
+        listed.extend(packs.spills.last_folder());
+    }
+    for folder in listed {
         log.survey(folder)?;
         held.survey_spilled(folder)?;
     }
-    let next = Some((next + 1).max(log.start().0 / FOLDER_SLOTS))
-        .filter(|next| Some(*next) <= last_folder(held));
-    let has_been_round = has_been_round || next.is_none();
-    let steps_to_wait = if has_been_round { STEPS_BETWEEN_LOOKS } else { 0 };
-    Ok(Progress { has_been_round, next: next.unwrap_or(0), steps_to_wait, has_failed: false })
+    let following = Some((next + 1).max(all.start)).filter(|it| *it < folders(held).end);
+    let (stage, next) = match stage {
+        Stage::ListingAll => following.map_or((Stage::Watching(0), 0), |it| (stage, it)),
+        Stage::Sampling(taken) if taken + 1 < SAMPLES => (Stage::Sampling(taken + 1), next),
+        Stage::Sampling(_) => (Stage::Watching(count), next),
+        Stage::Watching(unseen) => {
+            (Stage::Watching(unseen.saturating_sub(1)), following.unwrap_or(0))
+        }
+    };
+    let steps_to_wait = match stage {
+        Stage::ListingAll | Stage::Sampling(_) => 0,
+        Stage::Watching(1..) => STEPS_BETWEEN_EARLY_LOOKS,
+        Stage::Watching(0) => STEPS_BETWEEN_LOOKS,
+    };
+    Ok(Progress { stage, has_looked: true, next, steps_to_wait, has_failed: false })
 }

@@ -186,7 +186,7 @@ impl Collector for Snapshot {
             ),
             (
                 "first_pass",
-                "1 while it counts a slot to restore only because it has yet to read all since its start.",
+                "1 while it counts a slot to restore only because it has yet to end the first pass since its start.",
                 status.first_pass.into(),
             ),
             (

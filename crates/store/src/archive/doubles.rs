@@ -1,9 +1,12 @@
 //! The packs that were last seen beside another with the same slots.
 //!
 //! The [survey](crate::survey) goes by names. But a second copy is made because the first is bad, and the
-//! first keeps its name. So the names alone would not show that the second is gone.
+//! first keeps its name. So the names alone would not show that the second is gone. They are kept
+//! in the [bookmark](crate::bookmark), since it may go while the validator is stopped.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
+
+use serde::{Deserialize, Serialize};
 
 use super::name::{PackName, Section};
 use crate::disk::folder_of;
@@ -11,18 +14,23 @@ use crate::disk::folder_of;
 /// The loss of any further ones is left to the scrub.
 const MOST: usize = 65_536;
 
-#[derive(Default)]
-pub(super) struct Doubles(BTreeSet<String>);
+/// It is cloned at every step of maintenance, and seldom changes.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Doubles(Arc<BTreeSet<String>>);
 
 impl Doubles {
     pub fn insert(&mut self, path: &str) {
         if self.0.len() < MOST {
-            self.0.insert(path.to_owned());
+            Arc::make_mut(&mut self.0).insert(path.to_owned());
         }
     }
 
     pub fn remove(&mut self, path: &str) {
-        self.0.remove(path);
+        Arc::make_mut(&mut self.0).remove(path);
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
     }
 
     pub fn in_folder(&self, folder: &str) -> Vec<String> {

@@ -5,7 +5,7 @@ mod bucket;
 mod bucket_answers;
 mod bucket_settings;
 mod census;
-mod doubles;
+pub(crate) mod doubles;
 mod folder;
 pub(crate) mod name;
 pub(crate) mod ownership;

@@ -19,6 +19,12 @@ pub(crate) fn belongs_in(folder: &str, name: &str) -> bool {
     }
 }
 
+/// The number of the folder at `path`, if that is one for packs.
+pub(super) fn folder_number(path: &str) -> Option<u64> {
+    let (outer, inner) = path.split_once('/')?.1.split_once('/')?;
+    Some(u64::from(number_in(outer, 6)?) * 1000 + u64::from(number_in(inner, 3)?))
+}
+
 /// The two kinds of thing in the archive. Both stay for ever.
 #[derive(Clone, Copy)]
 pub(crate) enum Section {

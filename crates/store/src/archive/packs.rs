@@ -405,6 +405,19 @@ impl Packs {
         Ok(names)
     }
 
+    pub fn doubles(&self) -> Doubles {
+        self.seen.lock().doubles.clone()
+    }
+
+    /// Takes up those of the last run. Call it before the archive is used.
+    pub fn recall_doubles(&self, doubles: Doubles) {
+        self.seen.lock().doubles = doubles;
+    }
+
+    pub fn location(&self) -> String {
+        self.archive.location()
+    }
+
     pub fn is_remote(&self) -> bool {
         self.archive.is_remote()
     }
@@ -505,6 +518,11 @@ impl Packs {
     /// Whether a read stands failed, and what that costs is not on the list of losses.
     pub fn has_failed_reads(&self) -> bool {
         self.seen.lock().unreadable.is_in_doubt()
+    }
+
+    /// The slots whose reading would repeat those reads.
+    pub fn failed_slots(&self) -> Vec<(Section, Range<u64>)> {
+        self.seen.lock().unreadable.slots_in_doubt()
     }
 
     /// Reads every pack, reports those that are damaged, and says how many there are. `judge` hears how each

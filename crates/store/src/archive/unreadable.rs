@@ -4,11 +4,14 @@
 //! while the rest of the archive answers is **passed over**: readers take it for an empty one, so what it
 //! held is listed and restored like any loss. That deletes nothing, and it is used again as soon as it can be read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use rangemap::RangeSet;
 
-use super::name::PackName;
+use super::name::{FOLDER_SLOTS, PackName, Section, folder_number};
 use crate::retry::{LONGEST_GAP, Retry};
 
 /// How many tries of a pack must fail before it is passed over. They take about 25 s.
@@ -139,6 +142,27 @@ impl Unreadable {
     /// Whether it may lack something that is not on the list of losses.
     pub fn is_in_doubt(&self) -> bool {
         self.paths.len() >= MOST || self.paths.values().any(|failed| !failed.is_passed_over)
+    }
+
+    /// The slots whose reading would repeat the reads that leave it [in doubt](Self::is_in_doubt).
+    pub fn slots_in_doubt(&self) -> Vec<(Section, Range<u64>)> {
+        if self.paths.len() >= MOST {
+            return vec![(Section::Log, 0..u64::MAX), (Section::Spilled, 0..u64::MAX)];
+        }
+        let slots = |path: &str| {
+            let Some(folder) = folder_number(path) else {
+                return Some(PackName::parse(path)?.slots());
+            };
+            // Any read there lists the folder. The log fills a folder from its first slot on, and
+            // spilled packs are found by looking back.
+            let slot = match Section::of(path) {
+                Section::Log => folder * FOLDER_SLOTS,
+                Section::Spilled => (folder + 1) * FOLDER_SLOTS - 1,
+            };
+            Some(slot..slot + 1)
+        };
+        let in_doubt = self.paths.iter().filter(|(_, failed)| !failed.is_passed_over);
+        in_doubt.filter_map(|(path, _)| Some((Section::of(path), slots(path)?))).collect()
     }
 
     /// The one that matters most.

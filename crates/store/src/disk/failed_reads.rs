@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, io, ops::Range};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-use super::{Disk, if_present};
+use super::{Disk, folder_of, if_present};
 use crate::{Error, retry::Retry};
 
 /// If a file has more runs of failed bytes than this, all between them is read again too.
@@ -55,7 +55,7 @@ impl Known {
         match folder_of_numbered(path) {
             Some("own" | "evidence") => false,
             Some(folder) => self.read_in_full.get(folder).is_none_or(|news| *news < failed.news),
-            None => !path.starts_with("sums"),
+            None => !path.starts_with("sums") && !path.starts_with("scrub"),
         }
     }
 }
@@ -97,7 +97,8 @@ impl FailedReads {
     /// Whether the validator may owe something that it has failed to read. It does not if the file is
     ///
     /// - a segment whose store has been [read in full](Self::note_full_read) since, thanks to second copies;
-    /// - a proof against a liar, or own batches, of which [`crate::start_files`] sees to those that are needed.
+    /// - a proof against a liar, or own batches, of which [`crate::start_files`] sees to those that are needed;
+    /// - the [bookmark](crate::bookmark), which is written anew.
     pub fn is_in_doubt(&self) -> bool {
         let known = self.0.lock();
         known.paths.iter().any(|(path, failed)| known.is_in_doubt(path, failed))
@@ -109,6 +110,13 @@ impl FailedReads {
         known.paths.iter().any(|(path, failed)| {
             folder_of_numbered(path) == Some(folder) && known.is_in_doubt(path, failed)
         })
+    }
+
+    /// Whether that is so of any file in `folder`.
+    pub fn doubts_file_in(&self, folder: &str) -> bool {
+        let known = self.0.lock();
+        let mut paths = known.paths.iter();
+        paths.any(|(path, failed)| folder_of(path) == folder && known.is_in_doubt(path, failed))
     }
 
     /// The number to give to [`Self::note_full_read`] after a pass that begins now.

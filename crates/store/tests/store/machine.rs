@@ -50,6 +50,7 @@ impl Machine {
                 refusals,
                 garbled: Mutex::default(),
                 remote,
+                location: Mutex::default(),
                 calls,
             }),
             settings,
@@ -153,6 +154,7 @@ pub struct FickleArchive {
     refusals: AtomicU64,
     garbled: Mutex<Vec<String>>,
     remote: AtomicBool,
+    location: Mutex<String>,
     calls: AtomicU64,
 }
 
@@ -189,6 +191,10 @@ impl FickleArchive {
 
     pub fn set_remote(&self) {
         self.remote.store(true, Relaxed);
+    }
+
+    pub fn set_location(&self, location: &str) {
+        location.clone_into(&mut self.location.lock().unwrap());
     }
 
     pub fn calls(&self) -> u64 {
@@ -232,6 +238,10 @@ impl Archive for FickleArchive {
 
     fn sizes(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
         self.reach()?.sizes(folder)
+    }
+
+    fn location(&self) -> String {
+        self.location.lock().unwrap().clone()
     }
 
     fn is_remote(&self) -> bool {

@@ -112,11 +112,17 @@ fn after_a_plain_fsck_alone_there_is_no_cue_until_the_damage_is_repaired() {
     damage_the_first_payment(&cluster, 3);
     let fsck = ["fsck", "--config", &config(3)];
     cluster.refusal(&fsck);
+    let note = cluster.data(3).join("fsck-has-failed");
+    assert!(note.exists());
 
     cluster.start(3);
     until_the_cue(&cluster, 3);
     cluster.kill(3);
+    assert!(!note.exists());
+    // A check that passes takes back the note of an earlier one.
+    std::fs::write(&note, "").unwrap();
     cluster.ok(&fsck);
+    assert!(!note.exists());
 }
 
 #[test]

@@ -1,0 +1,44 @@
+//! How a start hears of what [`fsck`](crate::fsck()) has found (rule S5).
+//!
+//! A start reads only the newest part of each store. So a check that fails leaves a note, and the
+//! next start searches everything. The note is an empty file, which a full disk can still take.
+
+use std::sync::Arc;
+
+use crate::{
+    Disk, Result,
+    disk::Files,
+    losses::{Loss, Losses},
+};
+
+/// The name of the note in the data folder.
+pub const FSCK_NOTE: &str = "fsck-has-failed";
+
+/// Has the next start search all stores before it calls the validator sound.
+pub fn leave_fsck_note(disk: Arc<dyn Disk>) -> Result<()> {
+    let files = Files::new(disk);
+    files.truncate(FSCK_NOTE, 0)?;
+    files.sync(FSCK_NOTE)?;
+    files.sync_folder("")
+}
+
+/// Takes back the note of an earlier check, since a later one has found everything sound.
+pub fn withdraw_fsck_note(disk: Arc<dyn Disk>) -> Result<()> {
+    let files = Files::new(disk);
+    if is_there(&files)? { files.remove(FSCK_NOTE) } else { Ok(()) }
+}
+
+/// Turns the note into a search, which the list of losses remembers from then on.
+pub(crate) fn take_over(files: &Files, losses: &Losses) -> Result<()> {
+    if is_there(files)? {
+        tracing::warn!("`tidelog fsck` has failed on this folder, so all stores are searched");
+        losses.add(Loss::Unknown);
+        losses.save()?;
+        files.remove(FSCK_NOTE)?;
+    }
+    Ok(())
+}
+
+fn is_there(files: &Files) -> Result<bool> {
+    Ok(files.read_whole(FSCK_NOTE)?.is_some())
+}
