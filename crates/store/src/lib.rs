@@ -9,6 +9,7 @@
 //! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
 //! | `spilled` | the names of the archive's packs of chunks | nothing: a name for each 4 MB |
 //! | `losses` | what is lost and not yet restored | joining neighbours |
+//! | `scrub` | where the reading and the listing of all this go on after a start | one small file |
 //! | `payers` | the fingerprint of the list of payers that it has pinned | one small file |
 //! | `set-aside` | damaged files that were given up | four of each kind |
 //! | `reserve` | nothing: a file that keeps room for a start on a full disk | 50 MB |
@@ -25,7 +26,9 @@
 mod archive;
 mod archive_key;
 mod blocks;
+mod bookmark;
 mod chunks;
+mod claim;
 mod commit;
 mod disk;
 mod error;
@@ -33,13 +36,18 @@ mod evidence;
 mod foreign;
 mod format;
 mod fsck;
+mod fsck_note;
 mod health;
+mod holdings;
 mod inherited;
 mod late_start;
 mod legacy;
 mod log;
 mod losses;
+mod maintenance;
+mod mending;
 mod no_room;
+mod open;
 mod openings;
 mod owner;
 mod payers_pin;
@@ -52,6 +60,7 @@ mod safety;
 mod scrub;
 mod settings;
 mod share;
+mod spilled;
 mod start_files;
 mod store;
 mod survey;
@@ -59,6 +68,8 @@ mod turns;
 mod unlisted;
 mod unopened;
 mod upgrade;
+mod wanted;
+mod watch;
 mod witness;
 mod witness_list;
 mod writer;
@@ -74,9 +85,11 @@ pub use error::{Error, Result};
 pub use evidence::Accused;
 pub use format::Location;
 pub use fsck::{Inspection, fsck};
+pub use fsck_note::{FSCK_NOTE, leave_fsck_note, withdraw_fsck_note};
 pub use health::Health;
-pub use legacy::Release;
+pub use holdings::Release;
 pub use log::{Held, Judged, LogEntry, WholeLog};
+pub use maintenance::Maintenance;
 pub use owner::Owner;
 pub use payers_pin::PayersPin;
 pub use rebuild::rebuild;
@@ -84,6 +97,6 @@ pub use record_log::RecordLog;
 pub use safety::journal::{Site, Witnessed};
 pub use safety::{Found, OwnBatch};
 pub use settings::{Opening, Retention, Settings};
-pub use store::{Maintenance, Store};
+pub use store::Store;
 pub use turns::Turns;
 pub use witness::{Lineage, Witness};

@@ -23,7 +23,7 @@ use super::{
     Archive,
     bad_puts::BadPuts,
     doubles::{self, Doubles},
-    name::{FOLDER_SLOTS, PackName, belongs_in},
+    name::{FOLDER_SLOTS, PackName, Section, belongs_in},
     ownership::Ownership,
     spills::Spills,
     unreadable::{Kind, Unreadable},
@@ -41,37 +41,6 @@ pub(crate) const PACK_BYTES: u64 = 4_000_000;
 const CACHED_PACK_BYTES: u64 = 32_000_000;
 const CACHED_LISTINGS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 const PROBE: &str = "probe";
-
-/// The two kinds of thing in the archive. Both stay for ever.
-#[derive(Clone, Copy)]
-pub(crate) enum Section {
-    /// Chunks that were pushed out of the chunk store, and restored shares.
-    Spilled,
-    /// The old end of the whole log, thinned or not.
-    Log,
-}
-
-impl Section {
-    pub(super) fn name(self) -> &'static str {
-        match self {
-            Self::Spilled => "spilled",
-            Self::Log => "log",
-        }
-    }
-
-    fn of(path: &str) -> Self {
-        if path.starts_with(Self::Log.name()) { Self::Log } else { Self::Spilled }
-    }
-
-    fn folder(self, slot: Slot) -> String {
-        let number = slot.0 / FOLDER_SLOTS;
-        format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
-    }
-
-    pub fn path(self, name: PackName) -> String {
-        format!("{}/{name}", self.folder(name.first))
-    }
-}
 
 /// Where in the archive a slot would be.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -436,6 +405,19 @@ impl Packs {
         Ok(names)
     }
 
+    pub fn doubles(&self) -> Doubles {
+        self.seen.lock().doubles.clone()
+    }
+
+    /// Takes up those of the last run. Call it before the archive is used.
+    pub fn recall_doubles(&self, doubles: Doubles) {
+        self.seen.lock().doubles = doubles;
+    }
+
+    pub fn location(&self) -> String {
+        self.archive.location()
+    }
+
     pub fn is_remote(&self) -> bool {
         self.archive.is_remote()
     }
@@ -536,6 +518,11 @@ impl Packs {
     /// Whether a read stands failed, and what that costs is not on the list of losses.
     pub fn has_failed_reads(&self) -> bool {
         self.seen.lock().unreadable.is_in_doubt()
+    }
+
+    /// The slots whose reading would repeat those reads.
+    pub fn failed_slots(&self) -> Vec<(Section, Range<u64>)> {
+        self.seen.lock().unreadable.slots_in_doubt()
     }
 
     /// Reads every pack, reports those that are damaged, and says how many there are. `judge` hears how each
