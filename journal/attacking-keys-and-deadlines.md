@@ -30,7 +30,11 @@ The sentence also said that the clock may leap, which was false of a leap under 
 
 The folder stores that barrier's beat. `head` may be 10 s old, so the gateway now asks for a fresh one. Each of three mutants fails a test: the own clock adds to the age, beats count from the cut-over, and beats add nothing.
 
-What the earlier release has recorded is still believed. The first row shows that a rule could remove that too, so it is a known issue with a test, and no assumption.
+That still believed a leap under the earlier release, which I first listed as a known issue. But the earlier log has a second witness: its minutes. A head start now counts only as far as those agree, from the first batch
+of the folder's segment to the last block before the cut-over. That costs one read for each segment at the conversion, and at most a minute of age, or the quiet time before that batch. A log without minutes gives no head start.
+A folder that has forgotten too much then reads the whole chain, or says 503 if that does not fit.
+
+What remains takes both a leap of the gateway's clock and a wrong time in the earlier log. Only the first row removes that, at the price of a day's outage for every full folder, so the guarantees state it.
 
 ## A wrong clock disturbs a second gateway
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_core::{Beat, Block, PayerHeader};
+use tidelog_core::{Beat, Block, PayerHeader, Timestamp};
 
 /// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
 pub const WINDOW: usize = 32;
@@ -27,6 +27,7 @@ pub struct Age {
 }
 
 /// How old a batch was when an earlier release last ran on its folder. Only beats add to that.
+/// That release believed every leap of its clock, so the earlier log's minutes must agree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HeadStart {
     /// For how long that release had run since it read the batch.
@@ -34,6 +35,8 @@ pub struct HeadStart {
     /// The log had at most this beat when that release stopped. It may have run beyond the
     /// cut-over, so no beat adds to `span` until this is known.
     pub until: Option<Beat>,
+    /// It had counted by this time of the earlier log, if that had a time.
+    pub counted_by: Option<Timestamp>,
 }
 
 impl Age {
@@ -48,15 +51,17 @@ impl Age {
     }
 
     /// The lesser of its two ages, if the log has reached the beat `proven`. The batch's own beat
-    /// may have been about to end, and so does not count.
-    pub(super) fn least(self, proven: Beat) -> Duration {
+    /// may have been about to end, and so does not count. The earlier log ended at `cut_over_at`.
+    pub(super) fn least(self, proven: Beat, cut_over_at: Timestamp) -> Duration {
         let since = |beat: Beat| {
             let beats = proven.0.saturating_sub(beat.0).saturating_sub(1);
             Beat::LENGTH.saturating_mul(beats.try_into().unwrap_or(u32::MAX))
         };
-        let HeadStart { span, until } = self.head_start;
-        let with_head_start = span.saturating_add(until.map(since).unwrap_or_default());
-        self.running.min(since(self.beat).max(with_head_start))
+        let (HeadStart { span, until, counted_by }, by_beats) = (self.head_start, since(self.beat));
+        let by_folder = span.saturating_add(until.map(since).unwrap_or_default());
+        let in_earlier_log = counted_by.map(|it| cut_over_at.since(it)).unwrap_or_default();
+        let by_log = in_earlier_log.saturating_add(by_beats);
+        self.running.min(by_beats.max(by_folder.min(by_log)))
     }
 }
 

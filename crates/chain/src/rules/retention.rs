@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Account, Beat, Cluster, Slot};
+use tidelog_core::{Account, Beat, Cluster, Slot, Timestamp};
 
 use super::ages::Age;
 
@@ -46,6 +46,8 @@ pub struct Retention {
     /// For how long this copy's applications retry. No charter that has stated less makes it lack
     /// a younger key, since a later one can raise the retention and let it take new keys again.
     pub needed: Duration,
+    /// The time of the last block before protocol 5, if there is one and it has a time.
+    pub cut_over_at: Timestamp,
     /// Whether the account may have keys from before its chain, which only an earlier release's
     /// outbox knows. Nothing in the log ties an outbox to an account, so that holds for every
     /// account of a log that had unsigned payments.
@@ -55,6 +57,15 @@ pub struct Retention {
 }
 
 impl Retention {
+    /// Takes what the charters and handovers that `cluster` knows say of `account`.
+    pub fn follow(&mut self, cluster: &Cluster, account: Account) {
+        let last_blocks =
+            cluster.handovers().iter().map(|it| it.proof.block).zip(cluster.charters());
+        let earlier = last_blocks.filter(|(_, it)| !it.terms().protocol.has_timestamps());
+        self.cut_over_at = earlier.filter_map(|(it, _)| it.time()).max().unwrap_or_default();
+        self.stated = Stated::of(cluster, account);
+    }
+
     /// For how long the keys before the slot `end` are kept.
     fn before(&self, end: Slot) -> Duration {
         self.stated.before(end).max(self.needed)
@@ -150,7 +161,7 @@ impl Horizon {
     }
 
     fn life_left(&self, end: Slot, age: Age) -> Duration {
-        self.retention.before(end).saturating_sub(age.least(self.beat))
+        self.retention.before(end).saturating_sub(age.least(self.beat, self.retention.cut_over_at))
     }
 
     pub(crate) fn has_outbox(&self) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidelog_chain::{Age, Answer, HeadStart, Preceding, Question, Reach, Role};
 use tidelog_core::{Batch, Counting, Digest, Placement, Protocol, Slot};
 
-use crate::copy::{Copy, KEEP, config};
+use crate::copy::{Copy, KEEP, config, today};
 use crate::log::{counting, signer};
 use crate::traps::{append, batch_of, grow};
 use crate::world::{World, seconds};
@@ -34,7 +34,9 @@ fn after_the_cut_over(counter: u64) -> World {
 /// A standby that lacks "k", and has run for the time `watched` since its history began.
 fn former_standby(world: &mut World, watched: Duration, is_cramped: bool) -> Copy {
     let mut standby = world.start(config(0));
-    let head_start = HeadStart { span: watched, until: Some(world.log.beat()) };
+    standby.config.retention.cut_over_at = today();
+    let counted_by = Some(today().minus(Duration::from_hours(24)));
+    let head_start = HeadStart { span: watched, until: Some(world.log.beat()), counted_by };
     let age = Age { running: Duration::from_hours(24), head_start, ..Age::default() };
     let first_slot = standby.outcome("140").unwrap().0.slot;
     let reach = Reach { first_slot, preceding: Preceding::Aged(age), is_cramped };

@@ -92,7 +92,7 @@ impl Session {
         let (home, cluster) = (validators[0], known.charter().signers().clone());
         let mut config =
             Config { cluster, validators, seed: Digest(rand::random()), ..config.clone() };
-        config.retention.stated = Stated::of(&known, owner.account);
+        config.retention.follow(&known, owner.account);
         config.retention.outbox = import.as_ref().map(Import::outbox);
         let history = folder.tip().zip(folder.reach(backlog.running_time));
         Ok(Self {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_chain::{Age, HeadStart, Preceding};
-use tidelog_core::Beat;
+use tidelog_core::{Beat, Minute, Timestamp};
 
 /// Milliseconds on a history's clock, which runs only while a gateway does. Times before it began are negative.
 pub type Time = i64;
@@ -31,12 +31,15 @@ pub struct Date {
     pub beat: Beat,
     /// If a release before protocol 5 has read them into this folder: by when.
     pub read_by: Option<Time>,
+    /// For such keys: by which time of the log they had counted, if that had a time.
+    pub counted_by: Option<Timestamp>,
 }
 
 impl Date {
     /// That of keys which have this `age` `now`.
     pub fn of(age: Age, now: Time) -> Self {
-        Self { answered_by: now.saturating_sub(millis(age.running)), beat: age.beat, read_by: None }
+        let answered_by = now.saturating_sub(millis(age.running));
+        Self { answered_by, beat: age.beat, read_by: None, counted_by: None }
     }
 }
 
@@ -47,7 +50,7 @@ pub struct Ages {
     /// Whether the keys before the first segment have outlived their retention.
     pub has_expired: bool,
     /// The clock when a release before protocol 5 last ran on the folder, if one has.
-    pub converted_at: Time,
+    converted_at: Time,
     /// The log had at most this beat then.
     converted_by: Option<Beat>,
     /// Oldest first, each with the date of the keys before it. A segment's name is the time in its
@@ -58,6 +61,18 @@ pub struct Ages {
 impl Ages {
     pub fn new(clock: Time, has_expired: bool) -> Self {
         Self { clock, has_expired, converted_at: 0, converted_by: None, segments: VecDeque::new() }
+    }
+
+    /// Takes over from a release before protocol 5. `first_minutes` has, for each segment, the
+    /// start of the minute in which its first batch has counted, if the log had a time then.
+    pub fn convert(&mut self, first_minutes: Vec<Option<Timestamp>>) {
+        self.converted_at = self.clock;
+        // The log's time never falls, so a later batch bounds those that have none.
+        let mut bound = None;
+        for ((_, date), minute) in self.segments.iter_mut().zip(first_minutes).rev() {
+            bound = minute.map(|it| it.plus(Minute::LENGTH)).or(bound);
+            date.iter_mut().for_each(|it| it.counted_by = bound);
+        }
     }
 
     /// Whether it has keys from before protocol 5, and has yet to be [told](Self::note_beat) a beat.
@@ -109,10 +124,11 @@ impl Ages {
 
     /// How old the keys are `now` that precede the segment at this `place`.
     pub fn before(&self, place: usize, now: Time) -> Option<Age> {
-        let Date { answered_by, beat, read_by } = self.segments.get(place)?.1?;
+        let Date { answered_by, beat, read_by, counted_by } = self.segments.get(place)?.1?;
         let head_start = read_by.map(|it| HeadStart {
             span: duration(self.converted_at.saturating_sub(it)),
             until: self.converted_by,
+            counted_by,
         });
         let running = duration(now.saturating_sub(answered_by));
         Some(Age { running, beat, head_start: head_start.unwrap_or_default() })

@@ -33,7 +33,7 @@ struct Promise {
 }
 
 fn date(answered_by: Time, read_by: Time) -> Date {
-    Date { answered_by, beat: Beat(0), read_by: Some(read_by) }
+    Date { answered_by, beat: Beat(0), read_by: Some(read_by), counted_by: None }
 }
 
 impl From<FormerAges> for Ages {

@@ -110,7 +110,9 @@ impl History {
         ages.truncate(segments.len());
         ages.clock = ages.clock.max(end.answered_by);
         if is_former {
-            ages.converted_at = ages.clock;
+            let minute =
+                |it: &Segment| Ok(it.first_link(files)?.and_then(|it| it.proof.block.time()));
+            ages.convert(segments.iter().map(minute).collect::<Result<_, Error>>()?);
         }
         let open = segments.back().expect("it is not empty");
         let date = |block| Date {

@@ -14,8 +14,9 @@ use tidelog_chain::{
 };
 use tidelog_core::{
     Account, Advice, Batch, Beat, CarryEvent, ChainPage, Committee, CountedBatch, Counting, Digest,
-    Envelope, FullBlock, Header, KeyNumber, NumberedKey, OrderProof, PayerKey, PayerSigner, Payers,
-    Placement, Position, Protocol, Rules, SignedBatch, Slot, Timestamp, Tip, ValidatorId, deal,
+    Envelope, FullBlock, Header, KeyNumber, Minute, NumberedKey, OrderProof, PayerKey, PayerSigner,
+    Payers, Placement, Position, Protocol, Rules, SignedBatch, Slot, Timestamp, Tip, ValidatorId,
+    deal,
 };
 use tidelog_gateway::Error;
 use tidelog_gateway::folder::{Folder, Owner};
@@ -25,6 +26,8 @@ use tidelog_store::MemoryDisk;
 const KEYS: [PayerKey; 2] = [PayerKey { secret: [1; 32] }, PayerKey { secret: [2; 32] }];
 const BEAT: Duration = Duration::from_secs(10);
 pub const HOUR: Duration = Duration::from_hours(1);
+/// The Unix time of the last block before protocol 5.
+const CUT_OVER_AT: Duration = Duration::from_hours(500_000);
 /// Its segments have the least size there is.
 pub const SMALL: Limits = Limits { disk_bytes: 4_000_000, keep: HOUR };
 
@@ -88,6 +91,11 @@ impl Log {
     /// Lets it run for the time `span`, while no gateway does.
     pub fn idle(&mut self, span: Duration) {
         self.time += span;
+    }
+
+    /// Dates its next blocks from before protocol 5 by how long they precede the cut-over.
+    pub fn date(&mut self, before: Duration) {
+        self.last.block.minute = Some(Minute::at(CUT_OVER_AT - before));
     }
 
     fn beat(&self) -> Beat {
@@ -202,6 +210,7 @@ impl Gateway {
             validators: vec![ValidatorId(0)],
             retention: Retention {
                 stated: Stated(vec![(Slot(0), limits.keep)]),
+                cut_over_at: Timestamp::at(CUT_OVER_AT),
                 ..Retention::default()
             },
             deadline: None,

@@ -27,6 +27,15 @@ fn label_as_ec3b636a(disk: &MemoryDisk) {
 /// A folder of ec3b636a that has seen a thousand keys every six minutes, in so many `rounds` of one
 /// term. Protocol 5 has just begun.
 fn folder_of_ec3b636a(rounds: u32, is_own: bool) -> (Arc<MemoryDisk>, Log) {
+    former_folder(rounds, is_own, Some(HOUR / 10))
+}
+
+/// The same, but by the log's time each round has taken `logged_round`, if the log has a time.
+fn former_folder(
+    rounds: u32,
+    is_own: bool,
+    logged_round: Option<Duration>,
+) -> (Arc<MemoryDisk>, Log) {
     let (disk, mut log) = (memory(0), Log::new());
     let mut gateway = Gateway::open(&disk, SMALL).unwrap();
     gateway.finish(&mut log).unwrap();
@@ -34,6 +43,7 @@ fn folder_of_ec3b636a(rounds: u32, is_own: bool) -> (Arc<MemoryDisk>, Log) {
     // That release went by running time alone.
     payer.handle_beat(now, Beat(u64::MAX));
     for round in 0..rounds {
+        logged_round.inspect(|it| log.date(*it * (rounds - 1 - round)));
         let (now, keys) = (HOUR / 10 * (round + 1), round * 1000..(round + 1) * 1000);
         for link in log.cancel_before_the_cut_over(keys, round > 0, is_own) {
             folder.push(now, link).unwrap();
@@ -160,16 +170,27 @@ fn beats_add_to_the_time_that_an_earlier_release_has_recorded_across_a_restart()
     assert!((6000..10_000).all(|key| gateway.position(key).unwrap().is_some()));
 }
 
-/// The folder says that six hours have passed, and the log has nothing that could confirm that.
+/// The folder says that hours have passed. The log says that none has, or has no time.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_clock_that_leapt_under_an_earlier_release_ages_no_key_after_the_cut_over() {
-    let (disk, mut log) = folder_of_ec3b636a(60, true);
-    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
-    gateway.run_until(&mut log, |it| it.now >= Duration::from_secs(5)).unwrap();
-    let calls_it_new =
-        gateway.payer.role() != Role::Starting && gateway.position(0).unwrap().is_none();
-    assert!(!calls_it_new, "known issue");
+    for logged_round in [Some(Duration::ZERO), None] {
+        let (disk, mut log) = former_folder(20, true, logged_round);
+        let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+        fill(&mut gateway, &mut log);
+        assert!(gateway.folder.usage().is_full);
+        gateway.check(&log).unwrap();
+
+        // This one has forgotten keys already.
+        let (disk, mut log) = former_folder(60, true, logged_round);
+        let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+        gateway.run_until(&mut log, |it| it.now >= Duration::from_secs(5)).unwrap();
+        assert_eq!((gateway.position(0).unwrap(), gateway.payer.role()), (None, Role::Starting));
+        assert!(gateway.payer.lacks_batches_for().is_some());
+        let larger = Limits { disk_bytes: 40_000_000, ..SMALL };
+        let mut gateway = Gateway::open(&disk, larger).unwrap();
+        gateway.finish(&mut log).unwrap();
+        gateway.check(&log).unwrap();
+    }
 }
 
 #[test]
