@@ -1,6 +1,6 @@
 # Attacking the retention of keys, deadlines and the cut-over
 
-This was a review of [keys that age by beats](keys-age-by-beats.md), [deadlines and `DELETE`](signing-again-and-cancelling.md) and [the cut-over](cutting-over.md), made apart from their writing.
+This was a review of [keys that age by beats](keys-age-by-beats.md), [deadlines and `DELETE`](signing-again-and-cancelling.md) and [the cut-over](cutting-over.md), by a reader who had written none of them.
 It read the code for pairs of ordinary events, and then tried those on four validators as processes on one busy machine.
 
 ## A retention that was lowered and raised again paid a key twice
@@ -33,6 +33,7 @@ The folder stores that barrier's beat. `head` may be 10 s old, so the gateway no
 That still believed a leap under the earlier release, which I first listed as a known issue. But the earlier log has a second witness: its minutes. A head start now counts only as far as those agree, from the first batch
 of the folder's segment to the last block before the cut-over. That costs one read for each segment at the conversion, and at most a minute of age, or the quiet time before that batch. A log without minutes gives no head start.
 A folder that has forgotten too much then reads the whole chain, or says 503 if that does not fit.
+On real processes, a gateway of c7995528 whose clocks had leapt by two days paid a key twice after the cut-over without this rule, and once with it. A full folder whose clock was right paid 0.4 s after its start.
 
 What remains takes both a leap of the gateway's clock and a wrong time in the earlier log. Only the first row removes that, at the price of a day's outage for every full folder, so the guarantees state it.
 
@@ -45,7 +46,7 @@ The chain's own tests show that, and it was not tried on real processes. It is a
 
 | attack | result |
 | --- | --- |
-| Twelve applications post, cancel and ask at two gateways, with deadlines from a second ago to an hour ahead. Gateways, one validator and all processes are killed, a gateway is paused, and the log is stalled three times, once with a kill and once with a failover. | In two runs, before and after the fixes, 19,338 requests got answers about 5,666 keys: 4,078 paid, 733 late and 962 cancelled. Each answer agreed with the log, and with both gateways, a copy from the middle of the run and an empty folder. No key counted twice, and none that was pending was lost. A read by topic agreed with the whole log. |
+| Twelve applications post, cancel and ask at two gateways, with deadlines from a second ago to an hour ahead. Gateways, one validator and all processes are killed, a gateway is paused, and the log is stalled three times, once with a kill and once with a failover. | In three runs, one before the fixes and one after each, 29,668 requests got answers about 8,534 keys. 6,135 were paid, 1,099 late and 1,450 cancelled. Each answer agreed with the log, and with both gateways, a copy from the middle of the run and an empty folder. No key counted twice, and none that was pending was lost. A read by topic agreed with the whole log. |
 | The gateway's date leaps by two days, and is set right, with and without a restart in between. | It says 503 with both clocks, and answers known keys. It pays its pending key unasked 1.8 s after the correction, and each key once. |
 | The four steps of the cut-over, with a folder that has forgotten keys, and whose old gateway takes three more after the handover. One of those is cancelled after the switch. | With a retention of 45 s, which the folder had not run for, it says 503 for 61 s, as documented. Two keys are then paid once, and one is cancelled. |
 | `dev` cuts such a folder over, with pending keys, and is killed at 168 moments, each 2 ms later than the last. | The next start opens it, with the same outcomes. |
