@@ -104,6 +104,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [safety-records](safety-records.md) | A journal of our own, written twice, because a database that rolls back gives the one wrong answer. |
 | [storage-layout](storage-layout.md) | Eviction with no state, an archive with no catalogue, and a start that does not grow with the log. |
 | [a-start-that-does-not-reread](a-start-that-does-not-reread.md) | The first pass reads a fixed amount and the scrub resumes. Five things had relied on reading everything. |
+| [a-catalogue-for-the-archive](a-catalogue-for-the-archive.md) | A tree of hashes whose roots are united and never chosen between. The stores do not use it yet. |
 | [roll-back-recovery](roll-back-recovery.md) | Peers keep a counter that shows an old disk, and a horizon bounds the votes that it has forgotten. |
 | [the-witness](the-witness.md) | A note off the disk exposes a snapshot, and a journal that names its own file exposes a copy. |
 | [one-witness-at-a-time](one-witness-at-a-time.md) | Each witness retires the one before it and links to the next, and an empty one waits for an operator. |

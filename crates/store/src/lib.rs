@@ -27,6 +27,7 @@ mod archive;
 mod archive_key;
 mod blocks;
 mod bookmark;
+pub mod catalogue;
 mod chunks;
 mod claim;
 mod commit;

@@ -20,14 +20,14 @@ pub(crate) fn belongs_in(folder: &str, name: &str) -> bool {
 }
 
 /// The number of the folder at `path`, if that is one for packs.
-pub(super) fn folder_number(path: &str) -> Option<u64> {
+pub(crate) fn folder_number(path: &str) -> Option<u64> {
     let (outer, inner) = path.split_once('/')?.1.split_once('/')?;
     Some(u64::from(number_in(outer, 6)?) * 1000 + u64::from(number_in(inner, 3)?))
 }
 
 /// The two kinds of thing in the archive. Both stay for ever.
-#[derive(Clone, Copy)]
-pub(crate) enum Section {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Section {
     /// Chunks that were pushed out of the chunk store, and restored shares.
     Spilled,
     /// The old end of the whole log, thinned or not.
@@ -35,7 +35,7 @@ pub(crate) enum Section {
 }
 
 impl Section {
-    pub(super) fn name(self) -> &'static str {
+    pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Spilled => "spilled",
             Self::Log => "log",
@@ -51,7 +51,7 @@ impl Section {
         format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
     }
 
-    pub fn path(self, name: PackName) -> String {
+    pub(crate) fn path(self, name: PackName) -> String {
         format!("{}/{name}", self.folder(name.first))
     }
 }
