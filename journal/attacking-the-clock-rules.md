@@ -22,6 +22,9 @@ A barrier now has its owner's timestamp under such a charter, as a tick has. Wit
 **An answer to a ping counted as recent however long it had travelled.** Answers that were held back for ten minutes made a validator believe a clock that had been set back by ten minutes, against T4.
 Only an answer to a ping that the validator still remembers counts now, and it remembers each for at least 5 s. On slower links than that, a doubt ends only by the log or the operator.
 
+**A gateway with an empty folder could stay `starting` until its next restart.** One of 150 simulated histories with wrong clocks, seed 105, ended so, and no clock was to blame. The gateway walks back along its chain until it finds a batch that is old enough to begin at.
+It had begun at slot 253 while a list still pointed it to slot 250. A proof from before its tip is dropped, so it asked for that slot for ever. A listed batch that lies before the tip is now passed over.
+
 **The manual understated when operators are needed.** A validator has no count after any start, and after resuming from a failed write. So a restart of a second needs a confirmation too, if the log has stood still for 30 minutes and fewer than f + 1 peers have kept running. The manual now says so.
 
 **A founder that has no block yet believes any clock,** even if the log is old, and then counts among the f + 1 that end a doubt. Another check saw one confirmation beside such a founder move the time by 25 hours, where all clocks were that far ahead.

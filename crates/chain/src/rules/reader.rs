@@ -166,7 +166,10 @@ impl Reader {
                 _ => Some(Question::Order(counted.slot)),
             }
         };
-        match self.listed.front().map(|it| &it.counted) {
+        // An empty folder can come to begin after the batch to which it was walking back.
+        let is_passed =
+            |it: &CountedBatch| !follows(it) && tip.is_some_and(|tip| it.slot < tip.next_slot);
+        match self.listed.front().map(|it| &it.counted).filter(|it| !is_passed(it)) {
             Some(first) if follows(first) => {
                 self.listed.iter().take(most).filter_map(|it| lacking(&it.counted)).collect()
             }

@@ -224,6 +224,11 @@ fn a_gateway_does_not_leave_a_slow_chain_to_an_idle_copy_for_minutes() {
 }
 
 #[test]
+fn an_empty_folder_that_begins_after_the_batch_that_it_was_asking_for_reads_on() {
+    tidelog_sim::play_time(105);
+}
+
+#[test]
 fn a_bare_quorum_saves_within_three_minutes_of_wrong_clocks() {
     tidelog_sim::play_time(902_100_924);
 }
