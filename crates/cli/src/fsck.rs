@@ -1,8 +1,9 @@
 //! `tidelog fsck`: verifies a stopped validator's or mirror's data and archive, and changes neither
 //! unless it is told to rebuild what is derived. A check that fails leaves a note for the next start.
 
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use tidelog_node::Config;
 use tidelog_node::config::proofs;
 use tidelog_protocol::wire::shows_unlisted_loss;
 use tidelog_store::{
-    Error, FSCK_NOTE, FolderDisk, Inspection, fsck, leave_fsck_note, rebuild, withdraw_fsck_note,
+    Error, FSCK_NOTE, FolderDisk, Inspection, durable, fsck, rebuild, withdraw_fsck_note,
 };
 
 #[derive(clap::Args)]
@@ -52,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     bar.finish_and_clear();
     if let Err(Error::Archive { .. }) = inspection {
-        tell_the_next_start(&disk, config.data());
+        tell_the_next_start(config.data());
     }
     let mut inspection = inspection?;
     let mut cluster = config.cluster().clone();
@@ -76,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
         // A note that stays costs only a search.
         withdraw_fsck_note(disk).ok();
     } else {
-        tell_the_next_start(&disk, config.data());
+        tell_the_next_start(config.data());
     }
 
     if args.json {
@@ -119,17 +120,24 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Leaves the note that makes the next start search everything, or says that it could not.
-fn tell_the_next_start(disk: &Arc<FolderDisk>, data: &Path) {
-    let leave = || -> Result<()> {
-        leave_fsck_note(disk.clone())?;
-        // Root may run a plain check, and the validator must be able to open the note.
-        if rustix::process::geteuid().is_root() {
-            let folder = data.metadata()?;
-            lchown(data.join(FSCK_NOTE), Some(folder.uid()), Some(folder.gid()))?;
+fn tell_the_next_start(data: &Path) {
+    let path = data.join(FSCK_NOTE);
+    let leave = || -> io::Result<()> {
+        // Root may run a plain check in the folder of another user, so it opens no existing name,
+        // which could be a link. The validator must be able to read the note.
+        match File::create_new(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists && path.is_file() => {}
+            note => {
+                let (note, folder) = (note?, data.metadata()?);
+                if rustix::process::geteuid().is_root() {
+                    fchown(&note, Some(folder.uid()), Some(folder.gid()))?;
+                }
+                note.sync_all()?;
+            }
         }
-        Ok(())
+        durable::create_folders(data)
     };
-    if let Err(error) = leave() {
+    if let Err(error) = leave().with_context(|| format!("cannot write {}", path.display())) {
         let warning = format!(
             "warning: {error:#}, so its next start will not know of what this run has found\n\
              remedy: run this again as the validator's user, once that can write to the data folder"

@@ -132,6 +132,10 @@ impl Blocks {
         )
     }
 
+    pub(crate) fn lacks_segment(&self) -> Result<bool> {
+        self.writer.with(|| self.recover(), |series| series.lacks_segment())
+    }
+
     /// Writes the index and the manifest anew from all segments.
     pub(crate) fn rebuild(&self) -> Result<()> {
         self.writer.reset(|| self.replay(true))

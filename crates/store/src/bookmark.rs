@@ -118,26 +118,24 @@ impl BookmarkFile {
         self.saved.take_if(|saved| !saved.is_blank() && !is_there(saved));
     }
 
-    /// Counts a step, and writes `bookmark` if that is due. Nothing waits for a write that fails,
-    /// and the next step repeats it.
-    pub fn keep(&mut self, bookmark: Bookmark) {
+    /// Counts a step, and writes `bookmark` if that is due. The next step repeats a write that fails.
+    pub fn keep(&mut self, bookmark: Bookmark) -> Result<()> {
         self.steps_since_write = self.steps_since_write.saturating_add(1);
         let is_due = self.saved.as_ref().is_none_or(|saved| {
             bookmark.cannot_wait_beside(saved)
                 || bookmark != *saved
                     && (self.steps_since_write >= STEPS_BETWEEN_WRITES || bookmark.is_blank())
         });
-        if is_due {
-            self.steps_since_write = 0;
-            let outcome = match bookmark.is_blank() {
-                true => self.files.remove(PATH),
-                false => note::write(&self.files, PATH, &bookmark),
-            };
-            self.saved = outcome.ok().map(|()| bookmark);
-            if self.saved.is_none() {
-                // Half a draft must not keep the last room of a full disk.
-                self.files.remove(&draft_for(PATH)).ok();
-            }
+        if !is_due {
+            return Ok(());
         }
+        self.steps_since_write = 0;
+        let outcome = match bookmark.is_blank() {
+            true => self.files.remove(PATH),
+            false => note::write(&self.files, PATH, &bookmark),
+        };
+        self.saved = outcome.is_ok().then_some(bookmark);
+        // Half a draft must not keep the last room of a full disk.
+        outcome.inspect_err(|_| _ = self.files.remove(&draft_for(PATH)))
     }
 }

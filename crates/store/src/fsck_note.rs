@@ -11,16 +11,8 @@ use crate::{
     losses::{Loss, Losses},
 };
 
-/// The name of the note in the data folder.
+/// The name of the note in the data folder. The `tidelog` program makes the file.
 pub const FSCK_NOTE: &str = "fsck-has-failed";
-
-/// Has the next start search all stores before it calls the validator sound.
-pub fn leave_fsck_note(disk: Arc<dyn Disk>) -> Result<()> {
-    let files = Files::new(disk);
-    files.truncate(FSCK_NOTE, 0)?;
-    files.sync(FSCK_NOTE)?;
-    files.sync_folder("")
-}
 
 /// Takes back the note of an earlier check, since a later one has found everything sound.
 pub fn withdraw_fsck_note(disk: Arc<dyn Disk>) -> Result<()> {

@@ -85,7 +85,7 @@ pub use error::{Error, Result};
 pub use evidence::Accused;
 pub use format::Location;
 pub use fsck::{Inspection, fsck};
-pub use fsck_note::{FSCK_NOTE, leave_fsck_note, withdraw_fsck_note};
+pub use fsck_note::{FSCK_NOTE, withdraw_fsck_note};
 pub use health::Health;
 pub use holdings::Release;
 pub use log::{Held, Judged, LogEntry, WholeLog};

@@ -87,7 +87,7 @@ impl Store {
                 let surveyed = self.survey.step(self.holdings());
                 // The bookmark goes past a loss only once the list of losses has it.
                 if self.losses.are_durable() {
-                    self.keep_bookmark();
+                    self.keep_bookmark().ok();
                 }
                 surveyed
                     | unless_archive(self.log.thin(&self.reserve))?

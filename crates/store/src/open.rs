@@ -11,7 +11,7 @@ use tidelog_core::Slot;
 use crate::{
     Archive, Blocks, Disk, Found, Opening, Result, Store, WholeLog,
     archive::{ownership::Ownership, packs::Packs},
-    bookmark::BookmarkFile,
+    bookmark::{BookmarkFile, EVERYTHING},
     chunks::Chunks,
     disk::Files,
     evidence::Evidence,
@@ -103,9 +103,16 @@ impl Store {
                 bookmark.doubt_archive();
             }
         }
+        // Only reading can tell whether all that a missing segment held has a second copy.
+        if store.blocks.lacks_segment()? {
+            bookmark.blocks.owed.insert(EVERYTHING);
+        }
+        if store.log.lacks_segment()? {
+            bookmark.log.owed.insert(EVERYTHING);
+        }
         store.scrub = Scrub::resume(&bookmark, store.holdings()).into();
         store.survey = Survey::resume(bookmark.round.as_ref(), store.holdings());
-        store.keep_bookmark();
+        store.keep_bookmark().ok();
         store.note_room();
         store.note_first_pass();
         Ok((store, found))

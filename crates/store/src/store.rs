@@ -94,10 +94,12 @@ impl Store {
             .fetch_and(self.scrub.lock().is_in_first_pass(self.holdings()), SeqCst);
     }
 
-    pub(crate) fn keep_bookmark(&self) {
+    /// Writes down what the scrub has yet to read, if that is due. Maintenance does so at each step.
+    /// Whoever binds a copy without maintenance must call it, since no later start knows of the copy.
+    pub fn keep_bookmark(&self) -> Result<()> {
         let held = self.holdings();
         let of_scrub = self.scrub.lock().bookmark(held);
-        self.bookmark_file.lock().keep(Bookmark { round: self.survey.round(held), ..of_scrub });
+        self.bookmark_file.lock().keep(Bookmark { round: self.survey.round(held), ..of_scrub })
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {

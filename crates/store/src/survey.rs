@@ -43,6 +43,8 @@ enum Stage {
     /// The validator is not sound before the last folder has had its turn.
     #[default]
     ListingAll,
+    /// The same, but the first folders had theirs before the start. So the samples follow.
+    ListingRest,
     /// It is not sound before all samples are taken, of which it has so many.
     Sampling(u64),
     /// So many folders have not had their turn since the start.
@@ -59,7 +61,7 @@ impl Survey {
     pub fn resume(round: Option<&Round>, held: Holdings) -> Self {
         let round = round.filter(|it| is_large(held) && it.location == held.packs.location());
         let progress = round.map(|&Round { next, has_ended, .. }| {
-            let stage = if has_ended { Stage::Sampling(0) } else { Stage::ListingAll };
+            let stage = if has_ended { Stage::Sampling(0) } else { Stage::ListingRest };
             Progress { stage, next, ..Progress::default() }
         });
         Self(progress.unwrap_or_default().into())
@@ -68,7 +70,7 @@ impl Survey {
     /// Where a start should go on.
     pub fn round(&self, held: Holdings) -> Option<Round> {
         let Progress { stage, next, .. } = *self.0.lock();
-        let has_ended = !matches!(stage, Stage::ListingAll);
+        let has_ended = !matches!(stage, Stage::ListingAll | Stage::ListingRest);
         is_large(held).then(|| Round { location: held.packs.location(), next, has_ended })
     }
 
@@ -121,7 +123,7 @@ fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> R
     let all = folders(held);
     let count = all.end - all.start;
     let (in_turn, with_newest) = match stage {
-        Stage::ListingAll => (next, false),
+        Stage::ListingAll | Stage::ListingRest => (next, false),
         Stage::Sampling(taken) => {
             (all.start + taken * count.saturating_sub(1) / (SAMPLES - 1), taken == 0)
         }
@@ -140,6 +142,7 @@ fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> R
     let following = Some((next + 1).max(all.start)).filter(|it| *it < folders(held).end);
     let (stage, next) = match stage {
         Stage::ListingAll => following.map_or((Stage::Watching(0), 0), |it| (stage, it)),
+        Stage::ListingRest => following.map_or((Stage::Sampling(0), 0), |it| (stage, it)),
         Stage::Sampling(taken) if taken + 1 < SAMPLES => (Stage::Sampling(taken + 1), next),
         Stage::Sampling(_) => (Stage::Watching(count), next),
         Stage::Watching(unseen) => {
@@ -147,7 +150,7 @@ fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> R
         }
     };
     let steps_to_wait = match stage {
-        Stage::ListingAll | Stage::Sampling(_) => 0,
+        Stage::ListingAll | Stage::ListingRest | Stage::Sampling(_) => 0,
         Stage::Watching(1..) => STEPS_BETWEEN_EARLY_LOOKS,
         Stage::Watching(0) => STEPS_BETWEEN_LOOKS,
     };

@@ -32,6 +32,7 @@ pub fn note_moved<E: From<tidelog_store::Error>>(
     // Opening the stores would mark a newcomer's folder as one that has lost its journal.
     let Some(last) = last_counter(&Store::peek_records(disk.clone())?) else { return Ok(false) };
     let (store, Found::Intact(_)) = Store::open(disk, archive, settings)? else { return Ok(false) };
+    store.keep_bookmark()?;
     let mut commit = Commit::default();
     commit.bind();
     tell_witness(&store, last, &mut commit)?;

@@ -1,8 +1,8 @@
 //! A folder of numbered segments that grows at one end and is deleted from the other.
 //!
-//! The manifest names the first and the last segment. So a deleted file is noticed, and opening
-//! needs no listing of a folder that may grow for years. It also carries the owner's state as of
-//! the start of the last segment: replaying that one segment brings the owner up to date.
+//! The manifest names the first and the last segment. So a deleted file is noticed. It also carries
+//! the owner's state as of the start of the last segment: replaying that one segment brings the
+//! owner up to date.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -268,6 +268,13 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     /// Whether the last segment seemed damaged and was kept. It then counts as full.
     pub fn is_in_doubt(&self) -> bool {
         self.last.is_in_doubt
+    }
+
+    /// Whether the file of a closed segment is gone. That takes one listing of the folder.
+    pub fn lacks_segment(&self) -> Result<bool> {
+        let closed = self.manifest.first..self.manifest.last;
+        let found = segments_in(&self.files, self.folder)?;
+        Ok(found.iter().filter(|it| closed.contains(it)).count() < closed.len())
     }
 
     /// The size of the last segment.

@@ -149,6 +149,10 @@ impl WholeLog {
         self.write(|_| self.settle_end(|| Ok(Some(ordered)))).map(|()| self.end_doubt(ordered))
     }
 
+    pub(crate) fn lacks_segment(&self) -> Result<bool> {
+        self.write(|appender| appender.series.lacks_segment())
+    }
+
     pub(crate) fn mend_series(&self) -> Result<()> {
         let writer = (&self.writer, || Appender::recover(self, Replay::Needed));
         let roll =

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::LazyLock};
 
 use tidelog_core::{Leaf, Slot};
 use tidelog_store::{
-    Disk, FSCK_NOTE, LogEntry, Maintenance, ReadFault, Retention, Settings, Store, leave_fsck_note,
+    Disk, FSCK_NOTE, LogEntry, Maintenance, ReadFault, Retention, Settings, Store,
     withdraw_fsck_note,
 };
 
@@ -103,6 +103,12 @@ fn damage(machine: &Machine, path: &str) {
     machine.disk.sync(path).unwrap();
 }
 
+fn leave_fsck_note(machine: &Machine) {
+    machine.disk.truncate(FSCK_NOTE, 0).unwrap();
+    machine.disk.sync(FSCK_NOTE).unwrap();
+    machine.disk.sync_folder("").unwrap();
+}
+
 fn oldest_pack(machine: &Machine) -> String {
     machine.files_in("archive/log/").remove(0)
 }
@@ -158,7 +164,7 @@ fn after_a_failed_fsck_no_start_gives_the_cue_before_it_has_found_the_same_damag
     for (machine, folder) in [(long_archive(), "archive/log/"), (long_disk(), "log/0")] {
         damage(&machine, &machine.files_in(folder)[0]);
         assert!(!finds_loss_before_the_cue(&machine.snapshot()), "{folder} is too small");
-        leave_fsck_note(machine.disk.clone()).unwrap();
+        leave_fsck_note(&machine);
         for cut in 0.. {
             let machine = machine.snapshot();
             machine.disk.cut_power_after(cut);
@@ -177,7 +183,7 @@ fn after_a_failed_fsck_no_start_gives_the_cue_before_it_has_found_the_same_damag
 #[test]
 fn the_note_of_a_failed_fsck_costs_no_search_once_it_is_withdrawn() {
     let machine = Machine::new(settings());
-    leave_fsck_note(machine.disk.clone()).unwrap();
+    leave_fsck_note(&machine);
     assert!(!gives_cue(&machine.snapshot().open()));
     withdraw_fsck_note(machine.disk.clone()).unwrap();
     assert!(gives_cue(&machine.open()));
@@ -249,7 +255,7 @@ fn a_bad_pack_does_not_hide_that_its_second_copy_was_lost_during_a_stop() {
     let oldest = || machine.files_in("archive/log/000000/000/");
     let first_copies = oldest();
     damage(&machine, &first_copies[0]);
-    leave_fsck_note(machine.disk.clone()).unwrap();
+    leave_fsck_note(&machine);
     let store = machine.open();
     steps_until(&store, has_found_loss);
     let lost = store.log().first_damaged().unwrap();
@@ -315,4 +321,63 @@ fn the_folders_between_the_samples_are_listed_at_one_a_second() {
     lose_a_pack_between_the_samples(&machine);
     let steps = steps_until(&machine.open(), has_found_loss);
     assert!(steps <= 20 + 10 * MANY_FOLDERS as usize, "{steps} steps");
+}
+
+#[test]
+fn an_old_segment_of_the_log_that_is_gone_is_missed_before_the_cue() {
+    for segment in [0, 3] {
+        let machine = long_disk();
+        machine.disk.remove(&machine.files_in("log/0")[segment]).unwrap();
+        machine.disk.sync_folder("log").unwrap();
+        assert!(finds_loss_before_the_cue(&machine), "without segment {segment}");
+    }
+}
+
+#[test]
+fn a_listing_that_a_stop_has_cut_short_does_not_take_the_place_of_the_samples() {
+    let machine = with_many_folders();
+    machine.archive.set_location("s3://another/bucket");
+    let store = machine.open();
+    (0..MANY_FOLDERS / 2).for_each(|_| step(&store));
+    // This has the next step write the bookmark, as a minute of listing would.
+    machine.disk.remove(BOOKMARK).unwrap();
+    (0..STEPS_A_MINUTE).for_each(|_| _ = store.maintain(Maintenance::StartFiles).unwrap());
+    step(&store);
+    drop(store);
+
+    let folder = "archive/log/000000/005";
+    machine.files_in(folder).iter().for_each(|path| machine.disk.remove(path).unwrap());
+    machine.disk.sync_folder(folder).unwrap();
+    assert!(finds_loss_before_the_cue(&machine));
+}
+
+#[test]
+fn no_flipped_bit_of_the_bookmark_stops_a_start() {
+    let machine = with_many_folders();
+    for bit in 0..8 * machine.disk.size(BOOKMARK).unwrap().min(24) {
+        let machine = machine.snapshot();
+        machine.disk.flip_bit(BOOKMARK, bit);
+        assert!(machine.try_open().is_ok(), "with bit {bit} flipped");
+    }
+}
+
+#[test]
+fn an_old_segment_of_the_blocks_that_is_gone_is_missed_before_the_cue() {
+    let machine = with_slots(0, None);
+    let mut history = History::new();
+    let blocks: Vec<_> = (0..LONG_DISK).map(|_| history.order(&[])).collect();
+    machine.open().blocks().backfill(&blocks).unwrap();
+    machine.disk.remove(&machine.files_in("blocks/0")[3]).unwrap();
+    machine.disk.sync_folder("blocks").unwrap();
+    let store = machine.open();
+    steps_until(&store, |it| it.health().lost_blocks > 0 || gives_cue(it));
+    assert!(store.health().lost_blocks > 0);
+}
+
+#[test]
+fn a_start_on_a_full_disk_heeds_the_note_of_a_failed_fsck() {
+    let machine = long_archive();
+    leave_fsck_note(&machine);
+    machine.disk.leave_room(0);
+    assert!(machine.open().health().is_searching);
 }

@@ -94,6 +94,21 @@ fn a_backup_without_its_journal_recovers_and_keeps_its_log() {
     assert_eq!(caught_up_log(&cluster, 3), log);
 }
 
+#[test]
+fn a_copy_is_not_taken_for_moved_until_its_bookmark_says_that_all_must_be_read() {
+    let (mut cluster, _) = with_a_log();
+    cluster.kill(3);
+    fs::rename(cluster.data(3), cluster.path("original")).unwrap();
+    copy(&cluster.path("original"), &cluster.data(3));
+    let (moved, draft) = (["node", "--config", &config(3), "--moved"], "scrub/draft");
+    fs::create_dir_all(cluster.data(3).join(draft)).unwrap();
+    assert!(cluster.refusal(&moved).contains("scrub/bookmark"));
+
+    fs::remove_dir(cluster.data(3).join(draft)).unwrap();
+    cluster.ok(&moved);
+    assert!(cluster.data(3).join("scrub/bookmark").exists());
+}
+
 fn damage_the_first_payment(cluster: &Cluster, node: usize) {
     let segment = cluster.data(node).join("log/0000000000");
     let mut bytes = fs::read(&segment).unwrap();
@@ -123,6 +138,18 @@ fn after_a_plain_fsck_alone_there_is_no_cue_until_the_damage_is_repaired() {
     std::fs::write(&note, "").unwrap();
     cluster.ok(&fsck);
     assert!(!note.exists());
+}
+
+#[test]
+fn a_failed_fsck_does_not_write_through_a_link_in_the_place_of_its_note() {
+    let (mut cluster, _) = with_a_log();
+    cluster.kill(3);
+    damage_the_first_payment(&cluster, 3);
+    let other = cluster.path("other");
+    fs::write(&other, "not the validator's").unwrap();
+    symlink(&other, cluster.data(3).join("fsck-has-failed")).unwrap();
+    cluster.refusal(&["fsck", "--config", &config(3)]);
+    assert_eq!(fs::read_to_string(other).unwrap(), "not the validator's");
 }
 
 #[test]
