@@ -138,6 +138,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [gateway-chain](gateway-chain.md) | A gateway signs a chain of batches, and its folder is only a cache of the log, with 104 bytes a key. |
 | [keys-age-by-beats](keys-age-by-beats.md) | A key expires only by both the log's beats and running time, for as long as the charter says. That ended every known double payment, and removed two flags. |
 | [attacking-keys-and-deadlines](attacking-keys-and-deadlines.md) | A review of retention, deadlines and the cut-over found three ways to pay a key twice: a clock that leapt before the cut-over, one that races after it, and a retention that is lowered and raised again. |
+| [a-second-reading](a-second-reading.md) | Tokens, the flags of a gateway and cancellations in lists were attacked, and changed tests and new assumptions were checked. Two assumptions lack their proof. |
 | [gateway-pacing](gateway-pacing.md) | Gateways that moved whenever a save was late kept the log slow. A late batch now races through a second validator, and uploads go by the link. |
 | [costs-against-their-floors](costs-against-their-floors.md) | A gateway passes 250,000 a second, and retrieval wakes less often. What still lies between four costs and their floors. |
 | [costs-of-each-interface](costs-of-each-interface.md) | A gateway's writes get their own thread, batches are checked in stripes, and `submit` and the export stop waiting. Each interface is timed at four sizes, and under overload. |
