@@ -50,3 +50,10 @@ I did not compare `cut-over`, `clock-steps`, `stolen-key`, the cases with power 
 | Validators' uptime does not run fast, for the retention of keys. | **No.** Lemma 41 shows that it suffices. If every clock, the gateway's too, runs twice as fast, no input differs, but no page argues the case in which the gateway's clock is right. |
 | For a key from before protocol 5, the gateway's clock or the log's minutes were right. | **No. [The journal](attacking-keys-and-deadlines.md#a-clock-that-runs-fast-was-no-true-assumption) names a rule that removes it:** ageing by beats alone, at the price of a day's outage for a full folder. So it is a trade-off that can pay a key twice, and no limit. |
 | Progress needs validators that believe their clocks, and operators after a long outage. | [Some rule must wait or risk a wrong time](what-no-clock-rule-can-do.md). The 30 minutes are a choice. This costs time, and no answer. |
+
+## What was done about it
+
+The double payment of a key from before the cut-over is no longer an assumption, and is listed in KNOWN-ISSUES.md. The rule that removes it would stop every long-running gateway for a day, while the cut-over must pause saving for under 10 s.
+A third way is untried: such a folder could wait for its operator to say that the clock never leapt. That only trades two clocks for one person's memory.
+
+A token now names its key wherever the prefix stands, and `until_caught_up` retries only a refusal. That uptime does not run fast still lacks a proof that no rule can do without it.

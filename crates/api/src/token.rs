@@ -10,6 +10,9 @@ pub fn token_for(key: Digest, secret: Digest) -> String {
 }
 
 /// The key that `token` names, in hex, unless it was made in another way.
+///
+/// A token names its key whatever stands before it in its file, such as a quote or `Bearer`. It
+/// would otherwise pass for one that names no node, and be shown to any.
 pub fn key_in_token(token: &str) -> Option<&str> {
-    token.trim_start().strip_prefix(PREFIX)?.split('.').next()
+    token.split_once(PREFIX)?.1.split('.').next()
 }

@@ -34,3 +34,18 @@ fn keys_ever(cluster: &Cluster) -> Vec<(NodeId, Digest)> {
     let mirrors = cluster.mirrors.iter().map(|it| (&it.node, &it.signing_key));
     mirrors.chain(chartered).map(|(node, key)| (node.id, Digest(*key))).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_names_its_key_whatever_stands_before_it() {
+        let key = Digest::of(b"key");
+        let token = tidelog_api::token_for(key, Digest::of(b"secret"));
+        for before in ["", " ", "\"", "Bearer ", "TOKEN=", "\u{feff}"] {
+            assert_eq!(key_in_token(&format!("{before}{token}")), Some(&*key.to_string()));
+        }
+        assert_eq!(key_in_token("made-by-hand"), None);
+    }
+}

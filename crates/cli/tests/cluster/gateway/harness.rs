@@ -304,7 +304,7 @@ pub async fn until_caught_up(cluster: &Cluster, node: u16) {
     let (client, start) = (direct(cluster, node), Instant::now());
     let read = || client.read(Read { current: true, ..Read::default() });
     while let Some(Err(why)) = read().next().await {
-        assert!(start.elapsed() < TIMEOUT, "{why}");
+        assert!(why.may_pass() && start.elapsed() < TIMEOUT, "{why}");
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
