@@ -51,6 +51,7 @@ struct Path {
     unreported: Unreported,
     is_held_up: bool,
     stamped_at: Duration,
+    heard_at: Duration,
     /// The peer's own word on its link.
     downlink: Option<f64>,
     is_peer_full: bool,
@@ -266,6 +267,7 @@ impl Pacing {
         let path = &mut self.paths[from];
         let delay = (now.as_micros() as u32).wrapping_sub(stamp.sent_us);
         path.back.add(now, delay);
+        path.heard_at = now;
         path.heavy_loss_back = stamp.heavy_loss;
         let least = path.echo_us.filter(|least| (least.wrapping_sub(delay) as i32) < 0);
         path.echo_us = least.or(Some(delay));
@@ -370,6 +372,10 @@ impl Pacing {
             path.loss.tick(seconds);
             let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);
             path.unreported.tick(now, limit * seconds);
+            // A peer that stands still reports nothing, whatever the own link does.
+            if now > path.heard_at + interval + SILENCE {
+                path.unreported.time_afresh();
+            }
             let allowed = 2 * path.round_trip() + interval + AVERAGE + stall;
             path.is_held_up = are_owed && path.unreported.age(now) > allowed;
         }

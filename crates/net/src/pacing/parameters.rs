@@ -14,6 +14,8 @@ pub const MESSAGE_OVERHEAD: usize = 64;
 /// second for each validator if that is longer.
 pub const STAMP_INTERVAL: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_millis(2));
+/// A peer is silent once its stamp is this late. That is sooner than its chunks look held up.
+pub const SILENCE: Duration = Duration::from_millis(150);
 /// A link counts as busy for this long after it has carried more than half the least estimate.
 pub const BUSY: Duration = Duration::from_secs(5);
 

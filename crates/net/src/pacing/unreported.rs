@@ -47,6 +47,11 @@ impl Unreported {
         self.oldest = self.oldest.or(is_chunk.then_some(all));
     }
 
+    /// Forgets how long its bytes have waited.
+    pub fn time_afresh(&mut self) {
+        self.oldest = None;
+    }
+
     /// For how long its first bytes have been free to go.
     pub fn age(&self, now: Duration) -> Duration {
         self.oldest.map_or(Duration::ZERO, |it| now - it.released_at)

@@ -227,6 +227,29 @@ fn chunks_that_are_held_up_lower_the_estimate_and_requests_behind_a_download_do_
 }
 
 #[test]
+fn half_of_the_validators_can_stand_still_without_making_the_uplink_look_full() {
+    let (mut pacing, mut unreported) = (pacing_among(16), [0; 16]);
+    let untested = pacing.bandwidth().uplink;
+    for now in (1..1500).map(|step| ms(10 * step)) {
+        let sent_us = now.as_micros() as u32;
+        let is_paused = |peer| peer >= 8 && (ms(2000)..ms(12_000)).contains(&now);
+        for (peer, bytes) in unreported.iter_mut().enumerate().skip(1) {
+            pacing.on_sent(now, id(peer), 1000, Channel::Chunks);
+            *bytes += 1100;
+            if !is_paused(peer) {
+                let received = std::mem::take(bytes);
+                let (echo_us, downlink_kb) = (Some(0), 25_000);
+                let blank = Stamp::decode(&[0; _]);
+                let report = Stamp { sent_us, echo_us, downlink_kb, received, ..blank };
+                pacing.on_stamp(now, id(peer), report);
+            }
+        }
+        pacing.poll(now, |_| true, &mut Vec::new());
+        assert!(pacing.bandwidth().uplink > 0.9 * untested, "it has fallen after {now:?}");
+    }
+}
+
+#[test]
 fn chunks_that_were_lost_with_their_connection_do_not_keep_the_estimate_down() {
     let mut pair = Pair::new();
     pair.source.on_sent(pair.now, id(READER), 1 << 20, Channel::Chunks);
