@@ -79,15 +79,17 @@ impl BatchLimit {
     /// Learns from a batch that has just been certified.
     pub fn learn(&mut self, env: &Env, links: &Links, batch: &Dispersed) {
         let (limit, a_little_more) = (self.voters_take, batch.bytes * 5 / 4);
+        let least = SMALL_CHUNK_BYTES * env.thresholds.k;
         if env.now <= batch.sent_at + links.quorum_round_trip() + LATE {
             // It rises only a little beyond a size that has been seen to work.
             self.voters_take = limit.max(a_little_more.min(limit + limit / 12));
         } else if batch.launched_at >= self.lowered_at && batch.bytes > 0 {
-            // An empty batch, such as a tick, cannot be late for its size.
-            self.voters_take = limit.min(a_little_more) * 2 / 3;
+            // An empty batch, such as a tick, cannot be late for its size. A small one may have met
+            // a stall or a cold connection, so it takes several in a row to reach the floor.
+            let too_much = if batch.bytes > least { limit.min(a_little_more) } else { limit };
+            self.voters_take = too_much * 2 / 3;
             self.lowered_at = env.now;
         }
-        let least = SMALL_CHUNK_BYTES * env.thresholds.k;
         self.voters_take = self.voters_take.max(least).min(LARGEST_BATCH_BYTES);
     }
 }
@@ -136,5 +138,21 @@ mod tests {
             limit.voters_take < BatchLimit::default().voters_take
         });
         assert_eq!(is_lowered, [false, true]);
+    }
+
+    #[test]
+    fn small_batches_take_the_limit_to_its_floor_only_if_they_keep_being_late() {
+        let mut env =
+            Env::new(ValidatorId(0), Thresholds::of(32), Rules::for_size(32), Duration::ZERO, 0);
+        let (links, mut limit) = (Links::new(&env), BatchLimit::default());
+        let floor = SMALL_CHUNK_BYTES * env.thresholds.k;
+        let limits = [(); 7].map(|()| {
+            let start = env.now;
+            env.now += Duration::from_secs(10);
+            let batch = Dispersed { bytes: floor / 2, launched_at: start, sent_at: start };
+            limit.learn(&env, &links, &batch);
+            limit.voters_take
+        });
+        assert!(limits[0] > LARGEST_BATCH_BYTES / 2 && limits[6] == floor, "{limits:?}");
     }
 }
