@@ -45,6 +45,8 @@ pub const HANDOVER_TIME: Duration = Duration::from_secs(4);
 pub const OVERLOAD_AFTER: Duration = Duration::from_millis(300);
 /// A lane whose batch has waited about this long advises less for that reason alone (rule D4).
 pub const LATE_ORDER: Duration = Duration::from_secs(2);
+/// A carrier has as long as a stall has lasted to work off its backlog, but no longer than this.
+pub const LONGEST_CATCH_UP: Duration = Duration::from_secs(10);
 /// Advice of a shorter interval than this is not believed, when carriers are compared.
 pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
 /// When keys have piled up for this long, another carrier is tried whatever this one says. That doubles each time,

@@ -67,6 +67,9 @@ pub struct Probes {
     /// When the last move, takeover or stall ended. The keys that waited for that are no sign of overload.
     settled_at: Duration,
     moved_at: Option<Duration>,
+    /// Until when waiting keys and a crowded lane are put down to a stall. Its backlog would fill
+    /// any lane, and a move would add to it.
+    catches_up_until: Duration,
     tried_home_at: Duration,
     home_after: Duration,
     distrust_after: Duration,
@@ -84,6 +87,7 @@ impl Probes {
             sought_room: (now, 0),
             settled_at: now,
             moved_at: None,
+            catches_up_until: now,
             tried_home_at: now,
             home_after: HOME_AFTER,
             distrust_after: DISTRUST_AFTER,
@@ -189,7 +193,8 @@ impl Probes {
         unsigned: Option<Unsigned>,
     ) -> Option<Vec<ValidatorId>> {
         let (sought_at, asked) = self.sought_room;
-        let is_due = sought_at.max(self.moved_at.unwrap_or_default()) + CROWDED_PROBE_EVERY <= now;
+        let is_due = sought_at.max(self.moved_at.unwrap_or_default()) + CROWDED_PROBE_EVERY <= now
+            && self.catches_up_until <= now;
         let unsigned = unsigned.filter(|_| carrier.is_crowded() && is_due)?;
         let mean_bytes = Some(unsigned.mean_bytes);
         let better = WORTH_MOVING * carrier.advised_rate(mean_bytes)?;
@@ -217,8 +222,10 @@ impl Probes {
         unsigned: Option<Unsigned>,
     ) -> Option<Vec<ValidatorId>> {
         // In a stall a busy lane advises little, and an idle one much. A race tells whether it is one.
-        if carrier.waits_since().is_some_and(|since| since + LATE_ORDER <= now) {
+        let late = carrier.waits_since().map(|since| now - since);
+        if let Some(stall) = late.filter(|it| *it >= LATE_ORDER) {
             self.settled_at = now;
+            self.catches_up_until = self.catches_up_until.max(now + stall.min(LONGEST_CATCH_UP));
         }
         let is_too_thin = is_too_thin(now, carrier, unsigned);
         let overload = unsigned.filter(|it| is_too_thin || self.is_overloaded(now, carrier, it));
@@ -274,7 +281,9 @@ impl Probes {
     fn is_overloaded(&self, now: Duration, carrier: &Stream, unsigned: &Unsigned) -> bool {
         let waited = now - unsigned.since.max(self.settled_at);
         let admits_it = carrier.advised_rate(Some(unsigned.mean_bytes)) < Some(unsigned.load(now));
-        waited >= SAVE_PATIENCE || (admits_it && waited >= OVERLOAD_AFTER + carrier.interval())
+        let piles_up =
+            waited >= SAVE_PATIENCE || (admits_it && waited >= OVERLOAD_AFTER + carrier.interval());
+        piles_up && self.catches_up_until <= now
     }
 
     /// The times at which something may become due. The carrier's advice wakes it for the rest.

@@ -432,6 +432,24 @@ fn a_chain_leaves_a_crowded_lane_only_for_a_near_one_with_room() {
     }
 }
 
+#[test]
+fn a_carrier_has_as_long_as_a_stall_has_lasted_to_work_off_its_backlog() {
+    for is_crowded in [false, true] {
+        let mut world = World::new();
+        let mut copy = writer(&mut world, config(0));
+        let usual = std::mem::replace(&mut world.save, seconds(8));
+        stream(&mut world, &mut copy, seconds(8));
+        world.advice[1..].iter_mut().for_each(|it| it.count = 100);
+        // It keeps up with new keys, but either says that it is crowded or gains nothing.
+        (world.save, world.advice[0].is_crowded) = (usual, is_crowded);
+        world.advice[0].count = if is_crowded { 3 } else { 1 };
+        stream(&mut world, &mut copy, seconds(7));
+        assert_eq!(copy.payer.moves(), 0, "crowded: {is_crowded}");
+        stream(&mut world, &mut copy, seconds(15));
+        assert_eq!(copy.payer.moves(), 1, "crowded: {is_crowded}");
+    }
+}
+
 /// Home and the two nearest others, as may be among ten or more.
 const LIARS: [ValidatorId; 3] = [ValidatorId(0), ValidatorId(1), ValidatorId(2)];
 
