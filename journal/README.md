@@ -31,6 +31,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [formats-of-protocol-5](formats-of-protocol-5.md) | One change of formats serves time, deadlines, parking, sealing and a floor. What only validators need stays under `tips_root`. |
 | [deadlines-in-unchecked-blocks](deadlines-in-unchecked-blocks.md) | A payment whose deadline an unchecked block cannot judge means nothing there, and is signed again. |
 | [signing-again-and-cancelling](signing-again-and-cancelling.md) | One move to the back of the queue signs such a payment again, and puts a cancellation in the place of a pending payment. |
+| [the-backlog-of-a-stall](the-backlog-of-a-stall.md) | Paused peers are no sign of a full uplink, and a gateway works off a stall's backlog where it is. |
 | [exact-periods](exact-periods.md) | A time is reached by a slot and not by a block, and each founder signs the list of mirrors with its own time, so a statement waits for no minute. |
 | [a-payer-that-lies-with-mirrors](a-payer-that-lies-with-mirrors.md) | Signers that contradict each other cost one block, and a statement hears all of them or reads whole slots. No rule catches a lie that nobody contradicts. |
 | [attacking-agreed-time](attacking-agreed-time.md) | An independent review forged no statement. But a gateway did not learn that a period had ended. |
