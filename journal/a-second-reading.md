@@ -57,3 +57,6 @@ The double payment of a key from before the cut-over is no longer an assumption,
 A third way is untried: such a folder could wait for its operator to say that the clock never leapt. That only trades two clocks for one person's memory.
 
 A token now names its key wherever the prefix stands, and `until_caught_up` retries only a refusal. That uptime does not run fast still lacks a proof that no rule can do without it.
+
+The case `cut-over` of the promises later broke N32 with seed 652401666, because two exporters of c7995528 had ended by themselves. They had met the handover before the case switched them, and had exited with "upgrade it", as that release must.
+The case had passed before only because its switch came first. The harness now excuses that one refusal, which no exporter of protocol 5 can give. Every row is still checked.

@@ -35,7 +35,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, u32)>, u32, Vec<Edit>)| {
     let wanted = Timestamp::from(wanted.try_into().unwrap_or(Minute::LAST));
     let Some(&[parent, block]) = blocks.windows(2).find(|it| it[1].time() >= Some(wanted)) else { return };
     let acks = LOG.acks(block.statement());
-    let found = FoundTime::from(TimeProof { parent, empty: Vec::new(), block, acks });
+    let found = FoundTime::from(TimeProof { parent, parent_acks: Vec::new(), block, acks });
     let bent = decode_bounded::<FoundTime>(bend(&found.encode_to_vec(), &edits).into());
     if let Ok(Ok(proof)) = bent.map(TimeProof::try_from) {
         assert!(proof.verify(&*LOG.committee, wanted).is_err() || (proof.parent, proof.block) == (parent, block));

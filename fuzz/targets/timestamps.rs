@@ -65,7 +65,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Step>, Step, Vec<Edit>, &str)| {
         return;
     };
     let acks = log.acks(block.statement());
-    let found = FoundTime::from(TimeProof { parent, empty: Vec::new(), block, acks });
+    let found = FoundTime::from(TimeProof { parent, parent_acks: Vec::new(), block, acks });
     let bent = decode_bounded::<FoundTime>(bend(&found.encode_to_vec(), &edits).into());
     if let Ok(Ok(proof)) = bent.map(TimeProof::try_from) {
         let is_true = (proof.parent, proof.block) == (parent, block);

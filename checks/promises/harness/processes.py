@@ -82,13 +82,19 @@ class Processes:
     def said(self, name) -> str:
         return (self.recorder.folder / f"{name}.log").read_text(errors="replace")
 
+    def _is_outdated_exporter(self, name) -> bool:
+        """Whether it is an exporter of the previous release, which ends at the cut-over."""
+        last_line = self.said(name).rstrip().rpartition("\n")[2]
+        refusal = "has moved to protocol 5, which this release does not speak"
+        return str(name).startswith("exporter-") and refusal in last_line
+
     def kill(self, *names, how=signal.SIGKILL):
         """It is noted if one has ended by itself."""
         victims = {name: self.processes[name] for name in names}
         for name, process in victims.items():
             self.weigh(name, process)
             del self.processes[name]
-            if process.poll() is not None:
+            if process.poll() is not None and not self._is_outdated_exporter(name):
                 self.note("ended", who=name, code=process.returncode, said=self.said(name)[-200:])
             process.send_signal(how)
         for process in victims.values():
