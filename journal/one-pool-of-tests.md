@@ -58,3 +58,8 @@ All three now claim a block, as the cluster's tests always did. In the one whole
 - **`checks/light` could share the lints' profile, which does not optimise.** Its test had not ended after more than a minute, so it has a profile of its own.
 - **The design review counted no circle of imports in `api` and `core`.** The test finds one in each.
 - **Adding to `PATH` twice is harmless.** PyO3 looks for Python there, so each change compiled the Python package again.
+
+## Whole runs from a fresh clone
+
+On 32 cores, with protocol 5 and 2,979 tests, `.ci/run` took 805 s: 295 s to build, and 509 s for the pool. A whole check of the promises shared the machine for the first nine minutes. On a machine with ten times too much work it took 1,280 s. It had taken 1,609 s alone.
+The build has 6,200 s of processor time and the tests 13,300 s, so 32 cores cannot do it in less than about 610 s.
