@@ -87,6 +87,7 @@ impl From<CarryEvent> for CarryResponse {
             }),
             CarryEvent::Received(bytes) => Event::Received(bytes),
             CarryEvent::Dispersed(batch) => Event::Dispersed(bytes(&batch)),
+            CarryEvent::Parked(batch) => Event::Parked(bytes(&batch)),
             CarryEvent::Ordered(_, proof) => Event::Ordered((&*proof).into()),
             CarryEvent::Dropped(batch, reason) => Event::Dropped(Dropped {
                 batch: bytes(&batch),
@@ -114,6 +115,7 @@ impl CarryResponse {
             }),
             Event::Received(bytes) => CarryEvent::Received(bytes),
             Event::Dispersed(batch) => CarryEvent::Dispersed(digest(&batch)?),
+            Event::Parked(batch) => CarryEvent::Parked(digest(&batch)?),
             Event::Ordered(proof) => {
                 let proof = core::OrderProof::try_from(proof)?;
                 let batch = present(proof.header.payer(), "payer's part")?.digest(counting);

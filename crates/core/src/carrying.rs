@@ -16,6 +16,9 @@ pub enum CarryEvent {
     Received(u64),
     /// A quorum has been sent its chunks, so the batch is no longer uploading (rule X7).
     Dispersed(Digest),
+    /// A block has taken the batch, in this lane or another, and it waits there for its predecessor
+    /// (rule X21). Its `Ordered` follows, which is stale if the batch has had to leave the list.
+    Parked(Digest),
     /// The batch has a slot. It has paid only if the proof is marked, which it is if it has `before`.
     Ordered(Digest, Box<OrderProof>),
     /// This sending will not get the batch a slot.

@@ -201,7 +201,7 @@ impl Carriers {
                     self.fail(now, network, call);
                 }
             }
-            CarryEvent::Received(_) | CarryEvent::Dispersed(_) => {}
+            CarryEvent::Received(_) | CarryEvent::Dispersed(_) | CarryEvent::Parked(_) => {}
         }
         true
     }

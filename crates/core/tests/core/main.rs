@@ -14,6 +14,7 @@ mod handover_vectors;
 mod handovers;
 mod lineage;
 mod pages;
+mod parking;
 mod payments;
 mod reads;
 mod receipts;
