@@ -63,7 +63,7 @@ pub fn enrol_mirror(
     let settings = application.settings_for_new(folder, &file)?;
     let seed = rand::random();
     let key = MirrorKey::new(seed);
-    let mirror = Mirror { node, signing_key: key.public() };
+    let mirror = Mirror::new(node, key.public());
     let (text, _) = changed(cluster_file, vec![mirror.clone()], &MirrorChange::default())?;
 
     write_file(&folder.join(&settings.cluster), text)?;
@@ -87,9 +87,8 @@ pub fn change_mirrors(cluster_file: &Path, change: &MirrorChange) -> Result<Mirr
 
 /// What the holders of cluster files compare. It leaves out what may differ between their copies.
 pub fn mirrors_fingerprint(mirrors: &Mirrors) -> Digest {
-    let listed = Vec::from_iter(
-        mirrors.iter().map(|it| (it.node.id, &it.node.operator.name, it.signing_key)),
-    );
+    let listed =
+        Vec::from_iter(mirrors.nodes().map(|(node, key)| (node.id, &node.operator.name, *key)));
     Hasher::new(b"tidelog/mirrors/").bytes(&codec::encode(&(listed, mirrors.agree()))).finish()
 }
 
@@ -151,8 +150,8 @@ fn changed(
         ));
     }
     let mut former = cluster.former_mirrors.clone();
-    former.extend(cluster.mirrors.iter().map(|it| it.node.id));
-    former.retain(|id| list.iter().all(|it| it.node.id != *id));
+    former.extend(cluster.mirrors.nodes().map(|it| it.0.id));
+    former.retain(|id| list.iter().flat_map(Mirror::nodes).all(|it| it.0.id != *id));
     let agree = change.agree.unwrap_or(cluster.mirrors.agree().unwrap_or(0) as u8);
     let mirrors = cluster
         .clone()
@@ -193,7 +192,10 @@ fn load(path: &Path) -> Result<Mirror, FileError> {
     let MirrorFile { signature, mirror } =
         read_toml(path, ask_again).map_err(|it| FileError { remedy: ask_again.into(), ..it })?;
     let mirror = Mirror::from(mirror);
-    if !is_signed(&mirror.signing_key, NAMESPACE, &codec::encode(&mirror), &signature) {
+    // The signature covers no shards.
+    if !mirror.shards.is_empty()
+        || !is_signed(&mirror.signing_key, NAMESPACE, &codec::encode(&mirror), &signature)
+    {
         return Err(FileError::new(
             path,
             "it is not signed by its own key, or was changed since",

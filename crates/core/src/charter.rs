@@ -106,7 +106,11 @@ impl Charter {
     }
 
     /// Checks every setting and key. Whether it may follow another is a check of its own.
-    pub fn new(terms: Terms) -> Result<Self, CharterError> {
+    pub fn new(mut terms: Terms) -> Result<Self, CharterError> {
+        if let Some(settings) = Extension::decode(terms.protocol, &terms.extension) {
+            let shards = terms.mirrors.shards();
+            terms.extension = Extension { shards, ..settings }.encode(terms.protocol);
+        }
         let bytes = codec::encode(&terms);
         check_size(&bytes, Self::most_bytes(terms.seats.len()))?;
         terms.check()?;
@@ -119,9 +123,9 @@ impl Charter {
     /// The charter that `bytes` are.
     pub fn parse(bytes: &[u8]) -> Result<Self, CharterError> {
         check_size(bytes, Self::MAX_BYTES)?;
-        let terms = codec::decode(bytes).map_err(|it| CharterError::Malformed(it.to_string()))?;
-        match codec::encode(&terms) == bytes {
-            true => Self::new(terms),
+        let charter = Self::new(Terms::decode(bytes)?)?;
+        match charter.bytes == bytes {
+            true => Ok(charter),
             false => Err(CharterError::Malformed("they are not in the shortest form".into())),
         }
     }
@@ -215,10 +219,21 @@ fn check_size(bytes: &[u8], most: usize) -> Result<(), CharterError> {
 }
 
 impl Terms {
-    /// The id and the signing key of every validator and mirror.
+    /// What a charter's `bytes` say, with each mirror's shards.
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, CharterError> {
+        let malformed = |why: &dyn ToString| CharterError::Malformed(why.to_string());
+        let terms: Self = codec::decode(bytes).map_err(|it| malformed(&it))?;
+        let shards = terms.settings().shards;
+        Ok(Self {
+            mirrors: terms.mirrors.with_shards(shards).map_err(|it| malformed(&it))?,
+            ..terms
+        })
+    }
+
+    /// The id and the signing key of every validator, mirror and shard.
     pub fn nodes(&self) -> impl Iterator<Item = (&Node, &[u8; 32])> {
         let validators = self.seats.iter().map(|it| (&it.node, &it.keys.signing_key));
-        validators.chain(self.mirrors.iter().map(|it| (&it.node, &it.signing_key)))
+        validators.chain(self.mirrors.nodes())
     }
 
     /// What its `extension` says. That is the defaults if this release cannot read it, as may
@@ -254,6 +269,8 @@ impl Terms {
         require(self.epoch > 0, "epoch", "above 0")?;
         require(self.first_leader.index() < self.seats.len(), "first_leader", "a seat")?;
         if self.protocol <= *Protocol::KNOWN.end() {
+            let has_no_shards = self.mirrors.shards().is_empty();
+            require(has_no_shards || self.protocol.has_timestamps(), "protocol", "5 for shards")?;
             require(self.keep_from == Slot(0), "keep_from", "0 in this protocol")?;
             let has_left =
                 |id: &NodeId| *id <= self.last_node && self.nodes().all(|it| it.0.id != *id);

@@ -17,7 +17,8 @@ use crate::file::{parse_toml, require_text};
 use crate::lineage::{AddressTable, HandoverTable, Lineage};
 use crate::{
     Committee, CommitteeError, Digest, FileError, KeyRetention, LaneRates, Member, Membership,
-    Mirror, Mirrors, Node, NodeId, Payer, Payers, Protocol, Quota, Rules, Thresholds, ValidatorId,
+    Mirror, Mirrors, Node, NodeId, Payer, Payers, Protocol, Quota, Rules, Shard, Thresholds,
+    ValidatorId,
 };
 
 const VERSION: u32 = 2;
@@ -197,19 +198,28 @@ pub struct MirrorTable {
     client: String,
     #[serde(with = "fixed")]
     signing_key: [u8; 32],
+    /// Its `[[mirror.shard]]` tables, which have the same keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    shard: Vec<MirrorTable>,
 }
 
 impl From<MirrorTable> for Mirror {
-    fn from(MirrorTable { id, name, contact, peer, client, signing_key }: MirrorTable) -> Self {
+    fn from(table: MirrorTable) -> Self {
+        let MirrorTable { id, name, contact, peer, client, signing_key, shard } = table;
         let (operator, addresses) = (Operator { name, contact }, Addresses { peer, client });
-        Self { node: Node { id, operator, addresses }, signing_key }
+        let shards = shard.into_iter().map(Self::from);
+        let shards = shards.map(|Self { node, signing_key, .. }| Shard { node, signing_key });
+        Self { node: Node { id, operator, addresses }, signing_key, shards: shards.collect() }
     }
 }
 
 impl From<Mirror> for MirrorTable {
-    fn from(Mirror { node: Node { id, operator, addresses }, signing_key }: Mirror) -> Self {
+    fn from(
+        Mirror { node: Node { id, operator, addresses }, signing_key, shards }: Mirror,
+    ) -> Self {
         let (Operator { name, contact }, Addresses { peer, client }) = (operator, addresses);
-        Self { id, name, contact, peer, client, signing_key }
+        let shard = shards.into_iter().map(|it| Mirror::new(it.node, it.signing_key).into());
+        Self { id, name, contact, peer, client, signing_key, shard: shard.collect() }
     }
 }
 
@@ -357,7 +367,7 @@ impl Cluster {
         let mut names = BTreeSet::from_iter(self.operators.iter().map(|it| &it.name));
         let mut ports =
             BTreeSet::from_iter(self.addresses.iter().flat_map(|it| [&it.peer, &it.client]));
-        for Mirror { node, signing_key } in &mirrors {
+        for (node, signing_key) in mirrors.iter().flat_map(Mirror::nodes) {
             let wrong = |key: &str, problem: &str, remedy: &str| {
                 Err((format!("`{key}` of mirror {} {problem}", node.id), remedy.to_owned()))
             };

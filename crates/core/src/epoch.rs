@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::{
     ApprovedCharter, Charter, CharterError, Digest, FullBlock, Handover, HandoverError, Signer,
-    Terms, ValidatorId, ValidatorSet, Verifier, codec,
+    Terms, ValidatorId, ValidatorSet, Verifier,
 };
 
 /// A node's keys in every epoch. It is a trait for the same reason as [`Signer`] is.
@@ -42,8 +42,7 @@ impl Epoch {
         let Some((last, earlier)) = handovers.split_last() else { return Ok(Self::founding(keys)) };
         let mut sizes = keys.founding().signers().sizes().clone();
         for Handover { proof, .. } in earlier.iter().map(|it| &**it) {
-            let terms = codec::decode::<Terms>(&proof.charter)
-                .map_err(|it| CharterError::Malformed(it.to_string()))?;
+            let terms = Terms::decode(&proof.charter)?;
             sizes = sizes.then(proof.block.end_slot(), terms.seats.len());
         }
         let charter =
@@ -96,7 +95,7 @@ impl Epoch {
         approved: &ApprovedCharter,
     ) -> Result<Charter, HandoverError> {
         let next = approved.verify_with(&self.charter, &*self.verifier)?;
-        let decode = |it: &Arc<Handover>| codec::decode::<Terms>(&it.proof.charter).ok();
+        let decode = |it: &Arc<Handover>| Terms::decode(&it.proof.charter).ok();
         let founding = keys.founding().terms().clone();
         for earlier in self.handovers.iter().rev().filter_map(decode).chain([founding]) {
             self.charter.check_retired(&earlier, &next)?;

@@ -161,7 +161,7 @@ impl Cluster {
         let mut located = node.clone();
         let first =
             self.lineage.charters.first().and_then(|it| listing(it, node.id)).unwrap_or(node);
-        let mirror = || Some(&self.mirrors.iter().find(|it| it.node.id == node.id)?.node.operator);
+        let mirror = || Some(&self.mirrors.nodes().find(|it| it.0.id == node.id)?.0.operator);
         if let Some(own) = self.operators.get(usize::from(node.id.0)).or_else(mirror)
             && node.operator.contact == first.operator.contact
         {
@@ -202,8 +202,8 @@ impl Cluster {
     }
 
     fn own_table(&self, id: NodeId) -> Option<&Addresses> {
-        let mirror = || self.mirrors.iter().find(|it| it.node.id == id);
-        self.addresses.get(usize::from(id.0)).or_else(|| Some(&mirror()?.node.addresses))
+        let mirror = || self.mirrors.nodes().find(|it| it.0.id == id);
+        self.addresses.get(usize::from(id.0)).or_else(|| Some(&mirror()?.0.addresses))
     }
 
     /// The text to append to a copy of the file that knows the epochs up to `epoch`.

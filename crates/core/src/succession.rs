@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Account, Charter, KeyNumber, NodeId, NumberedKey, Payer, Protocol, Terms, Thresholds,
+    Account, Charter, KeyNumber, NodeId, NumberedKey, Payer, Protocol, Shard, Terms, Thresholds,
     ValidatorId, Verifier,
 };
 
@@ -89,6 +89,10 @@ impl Charter {
         {
             return Err(SuccessionError::TooFewSeats { seats: size.n, earlier: n, chunks: k });
         }
+        // A release can read the shards only of the protocols that it knows, and all must agree.
+        let was_listed = |it: &Shard| it.node.id <= old.last_node;
+        let adds_no_shard = new.mirrors.iter().flat_map(|it| &it.shards).all(was_listed);
+        require(adds_no_shard || new.protocol == old.protocol, "protocol", "stay as shards join")?;
         check_nodes(old, new)?;
         let last_node = new.nodes().map(|(node, _)| node.id).fold(old.last_node, NodeId::max);
         require(new.last_node == last_node, "last_node", "be the highest id so far")?;

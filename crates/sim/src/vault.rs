@@ -43,7 +43,7 @@ pub(crate) fn founding_mirrors(shape: &Shape) -> Mirrors {
     let mirror = |id: NodeId| {
         let (addresses, operator) = listing(id.0.into());
         let signing_key = mirror_key(id).verifying_key().to_bytes();
-        Mirror { node: Node { id, operator, addresses }, signing_key }
+        Mirror::new(Node { id, operator, addresses }, signing_key)
     };
     Mirrors::new(shape.mirror_ids().map(mirror).collect(), 0).expect("few enough mirrors")
 }

@@ -76,7 +76,7 @@ pub fn draft(
         terms.mirrors = cluster.mirrors.clone();
     }
     // No charter's `last_node` need cover a mirror of epoch 0 that no charter has listed.
-    let ids = cluster.mirrors.iter().map(|it| it.node.id).chain(cluster.former_mirrors.clone());
+    let ids = cluster.mirrors.nodes().map(|it| it.0.id).chain(cluster.former_mirrors.clone());
     let mut used_ids = BTreeSet::from_iter(ids);
     let last_id = used_ids.range(..=HIGHEST_CHOSEN_ID).copied().fold(terms.last_node, NodeId::max);
     used_ids.extend(cluster.charters().iter().flat_map(|it| it.terms().nodes()).map(|it| it.0.id));
@@ -248,7 +248,7 @@ impl Draft<'_> {
                 return Err(FileError::new(path, "it is a validator's", remedy));
             };
             let node = Node { id: self.new_id()?, operator, addresses };
-            self.mirrors.push(Mirror { node, signing_key });
+            self.mirrors.push(Mirror::new(node, signing_key));
         }
         Ok(())
     }
@@ -264,7 +264,7 @@ impl Draft<'_> {
             return Err(FileError::new(self.cluster_file, problem, remedy));
         }
         let validators = self.terms.seats.iter_mut().map(|it| &mut it.node);
-        let mut nodes = validators.chain(self.mirrors.iter_mut().map(|it| &mut it.node));
+        let mut nodes = validators.chain(self.mirrors.iter_mut().flat_map(Mirror::nodes_mut));
         nodes
             .find(|it| it.operator.name == name)
             .ok_or_else(|| unknown(self.cluster_file, "node", name))

@@ -149,7 +149,7 @@ fn files(node: impl Fn(usize) -> Node) -> Vec<Cluster> {
         terms.seats[seat].keys = Member { signing_key: attester(id as u8).key, ..spare_keys[id] };
         terms.payers = committee(2).rules().payers.clone();
         if seat == 1 {
-            let mirror = Mirror { node: node(MIRROR), signing_key: attester(MIRROR as u8).key };
+            let mirror = Mirror::new(node(MIRROR), attester(MIRROR as u8).key);
             terms.mirrors = Mirrors::new(vec![mirror], 1).unwrap();
         }
         terms.last_node = terms.nodes().map(|(it, _)| it.id).max().unwrap();

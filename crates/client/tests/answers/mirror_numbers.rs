@@ -11,6 +11,7 @@ async fn a_client_has_a_way_to_each_mirror_whatever_their_ids_are() {
     let mut file = ChangingCluster::start(0).files[0].clone();
     let ids = [1, 2, 3, u16::MAX - 3, u16::MAX - 2, u16::MAX];
     let mirror = |(key, id)| Mirror {
+        shards: Vec::new(),
         node: Node { id: NodeId(id), ..file.validators().remove(0) },
         signing_key: attester(key).key,
     };

@@ -145,6 +145,7 @@ pub fn client_with_timeout(
         let Attester { id, name, key } = attester(id);
         let (operator, peer) = (Operator { name, ..Operator::default() }, String::new());
         Mirror {
+            shards: Vec::new(),
             node: Node { id, operator, addresses: Addresses { peer, client } },
             signing_key: key,
         }

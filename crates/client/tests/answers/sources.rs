@@ -31,6 +31,7 @@ fn voting() -> Script {
 /// The mirrors are called m10, m20 and so on, after their ids.
 fn options(mirrors: impl IntoIterator<Item = Script>, agree: u8) -> Options {
     let mirror = |(id, script): (u8, Script)| Mirror {
+        shards: Vec::new(),
         node: Node {
             id: NodeId(id.into()),
             operator: Operator { name: format!("m{id}"), ..Operator::default() },

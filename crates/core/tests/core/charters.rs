@@ -225,3 +225,43 @@ fn a_list_of_mirrors_is_checked_also_when_it_is_decoded() {
         assert_eq!(Mirrors::new(list, agree), Err(error));
     }
 }
+
+fn sharded(id: u8, shards: impl IntoIterator<Item = u8>) -> Mirror {
+    let shard = |Mirror { node, signing_key, .. }| Shard { node, signing_key };
+    Mirror { shards: shards.into_iter().map(mirror).map(shard).collect(), ..mirror(id) }
+}
+
+#[test]
+fn a_charter_keeps_shards_in_its_extension_and_counts_them_among_its_nodes() {
+    let list = |mirror: Mirror, last| {
+        move |terms: &mut Terms| {
+            terms.amend(Protocol::CURRENT, |_| ());
+            (terms.mirrors, terms.last_node) =
+                (Mirrors::new(vec![mirror], 1).unwrap(), NodeId(last));
+        }
+    };
+    let present = changed(&Epochs::new().second(), list(mirror(20), 20)).unwrap();
+    let next = changed(&present, list(sharded(20, [21, 22]), 22)).unwrap();
+    assert_eq!(present.check_successor(&next), Ok(()));
+    assert_eq!(Charter::parse(next.bytes()).unwrap().terms(), next.terms());
+    assert_eq!(next.terms().mirrors.of_node(NodeId(22)), Some(&sharded(20, [21, 22])));
+
+    let reused = changed(&present, list(sharded(20, [19]), 20)).unwrap();
+    let refusal = SuccessionError::ReusedId(NodeId(19), NodeId(20));
+    assert_eq!(present.check_successor(&reused), Err(refusal));
+    // The extension still names the shards of mirror 20.
+    let orphans = Terms { mirrors: Mirrors::default(), ..next.terms().clone() };
+    assert!(matches!(Charter::parse(&codec::encode(&orphans)), Err(CharterError::Malformed(_))));
+}
+
+#[test]
+fn a_mirror_has_at_most_32_shards_with_ids_and_keys_of_their_own() {
+    assert!(Mirrors::new(vec![sharded(4, 10..42)], 1).is_ok());
+    for (list, error) in [
+        (vec![sharded(4, 10..43)], MirrorsError::Shards(NodeId(4))),
+        (vec![sharded(4, [11, 10])], MirrorsError::Shards(NodeId(4))),
+        (vec![sharded(4, [10]), sharded(5, [10])], MirrorsError::Key(NodeId(10))),
+    ] {
+        assert_eq!(Mirrors::new(list, 1), Err(error));
+    }
+}

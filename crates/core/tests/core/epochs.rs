@@ -31,7 +31,7 @@ pub fn fresh_keys(seed: u8) -> Member {
 /// Its secret key is 32 bytes of its id.
 pub fn mirror(id: u8) -> Mirror {
     let signing_key = SigningKey::from_bytes(&[id; 32]).verifying_key().to_bytes();
-    Mirror { node: node(id.into()), signing_key }
+    Mirror::new(node(id.into()), signing_key)
 }
 
 /// A payer whose keys are given by their numbers and seeds.

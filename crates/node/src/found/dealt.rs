@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tidelog_core::{
     Addresses, Cluster, CommitteeError, FileError, Hasher, Mirror, Node, NodeId, Operator, Rules,
-    SecretKeys, ValidatorId, deal,
+    SecretKeys, Shard, ValidatorId, deal,
 };
 
 use super::folder::{create_validator, write_file};
@@ -40,20 +40,35 @@ impl Dealt {
     /// Lists one mirror for each of `addresses`, with a majority as `agree`. Their ids count on from the
     /// validators', and mirror I is called `mirror-I`. An error has the problem and its remedy.
     pub fn with_mirrors(self, addresses: Vec<Addresses>) -> Result<Self, (String, String)> {
-        let majority = if addresses.is_empty() { 0 } else { addresses.len() / 2 + 1 };
-        let mirror = |(id, addresses)| {
-            let operator = Operator { name: format!("mirror-{id}"), contact: String::new() };
-            Mirror {
+        self.with_sharded_mirrors(addresses, 0)
+    }
+
+    /// The same, where each mirror has so many `shards`. Their addresses and ids follow those of
+    /// all mirrors, beginning with the first mirror's shards, and shard I is called `shard-I`.
+    pub fn with_sharded_mirrors(
+        self,
+        addresses: Vec<Addresses>,
+        shards: usize,
+    ) -> Result<Self, (String, String)> {
+        let count = addresses.len() / (1 + shards);
+        let majority = if count == 0 { 0 } else { count / 2 + 1 };
+        let mut places = (self.secrets.len() as u16..).map(NodeId).zip(addresses);
+        let named = |role: &str, (id, addresses)| {
+            let operator = Operator { name: format!("{role}-{id}"), contact: String::new() };
+            Shard {
                 node: Node { id, operator, addresses },
                 signing_key: self.mirror_key(id).public(),
             }
         };
-        let mirrors =
-            (self.secrets.len() as u16..).map(NodeId).zip(addresses).map(mirror).collect();
+        let own = places.by_ref().take(count).map(|it| named("mirror", it));
+        let mut mirrors = Vec::from_iter(own.map(|it| Mirror::new(it.node, it.signing_key)));
+        for mirror in &mut mirrors {
+            mirror.shards.extend(places.by_ref().take(shards).map(|it| named("shard", it)));
+        }
         Ok(Self { cluster: self.cluster.with_mirrors(mirrors, majority as u8)?, ..self })
     }
 
-    /// Makes `folder` mirror `id`, with its key and `file` as its `node.toml`, whose path is returned.
+    /// Makes `folder` mirror or shard `id`, with its key and `file` as its `node.toml`, whose path is returned.
     pub fn create_mirror(
         &self,
         id: NodeId,

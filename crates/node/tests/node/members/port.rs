@@ -229,8 +229,7 @@ async fn a_follower_and_a_wait_for_compact_receipts_end_when_a_charter_sets_agre
     let (absent, mut terms) = (consortium.enrol(0).1.seats.remove(0), consortium.draft());
     terms.last_node = absent.node.id;
     terms.mirrors =
-        Mirrors::new(vec![Mirror { node: absent.node, signing_key: absent.keys.signing_key }], 1)
-            .unwrap();
+        Mirrors::new(vec![Mirror::new(absent.node, absent.keys.signing_key)], 1).unwrap();
     consortium.pass(terms).await;
     for node in 0..4 {
         consortium.wait_for(node, |it| it.vote_only).await;
